@@ -194,3 +194,117 @@ async fn a_backup_lets_go_of_the_log_of_updates_before_it_copies_the_rest() {
     assert_eq!(*left.lock().unwrap(), [&names[..], &names[..1]]);
     assert!(restored(to.path(), None).await.keys().eq(names));
 }
+
+fn named_by_digest(folder: &str, bytes: &str) -> String {
+    format!("{folder}{}", charter::Digest::of(bytes.as_bytes()))
+}
+
+/// Adds a snapshot as release 5.0.0 made one, which took whatever it found for sound.
+fn add_unchecked_snapshot(out: &Path, number: u64, objects: &[(&str, &str)]) {
+    let mut listed = serde_json::Map::new();
+    for &(name, text) in objects {
+        let file = out.join(name);
+        for folder in [file.parent().unwrap(), &out.join(".earlier"), &out.join(".snapshots")] {
+            fs::create_dir_all(folder).unwrap();
+        }
+        if let Ok(held) = fs::read(&file) {
+            fs::write(out.join(format!(".earlier/{}", charter::Digest::of(&held))), held).unwrap();
+        }
+        fs::write(file, text).unwrap();
+        let (written, digest) = (std::time::SystemTime::now(), charter::Digest::of(text.as_bytes()));
+        let saved =
+            serde_json::json!({"bytes": text.len(), "stamp": "", "written": written, "digest": digest});
+        listed.insert(name.into(), saved);
+    }
+    let snapshot = serde_json::json!({"member": "bank", "objects": listed});
+    fs::write(out.join(format!(".snapshots/{number}.json")), snapshot.to_string()).unwrap();
+}
+
+#[tokio::test]
+async fn a_backup_reports_what_the_store_has_damaged_and_keeps_its_sound_copy() {
+    let decisions = named_by_digest("decisions/day=2027-01-08/s/000000000000-1-", "[1, 2]") + ".parquet";
+    let damages = [(decisions, "[1, 3]"), (named_by_digest("any/7-", "[1, 2]"), ""), ("note".into(), "[1")];
+    for (name, damage) in damages {
+        let [dir, out] = [(); 2].map(|()| TempDir::new().unwrap());
+        let store = folder(dir.path());
+        store.put(&name, "[1, 2]".into()).await.unwrap();
+        back_up(&store, out.path()).await.unwrap();
+        store.put("new", "new".into()).await.unwrap();
+        let sound = contents(&store).await;
+        store.put(&name, damage.into()).await.unwrap();
+        for _ in 0..2 {
+            let error = back_up(&store, out.path()).await.unwrap_err();
+            assert!(error.to_string().contains(&name), "{error}");
+            assert_eq!(restored(out.path(), None).await, sound);
+        }
+        restore(&store, out.path(), None).await.unwrap();
+        assert_eq!(contents(&store).await, sound);
+        back_up(&store, out.path()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn what_was_damaged_before_the_first_backup_is_reported_and_replaces_nothing_sound() {
+    let [dir, out, empty] = [(); 3].map(|()| TempDir::new().unwrap());
+    let (store, name) = (folder(dir.path()), named_by_digest("sealed/1/bundle/", "sound"));
+    store.put(&name, "sou".into()).await.unwrap();
+    assert!(back_up(&store, out.path()).await.unwrap_err().to_string().contains(&name));
+    // Part of it may yet be read.
+    assert!(restore(&folder(empty.path()), out.path(), None).await.unwrap_err().to_string().contains(&name));
+    assert_eq!(folder(empty.path()).get(&name).await.unwrap().unwrap(), "sou");
+
+    store.put(&name, "sound".into()).await.unwrap();
+    restore(&store, out.path(), None).await.unwrap();
+    assert_eq!(store.get(&name).await.unwrap().unwrap(), "sound");
+    back_up(&store, out.path()).await.unwrap();
+    assert_eq!(restored(out.path(), None).await, contents(&store).await);
+}
+
+#[tokio::test]
+async fn an_unchecked_snapshot_of_damage_gives_way_to_the_store_and_to_an_earlier_snapshot() {
+    let [dir, out] = [(); 2].map(|()| TempDir::new().unwrap());
+    let name = named_by_digest("draws/1/", "sound");
+    let names = [&name, "note", "overlay/entries/000000000007"];
+    add_unchecked_snapshot(out.path(), 1, &[(names[0], "sound"), (names[1], "[1]"), (names[2], "entry")]);
+    add_unchecked_snapshot(out.path(), 2, &[(names[0], "sou"), (names[1], "["), (names[2], "ent")]);
+    let (store, sound) = (folder(dir.path()), restored(out.path(), Some(1)).await);
+    for snapshot in [1, 2] {
+        restore(&store, out.path(), Some(snapshot)).await.unwrap();
+        assert_eq!(contents(&store).await, sound);
+    }
+    assert_eq!(restored(out.path(), None).await[&name], "sound");
+}
+
+#[tokio::test]
+async fn a_later_snapshot_replaces_the_notes_that_an_earlier_one_has_just_restored() {
+    let [dir, out, lost] = [(); 3].map(|()| TempDir::new().unwrap());
+    let (store, lost) = (folder(dir.path()), folder(lost.path()));
+    for note in ["1", "2"] {
+        store.put("described/run", note.into()).await.unwrap();
+        back_up(&store, out.path()).await.unwrap();
+    }
+    for (snapshot, note) in [(1, "1"), (2, "2"), (1, "2")] {
+        restore(&lost, out.path(), Some(snapshot)).await.unwrap();
+        assert_eq!(lost.get("described/run").await.unwrap().unwrap(), note);
+    }
+}
+
+#[tokio::test]
+async fn what_nodes_have_written_under_a_bare_mount_point_is_no_snapshot() {
+    let [dir, out, bare] = [(); 3].map(|()| TempDir::new().unwrap());
+    let (store, bare) = (folder(dir.path()), store_with(bare.path(), &["conduct/today"]).await);
+    let signed = named_by_digest("signed/1-", "{}");
+    store.put(&signed, "{}".into()).await.unwrap();
+    back_up(&store, out.path()).await.unwrap();
+    assert!(back_up(&bare, out.path()).await.unwrap_err().to_string().contains("is it mounted?"));
+    assert_eq!(restored(out.path(), None).await, contents(&store).await);
+
+    add_unchecked_snapshot(out.path(), 2, &[("conduct/today", "{}")]);
+    assert!(back_up(&bare, out.path()).await.is_err());
+    assert!(restore(&bare, out.path(), None).await.unwrap_err().to_string().contains("--snapshot 1"));
+    restore(&bare, out.path(), Some(2)).await.unwrap();
+
+    // A store that was really lost is backed up again once a training has filled it.
+    bare.put(&named_by_digest("signed/2-", "{}"), "{}".into()).await.unwrap();
+    assert_eq!(back_up(&bare, out.path()).await.unwrap().snapshot, 3);
+}

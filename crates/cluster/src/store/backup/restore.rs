@@ -1,0 +1,193 @@
+//! Copying a snapshot back into a store.
+
+use std::{
+    cmp::Ordering,
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+    sync::OnceLock,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use charter::Digest;
+
+use super::{Copied, Judge, OwnCheck, Saved, Shelf, Soundness, each, shows_use, soundness::is_written_once};
+use crate::{
+    folders,
+    store::{Hold, Listed, Store, digest, top_folder},
+};
+
+/// A restore that has chosen its objects. It deletes nothing, since the store may have what the backup lacks.
+pub struct Restore {
+    store: Store,
+    shelf: Shelf,
+    member: String,
+    number: u64,
+    objects: BTreeMap<String, Saved>,
+    /// What the store had when the restore began.
+    live: BTreeMap<String, Listed>,
+    own_check: OwnCheck,
+    hold: Hold,
+}
+
+impl Restore {
+    /// The default `snapshot` is the newest.
+    pub async fn begin(store: &Store, member: &str, folder: &Path, snapshot: Option<u64>) -> Result<Self> {
+        let unfinished = || format!("{} holds no finished backup by `tribunal backup`", folder.display());
+        ensure!(folder.is_dir(), unfinished());
+        let shelf = Shelf::open(folder)?;
+        let newest = shelf.newest()?.with_context(unfinished)?;
+        let number = snapshot.unwrap_or(newest);
+        let mut objects = shelf.snapshot(number, member)?;
+        // Release 5.0.0 made snapshots of bare mount points.
+        if snapshot.is_none() && !shows_use(objects.keys()) {
+            for earlier in (1..number).rev() {
+                ensure!(
+                    !shows_use(shelf.snapshot(earlier, member)?.keys()),
+                    "snapshot {number} has no version, so its store was lost or not mounted. Restore `--snapshot \
+                     {earlier}`, and then any later one by its number"
+                );
+            }
+        }
+        // The store may have gone on from an older state, and its nodes would then dispute the backup's history.
+        if highest_signed(&store.list(folders::SIGNED).await?) > highest_signed(objects.keys()) {
+            objects.retain(|name, _| !is_of_the_ledger(name));
+        }
+        let live = store.survey("").await?;
+        let (hold, store, member) = (store.hold().await?, store.clone(), member.into());
+        Ok(Self { store, shelf, member, number, objects, live, own_check: |_, _| None, hold })
+    }
+
+    /// The same restore, which also checks objects of a format that this crate does not know.
+    #[must_use]
+    pub fn checking(self, own_check: OwnCheck) -> Self {
+        Self { own_check, ..self }
+    }
+
+    /// What the calls of `progress` will add up to.
+    pub fn bytes(&self) -> u64 {
+        self.objects.values().map(|it| it.bytes).sum()
+    }
+
+    /// If some of the backup's files are damaged, it restores the others, and then fails.
+    pub async fn finish(self, progress: impl Fn(u64)) -> Result<Copied> {
+        // The ledger's records go first. Nodes that see them tidy nothing away, even if this restore is cut short.
+        let (first, rest) = self.objects.clone().into_iter().partition(|(name, _)| is_of_the_ledger(name));
+        let (judge, former) =
+            (Judge::new(self.own_check, self.objects.keys(), &self.store, &self.shelf), OnceLock::new());
+        let put_back = async |objects: &BTreeMap<String, Saved>| {
+            each(objects, |it| it.bytes, &progress, |name, it| self.put_back(&judge, &former, name, it)).await
+        };
+        let outcomes = async { anyhow::Ok([put_back(&first).await?, put_back(&rest).await?]) }.await;
+        self.hold.release().await?;
+        let mut sizes = Vec::new();
+        let mut damaged = Vec::new();
+        for outcome in outcomes?.into_iter().flatten() {
+            match outcome {
+                Outcome::Present => {}
+                Outcome::Copied(bytes) => sizes.push(bytes),
+                Outcome::Damaged(name) => damaged.push(name),
+            }
+        }
+        if let Some(name) = damaged.first() {
+            let count = damaged.len();
+            bail!(
+                "the backup has lost or damaged {count} of its files, such as {name}. The rest are restored"
+            );
+        }
+        Ok(Copied::new(self.number, self.objects.len(), sizes))
+    }
+
+    async fn put_back(
+        &self,
+        judge: &Judge,
+        former: &OnceLock<Former>,
+        name: &str,
+        saved: &Saved,
+    ) -> Result<Outcome> {
+        let former = || former.get_or_init(|| self.former()).get(name).into_iter().flatten().copied();
+        let mut held = None;
+        if let Some(bytes) = self.store.get(name).await? {
+            let digest = digest(bytes.clone()).await;
+            // If it is not the very object that the backup found, a restore that was cut short may have left it.
+            let is_rewritten = self.live.get(name).is_none_or(|live| live.stamp != saved.stamp);
+            if digest == saved.digest && is_rewritten && self.store.is_bucket() {
+                self.store.put(name, bytes.clone()).await?;
+            }
+            let soundness = judge.of(name, digest, &bytes).await?;
+            if soundness == Soundness::Proven || digest == saved.digest && soundness > Soundness::Damaged {
+                return Ok(Outcome::Present);
+            }
+            held = Some((digest, soundness));
+        }
+
+        let copy = async |digest| match self.shelf.find(name, digest).await? {
+            Some(bytes) => anyhow::Ok(Some((judge.of(name, digest, &bytes).await?, digest, bytes))),
+            None => Ok(None),
+        };
+        let mut best = copy(saved.digest).await?;
+        if best.as_ref().is_some_and(|it| it.0 == Soundness::Damaged) {
+            for digest in former() {
+                best = copy(digest).await?.filter(|it| it.0 == Soundness::Proven).or(best);
+            }
+        }
+        let stays = held.is_some_and(|(held, its)| {
+            let is_former = || former().any(|digest| digest == held);
+            // Nodes rewrite a few small notes, such as the members' conduct, and those must not go back. A date alone
+            // does not show that one is later, since a restore of an earlier snapshot gave it today's.
+            let is_a_later_note = its == Soundness::Note && self.is_dated_later(name, saved) && !is_former();
+            match best.as_ref().map(|it| its.cmp(&it.0)) {
+                Some(Ordering::Less) => false,
+                Some(Ordering::Greater) => true,
+                // If two snapshots disagree on what is written only once, it is the later that damage explains.
+                Some(Ordering::Equal) | None => is_a_later_note || is_written_once(name) && is_former(),
+            }
+        });
+        let Some((soundness, digest, bytes)) = best.filter(|_| !stays) else {
+            return Ok(if stays { Outcome::Present } else { Outcome::Damaged(name.into()) });
+        };
+        // Part of a damaged file may yet be read, so it is better than none.
+        let is_damaged = soundness == Soundness::Damaged;
+        let size = bytes.len() as u64;
+        if held.is_none_or(|(held, _)| held != digest && !is_damaged) {
+            self.store.put(name, bytes).await?;
+        }
+        Ok(if is_damaged { Outcome::Damaged(name.into()) } else { Outcome::Copied(size) })
+    }
+
+    fn is_dated_later(&self, name: &str, saved: &Saved) -> bool {
+        self.live.get(name).is_some_and(|live| live.written > saved.written)
+    }
+
+    /// This reads every earlier snapshot, so it waits until some object is in doubt. One that cannot be read is
+    /// passed over, since it could not have been restored either.
+    fn former(&self) -> Former {
+        let mut former = Former::new();
+        let snapshots = (1..self.number).filter_map(|number| self.shelf.snapshot(number, &self.member).ok());
+        for (name, then) in snapshots.flatten() {
+            if self.objects.get(&name).is_some_and(|now| now.digest != then.digest) {
+                former.entry(name).or_default().insert(then.digest);
+            }
+        }
+        former
+    }
+}
+
+/// The other digests that earlier snapshots have for the objects of this one.
+type Former = BTreeMap<String, BTreeSet<Digest>>;
+
+enum Outcome {
+    Present,
+    Copied(u64),
+    Damaged(String),
+}
+
+fn is_of_the_ledger(name: &str) -> bool {
+    [folders::LEDGER_COPIES, commit::Chain::HEADS].contains(&top_folder(name))
+}
+
+fn highest_signed<'a>(names: impl IntoIterator<Item = &'a String>) -> Option<u64> {
+    let version = |name: &String| {
+        name.strip_prefix(folders::SIGNED)?.strip_prefix('/')?.split_once('-')?.0.parse().ok()
+    };
+    names.into_iter().filter_map(version).max()
+}

@@ -1,0 +1,151 @@
+//! The folder that holds a backup.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    os::unix::fs::DirBuilderExt,
+    path::Path,
+    time::SystemTime,
+};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use charter::Digest;
+use serde::{Deserialize, Serialize};
+
+use super::{SIGNS_OF_USE, Soundness};
+use crate::{
+    folders,
+    store::{
+        Place, Store,
+        folder::{Durability, Folder},
+    },
+    wire,
+};
+
+const SNAPSHOTS: &str = ".snapshots";
+const EARLIER: &str = ".earlier";
+
+#[derive(Serialize, Deserialize)]
+pub struct Snapshot {
+    pub member: String,
+    pub objects: BTreeMap<String, Saved>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Saved {
+    pub bytes: u64,
+    /// The store's own, by which the next backup knows that the object is unchanged.
+    pub stamp: String,
+    pub written: SystemTime,
+    pub digest: Digest,
+    /// Backups before release 6.0.0 checked nothing.
+    pub soundness: Option<Soundness>,
+}
+
+/// Closing the file would not release it while a child process that is being started shares the descriptor.
+pub struct Lock(File);
+
+impl Drop for Lock {
+    fn drop(&mut self) {
+        self.0.unlock().ok();
+    }
+}
+
+/// The backup's folder.
+#[derive(Clone)]
+pub struct Shelf(Folder);
+
+impl Shelf {
+    /// Also returns the lock that keeps other backups out.
+    pub fn open_to_write(folder: &Path, store: &Store) -> Result<(Self, Lock)> {
+        let unwritable = || format!("cannot write in {}", folder.display());
+        let snapshots = folder.join(SNAPSHOTS);
+        if let Place::Folder(own) = &store.place {
+            let real = std::path::absolute(folder)?.ancestors().find_map(|it| it.canonicalize().ok());
+            let is_within = real.unwrap_or_default().starts_with(own.root().canonicalize()?);
+            ensure!(!is_within, "{} is within the store; choose another folder", folder.display());
+        }
+        // A store holds its member's own rows.
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(folder).with_context(unwritable)?;
+        ensure!(
+            snapshots.is_dir()
+                || folder.read_dir()?.all(|it| it.is_ok_and(|it| it.file_name() == "lost+found")),
+            "{} is neither empty nor a backup; choose another folder",
+            folder.display()
+        );
+        fs::create_dir_all(&snapshots).with_context(unwritable)?;
+        let lock = File::create(snapshots.join(".lock")).with_context(unwritable)?;
+        lock.try_lock().with_context(|| format!("another backup is writing in {}", folder.display()))?;
+        Ok((Self::open(folder)?, Lock(lock)))
+    }
+
+    pub fn open(folder: &Path) -> Result<Self> {
+        Ok(Self(Folder::open(folder, Durability::Synced)?))
+    }
+
+    /// Whether any backup here has found the signs of use.
+    pub fn is_of_a_used_store(&self) -> Result<bool> {
+        let names: Result<Vec<_>, _> = SIGNS_OF_USE.iter().map(|folder| self.0.list(folder)).collect();
+        Ok(!names?.concat().is_empty())
+    }
+
+    pub fn newest(&self) -> Result<Option<u64>> {
+        let number = |name: &String| folders::number_at(name.strip_suffix(".json")?, 1);
+        Ok(self.0.list(SNAPSHOTS)?.iter().filter_map(number).max())
+    }
+
+    pub fn snapshot(&self, number: u64, member: &str) -> Result<BTreeMap<String, Saved>> {
+        let folder = self.0.root().display();
+        let json = self.0.get(&snapshot_name(number))?;
+        let json = json.with_context(|| format!("{folder} has no snapshot {number}"))?;
+        let snapshot: Snapshot = serde_json::from_slice(&json)
+            .with_context(|| format!("snapshot {number} in {folder} is damaged"))?;
+        ensure!(
+            snapshot.member == member,
+            "{folder} is a backup of {}, and not of {member}",
+            snapshot.member
+        );
+        Ok(snapshot.objects)
+    }
+
+    /// Everything that it names must be here already.
+    pub async fn add(&self, number: u64, snapshot: &Snapshot) -> Result<()> {
+        self.put(&snapshot_name(number), wire::json(snapshot)).await
+    }
+
+    /// What this object held when it had this digest, unless that copy is lost or has changed.
+    pub async fn find(&self, name: &str, digest: Digest) -> Result<Option<Bytes>> {
+        for file in [name.to_owned(), format!("{EARLIER}/{digest}")] {
+            if let Some((_, bytes)) = self.get(&file).await?.filter(|(it, _)| *it == digest) {
+                return Ok(Some(bytes));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Keeps a copy that is about to be replaced.
+    pub async fn set_aside(&self, digest: Digest, bytes: Bytes) -> Result<()> {
+        self.put(&format!("{EARLIER}/{digest}"), bytes).await
+    }
+
+    pub async fn get(&self, name: &str) -> Result<Option<(Digest, Bytes)>> {
+        let get = |folder: &Folder, name: &str| Ok(folder.get(name)?.map(|it| (Digest::of(&it), it.into())));
+        self.0
+            .run(name, get)
+            .await
+            .with_context(|| format!("cannot read {name} in {}", self.0.root().display()))
+    }
+
+    pub async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
+        let put = move |folder: &Folder, name: &str| folder.put(name, &bytes).map(drop);
+        self.0
+            .run(name, put)
+            .await
+            .with_context(|| format!("cannot write {name} in {}", self.0.root().display()))
+    }
+}
+
+fn snapshot_name(number: u64) -> String {
+    format!("{SNAPSHOTS}/{number}.json")
+}
