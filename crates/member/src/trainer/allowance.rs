@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use charter::Digest;
+use charter::{Digest, RunId};
 use cluster::{
     config::Trainings,
     store::{Store, StoreError},
@@ -32,12 +32,18 @@ struct Note {
     is_free: bool,
     /// A member cannot see the labels, so only the result shows whether a retry was identical.
     towers: Option<Digest>,
+    /// It ended beyond the limit, so those towers were not frozen. It counts all the same.
+    #[serde(default)]
+    is_refused: bool,
+    /// Notes from before release 6.0.0 have none.
+    run: Option<RunId>,
 }
 
 /// One training's claim on the limit.
 pub struct Allowance {
     notes: Notes,
     limit: u32,
+    run: RunId,
     now: Duration,
     /// Of all that the member knows the training to depend on.
     inputs: Digest,
@@ -59,6 +65,7 @@ impl Session {
         Ok(is_raw(&material.preprocessing).then(|| Allowance {
             notes: self.home.trainings.clone(),
             limit,
+            run: self.run,
             now: unix_time(),
             inputs: Digest::of_json(&inputs),
             charter: charter.digest(),
@@ -87,7 +94,11 @@ impl Allowance {
         let notes = all(&self.notes).await?;
         let year = Year::before(self.now, &notes);
         // Inputs that have led to different towers are no longer taken for a retry's.
-        if year.results.get(&self.inputs).is_some_and(|towers| towers.len() <= 1) {
+        let is_a_retry = year.results.get(&self.inputs).is_some_and(|towers| towers.len() <= 1);
+        // A run that has been counted may take any number of terms.
+        let is_counted =
+            |note: &Note| (note.run, note.inputs, note.is_refused) == (Some(self.run), self.inputs, false);
+        if is_a_retry || notes.iter().any(|(_, note)| is_counted(note)) {
             return Ok(());
         }
         let is_free = self.is_amended && notes.iter().all(|(_, note)| note.charter != self.charter);
@@ -97,17 +108,22 @@ impl Allowance {
         Ok(self.keep(Note { is_free, ..self.note() }).await?)
     }
 
-    /// Notes the towers that a training has ended with. A retry that ends with new ones then counts after all.
-    pub async fn end(&self, towers: Digest) -> Result<(), StoreError> {
-        let year = Year::before(self.now, &all(&self.notes).await?);
-        if year.results.get(&self.inputs).is_some_and(|known| known.contains(&towers)) {
+    /// Notes the towers that a training has ended with, before any use is made of them. A retry that ends with new ones
+    /// counts after all, and is refused if that takes it beyond the limit.
+    pub async fn end(&self, towers: Digest) -> Result<(), TrainerError> {
+        let mut year = Year::before(self.now, &all(&self.notes).await?);
+        let results = year.results.entry(self.inputs).or_default();
+        let is_known = !results.insert(towers);
+        if is_known && year.allowed.contains(&towers) {
             return Ok(());
         }
-        self.keep(Note { towers: Some(towers), ..self.note() }).await
+        let is_refused = results.len() > 1 && year.spent() > self.limit as usize;
+        self.keep(Note { towers: Some(towers), is_refused, ..self.note() }).await?;
+        if is_refused { Err(TrainerError::TrainingsSpent { limit: self.limit }) } else { Ok(()) }
     }
 
     fn note(&self) -> Note {
-        Note { inputs: self.inputs, charter: self.charter, ..Note::default() }
+        Note { inputs: self.inputs, charter: self.charter, run: Some(self.run), ..Note::default() }
     }
 
     async fn keep(&self, note: Note) -> Result<(), StoreError> {
@@ -120,6 +136,8 @@ impl Allowance {
 struct Year {
     /// By their inputs, the towers that they have ended with.
     results: BTreeMap<Digest, BTreeSet<Digest>>,
+    /// The towers that the limit has let through.
+    allowed: BTreeSet<Digest>,
     /// The amendments that have paid for one.
     free: BTreeSet<Digest>,
 }
@@ -130,6 +148,7 @@ impl Year {
         let mut year = Self::default();
         for (_, note) in notes.iter().filter(|(time, _)| now.saturating_sub(*time) < Trainings::YEAR) {
             year.results.entry(note.inputs).or_default().extend(note.towers);
+            year.allowed.extend(note.towers.filter(|_| !note.is_refused));
             year.free.extend(note.is_free.then_some(note.charter));
         }
         year
@@ -151,10 +170,13 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let store = Store::open(&cluster::store::StoreConfig::folder(folder.path())).unwrap();
         let mut allowed = [false; N];
-        for ((day, amendments, data, towers), is_allowed) in trainings.into_iter().zip(&mut allowed) {
+        for (run, ((day, amendments, data, towers), is_allowed)) in
+            (1..).zip(trainings.into_iter().zip(&mut allowed))
+        {
             let allowance = Allowance {
                 notes: Notes::in_store(&store, TRAININGS),
                 limit: 2,
+                run: RunId(run),
                 now: Duration::from_hours(24) * day,
                 inputs: Digest::of_json(&(amendments, data)),
                 charter: Digest::of(&[amendments]),
@@ -162,7 +184,10 @@ mod tests {
             };
             *is_allowed = allowance.begin().await.is_ok();
             if let Some(towers) = towers.filter(|_| *is_allowed) {
-                allowance.end(Digest::of(towers.as_bytes())).await.unwrap();
+                let end = async || allowance.end(Digest::of(towers.as_bytes())).await.is_ok();
+                *is_allowed = end().await;
+                // A later term of the same run fares no better and no worse.
+                assert_eq!(allowance.begin().await.is_ok() && end().await, *is_allowed, "run {run}");
             }
         }
         allowed
@@ -182,6 +207,15 @@ mod tests {
         assert_eq!(allowed(same.map(train)).await, [true, true, true, true, true, false]);
         let other_labels = [("a", "1"), ("a", "2"), ("a", "3"), ("b", "4")];
         assert_eq!(allowed(other_labels.map(train)).await, [true, true, false, false]);
+    }
+
+    #[tokio::test]
+    async fn what_looks_like_a_retry_gets_no_new_towers_beyond_the_limit() {
+        let trainings = [("a", "1"), ("b", "2"), ("a", "3"), ("b", "2")];
+        assert_eq!(
+            allowed(trainings.map(|(data, towers)| (1, 0, data, Some(towers)))).await,
+            [true, true, false, true]
+        );
     }
 
     #[tokio::test]

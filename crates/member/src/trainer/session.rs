@@ -308,13 +308,13 @@ impl Session {
         default_rate: f64,
     ) -> Result<Digest, TrainerError> {
         let (towers, material) = (self.learner(Some(last)).await?.towers(), self.material()?);
-        let towers =
-            self.freeze(towers.with_blank(|inputs| material.preprocessing.decode_blank(inputs))).await?;
+        let towers = towers.with_blank(|inputs| material.preprocessing.decode_blank(inputs));
+        if let Some(allowance) = self.allowance()? {
+            allowance.end(Digest::of(&towers.to_bytes())).await?;
+        }
+        let towers = self.freeze(towers).await?;
         let (labels, epsilon) = (material.labelled.count(), self.charter().privacy.label_epsilon);
         self.note_precision(towers, labels, default_rate, epsilon).await?;
-        if let Some(allowance) = self.allowance()? {
-            allowance.end(towers).await?;
-        }
         Ok(towers)
     }
 
