@@ -87,7 +87,10 @@ pub fn stays(json: &[u8]) -> Result<commit::presence::Stays, Status> {
 
 /// Whether the call might succeed if it were made again. The other codes halt a run.
 pub fn is_retryable(status: &Status) -> bool {
-    !matches!(status.code(), Code::FailedPrecondition | Code::InvalidArgument | Code::OutOfRange)
+    !matches!(
+        status.code(),
+        Code::FailedPrecondition | Code::InvalidArgument | Code::OutOfRange | Code::NotFound
+    )
 }
 
 /// Cuts an object into pieces that fit a message.

@@ -5,7 +5,7 @@
 //!
 //! A count may shrink in step with the roster, need not grow with it, and may move as far as chance explains.
 
-use std::num::Wrapping;
+use std::{collections::BTreeSet, num::Wrapping};
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,9 @@ use crate::{
     source::ROWS_PER_TASK,
     spill::Entry,
 };
+
+/// Fewer values than this could lie apart from another sample's by chance.
+const MIN_SAMPLE: usize = 200;
 
 /// Counts of what a member's file holds, and a sample of its cells. They stay in the member's store.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,6 +62,10 @@ pub enum Change {
     Constant(String),
     #[error("most values in column `{0}` have moved together, as when a unit changes")]
     Shifted(String, Fall),
+    #[error(
+        "column `{0}` has quite other values in its history than in today's table, as when a unit differs"
+    )]
+    Apart(String),
     #[error("most customers' rows no longer resemble their last ones, as when IDs are shuffled")]
     Shuffled(Fall),
     #[error("some customers have others' former rows, as when part of a file is shuffled or shifted")]
@@ -101,7 +108,7 @@ impl Change {
             | Self::NewCategories(_, fall)
             | Self::Shifted(_, fall)
             | Self::Shuffled(fall) => *fall == Fall::Collapse,
-            Self::ColumnGone(_) | Self::OtherKind { .. } | Self::OthersRows => true,
+            Self::ColumnGone(_) | Self::Apart(_) | Self::OtherKind { .. } | Self::OthersRows => true,
             Self::Constant(_) => false,
         }
     }
@@ -131,7 +138,8 @@ impl Profile {
     }
 
     /// What has changed for the worse, with the breaking changes first. `bins` made the earlier profile and
-    /// this one. If they were `refitted` to this very file, then new categories and units do no harm.
+    /// this one. If they were `refitted` to this very file, then new categories and units do no harm, provided that
+    /// whatever else they are used on has changed alike.
     pub fn changes_since(&self, earlier: &Self, bins: [&Preprocessing; 2], refitted: bool) -> Vec<Change> {
         let (before, now) = (earlier.customers, self.customers);
         let fewer_customers = Fall::of(before, now).map(Change::FewerCustomers);
@@ -166,6 +174,51 @@ impl Profile {
         }
         changes.sort_by_key(|change| !change.is_breaking());
         changes
+    }
+
+    /// The columns in which most of the customers who are in both files have moved together.
+    pub fn columns_shifted_since(&self, earlier: &Self, bins: [&Preprocessing; 2]) -> BTreeSet<String> {
+        let changes = Cohort::changes((&earlier.cohort, bins[0]), (&self.cohort, bins[1]));
+        let column =
+            |change| if let Change::Shifted(column, Fall::Collapse) = change { Some(column) } else { None };
+        changes.into_iter().filter_map(column).collect()
+    }
+
+    /// The columns of numbers in which nine tenths of this file's values lie where under `percent` of the other's do.
+    /// The same bins must have made both profiles, but the files need have no customer in common.
+    pub fn columns_apart_from(&self, other: &Self, percent: usize) -> BTreeSet<String> {
+        let total = |counts: &[usize; 256]| counts.iter().sum::<usize>();
+        let are_apart = |at: usize| {
+            let mut counts = [self, other].map(|it| it.sample_counts(at));
+            // A change of unit leaves zeros alone, so the commonest value is left out if enough others remain.
+            let commonest = (0..256).max_by_key(|&cell| counts[1][cell]).unwrap_or_default();
+            if counts.iter().all(|it| total(it) - it[commonest] >= MIN_SAMPLE) {
+                counts.iter_mut().for_each(|it| it[commonest] = 0);
+            }
+            let [ours, theirs] = &counts;
+            let mut cells = Vec::from_iter((0..256).filter(|&cell| ours[cell] > 0));
+            cells.sort_by(|&a, &b| (theirs[a] * ours[b]).cmp(&(theirs[b] * ours[a])));
+            let (mut covered, mut shared) = (0, 0);
+            for cell in cells {
+                if 10 * covered < 9 * total(ours) {
+                    (covered, shared) = (covered + ours[cell], shared + theirs[cell]);
+                }
+            }
+            counts.iter().all(|it| total(it) >= MIN_SAMPLE) && 100 * shared < percent * total(theirs)
+        };
+        let columns = self.columns.iter().enumerate();
+        columns
+            .filter(|&(at, it)| it.kind == Kind::Numbers && are_apart(at))
+            .map(|it| it.1.name.clone())
+            .collect()
+    }
+
+    /// How many of the sample's customers have each value in this column.
+    fn sample_counts(&self, column: usize) -> [usize; 256] {
+        let mut counts = [0; 256];
+        let cells = self.cohort.rows().filter_map(|(_, row)| row.get(column));
+        cells.filter(|&&cell| cell != MISSING).for_each(|&cell| counts[usize::from(cell)] += 1);
+        counts
     }
 }
 

@@ -6,7 +6,7 @@ use commit::{ChainError, training::Breach};
 use data::{DataError, Problem};
 use model::WeightsError;
 use tokio::task::JoinError;
-use tonic::Status;
+use tonic::{Code, Status};
 use updates::tables::TableError;
 
 /// These cross to the bank, whose operator reads them after the member's name. None may hold a cell's value.
@@ -77,6 +77,8 @@ pub enum TrainerError {
     UnreadableUpdate { column: String, member: String },
     #[error("its worker sees another table than its trainer; give them the same `data`")]
     OtherTable,
+    #[error("its worker finds a shard of the table absent or damaged; check that it has its trainer's store")]
+    ShardUnseen,
     #[error("no customer has a label")]
     NoLabels,
     #[error("nothing has been ingested in this term")]
@@ -95,6 +97,21 @@ impl TrainerError {
     /// For an object that this run cannot make again.
     pub fn irreplaceable(error: StoreError) -> Self {
         if error.is_lost() { Self::Irreplaceable(error) } else { Self::Store(error) }
+    }
+
+    /// Whether its table is absent or unreadable here, as after a failed mount, so that a standby may do better.
+    fn is_of_this_machine(&self) -> bool {
+        fn is_away(problem: &Problem) -> bool {
+            match problem {
+                Problem::Within { problem, .. } => is_away(problem),
+                _ => matches!(problem, Problem::NoFile(_) | Problem::NoParts | Problem::Unreadable(_)),
+            }
+        }
+        match self {
+            Self::Data(DataError::File { problem, .. }) => is_away(problem),
+            Self::Call(status) => status.code() == Code::NotFound,
+            _ => false,
+        }
     }
 
     /// Whether another term may do better. Otherwise the run halts.
@@ -140,6 +157,12 @@ impl From<TableError> for TrainerError {
 impl From<TrainerError> for Status {
     fn from(error: TrainerError) -> Self {
         let text = quote(error.to_string());
-        if error.is_retryable() { Self::unavailable(text) } else { Self::failed_precondition(text) }
+        if error.is_retryable() {
+            Self::unavailable(text)
+        } else if error.is_of_this_machine() {
+            Self::not_found(text)
+        } else {
+            Self::failed_precondition(text)
+        }
     }
 }

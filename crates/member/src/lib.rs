@@ -9,6 +9,7 @@ mod draw_notes;
 pub mod embedder;
 mod enlist;
 mod error;
+mod holdings;
 mod listing;
 mod notes;
 mod nulls;
@@ -31,6 +32,7 @@ use cluster::work::{Kinds, Workshop, from_an_employer};
 use tonic::service::{Routes, interceptor::InterceptedService};
 
 pub use archive::check_patches;
+pub use holdings::is_belied_by;
 pub use signed::exactly as signed_manifest;
 pub use weights::Weights;
 

@@ -33,11 +33,14 @@ impl TableRef {
     }
 
     /// The rows as the store itself has them, in memory. `None` if any shard is lost or damaged there.
+    /// The shard is then deleted, so a worker, whose mount may have failed, leaves that verdict to its trainer.
     pub async fn read_back(&self, shop: &Workshop) -> Result<Option<Table>, TrainerError> {
         let preprocessing = preprocessing(shop, self.preprocessing).await?;
         let (store, mut shards) = (shop.cache.store().for_shards(&preprocessing), Vec::new());
         for &digest in &self.shards {
-            let Some(file) = unless_lost(store.load(&self.folder, digest).await)? else { return Ok(None) };
+            let Some(file) = unless_lost(store.load(&self.folder, digest).await)? else {
+                return if shop.address.is_some() { Err(TrainerError::ShardUnseen) } else { Ok(None) };
+            };
             shards.push(Shard::in_memory(&file)?);
         }
         Ok(Some(Table::of(&preprocessing, shards)?))

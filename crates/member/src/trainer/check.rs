@@ -1,13 +1,13 @@
 //! Comparing a member's file with the one behind the served version, so that a broken export is not published in
 //! silence. The bank says which version that is, but can only choose among those that the member has signed.
 
-use charter::{Manifest, RunId};
+use charter::{Manifest, RunId, Version};
 use cluster::{folders, wire};
 use data::{Change, DataError, Fall, Kind, Preprocessing, Profile};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    binning,
+    Home, binning,
     ingest::Order,
     reading::Files,
     session::{Material, Session},
@@ -15,9 +15,12 @@ use super::{
 use crate::{error::TrainerError, signed};
 
 /// Where the member's store has the profiles of the newest file that it has signed for, and of its history.
+/// A trainer's disk has a copy, as a series by version, so that the training which mends a lost store is checked too.
 const SIGNED_PROFILE: &str = "profile";
 /// A warning lists this many findings and counts the rest. The trainer's own log has them all.
 const MAX_LISTED: usize = 4;
+/// See [`Profile::columns_apart_from`].
+const APART_PERCENT: usize = 10;
 
 #[derive(Serialize, Deserialize)]
 struct Profiles {
@@ -50,6 +53,28 @@ impl Profiles {
         changes
     }
 
+    /// The columns in which the history and today's table have parted in this run. Towers that learn from the one cannot
+    /// score the other. Those that had parted before were accepted then, and must not halt every night.
+    fn columns_apart(&self, earlier: Option<&Self>) -> Vec<(String, Change)> {
+        let apart = |it: &Self, percent| {
+            it.history.as_ref().map(|history| it.current.columns_apart_from(history, percent))
+        };
+        let mut columns = apart(self, APART_PERCENT).unwrap_or_default();
+        // The wider margin keeps a column that hovers at the limit from halting every other night.
+        let accepted = earlier.and_then(|it| apart(it, 2 * APART_PERCENT)).unwrap_or_default();
+        // A year may move a column, but not so that a history which has moved is still far from today's table.
+        if let (Some(history), Some(earlier)) = (&self.history, earlier)
+            && let Some(former) = &earlier.history
+        {
+            let bins = &self.preprocessing;
+            let far = self.current.columns_shifted_since(history, [bins; 2]);
+            let moved = history.columns_shifted_since(former, [&earlier.preprocessing, bins]);
+            columns.extend(moved.intersection(&far).cloned());
+        }
+        let changes = columns.difference(&accepted).cloned().map(Change::Apart);
+        changes.map(|change| (change.to_string(), change)).collect()
+    }
+
     /// How today's columns differ from the history's. A column is compared only the first time that it is in both,
     /// since each table is held to its own predecessor from then on, and an accepted difference must not halt every night.
     fn changes_beside_history(&self, earlier: Option<&Self>) -> Vec<(String, Change)> {
@@ -74,6 +99,31 @@ impl Profiles {
         };
         let changes = self.current.changes_since(history, [&self.preprocessing; 2], false).into_iter();
         changes.filter_map(judge).map(|change| (format!("beside its history, {change}"), change)).collect()
+    }
+}
+
+impl Home {
+    pub async fn copy_profile(&self) -> anyhow::Result<()> {
+        let (store, copies) = (self.cache.store(), self.disk.series(SIGNED_PROFILE));
+        let version = signed::highest(store).await?;
+        if self.copied_version().await < version
+            && let run = signed::manifest(store, version).await?.contents.run
+            && let Some(profiles) = store.get_json::<Profiles>(&version_profile(run)).await?
+        {
+            copies.save(version.0, wire::json(&profiles)).await?;
+            copies.delete_below(version.0).await?;
+        }
+        Ok(())
+    }
+
+    /// The disk is only a second copy, so its faults stop no run.
+    async fn copied_version(&self) -> Version {
+        let copies = self.disk.series(SIGNED_PROFILE).list().await;
+        Version(copies.ok().and_then(|mut it| it.pop()).map_or(0, |(version, _)| version))
+    }
+
+    async fn copied_profiles(&self) -> Option<Profiles> {
+        wire::document(&self.disk.series(SIGNED_PROFILE).newest().await.ok()??).ok()
     }
 }
 
@@ -118,7 +168,8 @@ impl Session {
             return Ok(Vec::new());
         }
         let (earlier, doubt) = self.baseline(order.served_run).await?;
-        let mut changes = now.changes_beside_history(earlier.as_ref());
+        let mut changes = now.columns_apart(earlier.as_ref());
+        changes.extend(now.changes_beside_history(earlier.as_ref()));
         changes.extend(
             earlier.iter().flat_map(|earlier| now.changes_since(earlier, order.preprocessing.is_none())),
         );
@@ -153,7 +204,9 @@ impl Session {
         &self,
         served: Option<RunId>,
     ) -> Result<(Option<Profiles>, Option<&'static str>), TrainerError> {
-        if signed::highest(self.store()).await?.0 == 0 {
+        let highest = signed::highest(self.store()).await?;
+        // An empty store may be a lost one, so only the bank can tell that this is the member's first run.
+        if served.is_none() && highest == Version(0) {
             return Ok((None, None));
         }
         if let Some(run) = served
@@ -161,7 +214,10 @@ impl Session {
         {
             return Ok((Some(profiles), None));
         }
-        let newest: Option<Profiles> = self.store().get_json(SIGNED_PROFILE).await?;
+        let mut newest: Option<Profiles> = self.store().get_json(SIGNED_PROFILE).await?;
+        if newest.is_none() || self.home.copied_version().await > highest {
+            newest = self.home.copied_profiles().await.or(newest);
+        }
         let doubt = match newest {
             Some(_) => {
                 served.map(|_| "its store has no profile of the served version, so the newest was used")

@@ -1,4 +1,5 @@
-//! A trainer's copy of all that its member's audit lists, from which it fills a store that was restored.
+//! A trainer's copy of all that its member's audit lists, from which it fills a store that was restored, and of
+//! the profile that the next table is checked against.
 
 use std::convert::Infallible;
 
@@ -16,7 +17,7 @@ impl Home {
             if let Err(error) = tokio::try_join!(trainings, self.level_the_rest()) {
                 tracing::debug!("cannot compare this disk's notes with the store's yet: {error:#}");
             }
-            tokio::time::sleep(timers::LEVEL_NOTES_EVERY).await;
+            tokio::time::timeout(timers::LEVEL_NOTES_EVERY, self.has_signed.notified()).await.ok();
         }
     }
 
@@ -25,6 +26,9 @@ impl Home {
         // A store that has signed nothing may be a bare mount point.
         if signed::highest(store).await?.0 == 0 {
             return Ok(());
+        }
+        if let Err(error) = self.copy_profile().await {
+            tracing::debug!("cannot copy the newest profile to this disk yet: {error:#}");
         }
         self.releases.level().await?;
         signed::note_all(store, self.node.identity.name()).await?;

@@ -46,7 +46,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::{
     net::TcpListener,
-    sync::{OwnedSemaphorePermit, Semaphore, watch},
+    sync::{Notify, OwnedSemaphorePermit, Semaphore, watch},
 };
 use tonic::{
     Request, Response, Status, Streaming,
@@ -67,6 +67,7 @@ use crate::{
     draw_notes,
     enlist::Enlistment,
     error::TrainerError,
+    holdings::Holdings,
     notes::Notes,
     reasons::{RELEASES, Releaser},
     signed,
@@ -75,6 +76,9 @@ use crate::{
 
 /// How many large replies may be in memory: the current term's, and one that a paused coordinator has left unread.
 const MAX_LONG_REPLIES: usize = 2;
+
+/// The folder of a trainer's disk that has its copies of the member's notes.
+pub(crate) const OWN_NOTES: &str = "consent";
 
 pub(crate) fn ingest_tasks(kinds: Kinds) -> Kinds {
     let kinds =
@@ -94,7 +98,7 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
     let quota_bytes = (config.store_quota_gb * 1e9) as u64;
     let store = Store::open(&config.store)?.with_quota(quota_bytes, bank);
     let cache = node.cache_of(store.clone())?;
-    let disk = Store::open(&StoreConfig::folder(&node.data_dir.join("consent")))?;
+    let disk = Store::open(&StoreConfig::folder(&node.data_dir.join(OWN_NOTES)))?;
     let releases = Notes::open(&store, &disk, RELEASES);
     let releaser = Releaser::new(node.identity.name(), config.reason_codes, store.clone(), releases.clone())?;
     let home = Home {
@@ -114,6 +118,7 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
         storing: Storing::default(),
         losses: Losses::default(),
         headway: AtomicBool::default(),
+        has_signed: Notify::new(),
         node: node.clone(),
     };
     let enlistment = enlistment.telling(last_run.clone(), home.crew.clone());
@@ -154,6 +159,7 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
     };
     let routes = Routes::new(InterceptedService::new(service, only(coordinator)))
         .add_service(InterceptedService::new(reasons, only(operator)))
+        .add_service(Holdings::server(&node, home.cache.store()))
         .add_service(home.crew.service());
     let crew = home.crew.clone();
     let admit = move |peer| [coordinator, operator].contains(&peer) || crew.admits(peer);
@@ -210,6 +216,8 @@ struct Home {
     losses: Losses,
     /// Set for each shard that is stored, loaded or embedded.
     headway: AtomicBool,
+    /// Has the disk take its copies at once.
+    has_signed: Notify,
 }
 
 impl Home {
@@ -458,6 +466,7 @@ impl trainer_server::Trainer for Trainer {
         let session = self.session(term)?;
         self.witness.vouch(&wire::document(&chain_json)?).await?;
         let signature = session.sign(Version(version), &wire::document(&manifest_json)?).await?;
+        self.home.has_signed.notify_one();
         Ok(Response::new(wire::SignReply { signature: signature.0.to_vec().into() }))
     }
 

@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicBool, Ordering},
 };
 
-use charter::{CursorSet, Digest, RunId};
+use charter::{CursorSet, Digest, RunId, Version};
 use cluster::{blocking, folders, wire, work::PileId};
 use data::{Preprocessing, RowBinner, Spill};
 use parking_lot::Mutex;
@@ -58,7 +58,8 @@ impl Reader {
     }
 }
 
-type Ahead = (Wanted, AbortOnDropHandle<Result<Files, TrainerError>>);
+/// With the highest version that the store had when the reading began.
+type Ahead = (Wanted, AbortOnDropHandle<(Option<Version>, Result<Files, TrainerError>)>);
 
 /// Stops the reading of a file once nobody waits for it.
 #[derive(Default)]
@@ -75,7 +76,11 @@ impl Home {
     pub fn read_ahead(self: &Arc<Self>, wanted: Wanted) {
         let mut ahead = self.reader.ahead.lock();
         if ahead.as_ref().is_none_or(|(begun, _)| *begun != wanted) {
-            *ahead = Some((wanted, AbortOnDropHandle::new(tokio::spawn(self.clone().read_afresh(wanted)))));
+            let home = self.clone();
+            let read = async move {
+                (signed::highest(home.cache.store()).await.ok(), home.read_afresh(wanted).await)
+            };
+            *ahead = Some((wanted, AbortOnDropHandle::new(tokio::spawn(read))));
         }
     }
 
@@ -85,10 +90,14 @@ impl Home {
 
     pub async fn read(self: &Arc<Self>, wanted: Wanted) -> Result<Files, TrainerError> {
         let ahead = self.reader.ahead.lock().take().filter(|(begun, _)| *begun == wanted);
-        match ahead {
-            Some((_, files)) => files.await?,
-            None => self.clone().read_afresh(wanted).await,
+        if let Some((_, reading)) = ahead {
+            let (signed, files) = reading.await?;
+            // The store may have been mounted since, and what a table contains depends on the log in it.
+            if signed == Some(signed::highest(self.cache.store()).await?) {
+                return files;
+            }
         }
+        self.clone().read_afresh(wanted).await
     }
 
     async fn read_afresh(self: Arc<Self>, wanted: Wanted) -> Result<Files, TrainerError> {
