@@ -123,6 +123,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     let callers = [Role::Gateway, Role::Coordinator].map(|role| node.bank(role));
     let service = embedder_server::EmbedderServer::new(Embedder(home.clone()));
     let routes = Routes::new(service.max_decoding_message_size(wire::MAX_MESSAGE_BYTES));
+    let routes = routes.add_service(crate::holdings::Holdings::server(&node, &home.store));
     let admit = move |peer| callers.contains(&peer);
     let serve = async {
         Ok(net::serve_with_lines(listener, &node.identity, admit, routes, Some(lines), node.stopping.clone())
