@@ -8,7 +8,7 @@ use control::ledger::keys::ReadError;
 use data::DataError;
 use model::WeightsError;
 use tokio::task::JoinError;
-use tonic::Status;
+use tonic::{Code, Status};
 
 /// A message that begins with "it" is about a member, whose name is put in front of it.
 #[derive(Debug, thiserror::Error)]
@@ -95,6 +95,16 @@ pub enum RunError {
          with the same case, spaces and leading zeros, or its TOML file needs an `id_form`"
     )]
     NoRecords(&'static str),
+    #[error(
+        "its trainer's store lacks version {0}, and its other nodes see a later store; check that the store is \
+         mounted on every trainer's machine"
+    )]
+    OtherStore(Version),
+    #[error(
+        "its trainer's store lacks version {0}; check that it is mounted. If it is lost, start one of the member's \
+         embedders, to confirm that"
+    )]
+    StoreInDoubt(Version),
     #[error("it now names other data than this run has pinned")]
     DataChanged,
     #[error("it has sent other {0} than earlier in this run, which no honest trainer does")]
@@ -151,7 +161,17 @@ impl RunError {
             Self::Bundle(error) => matches!(error, BundleError::Store(_)),
             Self::Erasures(error) => error.is::<StoreError>() || error.is::<updates::former::Unconverted>(),
             Self::Call(status) => wire::is_retryable(status),
+            Self::OtherStore(_) | Self::StoreInDoubt(_) => true,
             Self::Store(_) | Self::Ledger(_) | Self::Task(_) | Self::TrainerGone(_) => true,
+            _ => false,
+        }
+    }
+
+    /// Whether this error, which would halt the run, may be that of one trainer's machine.
+    pub fn is_of_one_machine(&self) -> bool {
+        match self {
+            Self::Member { error, .. } => error.is_of_one_machine(),
+            Self::Call(status) => status.code() == Code::NotFound,
             _ => false,
         }
     }

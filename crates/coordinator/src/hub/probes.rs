@@ -21,7 +21,7 @@ use crate::timers;
 pub const PROBE: &str = "probe";
 const PROBE_AMONG_ENTRIES: &str = "overlay/entries/probe";
 static PROBE_BYTES: [u8; 64 << 10] = [0; _];
-const SHORT_REPLY_BYTES: usize = 1 << 10;
+pub const SHORT_REPLY_BYTES: usize = 1 << 10;
 
 /// A client that takes only short replies, since every address in the directory may be called at once.
 pub fn trainer(hub: &Hub, member: MemberId, address: &str) -> Result<TrainerClient<Channel>, net::NetError> {

@@ -41,10 +41,7 @@ impl Attempt<'_> {
             Table::History => ("history-coverage", "its history"),
         };
         let file = |run: RunId| format!("{}/{name}", folders::sealed(run, kind));
-        let (own, served) = (
-            file(self.run),
-            self.leader.record().serving.active.as_ref().map(|it| file(it.manifest.contents.run)),
-        );
+        let (own, served) = (file(self.run), self.served_run_of(member).map(file));
         // It retries by itself, so that the bank's own trouble is not put down to the member.
         let before = self.leader.with_store(|| async {
             store.put(&own, wire::json(&(records, roster))).await?;
@@ -54,6 +51,12 @@ impl Attempt<'_> {
         let is_accepted = self.pinned(|run| run.accepted_changes.contains(member));
         if records == 0 && !is_accepted {
             return Err(RunError::NoRecords(subject));
+        }
+        // The served version may have had no history.
+        if let (Table::Current, Some(_), None) = (table, &served, before) {
+            return Ok(Some(
+                "its share of the roster was not checked, as the bank's store has lost the last count".into(),
+            ));
         }
         let Some((before, fall)) = before.and_then(|it| Some((it.0, Fall::of_part(it, (records, roster))?)))
         else {

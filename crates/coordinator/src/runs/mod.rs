@@ -13,6 +13,7 @@ mod labels;
 mod last_served;
 mod lesson;
 mod member_checks;
+mod mounted;
 mod opening;
 mod pace;
 mod schedule;

@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use charter::{Contents, Digest, LogCursor, MemberId, Version};
+use charter::{Contents, Digest, LogCursor, MemberId, RunId, Version};
 use cluster::{blocking, shards::Cut, wire};
 use commit::{Ingested, Record};
 use data::Roster;
@@ -18,6 +18,7 @@ use super::{
     draws,
     labels::Pinned,
     member_checks::Table,
+    mounted,
     trainers::{Client, TrainerQueues},
 };
 use crate::{error::RunError, leader::Leader};
@@ -86,6 +87,7 @@ impl Attempt<'_> {
             inputs: inputs.iter().map(|&(digest, _)| wire::bytes(digest)).collect(),
         };
         let wire::BeginReply { lacking, signed, draw_note } = trainer.begin(request).await?.into_inner();
+        mounted::require(self.leader, member, Version(signed)).await?;
         let mut pieces = Vec::new();
         for (_, input) in inputs.iter().filter(|&&(digest, _)| lacking.contains(&wire::bytes(digest))) {
             // A shard may be empty.
@@ -121,7 +123,7 @@ impl Attempt<'_> {
             preprocessing: served.map(|served| wire::Earlier::new(served.run, served.preprocessing[at])),
             pinned: known.map(Into::into),
             accept_change: self.pinned(|run| run.accepted_changes.contains(member)),
-            served_run: self.leader.record().serving.active.as_ref().map(|it| it.manifest.contents.run.0),
+            served_run: self.served_run_of(member).map(|run| run.0),
             floor: announced.floor(self.charter().name(member)).to_bytes().into(),
             tags: wire::bytes(tags),
             lives: inputs.lives.map(wire::bytes).unwrap_or_default(),
@@ -163,6 +165,13 @@ impl Attempt<'_> {
         };
         self.leader.update(pin).await;
         Ok(())
+    }
+
+    /// The run that sealed the served version, unless this member was admitted since.
+    pub fn served_run_of(&self, member: MemberId) -> Option<RunId> {
+        let record = self.leader.record();
+        let served = &record.serving.active.as_ref()?.manifest.contents;
+        served.place(self.charter().name(member)).map(|_| served.run)
     }
 
     /// No member may hear of the noisy labels before this has returned.

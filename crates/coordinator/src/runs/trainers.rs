@@ -1,6 +1,12 @@
 //! Choosing one trainer of each member for a term, and noticing when it falls silent.
 
-use std::{collections::BTreeMap, convert::Infallible, mem, pin::pin, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    mem,
+    pin::pin,
+    time::Duration,
+};
 
 use charter::{MAX_MEMBERS, MemberId, MemberSet, Role};
 use cluster::{
@@ -155,7 +161,7 @@ impl<'a> Trainers<'a> {
         open: &impl AsyncFn(MemberId, Client) -> Result<(), RunError>,
     ) -> RunError {
         let (leader, member, mut pause) = (self.leader, queue.member, None::<Hold>);
-        let mut failures = 0;
+        let (mut failures, mut refusers) = (0, BTreeSet::new());
         loop {
             let mut silent = None;
             let on_silence = || {
@@ -186,7 +192,11 @@ impl<'a> Trainers<'a> {
                 gone = self.watch_one(member, client.clone()) => gone,
             };
             let error = RunError::of(member, error);
-            if !error.is_retryable() {
+            // Each trainer gets one try at finding the table. One that is asked again has no standby that answers.
+            let may_pass_on = error.is_of_one_machine()
+                && refusers.insert(queue.addresses[0].clone())
+                && queue.addresses.iter().any(|address| !refusers.contains(address));
+            if !error.is_retryable() && !may_pass_on {
                 return error;
             }
             self.seated.send_modify(|seated| _ = seated.remove(&member));

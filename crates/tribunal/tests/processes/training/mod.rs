@@ -29,4 +29,6 @@ mod stalls;
 mod takeovers;
 mod trap;
 mod trial;
+mod units;
+mod unmounted;
 mod workers;

@@ -1,0 +1,15 @@
+# W1. A trainer on an empty store signed a version, and skipped the check of its data
+
+**Found by** a tester (a model) of training.
+
+**How it showed.** One trainer restarted before its store was mounted. A shuffled table was then published with no warning, and about 650 of 3,933 actions changed. With the store mounted again, the served version's towers were not in it. The check was also skipped in the training that mends a lost store.
+
+**Cause.** The trainer took any folder for the store, and a store with no signatures for a new member's.
+
+**Fix.** If a trainer's store lacks the version that its member signed for the served one, the coordinator asks the member's other trainers and its embedders what their stores have. The trainer is seated only if one of them answers, and none has more. Otherwise its standby is tried, or the run pauses and says why. A table that was read ahead is read again if the store has changed meanwhile.
+The bank now names the served run only to the members that are in it, so a trainer knows when it should have a profile. Each trainer keeps the newest on its disk, and warns if that is lost too. The bank warns likewise if it has lost a member's count of records.
+
+**Test.** The first three in `training/unmounted.rs`.
+
+**Cost.** A new call, `Holdings.Signed`, made only when a store lacks the served version. The training after a loss needs one more of that member's nodes to be up, if any is listed. A trainer's disk holds the binned cells of 1,024 customers between runs.
+Before the first version, or with the store unmounted at all of a member's nodes, nothing can tell a bare mount point from the store.

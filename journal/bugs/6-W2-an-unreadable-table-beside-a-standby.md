@@ -1,0 +1,17 @@
+# W2. One trainer's unreadable table halted every run
+
+**Found by** a tester (a model) of training.
+
+**How it showed.** With the first trainer's folder of data empty, every run halted, though its standby could read the table.
+
+**Cause.** An absent or unreadable table counted as bad input, which no other trainer could do better with.
+
+**Fix.** The trainer sends such an error as `NOT_FOUND`. The coordinator then gives each of the member's trainers one try before it halts the run.
+
+**What failed.** The first try marked the error in the status's details, which our channels strip from every reply.
+
+**Test.** `a_trainer_without_its_table_gives_way_and_the_run_halts_only_if_none_has_it`.
+
+**Still open.** A leading coordinator without its table halts the run too. It would have to give up the lead, and the coordinators would have to agree on when all have tried. `a_leading_coordinator_without_its_table_gives_way` shows it.
+
+**Cost.** A table that is missing everywhere halts the run a moment later.
