@@ -16,6 +16,7 @@ mod expiry;
 mod fetch;
 pub mod former;
 mod index;
+mod intact;
 mod journal;
 mod log;
 mod numbering;
@@ -42,6 +43,7 @@ pub use self::{
     expiry::{expire, expired_below},
     fetch::Fetched,
     index::{Index, Known, LoggedRow, Step, StepKind, WriteOff},
+    intact::is_intact,
     log::{Looked, Settings, UpdateLog},
     numbering::EPOCH_UNIX_US,
     submission::{Appended, Submission},

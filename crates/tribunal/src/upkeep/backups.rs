@@ -55,10 +55,11 @@ pub struct Restore {
 impl Backup {
     pub async fn run(self) -> anyhow::Result<()> {
         let folder = absolute(&self.out)?;
+        super::mounted::require(&self.of.member, node_files(&absolute(&self.of.dir)?)?).await?;
         let backup = backup::Backup::begin(&self.of.open()?, &self.of.member, &folder).await?;
         let bar = progress_bar().with_message("copying");
         bar.set_length(backup.bytes());
-        let copied = backup.finish(move |bytes| bar.inc(bytes)).await?;
+        let copied = backup.checking(updates::is_intact).finish(move |bytes| bar.inc(bytes)).await?;
         self.of.print("Saved", &copied)
     }
 }
@@ -70,7 +71,7 @@ impl Restore {
             backup::Restore::begin(&self.to.open()?, &self.to.member, &folder, self.snapshot).await?;
         let bar = progress_bar().with_message("copying");
         bar.set_length(restore.bytes());
-        let copied = restore.finish(move |bytes| bar.inc(bytes)).await?;
+        let copied = restore.checking(updates::is_intact).finish(move |bytes| bar.inc(bytes)).await?;
         self.to.print("Restored", &copied)
     }
 }

@@ -5,6 +5,7 @@ mod charters;
 mod doctor;
 mod keys;
 mod logs;
+mod mounted;
 mod node;
 mod relay;
 

@@ -3,7 +3,10 @@
 use std::fs;
 
 use client::Status;
-use cluster::store::{Store, StoreConfig};
+use cluster::store::{
+    Store, StoreConfig,
+    backup::{Backup, Restore},
+};
 use local::Records;
 use serde_json::Value;
 
@@ -70,4 +73,75 @@ async fn backups_of_running_stores_bring_back_a_consortium_that_has_lost_everyth
             .all(|(then, now)| (then.version, &then.panels) == (now.version, &now.panels))
     );
     assert_eq!(it.train().await.version.0, 2);
+}
+
+#[tokio::test]
+async fn not_even_a_first_backup_is_made_of_a_bare_mount_point() {
+    let it = Consortium::without_standbys().await;
+    let backups = tempfile::tempdir().unwrap();
+    let back_up =
+        |member, out| it.command(&["backup", "--member", member, "--out", text(&backups.path().join(out))]);
+    eventually("a store with no version yet is backed up", async || {
+        back_up("bank", "early").await.status.success()
+    })
+    .await;
+    it.train().await;
+    for member in ["bank", "payroll"] {
+        let disk = it.nodes(&format!("{member}-trainer")).remove(0).data_dir;
+        eventually("a disk knows of the version", async || disk.join("consent/signatures").exists()).await;
+        let store = it.cluster.store(member);
+        fs::rename(&store, store.with_extension("volume")).unwrap();
+        Store::open(&StoreConfig::folder(&store)).unwrap().put("conduct/today", "{}".into()).await.unwrap();
+        assert_fails_naming(back_up(member, member).await, &["is it mounted?"]);
+    }
+}
+
+/// Neither is named by the digest of its bytes.
+#[tokio::test]
+async fn a_damaged_batch_or_shard_is_not_backed_up_as_sound_nor_restored_over_a_sound_one() {
+    let it = Consortium::without_standbys().await;
+    it.train().await;
+    let (file, customer) = (it.cluster.dir.join("changed.parquet"), it.world.customer(0));
+    let rows = Records::read(&it.file("bank")).unwrap().borrowed([(customer, customer)].into_iter());
+    rows.unwrap().write(&file).unwrap();
+    success(it.command(&["update", "--member", "bank", text(&file)]).await);
+    it.kill("").await;
+    for folder in ["updates/log", "sealed/1/table"] {
+        let out = tempfile::tempdir().unwrap();
+        let file = fs::read_dir(it.cluster.store("bank").join(folder)).unwrap().flatten().map(|it| it.path());
+        let file = file.max_by_key(|it| it.metadata().unwrap().len()).unwrap();
+        let sound = fs::read(&file).unwrap();
+        let mut damaged = sound.clone();
+        *damaged.last_mut().unwrap() ^= 1;
+        fs::write(&file, damaged).unwrap();
+        let back_up = || it.command(&["backup", "--member", "bank", "--out", text(out.path())]);
+        assert_fails_naming(back_up().await, &["damaged", folder]);
+        fs::write(&file, &sound).unwrap();
+        success(it.command(&["restore", "--member", "bank", text(out.path())]).await);
+        assert!(fs::read(&file).unwrap() == sound, "{folder} is damaged again");
+        success(back_up().await);
+    }
+}
+
+#[tokio::test]
+async fn nothing_that_a_former_release_stored_is_taken_for_damage() {
+    for release in ["1.0.0", "4.0.0"] {
+        let folder = tempfile::tempdir().unwrap();
+        let (root, fixture) =
+            (folder.path(), format!("{}/tests/upgrade/{release}.tar.xz", env!("CARGO_MANIFEST_DIR")));
+        success(
+            std::process::Command::new("tar").args(["-xJf", &fixture, "-C", text(root)]).output().unwrap(),
+        );
+        for member in MEMBERS {
+            let open =
+                |place: &str| Store::open(&StoreConfig::folder(&root.join(place).join(member))).unwrap();
+            let (store, restored, out) =
+                (open("cluster/stores"), open("restored"), root.join("backups").join(member));
+            let backup = Backup::begin(&store, member, &out).await.unwrap();
+            backup.checking(updates::is_intact).finish(|_| ()).await.unwrap();
+            let restore = Restore::begin(&restored, member, &out, None).await.unwrap();
+            restore.checking(updates::is_intact).finish(|_| ()).await.unwrap();
+            assert_eq!(restored.list("").await.unwrap(), store.list("").await.unwrap());
+        }
+    }
 }
