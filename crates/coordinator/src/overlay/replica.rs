@@ -142,13 +142,14 @@ impl Replica {
     /// A run lists the alerts of those whom its roster lacks, but more are raised until its version takes over. Those of
     /// customers who have no place in it by then would be forgotten with the track of the version before.
     async fn pass_on_late_alerts(&mut self, record: &Record, head: &Head) {
-        let Some((active, before)) = record.serving.active.as_ref().zip(record.serving.past.last()) else {
-            return;
-        };
-        let Some(mut earlier) = self.loaded.remove(&before.version) else { return };
+        let Some(active) = &record.serving.active else { return };
+        // The record names no version before, if the charter keeps none.
+        let followed = self.loaded.range(..active.version).next_back().map(|(&version, _)| version);
+        let Some(before) = record.serving.past.last().map(|it| it.version).or(followed) else { return };
+        let Some(mut earlier) = self.loaded.remove(&before) else { return };
         let Some(heir) = self.loaded.get(&active.version).map(|it| it.track.clone()) else { return };
         // If its last entries cannot be read, it still knows of the alerts before them.
-        earlier.catch_up(head, &self.peak_files[&before.version]).await.ok();
+        earlier.catch_up(head, &self.peak_files[&before]).await.ok();
         let file = self.peak_files[&active.version].clone();
         blocking(move || file.owe(heir.replays_off_the_roster(&earlier.track))).await;
     }

@@ -198,7 +198,16 @@ async fn a_replay_outlasts_undoing_that_rollback() {
 
 #[tokio::test]
 async fn a_replay_that_comes_after_the_candidate_was_examined_waits_too() {
-    let scene = Scene::new(&["gates.approval = true"]).await;
+    leap_while_a_candidate_waits("keep_versions = 3").await;
+}
+
+#[tokio::test]
+async fn so_it_does_if_no_past_version_is_kept() {
+    leap_while_a_candidate_waits("keep_versions = 0").await;
+}
+
+async fn leap_while_a_candidate_waits(term: &str) {
+    let scene = Scene::new(&["gates.approval = true", term]).await;
     let run = scene.consortium.order("refresh").await;
     scene.add(scene.absent).await;
     scene.leap(scene.absent).await;
