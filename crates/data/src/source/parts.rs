@@ -21,7 +21,7 @@ use super::{
     find_columns,
     header::CsvLayout,
     parquet::Footer,
-    storage::{Entry, Storage, Window},
+    storage::{Entry, HUDI_FOLDER, Storage, Window},
     world::Recipe,
 };
 use crate::Problem;
@@ -55,7 +55,7 @@ pub(super) fn list(storage: &dyn Storage) -> Result<Vec<Entry>, Problem> {
         return Err(Problem::Foreign("a Delta or Iceberg table", "export it as plain Parquet"));
     }
     // Hudi does too, and may keep the newest rows in hidden logs.
-    if has(".hoodie") {
+    if has(HUDI_FOLDER) {
         return Err(Problem::Foreign("a Hudi table", "export it as plain Parquet"));
     }
     let is_hidden = |name: &str| name.starts_with('.') || (name.starts_with('_') && !name.contains('='));

@@ -69,6 +69,9 @@ pub(super) fn at(path: &Path) -> Result<Arc<dyn Storage>, Problem> {
     }
 }
 
+/// The one hidden name that is listed, since it shows that the other files are no plain table.
+pub(super) const HUDI_FOLDER: &str = ".hoodie";
+
 /// It stays open, so a replacement that is renamed over it is not seen.
 struct OpenFile {
     file: File,
@@ -98,7 +101,7 @@ impl Folder {
         }
         for entry in fs::read_dir(self.0.join(within))? {
             let entry = entry?;
-            if entry.file_name().as_encoded_bytes().starts_with(b".") {
+            if entry.file_name().as_encoded_bytes().starts_with(b".") && entry.file_name() != HUDI_FOLDER {
                 continue;
             }
             let (name, file) = (within.join(entry.file_name()), fs::metadata(entry.path())?);
