@@ -12,4 +12,4 @@ Clocks still order two changes that a restore has hidden from each other. `no_cl
 
 **Test.** `a_fast_clock_passes_no_row_that_was_acknowledged_before_an_erasure`, and the planted flaw `AfterByClock`.
 
-**Cost.** A row for an erased customer is withheld, and must be sent again, if its member had yet to hear of the erasure. That takes a member that is cut off, or no coordinator, or a row that is sent before `erase` returns.
+**Cost.** A row for an erased customer is withheld, and must be sent again, if its member had yet to hear of the erasure. That takes a member that is cut off or has just started, or no coordinator, or a row that is sent before `erase` returns. So is a repaired row, if the member's copy of the erasure was lost with it.

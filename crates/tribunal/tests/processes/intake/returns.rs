@@ -196,8 +196,12 @@ async fn a_repair_that_gives_each_rows_position_leaves_the_erased_ones_ended() {
         assert_eq!(consortium.payrolls_part(ended).await, nulls, "an erased row is back");
         assert_eq!(consortium.payrolls_reasons(ended, &[]).await["no_record"], true);
         assert!(consortium.lacks(ended, &[], true).await);
-        assert_eq!(consortium.payrolls_part(later).await, consortium.payrolls_part(risky).await);
+        // Payroll has lost its copy of the erasure too, so only the clocks say that the row came after it.
+        assert!(consortium.is_withheld_by("payroll", later).await);
     }
+    consortium.update_with("payroll", later, risky).await;
+    assert!(consortium.lacks(later, &[], true).await);
+    assert_eq!(consortium.payrolls_part(later).await, consortium.payrolls_part(risky).await);
 }
 
 /// U94.

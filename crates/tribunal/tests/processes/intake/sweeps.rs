@@ -20,6 +20,15 @@ impl Consortium {
         log.index().history(&customer.key()).iter().any(|row| !row.is_thinned)
     }
 
+    /// Until then, a row that payroll sends for this customer is withheld.
+    pub(super) async fn until_payroll_has_the_erasures_of(&self, customer: CustomerId) {
+        let life_at = async |member| {
+            let log = LogView::read(&self.store_of(member), &LogCursor::EMPTY).await.unwrap();
+            log.index().register().life(&customer.key())
+        };
+        eventually("payroll has heard", async || life_at("payroll").await == life_at("bank").await).await;
+    }
+
     /// Writes the member's table again, with the donor's row for the first customer of each pair.
     pub(super) fn export(&self, member: &str, changed: &[(CustomerId, CustomerId)]) {
         let (file, table) = (self.file(member), Records::read(&self.file(member)).unwrap());

@@ -1,6 +1,7 @@
 //! What a gateway does without the bank's embedders, and what it remembers for a member whose store goes back.
 
 use client::Status;
+use lab::campaign::disk::{self, Damage};
 
 use super::*;
 
@@ -59,17 +60,21 @@ async fn the_loss_of_an_update_that_was_taken_while_the_bank_was_away_is_reporte
     consortium.train().await;
     let [customer, donor] = consortium.customers().as_chunks().0[0];
     consortium.update_with("payroll", donor, donor).await;
-    lab::campaign::disk::snapshot(&consortium.cluster.store("payroll").join("updates")).unwrap();
+    let updates = consortium.cluster.store("payroll").join("updates");
+    disk::snapshot(&updates).unwrap();
     let (intake, rows) = (consortium.intake("payroll"), consortium.lent("payroll", &[(customer, donor)]));
     for role in ["coordinator", "gateway"] {
         consortium.kill(role).await;
     }
     intake.update("lost", rows).await.unwrap();
 
-    consortium.put_back("payroll", false).await;
-    for role in ["coordinator", "gateway"] {
+    consortium.kill("payroll-embedder").await;
+    Damage::Old.befall(&updates).unwrap();
+    consortium.lose_journals("payroll");
+    for role in ["payroll-embedder", "coordinator", "gateway"] {
         consortium.start(role);
     }
+    consortium.ready("payroll-embedder").await;
     consortium.until_the_gateways_have_heard("payroll-embedder").await;
     assert!(intake.lost().await.unwrap().is_some(), "open bug K6: an acknowledged update is gone in silence");
 }

@@ -81,7 +81,7 @@ async fn a_row_that_is_sent_after_an_erasure_waits_for_its_customer() {
 }
 
 #[tokio::test]
-async fn a_row_that_is_collected_together_with_an_earlier_erasure_waits_for_its_customer() {
+async fn a_row_whose_member_had_not_heard_of_an_earlier_erasure_is_withheld_until_it_is_sent_again() {
     let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
     consortium.train().await;
     let [donor, _] = consortium.opposites().await;
@@ -98,6 +98,9 @@ async fn a_row_that_is_collected_together_with_an_earlier_erasure_waits_for_its_
     consortium.start("coordinator");
     payroll.served(position).await.unwrap();
     consortium.signal("bank-embedder", Signal::CONT);
+    consortium.update_with("bank", returning, donor).await;
+    assert!(consortium.is_withheld_by("payroll", returning).await, "only the clocks say which came first");
+    consortium.update_with("payroll", returning, donor).await;
     assert_only_the_first_keeps_its_row(&consortium, [returning, gone], donor).await;
 }
 
