@@ -367,6 +367,7 @@ impl Consortium {
 
     async fn only_the_leap_after_an_erasure_counts(&self, [erased, returned, _]: [CustomerId; 3]) {
         self.ready("payroll-embedder").await;
+        self.until_payroll_has_the_erasures_of(erased).await;
         self.update_with("payroll", erased, erased).await;
         for _ in 0..2 {
             let has_answered = async |it| self.ask_each(it).await[0].missing.is_empty();
