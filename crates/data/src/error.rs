@@ -70,7 +70,9 @@ pub enum Problem {
     #[error("is in S3, and only a file on this machine will do here; copy it")]
     NotLocal,
     #[error("{0}; correct it, after the example in docs/tables.md")]
-    BadDescription(String),
+    BadDescription(&'static str),
+    #[error("line {line}: {words}; correct it, after the example in docs/tables.md")]
+    NotToml { line: usize, words: String },
     #[error(
         "its description gives a time as `contains_updates`, and no clock can tell which updates a table has; give \
          the position of the last one, as `update --json` prints it, or remove the line"
@@ -248,6 +250,20 @@ pub enum Problem {
 }
 
 impl Problem {
+    /// The part of its text that only the table's owner may see. A server or a parser may quote credentials, a header
+    /// that has lost its line break has cells among its names, and a nested type shows its keys.
+    pub fn private_words(&mut self) -> Option<&mut String> {
+        match self {
+            Self::Within { problem, .. } => problem.private_words(),
+            Self::Unreachable(words)
+            | Self::Refused(words)
+            | Self::NotToml { words, .. }
+            | Self::DuplicateColumn(words) => Some(words),
+            Self::Unsupported { found, .. } if found.contains('"') => Some(found),
+            _ => None,
+        }
+    }
+
     /// Whether it is a fault of the place where the table is kept, and not of the table.
     pub fn may_pass(&self) -> bool {
         matches!(self, Self::Unreachable(_) | Self::Hung(_))

@@ -131,13 +131,12 @@ impl TrainerError {
 }
 
 impl From<DataError> for TrainerError {
-    /// A server's words stay in the member's log, since they may quote credentials, or a partition's values.
     fn from(mut error: DataError) -> Self {
-        if let DataError::File { problem: Problem::Unreachable(words) | Problem::Refused(words), .. } =
-            &mut error
+        if let DataError::File { problem, .. } = &mut error
+            && let Some(words) = problem.private_words()
         {
             tracing::warn!("cannot read the table: {words}");
-            *words = "its trainer has logged why".into();
+            *words = "(its trainer has logged this)".into();
         }
         Self::Data(error)
     }

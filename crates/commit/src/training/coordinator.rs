@@ -99,6 +99,13 @@ impl<H: TrainableHeads> Coordinator<H> {
         }
     }
 
+    /// Has everyone delete the checkpoints that no commit needs. A term begins with this too, since a backup holds
+    /// deletions up, and the store that those have filled has no room for another commit.
+    pub fn tidy(&self) -> Vec<CoordinatorAction> {
+        let news = self.members().map(|member| CoordinatorAction::Send(member, self.news()));
+        [CoordinatorAction::Discard { below: self.floor() }].into_iter().chain(news).collect()
+    }
+
     pub fn step(&self) -> Step {
         self.step
     }
@@ -210,8 +217,7 @@ impl<H: TrainableHeads> Coordinator<H> {
             }
             self.groups.pop_first();
             self.settled = stored.step;
-            actions.push(CoordinatorAction::Discard { below: self.floor() });
-            actions.extend(self.members().map(|member| CoordinatorAction::Send(member, self.news())));
+            actions.extend(self.tidy());
         }
         Ok(())
     }

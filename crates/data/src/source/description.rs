@@ -136,7 +136,7 @@ impl Description {
             return Ok(Self { source: path.into(), ..Self::default() });
         }
         let text = fs::read_to_string(path).map_err(|cause| Problem::from(cause).at(path))?;
-        let mut description = Self::parse(&text).map_err(|fault| Problem::BadDescription(fault).at(path))?;
+        let mut description = Self::parse(&text).map_err(|problem| problem.at(path))?;
         let source = description.bucket().is_none().then_some(&mut description.source);
         for relative in [source, description.s3.credentials.as_mut(), description.s3.authority.as_mut()] {
             relative.into_iter().for_each(|relative| *relative = path.with_file_name("").join(&relative));
@@ -144,10 +144,10 @@ impl Description {
         Ok(description)
     }
 
-    fn parse(text: &str) -> Result<Self, String> {
+    fn parse(text: &str) -> Result<Self, Problem> {
         let mut description: Self = toml::from_str(text).map_err(|error| {
             let before = text.get(..error.span().unwrap_or_default().start).unwrap_or_default();
-            format!("line {}: {}", before.matches('\n').count() + 1, error.message().trim_end())
+            Problem::NotToml { line: before.matches('\n').count() + 1, words: error.message().trim_end().into() }
         })?;
         // It is no feature anyway, and to ignore it would take deleted rows for live ones.
         description.ignore.retain(|column| !marks_deletions(column));
@@ -178,7 +178,7 @@ impl Description {
         } else {
             return Ok(description.clone());
         };
-        Err(fault.into())
+        Err(Problem::BadDescription(fault))
     }
 
     /// `bucket/prefix`, if the source is in S3.

@@ -125,7 +125,7 @@ async fn a_damaged_batch_or_shard_is_not_backed_up_as_sound_nor_restored_over_a_
 
 #[tokio::test]
 async fn nothing_that_a_former_release_stored_is_taken_for_damage() {
-    for release in ["1.0.0", "4.0.0"] {
+    for release in ["1.0.0", "4.0.0", "5.0.0"] {
         let folder = tempfile::tempdir().unwrap();
         let (root, fixture) =
             (folder.path(), format!("{}/tests/upgrade/{release}.tar.xz", env!("CARGO_MANIFEST_DIR")));

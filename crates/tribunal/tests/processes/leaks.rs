@@ -118,6 +118,25 @@ async fn lowering_the_daily_limit_takes_back_no_code_that_was_released() {
     assert!(consortium.json::<Value>(&write).await == written);
 }
 
+#[tokio::test]
+async fn a_slip_in_a_members_files_shows_the_bank_no_secret_and_no_cell() {
+    const PRIVATE: &str = "in-debt-collection";
+    let world = synth::Settings { members: 3, customers: 1000, features: 9, ..small_world() };
+    let consortium = Consortium::under(world, &TERMS).await;
+    let [description, table] = ["telecom.toml", "rows.csv"].map(|it| consortium.settings.data.join(it));
+    // The header has lost its line break.
+    fs::write(table, format!("customer_id,was,is1,{PRIVATE},{PRIVATE}\n2,good,good\n")).unwrap();
+    let with_a_password = format!("s3 = {{ endpoints = 'http://export:{PRIVATE}@127.0.0.1:1' }}");
+    for (line, cause) in [(&*with_a_password, "line 2"), ("", "more than one column")] {
+        fs::write(&description, format!("source = 'rows.csv'\n{line}")).unwrap();
+        assert_fails_naming(consortium.command(&["train"]).await, &["telecom", cause]);
+        let told = consortium.status().await.training.reason.unwrap();
+        assert!(!told.contains(PRIVATE), "{told}");
+    }
+    assert!(consortium.nodes("bank-").iter().all(|node| !node.log().contains(PRIVATE)));
+    assert!(consortium.nodes("telecom-trainer")[0].log().contains(PRIVATE));
+}
+
 /// It says nothing, and counts its callers.
 fn silent_listener() -> (TcpListener, String) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use cluster::store::{Store, StoreConfig};
 use control::operator::State;
 use lab::proxy::Call;
 use tokio::time::sleep;
 
 use super::{damage::*, trap::Trap, trial::*};
-use crate::support::success;
+use crate::support::{eventually, success};
 
 #[tokio::test]
 async fn disks_and_stores_come_back_empty_old_or_corrupt() {
@@ -52,6 +53,24 @@ async fn a_recomputation_survives_a_crash() {
         trial.crash(TRAINING_NODES).await;
     }
     trial.revive(TRAINING_NODES).await;
+    trial.finish(train).await;
+}
+
+/// A store that they have filled has no room for the next commit, so they must go before that.
+#[tokio::test]
+async fn the_checkpoints_that_a_backup_has_held_are_deleted_when_a_term_opens() {
+    let mut trial = Trial::up().await;
+    let train = trial.order_until(10).await;
+    let store = Store::open(&StoreConfig::folder(&trial.store("insurer"))).unwrap();
+    let checkpoints = async || store.list("scratch/1/towers").await.unwrap().len();
+    let hold = store.hold().await.unwrap();
+    trial.advance_to(100).await;
+    assert!(checkpoints().await >= 9);
+    trial.crash(TRAINING_NODES).await;
+    hold.release().await.unwrap();
+    trial.revive(TRAINING_NODES).await;
+    eventually("only those of the ledger's commits are left", async || checkpoints().await <= 4).await;
+    assert_eq!(trial.record().await.runs[0].committed_step().0, 100);
     trial.finish(train).await;
 }
 
