@@ -10,12 +10,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::segment::End;
 
-/// A stream's copies, which are fixed when it begins. A set of them is a bit for each seat.
+/// A stream's copies, which are fixed when it begins. Each is on a disk of its own. A set of them is a bit for each seat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Copies {
     pub seats: u32,
-    /// Those at another site than the gateway's, if an answer needs both sites.
+    /// Those at another site than the gateway's, unless all are.
     pub far: u32,
+    /// The gateway has a site, so an answer that lacks a disk on each of two needs the store, which outlasts either.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub store_stands_in: bool,
 }
 
 /// One copy of a stream. The gateway's own disk has seat 0, unless it has none.
@@ -69,27 +72,21 @@ pub enum Testimony {
 impl Copies {
     pub const MAX_SEATS: u32 = u32::BITS - 1;
 
-    /// Whether an answer may leave once these have its decision.
-    pub fn suffice(self, holders: u32) -> bool {
-        match self.far {
-            0 => holders.count_ones() >= 2,
-            far => holders & far != 0 && holders & !far != 0,
-        }
+    /// Whether an answer may leave once these have its decision. This is the only rule for that: two disks, and if
+    /// the bank has two sites, a copy that outlasts each.
+    pub fn suffice(self, holders: u32, is_in_store: bool) -> bool {
+        let span_sites = holders & self.far != 0 && holders & !self.far != 0;
+        let one_site_will_do = if self.store_stands_in { is_in_store } else { self.far == 0 };
+        holders.count_ones() >= 2 && (span_sites || one_site_will_do)
     }
 
-    pub fn needing_both_sites(self, needs_both: bool) -> Self {
-        Self { far: if needs_both { self.far } else { 0 }, ..self }
+    /// Whether these suffice with the store, and not without it.
+    pub fn need_the_store(self, holders: u32) -> bool {
+        self.suffice(holders, true) && !self.suffice(holders, false)
     }
 
     pub fn all(self) -> u32 {
         (1 << self.seats.min(Self::MAX_SEATS)) - 1
-    }
-}
-
-impl Seat {
-    /// A copy whose stream makes do with one site cannot close it with the help of its own site alone.
-    pub fn confirmed(self, needs_both_sites: bool) -> Standing {
-        Standing::Confirmed(Self { of: self.of.needing_both_sites(needs_both_sites), ..self })
     }
 }
 
@@ -115,25 +112,36 @@ impl Closing {
 
     /// The record that says where a stream ended, if `all` of its records prove that. It takes a copy that cannot
     /// have missed anything, or so many whole ones that the rest could not have released an answer by themselves.
-    /// Records that count fewer decisions than were `logged` have missed some, whatever they say.
-    pub fn proven(all: &[Self], logged: u64) -> Option<Self> {
+    /// Records that count fewer decisions than were `logged` have missed some, whatever they say. `stored` is the number
+    /// after the last in the store's files.
+    pub fn proven(all: &[Self], logged: u64, stored: u64) -> Option<Self> {
         let longest = *all.iter().max_by_key(|it| (it.decisions, !it.recovered, it.last.is_some()))?;
         let needs_no_other = |it: &Self| it.former_seat.is_none() && it.copy.is_none();
         let at_least =
             all.iter().filter(|it| it.copy.is_some()).map(|it| it.decisions).fold(logged, u64::max);
-        let is_proven = all.iter().any(|it| needs_no_other(it) && it.decisions >= at_least)
-            || Self::enough_are_whole(all, logged)
-            || Self::every_former_seat_is_heard(all);
-        is_proven.then_some(longest)
+        match Self::end_by_whole_copies(all, stored).filter(|&end| end >= logged) {
+            Some(decisions) if decisions > longest.decisions && longest.recovered => {
+                Some(Self { decisions, last: None, ..longest })
+            }
+            Some(_) => Some(longest),
+            None => (all.iter().any(|it| needs_no_other(it) && it.decisions >= at_least)
+                || Self::every_former_seat_is_heard(all))
+            .then_some(longest),
+        }
     }
 
-    fn enough_are_whole(all: &[Self], logged: u64) -> bool {
-        let mut whole = all.iter().filter_map(|it| match it.copy? {
+    /// Where the store stands in, it has whatever the rest released with its help, and so has a say.
+    fn end_by_whole_copies(all: &[Self], stored: u64) -> Option<u64> {
+        let whole = all.iter().filter_map(|it| match it.copy? {
             Testimony::Whole(seat) => Some((seat, it.decisions)),
             Testimony::Partial => None,
         });
         let heard = whole.clone().fold(0, |heard, (seat, _)| heard | 1u32.unbounded_shl(seat.number));
-        whole.any(|(Seat { of, .. }, decisions)| decisions >= logged && !of.suffice(of.all() & !heard))
+        let end = |(Seat { of, .. }, decisions): (Seat, u64)| {
+            let end = if of.store_stands_in { decisions.max(stored) } else { decisions };
+            (!of.suffice(of.all() & !heard, false)).then_some(end)
+        };
+        whole.filter_map(end).max()
     }
 
     fn every_former_seat_is_heard(all: &[Self]) -> bool {
@@ -151,4 +159,12 @@ impl Closing {
             (seat, Some(copy)) => Digest::of_json(&(statement, seat, copy)),
         }
     }
+}
+
+/// Segments hold a seat by position, and closing records are signed as JSON.
+#[test]
+fn copies_from_before_the_store_stood_in_are_read_and_signed_as_they_were() {
+    let copies: Copies = rmp_serde::from_slice(&rmp_serde::to_vec(&(3, 4)).unwrap()).unwrap();
+    assert_eq!(serde_json::to_string(&copies).unwrap(), r#"{"seats":3,"far":4}"#);
+    assert_eq!([0b011, 0b101].map(|holders| copies.suffice(holders, true)), [false, true]);
 }

@@ -157,10 +157,7 @@ impl Converter {
         // After a failure the listing stays empty, so that a silent store costs a round only one wait.
         let names = match round.stored.replace(Vec::new()) {
             Some(names) => names,
-            None => {
-                let folder = format!("{}/{stream}", file::folder(stream.day));
-                timeout(LIST_TIMEOUT, store.list(&folder)).await.ok()?.ok()?
-            }
+            None => timeout(LIST_TIMEOUT, store.list(&file::stream_folder(stream))).await.ok()?.ok()?,
         };
         let mut found = None;
         if let Some(name) = names.iter().find(|name| file::numbers(name) == Some(*first..end)).cloned() {

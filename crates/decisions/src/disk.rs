@@ -1,21 +1,31 @@
-//! How much of a node's disk the log may take.
+//! Which disk a node's part of the log is on, and how much of it the log may take.
 
 use std::{
-    fs, io,
+    fs,
+    io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
     thread,
     time::Duration,
 };
 
-use crate::appender::Appender;
+use charter::Digest;
+use tempfile::NamedTempFile;
+
+use crate::{appender::Appender, segment::Identity};
 
 /// A mirror leaves this much for the rest of its embedder, or a twentieth of a smaller disk.
 const RESERVED_BYTES: u64 = 256 << 20;
 /// A node begins no segment while it holds this much in others. Its copies then go no faster than it converts them.
 const MAX_SEGMENT_BYTES: u64 = 2 << 30;
 const ROOM_POLL: Duration = Duration::from_millis(50);
+/// A file of random bytes in a node's `data_dir`.
+const NAME_FILE: &str = "disk-name";
+
+/// The same for every line that leads to one `data_dir`, under whichever address and in whichever process.
+pub type DiskName = u64;
 
 /// Where a node keeps all its segments.
+#[derive(Clone)]
 pub struct Disk {
     root: PathBuf,
     keeps_a_reserve: bool,
@@ -35,6 +45,23 @@ impl Disk {
         cluster::durable::make_folder(folder)?;
         self.wait_for_room()?;
         Appender::new(tempfile::tempfile_in(folder)?)?.sync()
+    }
+
+    /// A folder that was copied from another has a name of its own, since its file is another one.
+    pub fn name(&self) -> io::Result<DiskName> {
+        let file = self.root.with_file_name(NAME_FILE);
+        if !file.exists() {
+            let mut draft = NamedTempFile::new_in(file.with_file_name(""))?;
+            draft.write_all(&getrandom::u64()?.to_le_bytes())?;
+            // Of those who name it at once, the first wins.
+            if let Err(failed) = draft.persist_noclobber(&file)
+                && failed.error.kind() != ErrorKind::AlreadyExists
+            {
+                return Err(failed.error);
+            }
+        }
+        let digest = Digest::of_json(&(fs::read(&file)?, Identity::of(&fs::metadata(&file)?)));
+        Ok(u64::from_le_bytes(*digest.0.first_chunk().expect("a digest is longer")))
     }
 
     pub fn wait_for_room(&self) -> io::Result<()> {

@@ -2,6 +2,7 @@
 //!
 //! - `<first sequence number>-<rows>-<digest>.parquet`: decisions, the digest of the file before, and a signature;
 //! - `<first sequence number>-<the one after the last>-joined-<digest>.parquet`: many of those, `joined` unchanged;
+//! - `<first sequence number>-<rows>-spare-<digest>.parquet`: one of the `spares`, which no other file has replaced;
 //! - `_index-<first sequence number>-<the one after the last>-<digest>.bin`: an `id_index`;
 //! - `_closed-<digest>.json`: a [`Closing`], once a node's copy of the stream has ended;
 //! - `_damaged-<digest>.msgpack`: a segment that could be read only in part, in case more can be saved;
@@ -24,7 +25,7 @@ use crate::{
     closing::Closing,
     segment::Contents,
     signing::{self, Proof},
-    stream::Stream,
+    stream::{Origin, Stream},
     table,
 };
 
@@ -55,6 +56,7 @@ pub struct Name {
 #[derive(Clone, Copy)]
 pub enum Kind {
     Decisions { first: u64, rows: u32 },
+    Spare { first: u64, rows: u32 },
     Joined { first: u64, end: u64 },
     Index { first: u64, end: u64 },
     Closing,
@@ -75,6 +77,19 @@ impl File {
             signing::sign_parquet(&mut bytes, first, secret);
         }
         Ok(Self::new(stream, &format!("{first:012}-{}", segment.rows()), "parquet", bytes.into()))
+    }
+
+    /// Each of `groups` is as for [`table::write`].
+    pub fn of_spare<'a>(
+        (stream, origin): (&Stream, &Origin),
+        numbers: Range<u64>,
+        groups: impl Iterator<Item = (i64, u32, &'a [u8])>,
+        secret: &Secret,
+    ) -> Result<Self> {
+        let Range { start: first, end } = numbers;
+        let mut bytes = table::write((stream, origin), first, groups, KeyValue::new(PREVIOUS.into(), None))?;
+        signing::sign_parquet(&mut bytes, first, secret);
+        Ok(Self::new(stream, &format!("{first:012}-{}-spare", end - first), "parquet", bytes.into()))
     }
 
     pub fn of_joined(stream: &Stream, rows: Range<u64>, bytes: Vec<u8>) -> Self {
@@ -100,7 +115,7 @@ impl File {
 
     fn new(stream: &Stream, title: &str, extension: &str, bytes: Bytes) -> Self {
         let digest = Digest::of(&bytes);
-        Self { name: format!("{}/{stream}/{title}-{digest}.{extension}", folder(stream.day)), digest, bytes }
+        Self { name: format!("{}/{title}-{digest}.{extension}", stream_folder(stream)), digest, bytes }
     }
 
     /// `None` if these are not the bytes that were given this name.
@@ -111,7 +126,9 @@ impl File {
 
     /// Whether this file of decisions lacks the signature that its stream's name calls for.
     pub fn is_forged(&self) -> bool {
-        let Some(Name { stream, kind: Kind::Decisions { first, .. }, .. }) = Name::parse(&self.name) else {
+        let Some(Name { stream, kind: Kind::Decisions { first, .. } | Kind::Spare { first, .. }, .. }) =
+            Name::parse(&self.name)
+        else {
             return true;
         };
         stream.is_signed() && !signing::is_signed_parquet(&self.bytes, first, &stream)
@@ -141,8 +158,10 @@ impl Name {
             numbers => {
                 let (first, rest) = numbers.split_once('-')?;
                 let first = first.parse().ok().filter(|&first| first < u64::MAX / 2)?;
-                match rest.strip_suffix("-joined") {
-                    Some(end) => Kind::Joined { first, end: end.parse().ok()? },
+                match rest.split_once('-') {
+                    Some((end, "joined")) => Kind::Joined { first, end: end.parse().ok()? },
+                    Some((rows, "spare")) => Kind::Spare { first, rows: rows.parse().ok()? },
+                    Some(_) => return None,
                     None => Kind::Decisions { first, rows: rest.parse().ok()? },
                 }
             }
@@ -153,6 +172,10 @@ impl Name {
 
 pub fn folder(day: NaiveDate) -> String {
     format!("{FOLDER}/day={day}")
+}
+
+pub fn stream_folder(stream: &Stream) -> String {
+    format!("{}/{stream}", folder(stream.day))
 }
 
 pub fn folder_of(name: &str) -> &str {
@@ -175,6 +198,19 @@ pub fn joined_numbers(name: &str) -> Option<Range<u64>> {
     }
 }
 
+/// The same for a spare.
+pub fn spare_numbers(name: &str) -> Option<Range<u64>> {
+    match Name::parse(name)?.kind {
+        Kind::Spare { first, rows } => Some(first..first + u64::from(rows)),
+        _ => None,
+    }
+}
+
+/// The same for a file of any of those three kinds.
+pub fn held_numbers(name: &str) -> Option<Range<u64>> {
+    numbers(name).or_else(|| joined_numbers(name)).or_else(|| spare_numbers(name))
+}
+
 /// The same for an index.
 pub fn indexed_numbers(name: &str) -> Option<Range<u64>> {
     match Name::parse(name)?.kind {
@@ -186,4 +222,17 @@ pub fn indexed_numbers(name: &str) -> Option<Range<u64>> {
 /// How many decisions the file of this name holds, unless it is a joined one.
 pub fn rows(name: &str) -> u32 {
     numbers(name).map_or(0, |numbers| (numbers.end - numbers.start) as u32)
+}
+
+/// The parts of `wanted` that none of `held` has, in order.
+pub fn holes(wanted: Range<u64>, held: impl IntoIterator<Item = Range<u64>>) -> Vec<Range<u64>> {
+    let mut held =
+        Vec::from_iter(held.into_iter().filter(|it| it.start < wanted.end && wanted.start < it.end));
+    held.sort_by_key(|it| it.start);
+    let (mut holes, mut next) = (Vec::new(), wanted.start);
+    for Range { start, end } in held.into_iter().chain(std::iter::once(wanted.end..wanted.end)) {
+        holes.extend((next < start).then_some(next..start));
+        next = next.max(end);
+    }
+    holes
 }

@@ -70,6 +70,12 @@ impl<'a> Chain<'a> {
         self.last = rows.start..rows.end.max(self.last.end);
     }
 
+    /// A spare names no file, and none names it. It has only its signature.
+    pub fn add_spare(&mut self, rows: Range<u64>) {
+        self.coverage.decisions += rows.end - rows.start;
+        self.add_unread(rows);
+    }
+
     pub fn add_forged(&mut self, rows: Range<u64>) {
         self.coverage.decisions += rows.end - rows.start;
         self.add_untrusted(rows, Loss::Unchained);

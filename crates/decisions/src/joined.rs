@@ -186,7 +186,8 @@ impl<'a> Shelf<'a> {
     }
 
     async fn get_known(&self, name: &str) -> Result<Option<File>, StoreError> {
-        let places = self.known.lock().places.get(name).cloned().unwrap_or_default();
+        // A spare is never joined, and is no part of the stream's chain, so it is not among the known names.
+        let places = self.known.lock().places.get(name).cloned().unwrap_or_else(|| vec![Place::Loose]);
         for place in places {
             let bytes = match place {
                 Place::Loose => self.store.get(name).await?,

@@ -150,7 +150,7 @@ impl Folder {
                 Some(Kind::Decisions { .. }) => _ = folder.loose.insert(name.clone()),
                 Some(Kind::Joined { .. }) => folder.joined.push(name.clone()),
                 Some(Kind::Closing) => folder.is_closed = true,
-                Some(Kind::Index { .. } | Kind::Damaged) | None => {}
+                Some(Kind::Spare { .. } | Kind::Index { .. } | Kind::Damaged) | None => {}
             }
         }
         folder

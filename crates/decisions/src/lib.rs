@@ -4,7 +4,8 @@
 //!
 //! 1. `records`: the thread that made it adds its `record` to a group, and holds the answer back.
 //! 2. `sequencer`: the group goes down the `lines` to the gateway's own disk and to every [`Mirror`], where a `writer`
-//!    appends it to a `segment`. Once any two have synced it, the answers may leave.
+//!    appends it to a `segment`. Once any two have synced it, the answers may leave. On two sites those must be
+//!    on both, or else the `stand_in` first gives the store one of its `spares`.
 //! 3. `converter`: each finished segment becomes a Parquet `file`, which names the digest of the one before.
 //!    `table` and `pages` write it, and its IDs go into an `id_index`.
 //!    The stream's own key signs it (`signing`). The first copy does that, and the others only if it fails to.
@@ -16,6 +17,7 @@
 //! and states every [`Gap`]. `closing` has the rule for where a stream ended, and `plan` chooses the files to read.
 
 mod appender;
+mod awaited;
 mod closing;
 mod columns;
 mod converter;
@@ -45,10 +47,13 @@ mod segment;
 mod sent;
 mod sequencer;
 mod signing;
+mod spares;
+mod stand_in;
 mod stream;
 mod table;
 mod writer;
 
+pub use awaited::Awaited;
 pub use chrono::NaiveDate as Day;
 pub use columns::Logged;
 pub use file::folder;

@@ -16,14 +16,16 @@ use chrono::{DateTime, NaiveDate, NaiveTime, TimeDelta, Utc};
 use cluster::wire::mirror::{self, Entry, Synced, step::Kind};
 use futures::StreamExt;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
 use crate::{
     DecisionId, Settings,
+    disk::DiskName,
     records::{Group, PIECE_BYTES},
     sequencer::{Effects, LineId, Place, Sequencer, Step},
+    stand_in::{Retained, Unreleased},
     stream::{Origin, Stream},
 };
 
@@ -55,19 +57,19 @@ pub struct Entries(Lines, LineId);
 pub type Numbered = (u64, mirror::Step);
 
 struct State {
-    sequencer: Sequencer<Named, Group>,
+    sequencer: Sequencer<Arc<Named>, Group>,
     world: World,
 }
 
 pub struct Named {
     id: u64,
-    stream: Stream,
-    secret: Secret,
+    pub stream: Stream,
+    pub secret: Secret,
     first_decision: DecisionId,
 }
 
 pub struct World {
-    settings: Settings,
+    pub settings: Settings,
     now: DateTime<Utc>,
     /// The last that was given to a line or a stream.
     last_id: u64,
@@ -77,7 +79,7 @@ pub struct World {
     /// Oldest first: the streams whose final counts have yet to be passed on, and then the open one.
     progress: Vec<Progress>,
     latest: Option<watch::Sender<Option<Stream>>>,
-    witness_needed: Arc<Notify>,
+    pub unreleased: Unreleased,
     last_on_one_site: Option<Instant>,
     /// These are told once the lock has been let go, since waking another thread takes a system call.
     settled: Vec<(Group, Option<DecisionId>)>,
@@ -96,9 +98,9 @@ struct Registered<'a>(&'a Lines, LineId);
 
 impl Lines {
     pub(crate) fn new(settings: Settings, latest: watch::Sender<Option<Stream>>) -> Self {
-        let sequencer = Sequencer::new(settings.timeout, settings.file_every);
+        let sequencer = Sequencer::new(settings.timeout, settings.file_every, settings.site.is_some());
         let (now, last_id, is_closed, own_disk, mirrors, progress, settled) = Default::default();
-        let (latest, witness_needed, last_on_one_site) = (Some(latest), Arc::default(), None);
+        let (latest, unreleased, last_on_one_site) = (Some(latest), Unreleased::default(), None);
         let world = World {
             settings,
             now,
@@ -108,7 +110,7 @@ impl Lines {
             mirrors,
             progress,
             latest,
-            witness_needed,
+            unreleased,
             last_on_one_site,
             settled,
         };
@@ -135,7 +137,7 @@ impl Lines {
         };
         self.run(|sequencer, world| match world.is_closed {
             true => world.hang_up(line, false),
-            false => sequencer.add_line(line, world.place_of(&first.site), world),
+            false => sequencer.add_line(line, world.place_of(&first.site), first.disk, world),
         });
         let listen = async {
             while let Some(Synced { number, leaving, .. }) = replies.next().await.transpose()? {
@@ -160,35 +162,34 @@ impl Lines {
         self.0.lock().sequencer.holders().any(|place| place == Place::OwnDisk)
     }
 
-    /// Whether the gateway has a site, and its answers do not wait for another.
+    /// Whether the gateway has a site, and its answers wait for the store, since the disks that keep up are on one.
     pub fn are_on_one_site(&self) -> bool {
-        let state = self.0.lock();
-        state.world.settings.site.is_some() && state.sequencer.is_on_one_site()
+        self.0.lock().sequencer.is_on_one_site()
     }
 
-    /// When such an answer last left.
+    /// Whether it refuses them, since the store does not take them either.
+    pub fn are_cut_off(&self) -> bool {
+        self.0.lock().sequencer.is_cut_off()
+    }
+
+    /// When an answer last left that had waited for the store.
     pub fn last_on_one_site(&self) -> Option<Instant> {
         self.0.lock().world.last_on_one_site
     }
 
-    /// Returns once answers have left whose loss with one site would not show, unless the ledger is told of them.
-    pub async fn witness_needed(&self) {
-        let needed = self.0.lock().world.witness_needed.clone();
-        needed.notified().await;
-    }
-
-    /// Whether there is an open stream, which takes two working disks.
+    /// Whether there is an open stream, which takes two working disks, and it is not [cut off](Self::are_cut_off).
     pub fn are_enough(&self) -> bool {
-        self.0.lock().sequencer.is_serving()
+        let sequencer = &self.0.lock().sequencer;
+        sequencer.is_serving() && !sequencer.is_cut_off()
     }
 
     /// `None` once the log has been closed.
-    pub(crate) fn add_own_disk(&self) -> Option<(LineId, mpsc::Receiver<Numbered>)> {
+    pub(crate) fn add_own_disk(&self, disk: DiskName) -> Option<(LineId, mpsc::Receiver<Numbered>)> {
         self.run(|sequencer, world| {
             (!world.is_closed).then(|| {
                 let (line, (sender, steps)) = (world.new_id(), mpsc::channel());
                 world.own_disk = Some((line, sender));
-                sequencer.add_line(line, Place::OwnDisk, world);
+                sequencer.add_line(line, Place::OwnDisk, disk, world);
                 (line, steps)
             })
         })
@@ -208,7 +209,7 @@ impl Lines {
     /// Ends every line with no word to its copy, as a crash would.
     pub(crate) fn abandon(&self) {
         self.run(|sequencer, world| {
-            *sequencer = Sequencer::new(Duration::ZERO, Duration::ZERO);
+            *sequencer = Sequencer::new(Duration::ZERO, Duration::ZERO, false);
             (world.is_closed, world.own_disk, world.latest) = (true, None, None);
             world.mirrors.values_mut().for_each(|queue| queue.has_ended = true);
         });
@@ -218,7 +219,7 @@ impl Lines {
         read(&mut self.0.lock().world.progress)
     }
 
-    pub(crate) fn run<T>(&self, news: impl FnOnce(&mut Sequencer<Named, Group>, &mut World) -> T) -> T {
+    pub(crate) fn run<T>(&self, news: impl FnOnce(&mut Sequencer<Arc<Named>, Group>, &mut World) -> T) -> T {
         let mut state = self.0.lock();
         let State { sequencer, world } = &mut *state;
         world.now = (world.settings.clock)();
@@ -271,20 +272,20 @@ impl World {
     }
 }
 
-impl Effects<Named, Group> for World {
+impl Effects<Arc<Named>, Group> for World {
     fn days(&self) -> (NaiveDate, NaiveDate) {
         let now = self.now.naive_utc();
         (now.date(), now.checked_add_signed(EVE).unwrap_or(now).date())
     }
 
-    fn name_stream(&mut self, day: NaiveDate) -> Named {
+    fn name_stream(&mut self, day: NaiveDate) -> Arc<Named> {
         let begins = self.now.max(day.and_time(NaiveTime::MIN).and_utc());
         let (stream, secret) = Stream::new(&self.settings.origin.gateway, begins)
             .expect("the system has a source of randomness");
-        Named { id: self.new_id(), first_decision: DecisionId::new(&stream, 0), stream, secret }
+        Arc::new(Named { id: self.new_id(), first_decision: DecisionId::new(&stream, 0), stream, secret })
     }
 
-    fn send(&mut self, line: LineId, number: u64, named: &Named, step: Step<&Group>) {
+    fn send(&mut self, line: LineId, number: u64, named: &Arc<Named>, step: Step<&Group>) {
         let of = |kind| mirror::Step { stream: named.id, kind: Some(kind) };
         let kind = match step {
             Step::Group(group) => {
@@ -306,10 +307,10 @@ impl Effects<Named, Group> for World {
                     seat: seat.number,
                     seats: seat.of.seats,
                     far_seats: seat.of.far,
+                    store_stands_in: seat.of.store_stands_in,
                 })
             }
             Step::Confirm => Kind::Confirm(true),
-            Step::NeedsBothSites(needs_both) => Kind::NeedsBothSites(needs_both),
             Step::Rotate => Kind::Rotate(true),
             Step::Release => Kind::Release(true),
             Step::Close => Kind::Close(true),
@@ -327,11 +328,13 @@ impl Effects<Named, Group> for World {
         }
     }
 
-    fn settle(&mut self, group: Group, place: Option<(&Named, u64)>) {
+    fn settle(&mut self, group: Group, place: Option<(&Arc<Named>, u64)>) {
         self.settled.push((group, place.map(|(named, first)| named.first_decision.after(first))));
     }
 
-    fn progress(&mut self, Named { stream, .. }: &Named, logged: u64, ended: bool) {
+    fn progress(&mut self, named: &Arc<Named>, logged: u64, ended: bool) {
+        let stream = &named.stream;
+        self.unreleased.forget(named, if ended { u64::MAX } else { logged });
         if let Some(open) = self.progress.last_mut().filter(|last| !last.ended) {
             return (open.logged, open.ended) = (logged, ended);
         }
@@ -342,14 +345,25 @@ impl Effects<Named, Group> for World {
         self.latest.iter().for_each(|latest| _ = latest.send_replace(Some(stream.clone())));
     }
 
-    fn on_one_site(&mut self, _: &Named, rows: u32, need_witness: bool) {
-        if self.settings.site.is_some() {
-            self.settings.counts.on_one_site.inc_by(rows.into());
-            self.last_on_one_site = Some(Instant::now());
-        }
-        if need_witness {
-            self.witness_needed.notify_one();
-        }
+    fn retain(&mut self, named: &Arc<Named>, number: u64, first: u64, Group { rows, bytes, .. }: &Group) {
+        let (named, unix_us) = (named.clone(), self.now.timestamp_micros());
+        self.unreleased.retain(Retained {
+            named,
+            number,
+            first,
+            unix_us,
+            rows: *rows,
+            decisions: bytes.clone(),
+        });
+    }
+
+    fn ask_store(&mut self, number: u64) {
+        self.unreleased.want(number);
+    }
+
+    fn store_stood_in(&mut self, rows: u32) {
+        self.settings.counts.on_one_site.inc_by(rows.into());
+        self.last_on_one_site = Some(Instant::now());
     }
 }
 

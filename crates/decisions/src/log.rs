@@ -1,6 +1,7 @@
 //! The log as a gateway sees it, and its two threads: one writes the gateway's own copy, and one keeps the time.
 
 use std::{
+    convert::Infallible,
     io,
     path::PathBuf,
     sync::{
@@ -17,7 +18,7 @@ use tokio::{
     sync::{Notify, watch},
     time::timeout,
 };
-use tokio_util::sync::CancellationToken;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
     converter::{Converter, RESCAN},
@@ -25,6 +26,7 @@ use crate::{
     lines::{Lines, Progress},
     outbox::{Counts, Outbox},
     records::{Group, Records, Ticket},
+    stand_in,
     stream::{Origin, Stream},
     writer::Writer,
 };
@@ -45,7 +47,7 @@ pub struct Settings {
     /// For the files that the store has yet to take.
     pub outbox: PathBuf,
     pub origin: Origin,
-    /// While a mirror of another site answers, every decision has a copy on both.
+    /// With one, every decision has a copy off it: on a mirror of another site, or else in the store.
     pub site: Option<String>,
     /// How often a segment is finished and sent to the store.
     pub file_every: Duration,
@@ -63,6 +65,7 @@ pub struct DecisionLog {
     stopped: CancellationToken,
     /// Dropping it stops the clock.
     _ticking: mpsc::Sender<()>,
+    _standing_in: AbortOnDropHandle<Infallible>,
 }
 
 #[derive(Clone)]
@@ -73,11 +76,11 @@ struct OwnDisk {
 }
 
 impl DecisionLog {
-    /// Nothing is recorded until one of its [`Self::lines`] is fed, and nothing reaches the store unless
+    /// Nothing is recorded until one of its [`Self::lines`] is fed, and no segment reaches the store unless
     /// [`Self::ship`] is running.
     pub async fn open(settings: Settings, store: Store) -> anyhow::Result<Self> {
         let converter =
-            Converter::new(Outbox::open(&settings.outbox, store, settings.counts.clone()).await?)?;
+            Converter::new(Outbox::open(&settings.outbox, store.clone(), settings.counts.clone()).await?)?;
         let (folder, tick) = (
             settings.folder.clone(),
             if settings.site.is_some() { SITE_TICK } else { TICK }.min(settings.timeout / 4),
@@ -86,7 +89,10 @@ impl DecisionLog {
         let lines = Lines::new(settings, announcer.clone());
         let own = OwnDisk { folder, lines: lines.clone(), segment_finished: Arc::default() };
         let stopped = CancellationToken::new();
-        let log = Self { own: own.clone(), latest, converter, stopped: stopped.clone(), _ticking };
+        let _standing_in =
+            AbortOnDropHandle::new(tokio::spawn(cluster::vital(stand_in::keep(lines.clone(), store))));
+        let log =
+            Self { own: own.clone(), latest, converter, stopped: stopped.clone(), _ticking, _standing_in };
         thread::Builder::new().name("decision-log".into()).spawn(move || {
             let _until_the_copy_ends = (announcer, stopped.drop_guard());
             own.keep_writing();
@@ -118,7 +124,7 @@ impl DecisionLog {
         self.own.lines.clone()
     }
 
-    /// Whether two disks work, of this gateway's and its mirrors'.
+    /// See [`Lines::are_enough`].
     pub fn is_writable(&self) -> bool {
         self.own.lines.are_enough()
     }
@@ -194,8 +200,8 @@ impl OwnDisk {
     /// Succeeds once the log has been closed.
     fn write(&self) -> io::Result<()> {
         let disk = Disk::of_a_gateway(&self.folder);
-        let mut writer = Writer::new(disk, self.folder.clone(), self.segment_finished.clone())?;
-        let Some((line, steps)) = self.lines.add_own_disk() else { return Ok(()) };
+        let mut writer = Writer::new(disk.clone(), self.folder.clone(), self.segment_finished.clone())?;
+        let Some((line, steps)) = self.lines.add_own_disk(disk.name()?) else { return Ok(()) };
         loop {
             let first = match steps.recv_timeout(2 * TICK) {
                 Err(RecvTimeoutError::Disconnected) if self.lines.is_closed() => return Ok(()),

@@ -8,7 +8,7 @@ use std::{
     collections::BTreeSet,
     fs, io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     thread,
     time::Duration,
 };
@@ -28,10 +28,11 @@ use tonic::Status;
 
 use crate::{
     converter::{Converter, RESCAN},
-    disk::Disk,
+    disk::{Disk, DiskName},
     joiner::Joiner,
     outbox::{Counts, Outbox},
     segment,
+    spares::Sweeper,
     writer::Writer,
 };
 
@@ -53,6 +54,8 @@ struct Calls {
     /// The folders of those that have not ended.
     live: Mutex<BTreeSet<PathBuf>>,
     segment_finished: Arc<Notify>,
+    /// Read once, so that all calls agree even if the disk is emptied between two of them.
+    disk_name: OnceLock<DiskName>,
 }
 
 /// What one call is writing.
@@ -96,8 +99,7 @@ impl Mirror {
         }));
         thread::Builder::new().name("decision-mirror".into()).spawn(move || {
             let _parting = parting;
-            let ended =
-                call.run(disk, &mut arrivals, |number| reply(Ok(Synced { number, ..Synced::default() })));
+            let ended = call.run(disk, &mut arrivals, |synced| reply(Ok(synced)));
             let folder = call.folder.clone();
             // The gateway hears of the end only once the copy has ended.
             drop(call);
@@ -131,6 +133,7 @@ impl Mirror {
         tokio::select! {
             () = self.converter.outbox.send_during(converting) => {}
             never = self.joiner().keep_joining() => match never {},
+            never = Sweeper::of(&self.converter.outbox).keep_sweeping() => match never {},
         }
     }
 
@@ -158,14 +161,15 @@ impl Call {
         &self,
         disk: Disk,
         arrivals: impl Iterator<Item = Vec<Entry>>,
-        report_synced: impl Fn(u64),
+        report: impl Fn(Synced),
     ) -> io::Result<()> {
-        let mut writer = Writer::new(disk, self.folder.clone(), self.calls.segment_finished.clone())?;
-        report_synced(0);
+        let mut writer = Writer::new(disk.clone(), self.folder.clone(), self.calls.segment_finished.clone())?;
+        let name = disk.name()?;
+        report(Synced { disk: *self.calls.disk_name.get_or_init(|| name), ..Synced::default() });
         for entries in arrivals {
             let last = entries.last().map_or(0, |last| last.number);
             writer.append(entries.into_iter().flat_map(|entry| entry.steps))?;
-            report_synced(last);
+            report(Synced { number: last, ..Synced::default() });
         }
         Ok(())
     }

@@ -28,7 +28,7 @@ pub struct Counts {
     pub stored: Counter,
     /// In the outbox, and not yet in the store.
     pub waiting: Gauge,
-    /// Released while only one site had them, by a gateway that has a site.
+    /// Released while the disks that had them were on one site, so that the store stood in for the other.
     pub on_one_site: Counter,
     /// This one counts files: those that were found damaged on the node's disk.
     pub damaged: Counter,

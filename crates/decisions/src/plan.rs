@@ -41,6 +41,7 @@ pub enum Step {
 
 pub struct Part {
     pub name: String,
+    /// Of a spare, only those that no other part has.
     pub rows: Range<u64>,
     pub digest: Digest,
 }
@@ -56,28 +57,34 @@ impl<'a> Plan<'a> {
         // An unsigned stream has only its chain, so each file is checked by the next.
         let unwanted = unwanted(store, (stream, names), clue.filter(|_| stream.is_signed())).await?;
         let mut steps = Vec::new();
+        let is_ruled_out = |rows: &Range<u64>| {
+            let around = unwanted[..unwanted.partition_point(|it| it.start <= rows.start)].last();
+            around.is_some_and(|it| rows.start < it.end && rows.end <= it.end)
+        };
         let mut must_open = |name: &String| {
             let Some(rows) = file::numbers(name).or_else(|| file::joined_numbers(name)) else { return false };
-            let around = unwanted[..unwanted.partition_point(|it| it.start <= rows.start)].last();
-            let is_unwanted = around.is_some_and(|it| rows.start < it.end && rows.end <= it.end);
+            let is_unwanted = is_ruled_out(&rows);
             steps.extend(is_unwanted.then_some(Step::Skip(rows)));
             !is_unwanted
         };
         let shelf = Shelf::of(store, names.iter().filter(|name| must_open(name)).cloned().collect()).await?;
         let parts = shelf.names().into_iter().filter(must_open).filter_map(Part::named).collect();
         steps.extend(choose(&shelf, parts, closing).await?.into_iter().map(Step::Read));
-        steps.sort_by_key(|(Step::Skip(rows) | Step::Read(Part { rows, .. }))| (rows.start, rows.end));
+        for part in fill_with_spares(&steps, names) {
+            steps.push(if is_ruled_out(&part.rows) { Step::Skip(part.rows) } else { Step::Read(part) });
+        }
+        steps.sort_by_key(|step| (step.rows().start, step.rows().end));
         Ok(Self { shelf, steps, unwanted })
     }
 
-    /// Those of a part's sequence numbers that have not been ruled out, in order. `None` if that is all of them.
-    pub fn wanted(&self, Part { rows, .. }: &Part) -> Option<Vec<Range<u64>>> {
+    /// Those of a part's sequence numbers that have not been ruled out, in order. `None` if that is its whole file.
+    pub fn wanted(&self, part @ Part { rows, .. }: &Part) -> Option<Vec<Range<u64>>> {
         let later = &self.unwanted[self.unwanted.partition_point(|it| it.end <= rows.start)..];
         let within = &later[..later.partition_point(|it| it.start < rows.end)];
         let starts = [rows.start].into_iter().chain(within.iter().map(|it| it.end));
         let ends = within.iter().map(|it| it.start).chain([rows.end]);
         let between = starts.zip(ends).map(|(start, end)| start..end).filter(|it| !it.is_empty());
-        (!within.is_empty()).then(|| between.collect())
+        (!within.is_empty() || part.is_spare()).then(|| between.collect())
     }
 
     pub fn parts(&self) -> impl Iterator<Item = &Part> {
@@ -85,10 +92,36 @@ impl<'a> Plan<'a> {
     }
 }
 
+impl Step {
+    fn rows(&self) -> Range<u64> {
+        let (Self::Skip(rows) | Self::Read(Part { rows, .. })) = self;
+        rows.clone()
+    }
+}
+
 impl Part {
+    pub fn is_spare(&self) -> bool {
+        file::spare_numbers(&self.name).is_some()
+    }
+
     fn named(name: String) -> Option<Self> {
         Some(Self { rows: file::numbers(&name)?, digest: Name::parse(&name)?.digest, name })
     }
+}
+
+/// What the spares among these files have, and the `steps` lack. Spares may overlap, and no decision is given twice.
+fn fill_with_spares(steps: &[Step], names: &[String]) -> Vec<Part> {
+    let (mut parts, mut next) = (Vec::new(), 0);
+    // The names are in order of their first numbers.
+    for name in names {
+        let (Some(rows), Some(Name { digest, .. })) = (file::spare_numbers(name), Name::parse(name)) else {
+            continue;
+        };
+        let holes = file::holes(rows.start.max(next)..rows.end, steps.iter().map(Step::rows));
+        parts.extend(holes.into_iter().map(|rows| Part { name: name.clone(), rows, digest }));
+        next = next.max(rows.end);
+    }
+    parts
 }
 
 /// Ranges of sequence numbers, in order, of which no two touch.

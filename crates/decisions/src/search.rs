@@ -31,6 +31,7 @@ use crate::{
     plan::{Clue, Part, Plan, Step},
     recent::{Application, TERMS},
     repeats::Repeats,
+    spares,
     stream::Stream,
 };
 
@@ -78,6 +79,8 @@ pub struct Witnessed {
 #[derive(Default)]
 struct Inventory {
     names: Vec<String>,
+    /// The number after the last in those of its [`spares`] that have yet to be swept.
+    spared: u64,
     /// It is no stream, but stands for a day whose list is lost.
     is_unlisted: bool,
 }
@@ -247,8 +250,7 @@ impl Search {
         make: Make<T>,
         mut take: impl FnMut(T) -> Result<()>,
     ) -> Result<Coverage> {
-        let plans =
-            stream::iter(&streams).map(|(stream, inventory)| self.plan(store, stream, &inventory.names));
+        let plans = stream::iter(&streams).map(|(stream, inventory)| self.plan(store, stream, inventory));
         let plans: Vec<_> = plans.buffered(PARALLEL_STREAMS).try_collect().await?;
         let filter = Arc::new(self.filter());
         let read = async |(plan, part): (&Plan<'_>, &Part)| {
@@ -277,10 +279,11 @@ impl Search {
             for step in &plan.steps {
                 match step {
                     Step::Skip(rows) => chain.add_unread(rows.clone()),
-                    Step::Read(Part { rows, digest, .. }) => match files.try_next().await?.flatten() {
+                    Step::Read(part @ Part { rows, digest, .. }) => match files.try_next().await?.flatten() {
                         Some(Found { previous, is_forged, share }) => {
                             match is_forged {
                                 true => chain.add_forged(rows.clone()),
+                                false if part.is_spare() => chain.add_spare(rows.clone()),
                                 false => chain.add_intact(rows.clone(), *digest, previous),
                             }
                             take(share)?;
@@ -299,9 +302,10 @@ impl Search {
         &self,
         store: &'a Store,
         stream: &Stream,
-        names: &[String],
+        Inventory { names, spared, .. }: &Inventory,
     ) -> Result<(Plan<'a>, Option<Closing>)> {
-        let closing = Closing::proven(&closings(store, names).await?, self.logged(stream));
+        let closing =
+            Closing::proven(&closings(store, names).await?, self.logged(stream).max(*spared), end(names));
         Ok((Plan::of(store, (stream, names), closing, self.clue()).await?, closing))
     }
 
@@ -343,6 +347,10 @@ impl Search {
                 None => streams.entry(Stream::whole_day(day)).or_default().is_unlisted = true,
             }
         }
+        // These come first, since one is deleted only once its stream's folder has its decisions.
+        for (stream, spared) in spares::ends(store).await? {
+            streams.entry(stream).or_default().spared = spared;
+        }
         for name in store.list(&folder).await? {
             let Some(Name { stream, .. }) = Name::parse(&name) else {
                 tracing::warn!("{name} is not a file of the decision log, and is left out");
@@ -360,7 +368,10 @@ impl Search {
 impl Filter {
     /// Fails if the file is damaged. No row outside the `wanted` sequence numbers is looked at.
     fn read<T>(&self, file: File, wanted: Option<Vec<Range<u64>>>, make: Make<T>) -> Result<Found<T>> {
-        let Some(Name { stream, kind: Kind::Decisions { first, rows }, .. }) = Name::parse(&file.name) else {
+        let Some(Name {
+            stream, kind: Kind::Decisions { first, rows } | Kind::Spare { first, rows }, ..
+        }) = Name::parse(&file.name)
+        else {
             bail!("it holds no decisions");
         };
         let (lacks_signature, mut file) = (file.is_forged(), Opened::of(file)?);
@@ -384,9 +395,21 @@ impl Filter {
 /// Whether the store has a stream's first `logged` decisions, and unless it is `open`, its closing record.
 /// This reads no decisions, so it is cheap enough to wait on.
 pub async fn has_arrived(store: &Store, stream: &Stream, logged: u64, open: bool) -> Result<bool> {
-    let names = store.list(&format!("{}/{stream}", file::folder(stream.day))).await?;
+    Ok(arrived_files(store, stream, logged, open).await?.is_some())
+}
+
+/// The names of the stream's files, if it [`has_arrived`].
+pub async fn arrived_files(
+    store: &Store,
+    stream: &Stream,
+    logged: u64,
+    open: bool,
+) -> Result<Option<Vec<String>>> {
+    let spared = if open { None } else { spares::ends(store).await?.remove(stream) };
+    let (names, logged) = (store.list(&file::stream_folder(stream)).await?, spared.unwrap_or(0).max(logged));
     let (end, closings) = (end(&names), closings(store, &names).await?);
-    Ok(end >= logged && (open || Closing::proven(&closings, logged).is_some_and(|it| it.decisions >= end)))
+    let is_closed = Closing::proven(&closings, logged, end).is_some_and(|it| it.decisions == end);
+    Ok((end >= logged && (open || is_closed)).then_some(names))
 }
 
 /// How many decisions this day has had, by the names of its files alone.
@@ -403,8 +426,12 @@ fn json_lines(tables: &[RecordBatch]) -> Result<Vec<u8>> {
 
 /// The number after the last that one stream's files hold.
 fn end(names: &[String]) -> u64 {
-    let numbers = names.iter().filter_map(|name| file::numbers(name).or_else(|| file::joined_numbers(name)));
-    numbers.map(|numbers| numbers.end).max().unwrap_or_default()
+    names
+        .iter()
+        .filter_map(|name| file::held_numbers(name))
+        .map(|numbers| numbers.end)
+        .max()
+        .unwrap_or_default()
 }
 
 /// The closing records among one stream's files. A damaged or forged one counts as absent.

@@ -52,6 +52,12 @@ impl Stream {
         Self { day, rest: String::new() }
     }
 
+    /// As the name spells it, between the time and the key.
+    pub(crate) fn gateway(&self) -> &str {
+        let gateway = || Some(self.rest.split_once('-')?.1.rsplit_once('-')?.0);
+        gateway().unwrap_or_default()
+    }
+
     /// The streams of release 1.0 end in a shorter number, and have only their chain of digests.
     pub(crate) fn is_signed(&self) -> bool {
         self.rest.rsplit('-').next().is_some_and(|end| end.len() == KEY_DIGITS)

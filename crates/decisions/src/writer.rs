@@ -76,8 +76,7 @@ impl Writer {
         }
         let open = match (step, self.open.remove(&id)) {
             (Kind::Begin(begin), None) if self.open.len() < MAX_OPEN_STREAMS => self.begin(begin)?,
-            (Kind::Confirm(_), Some(open)) => open.confirmed(true)?,
-            (Kind::NeedsBothSites(needs_both), Some(open)) => open.confirmed(needs_both)?,
+            (Kind::Confirm(_), Some(open)) => open.confirmed()?,
             (Kind::Rotate(_), Some(mut open)) if open.next > open.first && open.held_back.is_none() => {
                 self.disk.wait_for_room()?;
                 let segment = self.create(&open.header, open.next, Some(&mut open.segment))?;
@@ -100,14 +99,14 @@ impl Writer {
     }
 
     fn begin(&mut self, begin: Begin) -> io::Result<OpenStream> {
-        let Begin { stream, gateway, members, secret, seat, seats, far_seats } = begin;
+        let Begin { stream, gateway, members, secret, seat, seats, far_seats, store_stands_in } = begin;
         let header = Header {
             stream: stream.parse().map_err(io::Error::other)?,
             origin: Origin { gateway, members },
             secret: Secret::new(secret[..].try_into().map_err(io::Error::other)?),
             standing: Standing::Begun,
         };
-        let seat = Seat { number: seat, of: Copies { seats, far: far_seats } };
+        let seat = Seat { number: seat, of: Copies { seats, far: far_seats, store_stands_in } };
         let segment = self.create(&header, 0, None)?;
         Ok(OpenStream { header, seat, segment, held_back: None, first: 0, next: 0 })
     }
@@ -149,8 +148,8 @@ impl Writer {
 }
 
 impl OpenStream {
-    fn confirmed(mut self, needs_both_sites: bool) -> io::Result<Self> {
-        self.header.standing = self.seat.confirmed(needs_both_sites);
+    fn confirmed(mut self) -> io::Result<Self> {
+        self.header.standing = Standing::Confirmed(self.seat);
         self.segment.add_standing(self.header.standing).map(|()| self)
     }
 }

@@ -157,7 +157,7 @@ pub const LEDGER_AWAITED_FOR: Duration = Duration::from_secs(5);
 
 /// How often the mirrors are matched with the bank's embedders.
 pub const MIRRORS_REFRESH: Duration = Duration::from_millis(50);
-/// `status` tells of answers that left with one site for this long, so that it misses no short spell.
+/// `status` tells of answers that waited for the store for this long, so that it misses no short spell.
 pub const ONE_SITE_REMEMBERED: Duration = Duration::from_secs(60);
 /// A mirror that keeps failing is dialled ever less often, until a call to it has lasted this long.
 pub const MIRROR_TRUSTED_AFTER: Duration = Duration::from_secs(60);

@@ -49,7 +49,7 @@ impl Log {
                 waiting: node.register("decisions_waiting", "Answers that wait in the outbox", waiting),
                 on_one_site: node.register(
                     "decisions_on_one_site",
-                    "Answers that left before a second site had them",
+                    "Answers that waited for the store, since their disks were on one site",
                     on_one_site,
                 ),
                 damaged: node.register("decision_files_damaged", "Log files damaged on this disk", damaged),
@@ -76,8 +76,18 @@ impl Log {
         let was_lately =
             lines.last_on_one_site().is_some_and(|at| at.elapsed() < limits::ONE_SITE_REMEMBERED);
         let lacks = [
-            (is_now, "its decisions are on one site only"),
-            (was_lately && !is_now, "some of its last minute's decisions were on one site only"),
+            (
+                is_now,
+                "the disks that keep up with its decisions are on one site only, so answers wait for the store",
+            ),
+            (
+                was_lately && !is_now,
+                "some of its last minute's answers waited for the store, with disks on one site only",
+            ),
+            (
+                lines.are_cut_off(),
+                "it refuses, since neither the other site nor the store takes its decisions",
+            ),
             (lines.are_enough() && !lines.have_own_disk(), "its own disk takes no decisions"),
         ];
         let lacks = Vec::from_iter(lacks.into_iter().filter_map(|(holds, words)| holds.then_some(words)));
@@ -89,7 +99,7 @@ impl Log {
     }
 
     /// Judges the applications, and sends the decisions on their way. The future gives the answers that may be sent: either
-    /// they are on two nodes' disks, or they have become refusals.
+    /// they have enough copies, or they have become refusals.
     ///
     /// An answer with no version was refused before its customer was looked up, as in an overload. It
     /// decides nothing and must stay cheap, so it is counted in the metrics but not logged.
@@ -141,7 +151,6 @@ impl Log {
                 }
                 tokio::select! {
                     Ok(()) = begun.changed() => {}
-                    () = lines.witness_needed() => {}
                     () = calls.wait(limits::ANNOUNCE_RETRY) => {}
                 }
             }

@@ -19,7 +19,7 @@ pub async fn keep(node: Arc<Node>, views: Arc<Views>, lines: Lines) -> Infallibl
     let count = node.register("decision_mirrors", help, Gauge::<i64>::default());
     let help = "Whether this gateway's own disk holds a copy of what it logs";
     let own_copy = node.register("decision_own_copy", help, Gauge::<i64>::default());
-    let help = "1 while this gateway has a `site`, and its answers wait for no copy on another";
+    let help = "1 while this gateway has a `site`, and the store stands in for a mirror on another";
     let one_site = node.register("decision_one_site", help, Gauge::<i64>::default());
     let mut calls = BTreeMap::<String, AbortOnDropHandle<()>>::new();
     loop {

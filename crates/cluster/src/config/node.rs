@@ -24,7 +24,7 @@ pub struct NodeConfig {
     pub pid_file: Option<PathBuf>,
     /// How many cores to use. Unset means all.
     pub threads: Option<usize>,
-    /// The data centre, if the bank has two. A gateway then keeps a copy of each decision on a mirror of the other.
+    /// The data centre, if the bank has two. A gateway's answers then wait for a mirror of the other, or for the store.
     pub site: Option<String>,
     pub identity: IdentityConfig,
     pub role: RoleConfig,

@@ -6,10 +6,9 @@
 //!   speak of the stream, and one that was not knows that it is empty. [`crate::closing`] rests on both.
 //! - A group goes to all of the stream's copies at once, and is released when [enough](Copies::suffice) have it.
 //! - A line that comes or goes calls for another stream, so nothing ever has to catch up.
-//! - A stream with copies on two sites needs both. While one site is late, the stream makes do with any two copies.
-//!   That site is still sent everything, and is needed again as soon as it is no longer late. It must not vouch for
-//!   the stream's end meanwhile, so it is told, behind the groups that it owes. Until it has read that far, only the
-//!   ledger can show that it lacks answers, and so the ledger is told of those at once.
+//! - A disk has one seat, however many lines lead to it. The others wait until that one has gone.
+//! - On two sites, the store stands in for a site that is late or has no seat. It is given what two disks have, and
+//!   only then do those answers leave. A late site is still sent everything, so it is of use as soon as it catches up.
 
 #[cfg(test)]
 mod model;
@@ -18,12 +17,16 @@ use std::{collections::VecDeque, time::Duration};
 
 use chrono::NaiveDate;
 
-use crate::closing::{Copies, Seat};
+use crate::{
+    closing::{Copies, Seat},
+    disk::DiskName,
+};
 
 /// While no stream serves, a beginning waits this long for its slowest copy, and is then made again without it.
 const HURRY: Duration = Duration::from_millis(100);
-/// A site is late while each of its lines has owed a step for this long, which leaves an answer within its deadline.
-const SITE_PATIENCE: Duration = Duration::from_millis(100);
+/// A site is late while each of its lines has owed a step for this long. That is over a round trip to the other site,
+/// and leaves the store most of an answer's deadline.
+const SITE_PATIENCE: Duration = Duration::from_millis(60);
 /// For this long after the last stream has ended, groups wait for another.
 const STREAM_PATIENCE: Duration = Duration::from_secs(2);
 /// A segment with this many is finished early, which bounds the memory that converting it takes.
@@ -49,9 +52,12 @@ pub trait Effects<S, G> {
     fn settle(&mut self, group: G, place: Option<(&S, u64)>);
     /// The stream has released so many decisions. Once it has `ended` that is final, and only then is the next named.
     fn progress(&mut self, stream: &S, released: u64, ended: bool);
-    /// So many decisions are being released that only one site has. If they `need_witness`, the other site would not
-    /// miss them, so the ledger must hear of the stream's progress.
-    fn on_one_site(&mut self, stream: &S, rows: u32, need_witness: bool);
+    /// The store may be asked for this group, which was sent as that step, until the stream has released it or ended.
+    fn retain(&mut self, stream: &S, number: u64, first: u64, group: &G);
+    /// The store should get the retained groups up to this step, and [`Sequencer::stored`] should then be called.
+    fn ask_store(&mut self, number: u64);
+    /// So many decisions are being released on the strength of that.
+    fn store_stood_in(&mut self, rows: u32);
 }
 
 /// `mirror.proto` says what each means.
@@ -59,7 +65,6 @@ pub trait Effects<S, G> {
 pub enum Step<G> {
     Begin(Seat),
     Confirm,
-    NeedsBothSites(bool),
     Group(G),
     Rotate,
     Release,
@@ -78,6 +83,10 @@ pub enum Place {
 pub struct Sequencer<S, G> {
     timeout: Duration,
     file_every: Duration,
+    /// The gateway is on one of two sites.
+    has_site: bool,
+    /// The store has the groups up to this step, of those that have yet to be released.
+    stored: u64,
     /// Somebody is waiting for the open segment's file.
     is_hurried: bool,
     /// The sum of the ticks.
@@ -103,6 +112,7 @@ struct Lines {
 struct Line {
     id: LineId,
     place: Place,
+    disk: DiskName,
     is_leaving: bool,
     /// The number, time and bytes of each step that it has yet to sync.
     owed: VecDeque<(u64, Duration, u64)>,
@@ -117,8 +127,6 @@ struct Stream<S, G> {
     /// For each seat, its line and the last step that it has synced. That still counts once the line has gone.
     seats: Vec<(LineId, u64)>,
     is_serving: bool,
-    /// While it makes do with one of its two sites, how many decisions had been sent when that began.
-    on_one_site_after: Option<u64>,
     flying: Groups<G>,
     /// How many decisions have been sent, and how many released.
     sent: u64,
@@ -155,11 +163,13 @@ struct Pending<G> {
 }
 
 impl<S, G> Sequencer<S, G> {
-    pub fn new(timeout: Duration, file_every: Duration) -> Self {
+    pub fn new(timeout: Duration, file_every: Duration, has_site: bool) -> Self {
         let (now, lines, streams, next, patient_until) = Default::default();
         Self {
             timeout,
             file_every,
+            has_site,
+            stored: 0,
             is_hurried: false,
             now,
             lines,
@@ -190,13 +200,19 @@ impl<S, G> Sequencer<S, G> {
         self.lines.all.iter().filter(holds).map(|line| line.place)
     }
 
-    /// Whether a stream serves, and releases decisions that only one site has.
+    /// Whether a stream serves, and its answers wait for the store, since the disks that keep up are on one site.
     pub fn is_on_one_site(&self) -> bool {
-        self.serving().is_some_and(|stream| stream.needed().far == 0)
+        self.has_site
+            && self.serving().is_some_and(|it| !it.copies.suffice(self.lines.prompt(it, self.now), false))
+    }
+
+    /// Whether a group has been refused for want of a copy off the site, and still has none.
+    pub fn is_cut_off(&self) -> bool {
+        self.streams.front().is_some_and(Stream::is_cut_off)
     }
 
     pub fn append(&mut self, group: G, rows: u32, bytes: u64, effects: &mut impl Effects<S, G>) {
-        if self.waiting.bytes >= MAX_WAITING_BYTES {
+        if self.waiting.bytes >= MAX_WAITING_BYTES || self.is_cut_off() {
             return effects.settle(group, None);
         }
         self.waiting.push(Pending { group: Some(group), rows, bytes, since: self.now, number: 0 });
@@ -204,11 +220,18 @@ impl<S, G> Sequencer<S, G> {
     }
 
     /// No `id` may be used twice.
-    pub fn add_line(&mut self, id: LineId, place: Place, effects: &mut impl Effects<S, G>) {
+    pub fn add_line(&mut self, id: LineId, place: Place, disk: DiskName, effects: &mut impl Effects<S, G>) {
         if self.lines.all.len() == Copies::MAX_SEATS as usize {
             return effects.hang_up(id, false);
         }
-        self.lines.all.push(Line { id, place, is_leaving: false, owed: VecDeque::new(), owed_bytes: 0 });
+        self.lines.all.push(Line {
+            id,
+            place,
+            disk,
+            is_leaving: false,
+            owed: VecDeque::new(),
+            owed_bytes: 0,
+        });
         self.lines.all.sort_by_key(|line| line.place);
         self.advance(effects);
     }
@@ -225,6 +248,12 @@ impl<S, G> Sequencer<S, G> {
         for (_, synced) in streams.flat_map(|stream| &mut stream.seats).filter(|seat| seat.0 == id) {
             *synced = number.max(*synced);
         }
+        self.advance(effects);
+    }
+
+    /// The store has what it was [asked](Effects::ask_store) for under this number.
+    pub fn stored(&mut self, number: u64, effects: &mut impl Effects<S, G>) {
+        self.stored = number.max(self.stored);
         self.advance(effects);
     }
 
@@ -289,9 +318,9 @@ impl<S, G> Sequencer<S, G> {
         }
         self.advance_beginning(today, soon, effects);
         self.begin_if_called_for(today, soon, effects);
-        self.streams.iter_mut().for_each(|stream| stream.review_sites(&mut self.lines, self.now, effects));
         while let Some(oldest) = self.streams.front_mut() {
-            oldest.release(&self.lines, effects);
+            oldest.release(&self.lines, self.stored, effects);
+            oldest.ask_store_if_needed(&self.lines, self.now, effects);
             let has_ended = !oldest.is_serving && oldest.flying.all.is_empty();
             effects.progress(&oldest.name, oldest.released, has_ended);
             if !has_ended {
@@ -342,15 +371,15 @@ impl<S, G> Sequencer<S, G> {
         let is_as_wanted = |stream: &Stream<S, G>| {
             stream.day == soon
                 && self.lines.staying(stream) == stream.copies.all()
-                && self.lines.all.iter().all(|line| line.is_leaving || stream.has(line.id))
+                && self.lines.one_to_each_disk().all(|line| stream.has(line.id))
         };
         if self.next.is_none() && !self.serving().is_some_and(is_as_wanted) {
-            self.begin(if self.is_serving() { soon } else { today }, |line| !line.is_leaving, effects);
+            self.begin(if self.is_serving() { soon } else { today }, |_| true, effects);
         }
     }
 
     fn begin(&mut self, day: NaiveDate, is_chosen: impl Fn(&Line) -> bool, effects: &mut impl Effects<S, G>) {
-        let chosen = || self.lines.all.iter().filter(|line| is_chosen(line));
+        let chosen = || self.lines.one_to_each_disk().filter(|line| is_chosen(line));
         if chosen().count() < 2 {
             return;
         }
@@ -360,10 +389,13 @@ impl<S, G> Sequencer<S, G> {
         let stream = Stream {
             name: effects.name_stream(day),
             day,
-            copies: Copies { seats: seats.len() as u32, far: if has_one_site { 0 } else { far } },
+            copies: Copies {
+                seats: seats.len() as u32,
+                far: if has_one_site { 0 } else { far },
+                store_stands_in: self.has_site,
+            },
             seats,
             is_serving: false,
-            on_one_site_after: None,
             flying: Groups::new(),
             sent: 0,
             released: 0,
@@ -401,6 +433,9 @@ impl<S, G> Sequencer<S, G> {
             let Some(pending) = has_room.then(|| self.waiting.pop()).flatten() else { return };
             if let Some(group) = &pending.group {
                 let number = self.lines.send(stream, Step::Group(group), (self.now, pending.bytes), effects);
+                if self.has_site {
+                    effects.retain(&stream.name, number, stream.sent, group);
+                }
                 stream.sent += u64::from(pending.rows);
                 stream.flying.push(Pending { number, ..pending });
             }
@@ -409,6 +444,18 @@ impl<S, G> Sequencer<S, G> {
 }
 
 impl Lines {
+    /// The lines that may be given seats.
+    fn one_to_each_disk(&self) -> impl Iterator<Item = &Line> {
+        let staying = || self.all.iter().filter(|line| !line.is_leaving);
+        staying()
+            .filter(move |line| staying().find(|it| it.disk == line.disk).is_some_and(|it| it.id == line.id))
+    }
+
+    /// The seats whose lines are there, and are not late.
+    fn prompt<S, G>(&self, stream: &Stream<S, G>, now: Duration) -> u32 {
+        self.seats_where(stream, |line| line.owed.front().is_none_or(|owed| now - owed.1 < SITE_PATIENCE))
+    }
+
     /// The seats whose lines are there, and are not leaving.
     fn staying<S, G>(&self, stream: &Stream<S, G>) -> u32 {
         self.seats_where(stream, |line| !line.is_leaving)
@@ -463,48 +510,45 @@ impl<S, G> Stream<S, G> {
         set_of(self.seats.iter().map(|&(_, synced)| synced >= number))
     }
 
-    fn needed(&self) -> Copies {
-        self.copies.needing_both_sites(self.on_one_site_after.is_none())
+    fn is_cut_off(&self) -> bool {
+        let lacks_the_store = |it: &Pending<G>| self.copies.need_the_store(self.holders_of(it.number));
+        self.flying.all.front().is_some_and(|oldest| oldest.group.is_none() && lacks_the_store(oldest))
     }
 
-    /// Stops waiting for a site that has gone, or that is late and alone keeps a group waiting. Or waits for it again.
-    fn review_sites(&mut self, lines: &mut Lines, now: Duration, effects: &mut impl Effects<S, G>) {
-        if self.copies.far == 0 {
-            return;
-        }
-        let is_prompt = |line: &Line| line.owed.front().is_none_or(|owed| now - owed.1 < SITE_PATIENCE);
-        let lack_only_a_site = |seats: u32| seats.count_ones() >= 2 && !self.copies.suffice(seats);
-        let holders = self.flying.all.front().map_or(0, |oldest| self.holders_of(oldest.number));
-        let is_held_up = lack_only_a_site(holders) || lack_only_a_site(lines.seats_where(self, |_| true));
-        let needed_both = self.on_one_site_after.is_none();
-        let needs_both =
-            self.copies.suffice(lines.seats_where(self, is_prompt)) || (needed_both && !is_held_up);
-        if needs_both != needed_both {
-            self.on_one_site_after = (!needs_both).then_some(self.sent);
-            if self.is_serving {
-                lines.send(self, Step::NeedsBothSites(needs_both), (now, 0), effects);
+    /// The store is given only what two disks have, so that it is never ahead of the copies that say where a stream ended.
+    fn ask_store_if_needed(&self, lines: &Lines, now: Duration, effects: &mut impl Effects<S, G>) {
+        if self.copies.store_stands_in && !self.copies.suffice(lines.prompt(self, now), false) {
+            let on_two_disks =
+                self.flying.all.partition_point(|it| self.copies.suffice(self.holders_of(it.number), true));
+            if let Some(last) = self.flying.all.range(..on_two_disks).next_back() {
+                effects.ask_store(last.number);
             }
         }
     }
 
     /// Settles the groups that enough copies have, and those that they can no longer come to have. A refused group
     /// is not logged again in another stream, since one copy may have it, and it would then be there twice.
-    fn release(&mut self, lines: &Lines, effects: &mut impl Effects<S, G>) {
+    fn release(&mut self, lines: &Lines, stored: u64, effects: &mut impl Effects<S, G>) {
+        let mut has_given_up = false;
         while let Some(oldest) = self.flying.all.front() {
             let holders = self.holders_of(oldest.number);
-            let possible = holders | lines.seats_where(self, |_| true);
-            let is_durable = self.needed().suffice(holders);
-            if !is_durable && possible.count_ones() >= 2 {
-                break;
+            let is_durable = !has_given_up && self.copies.suffice(holders, oldest.number <= stored);
+            if !is_durable {
+                let possible = holders | lines.seats_where(self, |_| true);
+                // The next stream may have a site that this one lacks, and must not wait for the store behind it.
+                has_given_up |=
+                    !self.copies.suffice(possible, true) || (!self.is_serving && self.is_cut_off());
+                if !has_given_up {
+                    break;
+                }
             }
             let Some(Pending { group, rows, .. }) = self.flying.pop() else { break };
             if let Some(group) = group {
                 effects.settle(group, is_durable.then_some((&self.name, self.released)));
             }
             if is_durable {
-                if self.copies.far == 0 || !self.copies.suffice(holders) {
-                    let need_witness = self.on_one_site_after.is_some_and(|sent| self.released <= sent);
-                    effects.on_one_site(&self.name, rows, need_witness);
+                if self.copies.need_the_store(holders) {
+                    effects.store_stood_in(rows);
                 }
                 self.released += u64::from(rows);
             }

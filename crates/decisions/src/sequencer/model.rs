@@ -4,7 +4,7 @@
 //! synced any number of steps that it had yet to report, and each disk meets every [`Fate`].
 
 use std::{
-    collections::HashSet,
+    collections::{BTreeSet, HashSet},
     hash::{DefaultHasher, Hash, Hasher},
 };
 
@@ -18,8 +18,10 @@ use crate::{
 };
 
 const TIMEOUT: Duration = Duration::from_secs(1);
-const ONE_SITE: [Place; 3] = [Place::OwnDisk, Place::SameSite, Place::SameSite];
-const TWO_SITES: [Place; 3] = [Place::OwnDisk, Place::SameSite, Place::OtherSite];
+const ONE_SITE: [(Place, DiskName); 3] = [(Place::OwnDisk, 0), (Place::SameSite, 1), (Place::SameSite, 2)];
+const TWO_ADDRESSES: [(Place, DiskName); 3] =
+    [(Place::OwnDisk, 0), (Place::SameSite, 1), (Place::SameSite, 1)];
+const TWO_SITES: [(Place, DiskName); 3] = [(Place::OwnDisk, 0), (Place::SameSite, 1), (Place::OtherSite, 2)];
 
 /// Each changes what surrounds the shipped logic, so that it acts as a mistake in it would.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -34,8 +36,9 @@ enum Flaw {
     OneCopyCloses,
     ShipsBeforeRelease,
     TornCopyIsSilent,
-    LateSiteIsNotTold,
-    LedgerIsNotTold,
+    StoreReportsBeforeTaking,
+    StoreHasNoSayInTheEnd,
+    EachLineIsADisk,
 }
 
 #[derive(Debug, PartialEq)]
@@ -46,7 +49,7 @@ enum Broken {
     SilentLoss,
     /// The check fails, though only one disk, or one site, was harmed.
     FalseGap,
-    /// Two lines have synced all that they were sent, and yet nothing serves, a group waits, or a site is not needed.
+    /// Two disks and the store have all that they were sent, and yet nothing serves, a group waits, or a site is unused.
     Stuck,
 }
 
@@ -67,8 +70,7 @@ struct State {
     sequencer: Sequencer<usize, ()>,
     world: World,
     /// Those that have yet to join.
-    absent: Vec<Place>,
-    lines: LineId,
+    absent: Vec<(Place, DiskName)>,
     groups_left: u8,
     mishaps_left: u8,
     stalls_left: u8,
@@ -80,7 +82,13 @@ struct World {
     hour: u64,
     streams: Vec<Written>,
     unsettled: u8,
-    needs_witness: bool,
+    /// The true disk of each line.
+    disks: Vec<DiskName>,
+    /// The step, stream and sequence number of each group that the store may be asked for.
+    retained: Vec<(u64, usize, u64)>,
+    /// The last step that the store has been asked for, and the last that it has answered for.
+    asked: u64,
+    answered: u64,
 }
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
@@ -88,15 +96,15 @@ struct Written {
     copies: Vec<Copy>,
     released: u64,
     is_announced: bool,
-    /// It has two sites, and one of its lines has gone or has been late.
-    has_missed_a_line: bool,
-    /// The count that the ledger was told at once.
-    witnessed: u64,
+    /// The decisions that the store has been asked to take as spares, and those that it has certainly taken.
+    asked: BTreeSet<u64>,
+    spared: BTreeSet<u64>,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Copy {
     line: LineId,
+    disk: DiskName,
     seat: Seat,
     steps: Vec<(u64, Step<()>)>,
     /// It has certainly synced so many.
@@ -126,11 +134,16 @@ impl Effects<usize, ()> for World {
         let copies = &mut self.streams[stream].copies;
         let step = match step {
             Step::Begin(seat) => {
-                copies.push(Copy { line, seat, steps: Vec::new(), synced: 0 });
+                copies.push(Copy {
+                    line,
+                    disk: self.disks[line as usize],
+                    seat,
+                    steps: Vec::new(),
+                    synced: 0,
+                });
                 Step::Begin(seat)
             }
             Step::Confirm => Step::Confirm,
-            Step::NeedsBothSites(needs_both) => Step::NeedsBothSites(needs_both),
             Step::Group(()) => Step::Group(()),
             Step::Rotate => Step::Rotate,
             Step::Release => Step::Release,
@@ -149,23 +162,31 @@ impl Effects<usize, ()> for World {
         }
     }
 
-    fn progress(&mut self, &stream: &usize, released: u64, _: bool) {
+    fn progress(&mut self, &stream: &usize, released: u64, ended: bool) {
         assert!(released >= self.streams[stream].released);
         (self.streams[stream].released, self.streams[stream].is_announced) = (released, true);
-        if std::mem::take(&mut self.needs_witness) {
-            self.streams[stream].witnessed = released;
+        self.retained.retain(|&(_, its, sequence)| its != stream || !(ended || sequence < released));
+    }
+
+    fn retain(&mut self, &stream: &usize, number: u64, first: u64, (): &()) {
+        self.retained.push((number, stream, first));
+    }
+
+    fn ask_store(&mut self, number: u64) {
+        self.asked = number.max(self.asked);
+        for &(_, stream, sequence) in self.retained.iter().filter(|it| it.0 <= number) {
+            self.streams[stream].asked.insert(sequence);
         }
     }
 
-    fn on_one_site(&mut self, _: &usize, _: u32, need_witness: bool) {
-        self.needs_witness |= need_witness;
-    }
+    fn store_stood_in(&mut self, _: u32) {}
 }
 
 impl State {
-    fn new(places: &[Place], groups_left: u8, mishaps_left: u8) -> Self {
-        let (sequencer, world) = (Sequencer::new(TIMEOUT, Duration::ZERO), World::default());
-        Self { sequencer, world, absent: places.into(), lines: 0, groups_left, mishaps_left, stalls_left: 0 }
+    fn new(places: &[(Place, DiskName)], groups_left: u8, mishaps_left: u8) -> Self {
+        let has_site = places.iter().any(|it| it.0 == Place::OtherSite);
+        let (sequencer, world) = (Sequencer::new(TIMEOUT, Duration::ZERO, has_site), World::default());
+        Self { sequencer, world, absent: places.into(), groups_left, mishaps_left, stalls_left: 0 }
     }
 
     /// A stream of one segment serves two sites, and nothing befalls it but stalls. That leaves room for more groups.
@@ -192,8 +213,19 @@ impl State {
         }
         if !self.absent.is_empty() {
             add(false, &|it| {
-                it.lines += 1;
-                it.sequencer.add_line(it.lines, it.absent.remove(0), &mut it.world);
+                let (line, (place, disk)) = (it.world.disks.len() as LineId, it.absent.remove(0));
+                it.world.disks.push(disk);
+                let name = if flaw == Some(Flaw::EachLineIsADisk) { line } else { disk };
+                it.sequencer.add_line(line, place, name, &mut it.world);
+            });
+        }
+        if self.world.asked > self.world.answered {
+            add(false, &|it| {
+                if flaw != Some(Flaw::StoreReportsBeforeTaking) {
+                    it.world.streams.iter_mut().for_each(|stream| stream.spared = stream.asked.clone());
+                }
+                it.world.answered = it.world.asked;
+                it.sequencer.stored(it.world.answered, &mut it.world);
             });
         }
         for line in &self.sequencer.lines.all {
@@ -202,7 +234,7 @@ impl State {
             }
             add(true, &|it| it.sequencer.let_go(line.id, &mut it.world));
             add(true, &|it| {
-                it.absent.push(line.place);
+                it.absent.push((line.place, line.disk));
                 it.sequencer.lose_line(line.id, &mut it.world);
             });
         }
@@ -220,18 +252,7 @@ impl State {
                 it.sequencer.tick(SITE_PATIENCE, &mut it.world);
             });
         }
-        all.iter_mut().for_each(Self::note_missed_lines);
         all
-    }
-
-    fn note_missed_lines(&mut self) {
-        let Sequencer { lines, now, .. } = &self.sequencer;
-        let is_prompt = |line: &Line| line.owed.iter().all(|owed| *now - owed.1 < SITE_PATIENCE);
-        let is_missed = |copy: &Copy| !lines.all.iter().any(|line| line.id == copy.line && is_prompt(line));
-        for stream in &mut self.world.streams {
-            stream.has_missed_a_line |=
-                stream.copies.iter().any(|copy| copy.seat.of.far != 0 && is_missed(copy));
-        }
     }
 
     fn sync(&mut self, line: LineId, number: u64, flaw: Option<Flaw>) {
@@ -256,8 +277,9 @@ impl State {
 
     fn is_stuck(&self) -> bool {
         let lines = &self.sequencer.lines.all;
-        let is_at_rest =
-            lines.len() >= 2 && lines.iter().all(|line| line.owed.is_empty() && !line.is_leaving);
+        let is_at_rest = lines.iter().any(|line| line.disk != lines[0].disk)
+            && self.world.asked == self.world.answered
+            && lines.iter().all(|line| line.owed.is_empty() && !line.is_leaving);
         let has_two_sites = lines.iter().any(|line| line.place == Place::OtherSite);
         // On the eve, a line that joins waits for the next day's stream.
         let spurns_a_site = has_two_sites && self.sequencer.is_on_one_site() && self.sequencer.next.is_none();
@@ -272,10 +294,6 @@ impl Copy {
 
     fn last(&self, steps: usize, wanted: Step<()>) -> Option<usize> {
         self.steps[..steps].iter().rposition(|step| step.1 == wanted)
-    }
-
-    fn needs_both_sites(&self, steps: usize) -> bool {
-        self.last(steps, Step::NeedsBothSites(false)) <= self.last(steps, Step::NeedsBothSites(true))
     }
 
     fn all_remains(&self, flaw: Option<Flaw>) -> Vec<Remains> {
@@ -312,14 +330,16 @@ impl Copy {
             (Fate::Backup(steps), _) => (steps, End::Copied),
         };
         let end = self.last(steps, Step::Close).map_or(end, |_| End::Closed);
-        let needs_both = self.needs_both_sites(steps) || flaw == Some(Flaw::LateSiteIsNotTold);
         let standing =
-            self.last(steps, Step::Confirm).map_or(Standing::Begun, |_| self.seat.confirmed(needs_both));
+            self.last(steps, Step::Confirm).map_or(Standing::Begun, |_| Standing::Confirmed(self.seat));
         let stored = self.decisions(steps);
         let closing = Closing::of(standing, end, stored, None).filter(|_| steps > 0);
         let closing = match flaw {
             Some(Flaw::OneCopyCloses) if end == End::Interrupted => {
-                let one_of_two = Testimony::Whole(Seat { number: 0, of: Copies { seats: 2, far: 0 } });
+                let one_of_two = Testimony::Whole(Seat {
+                    number: 0,
+                    of: Copies { seats: 2, far: 0, store_stands_in: false },
+                });
                 closing.map(|it| Closing { copy: it.copy.and(Some(one_of_two)), ..it })
             }
             Some(Flaw::UnconfirmedCopyIsSilent) if standing == Standing::Begun => None,
@@ -331,50 +351,56 @@ impl Copy {
 }
 
 impl Written {
-    /// Judges every choice of one of each copy's remains.
-    fn judge_all(&self, choices: &[Vec<Remains>], chosen: &mut Vec<Remains>) -> Result<(), Broken> {
-        let Some(next) = choices.get(chosen.len()) else { return self.judge(chosen) };
+    /// Judges every choice of one of each copy's remains, with and without the spares that are on their way.
+    fn judge_all(
+        &self,
+        choices: &[Vec<Remains>],
+        chosen: &mut Vec<Remains>,
+        flaw: Option<Flaw>,
+    ) -> Result<(), Broken> {
+        let Some(next) = choices.get(chosen.len()) else {
+            let mut all_spares =
+                [&self.spared].into_iter().chain(Some(&self.asked).filter(|&it| *it != self.spared));
+            return all_spares.try_for_each(|spares| self.judge(chosen, spares, flaw));
+        };
         for &remains in next {
             chosen.push(remains);
-            self.judge_all(choices, chosen)?;
+            self.judge_all(choices, chosen, flaw)?;
             chosen.pop();
         }
         Ok(())
     }
 
-    fn judge(&self, remains: &[Remains]) -> Result<(), Broken> {
-        let stored = remains.iter().map(|it| it.stored).max().unwrap();
+    fn judge(&self, remains: &[Remains], spares: &BTreeSet<u64>, flaw: Option<Flaw>) -> Result<(), Broken> {
+        let from_disks = remains.iter().map(|it| it.stored).max().unwrap();
+        let stored = (from_disks..).find(|sequence| !spares.contains(sequence)).unwrap();
+        let end = spares.last().map_or(stored, |last| stored.max(last + 1));
         let closings = Vec::from_iter(remains.iter().filter_map(|it| it.closing));
         let passes = |logged, is_announced: bool| {
             let (name, mut coverage) = (crate::Stream::whole_day(NaiveDate::MIN), Coverage::default());
             let mut chain = Chain::new(&name, &mut coverage);
             chain.add_intact(0..stored, Digest([0; _]), None);
-            chain.end(Closing::proven(&closings, logged), logged, None);
-            coverage.gaps.is_empty() || !(is_announced || stored > 0 || !closings.is_empty())
+            spares.range(stored..).for_each(|&sequence| chain.add_spare(sequence..sequence + 1));
+            let end = if flaw == Some(Flaw::StoreHasNoSayInTheEnd) { 0 } else { end };
+            chain.end(Closing::proven(&closings, logged, end), logged, None);
+            coverage.gaps.is_empty() || !(is_announced || end > 0 || !closings.is_empty())
         };
         let (copies, harmed) =
             (self.copies[0].seat.of, set_of(remains.iter().map(|it| it.fate != Fate::Intact)));
-        let holders = set_of(self.copies.iter().map(|copy| copy.decisions(copy.synced) >= self.released));
-        let had_lost_a_site = self.has_missed_a_line && !copies.suffice(holders);
-        let spares = |site: u32| harmed & site == 0 && (!had_lost_a_site || holders & site != 0);
-        let is_one_fault = |is_far_in_reach: bool| {
-            harmed.count_ones() <= 1
-                || (copies.far != 0 && (spares(!copies.far) || (is_far_in_reach && spares(copies.far))))
-        };
-        // A far copy that has been told that it was late, and no more, cannot know that it lacks nothing.
-        let far = self.copies.last().unwrap();
-        let is_in_doubt =
-            self.has_missed_a_line && !(far.synced..=far.steps.len()).all(|it| far.needs_both_sites(it));
-        // After an image or a lost site, only the ledger shows a second fault. Otherwise it may know nothing.
+        let is_within = |part: u32| harmed & !part == 0;
+        let is_one_disk =
+            self.copies.iter().any(|one| is_within(set_of(self.copies.iter().map(|it| it.disk == one.disk))));
+        let is_one_site = copies.store_stands_in && (is_within(copies.far) || is_within(!copies.far));
+        // After an image, only the ledger shows a second fault. Otherwise it may know nothing.
         let has_an_image = remains.iter().any(|it| matches!(it.fate, Fate::Image(_)));
-        let needs_the_ledger = had_lost_a_site || has_an_image;
-        let logged = if has_an_image { self.released } else { self.witnessed };
-        if stored < self.released && is_one_fault(true) {
+        let logged = if has_an_image { self.released } else { 0 };
+        // A stream that had no seat on the other site has no copy left there to say where it ended.
+        let can_be_closed = is_one_disk || (is_one_site && copies.far != 0);
+        if stored < self.released && (is_one_disk || is_one_site) {
             Err(Broken::Loss)
-        } else if stored < self.released && passes(logged, needs_the_ledger || harmed == copies.all()) {
+        } else if stored < self.released && passes(logged, has_an_image || harmed == copies.all()) {
             Err(Broken::SilentLoss)
-        } else if is_one_fault(!is_in_doubt)
-            && !(passes(0, self.is_announced) && passes(self.released, self.is_announced))
+        } else if can_be_closed && !(passes(0, self.is_announced) && passes(self.released, self.is_announced))
         {
             Err(Broken::FalseGap)
         } else {
@@ -392,16 +418,13 @@ fn explore(first: State, flaw: Option<Flaw>) -> Result<usize, Broken> {
         }
         unvisited.extend(state.successors(flaw).into_iter().filter(|next| seen.insert(fingerprint(next))));
         for mut stream in state.world.streams {
-            if flaw == Some(Flaw::LedgerIsNotTold) {
-                stream.witnessed = 0;
-            }
             for copy in &mut stream.copies {
                 copy.line = 0;
                 copy.steps.iter_mut().for_each(|step| step.0 = 0);
             }
             if judged.insert(fingerprint(&stream)) {
                 let choices = Vec::from_iter(stream.copies.iter().map(|copy| copy.all_remains(flaw)));
-                stream.judge_all(&choices, &mut Vec::new())?;
+                stream.judge_all(&choices, &mut Vec::new(), flaw)?;
             }
         }
     }
@@ -416,7 +439,9 @@ fn fingerprint(value: &impl Hash) -> u64 {
 
 #[test]
 fn no_order_of_mishaps_loses_an_answer_hides_a_loss_or_states_a_false_gap() {
-    for (places, groups, mishaps) in [(&ONE_SITE[..], 2, 1), (&ONE_SITE[..2], 2, 2), (&TWO_SITES, 1, 1)] {
+    for (places, groups, mishaps) in
+        [(&ONE_SITE[..], 2, 1), (&ONE_SITE[..2], 2, 2), (&TWO_SITES, 1, 1), (&TWO_ADDRESSES, 1, 1)]
+    {
         let states = explore(State::new(places, groups, mishaps), None).unwrap();
         println!("{places:?}, {groups} groups, {mishaps} mishaps: {states} states");
     }
@@ -438,12 +463,15 @@ fn every_planted_flaw_is_found() {
     ] {
         assert_eq!(explore(State::new(&ONE_SITE, 2, 0), Some(flaw)), Err(broken), "{flaw:?}");
     }
+    assert_eq!(explore(State::new(&TWO_ADDRESSES, 1, 0), Some(Flaw::EachLineIsADisk)), Err(Broken::FalseGap));
 }
 
 #[test]
-fn a_site_that_is_late_and_catches_up_hides_no_loss_if_both_it_and_the_ledger_are_told() {
+fn while_a_site_is_late_the_loss_of_either_loses_nothing_and_leaves_no_gap() {
     println!("{} states", explore(State::stalling(3, 2), None).unwrap());
-    for flaw in [Flaw::LateSiteIsNotTold, Flaw::LedgerIsNotTold] {
-        assert_eq!(explore(State::stalling(3, 1), Some(flaw)), Err(Broken::SilentLoss), "{flaw:?}");
+    for (flaw, broken) in
+        [(Flaw::StoreReportsBeforeTaking, Broken::Loss), (Flaw::StoreHasNoSayInTheEnd, Broken::FalseGap)]
+    {
+        assert_eq!(explore(State::stalling(3, 1), Some(flaw)), Err(broken), "{flaw:?}");
     }
 }

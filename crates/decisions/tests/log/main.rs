@@ -1,10 +1,12 @@
 //! The log from `record` to a search, with crashes, and with harm done to the disk and the store.
 
+mod awaited;
 mod files;
 mod joining;
 mod lists;
 mod look_ups;
 mod mirrors;
+mod sites;
 
 use std::{
     fs,
@@ -284,7 +286,10 @@ async fn a_restart_recovers_everything_and_leaves_the_disk_clean() {
         site.recover().await;
         assert_eq!(site.logged().await, whole(0..9001));
         assert_eq!(Search::default().check(&site.store).await.unwrap().recovered.len(), 1);
-        assert_eq!(site.files("disk", ""), site.files("disk/sent", ""));
+        assert_eq!(
+            site.files("disk", ""),
+            [vec![site.path("disk/disk-name")], site.files("disk/sent", "")].concat()
+        );
     }
 }
 

@@ -2,24 +2,24 @@
 
 use cluster::wire::mirror::{Begin, Entry, Step, step::Kind};
 use decisions::{Entries, Mirror};
-use futures::{channel::mpsc, executor::block_on_stream};
+use futures::{TryStreamExt, channel::mpsc, executor::block_on_stream};
 use tokio::sync::watch;
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::*;
 
 /// A mirror on a disk of its own, and the log's call to it.
-struct Joined {
-    mirror: Arc<Mirror>,
+pub struct Joined {
+    pub mirror: Arc<Mirror>,
     stopping: CancellationToken,
-    is_frozen: watch::Sender<bool>,
+    pub is_frozen: watch::Sender<bool>,
     /// The entries that are sent meanwhile never arrive.
-    is_cut: watch::Sender<bool>,
+    pub is_cut: watch::Sender<bool>,
     call: AbortOnDropHandle<bool>,
 }
 
 /// Stands in for a line.
-fn call<S: futures::Stream<Item = Entry> + Send + 'static>(
+pub fn call<S: futures::Stream<Item = Entry> + Send + 'static>(
     mirror: &Mirror,
     entries: S,
 ) -> Result<impl futures::Stream<Item = Result<Synced, tonic::Status>> + use<S>, tonic::Status> {
@@ -30,12 +30,12 @@ fn call<S: futures::Stream<Item = Entry> + Send + 'static>(
 }
 
 impl Site {
-    async fn mirror(&self, disk: &str, stopping: CancellationToken) -> Arc<Mirror> {
+    pub async fn mirror(&self, disk: &str, stopping: CancellationToken) -> Arc<Mirror> {
         Mirror::open(&self.path(disk), self.store.clone(), Counts::default(), stopping).await.unwrap().into()
     }
 
-    /// Returns once the mirror holds the open stream.
-    async fn join(&self, log: &DecisionLog, disk: &str) -> Joined {
+    /// Returns once the mirror holds the open stream. One on the disk `far` is on another site.
+    pub async fn join(&self, log: &DecisionLog, disk: &str) -> Joined {
         self.join_or_be_cut(log, disk, false).await
     }
 
@@ -45,6 +45,7 @@ impl Site {
         let (lines, called) = (log.lines(), mirror.clone());
         let (is_cut, cut) = watch::channel(is_cut);
         let (has_missed_one, missed) = watch::channel(false);
+        let site = if disk == "far" { "south" } else { "north" };
         let call = move |entries: Entries| {
             let entries = entries.filter(move |_| {
                 has_missed_one.send_replace(*cut.borrow());
@@ -57,21 +58,22 @@ impl Site {
                     entry
                 }
             };
-            ready(call(&called, entries.then(delay)))
+            let place = move |reply| Synced { site: site.into(), ..reply };
+            ready(call(&called, entries.then(delay)).map(|replies| replies.map_ok(place)))
         };
         let call = AbortOnDropHandle::new(tokio::spawn(async move { lines.feed(call).await.is_ok() }));
         eventually(|| log.lines().mirrors() > before || *missed.borrow()).await;
         Joined { mirror, stopping, is_frozen, is_cut, call }
     }
 
-    async fn unmirrored(&self) -> DecisionLog {
+    pub async fn unmirrored(&self) -> DecisionLog {
         DecisionLog::open(self.settings.clone(), self.store.clone()).await.unwrap()
     }
 }
 
 impl Joined {
     /// Sends all that the mirror holds to the store, once the call has ended.
-    async fn ship(self) {
+    pub async fn ship(self) {
         self.is_frozen.send_replace(false);
         self.call.await.unwrap();
         self.stopping.cancel();
@@ -397,4 +399,33 @@ async fn a_mirror_that_has_too_much_to_convert_holds_answers_back_until_it_has_l
     timeout(Duration::from_millis(300), &mut both).await.unwrap_err();
     fs::remove_file(backlog).unwrap();
     assert_eq!(both.await, (true, true));
+}
+
+#[tokio::test]
+async fn two_lines_to_one_disk_are_one_copy_and_the_second_takes_over_from_the_first() {
+    let site = Site::with_one_segment();
+    let log = site.unmirrored().await;
+    let first = site.join(&log, "mirror").await;
+    // The gateway reads a line's next reply only once it has dealt with the first.
+    let (dealt_with, mut has_joined) = watch::channel(0);
+    let same_as_own = site.mirror("disk", CancellationToken::new()).await;
+    let _others = [first.mirror.clone(), same_as_own].map(|mirror| {
+        let (lines, dealt_with) = (log.lines(), dealt_with.clone());
+        let dial = async move |entries| {
+            let mut replies = call(&mirror, entries)?;
+            let greeting = futures::stream::iter(replies.next().await);
+            let rest = async move {
+                dealt_with.send_modify(|count| *count += 1);
+                replies
+            };
+            Ok(greeting.chain(futures::stream::once(rest).flatten()))
+        };
+        AbortOnDropHandle::new(tokio::spawn(async move { lines.feed(dial).await }))
+    });
+    has_joined.wait_for(|&count| count == 2).await.unwrap();
+    let before = stream_of(&log);
+    drop(first);
+    eventually(|| stream_of(&log) != before).await;
+    record(&log, 0..2).await.unwrap();
+    assert_eq!(log.lines().mirrors(), 1, "three lines lead to two disks");
 }

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, fs::File, io, path::PathBuf, time::Duration};
 use anyhow::Context;
 use charter::CustomerId;
 use clap::{ArgGroup, Args};
-use cluster::files::Readers;
-use control::ledger::streams::Listed;
+use cluster::{files::Readers, store::Store};
+use control::{ledger::streams::Listed, operator::Operator};
 use decisions::{Day, DecisionId, Search, Stream, Witnessed, has_arrived};
 use futures::future::join_all;
 use model::offer::Action;
@@ -138,16 +138,23 @@ fn without_the_ledger(error: anyhow::Error) -> Witnessed {
     Witnessed::default()
 }
 
-/// Also returns each stream's [age](Listed::age).
 async fn read_ledger(
     cluster: &Target,
     is_hurried: bool,
 ) -> anyhow::Result<(Witnessed, BTreeMap<Stream, Duration>)> {
-    let (operator, mut witnessed) = (cluster.operator()?, Witnessed::default());
-    let (store, mut ages) = (cluster.store()?, BTreeMap::new());
+    call_gateways(&cluster.operator()?, &cluster.store()?, is_hurried).await
+}
+
+/// Has every running gateway count its answers. Also returns each stream's [age](Listed::age).
+pub async fn call_gateways(
+    operator: &Operator,
+    store: &Store,
+    is_hurried: bool,
+) -> anyhow::Result<(Witnessed, BTreeMap<Stream, Duration>)> {
+    let (mut witnessed, mut ages) = (Witnessed::default(), BTreeMap::new());
     let is_closed = async |listed: &Listed| {
         let Ok(stream) = listed.stream.parse() else { return false };
-        matches!(timeout(GLANCE, has_arrived(&store, &stream, listed.logged, false)).await, Ok(Ok(true)))
+        matches!(timeout(GLANCE, has_arrived(store, &stream, listed.logged, false)).await, Ok(Ok(true)))
     };
     for listed in timeout(LEDGER_PATIENCE, operator.call_log_streams(is_hurried, is_closed))
         .await

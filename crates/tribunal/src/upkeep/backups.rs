@@ -1,23 +1,32 @@
 //! `backup` and `restore`.
 
-use std::path::{Path, PathBuf, absolute};
+use std::{
+    path::{Path, PathBuf, absolute},
+    time::Duration,
+};
 
 use anyhow::Context;
 use clap::Args;
 use cluster::{
-    config::{self, NodeConfig},
+    config::{self, NodeConfig, OperatorConfig},
+    ledger::Ledger,
     store::{
         Store,
         backup::{self, Copied},
     },
 };
+use control::operator::Operator;
 use indicatif::DecimalBytes;
 use local::LocalCluster;
 
+use super::answered;
 use crate::{
     common::{self, enter_node},
-    runs::progress::progress_bar,
+    runs::progress::{progress_bar, spinning},
 };
+
+/// A call to the ledger also has to connect.
+const LEDGER_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 struct MembersStore {
@@ -39,6 +48,9 @@ pub struct Backup {
     /// An empty folder, or an earlier backup, to which what is new is added
     #[arg(long, value_name = "FOLDER")]
     out: PathBuf,
+    /// At the bank: go on if answered decisions do not reach the store. Later backups then do not wait for the same gaps
+    #[arg(long)]
+    accept_gaps: bool,
 }
 
 #[derive(Args)]
@@ -54,11 +66,20 @@ pub struct Restore {
 
 impl Backup {
     pub async fn run(self) -> anyhow::Result<()> {
-        let folder = absolute(&self.out)?;
-        let backup = backup::Backup::begin(&self.of.open()?, &self.of.member, &folder).await?;
+        let (folder, dir) = (absolute(&self.out)?, absolute(&self.of.dir)?);
+        let (store, is_the_banks) = self.of.open()?;
+        let mut gaps = None;
+        if is_the_banks {
+            let answered = answered::wait(&store, operator(&dir, &store), self.accept_gaps);
+            gaps = Some(spinning("waiting for the latest decisions", answered).await?);
+        }
+        let backup = backup::Backup::begin(&store, &self.of.member, &folder).await?;
         let bar = progress_bar().with_message("copying");
         bar.set_length(backup.bytes());
         let copied = backup.finish(move |bytes| bar.inc(bytes)).await?;
+        if let Some(gaps) = gaps {
+            gaps.accept_gaps().await?;
+        }
         self.of.print("Saved", &copied)
     }
 }
@@ -67,7 +88,7 @@ impl Restore {
     pub async fn run(self) -> anyhow::Result<()> {
         let folder = absolute(&self.folder)?;
         let restore =
-            backup::Restore::begin(&self.to.open()?, &self.to.member, &folder, self.snapshot).await?;
+            backup::Restore::begin(&self.to.open()?.0, &self.to.member, &folder, self.snapshot).await?;
         let bar = progress_bar().with_message("copying");
         bar.set_length(restore.bytes());
         let copied = restore.finish(move |bytes| bar.inc(bytes)).await?;
@@ -76,8 +97,9 @@ impl Restore {
 }
 
 impl MembersStore {
-    /// Opens it as the member's nodes do, which moves to the folder of their configuration.
-    fn open(&self) -> anyhow::Result<Store> {
+    /// Opens it as the member's nodes do, which moves to the folder of their configuration. Also says whether
+    /// the member is the bank.
+    fn open(&self) -> anyhow::Result<(Store, bool)> {
         let mut members = Vec::new();
         for file in node_files(&absolute(&self.dir)?)? {
             let config = enter_node(&file)?;
@@ -85,7 +107,7 @@ impl MembersStore {
             let identity = config.identity.load()?.1;
             let member = identity.charter().name(identity.peer().member);
             if member == self.member {
-                return Ok(Store::open(store)?);
+                return Ok((Store::open(store)?, member == identity.charter().label_holder));
             }
             members.push(member.to_owned());
         }
@@ -104,6 +126,20 @@ impl MembersStore {
         );
         common::print(self.json, it, words)
     }
+}
+
+/// Reaches the ledger as a gateway or a coordinator in this folder does, or else as the operator.
+fn operator(dir: &Path, store: &Store) -> anyhow::Result<Operator> {
+    for file in node_files(dir)? {
+        let config = enter_node(&file)?;
+        if let Some(ledger) = config.role.ledger() {
+            let (charter, identity) = config.identity.load()?;
+            let ledger = Ledger::connect(ledger, &identity)?.patient(LEDGER_PATIENCE);
+            return Ok(Operator::over(charter, ledger, store.clone()));
+        }
+    }
+    let lacks = || format!("{} has no gateway's, coordinator's or operator's configuration", dir.display());
+    Operator::new(&OperatorConfig::in_folder(dir).with_context(lacks)?)
 }
 
 fn node_files(dir: &Path) -> anyhow::Result<Vec<PathBuf>> {

@@ -1,5 +1,6 @@
 //! Setting up a real consortium, and running its nodes.
 
+mod answered;
 mod backups;
 mod charters;
 mod doctor;

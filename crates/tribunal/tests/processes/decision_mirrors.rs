@@ -5,6 +5,7 @@ use std::{fs, time::Duration};
 use charter::Role;
 use cluster::{
     net,
+    store::{Store, StoreConfig},
     wire::mirror::{Entry, Synced},
 };
 use lab::campaign::disk::{self, Damage, StoreOutage};
@@ -14,7 +15,7 @@ use tokio::time::timeout;
 use tonic::Code;
 
 use crate::support::{
-    Consortium, assert_fails_naming, config_of, edit_config, eventually, small_world, success,
+    Consortium, assert_fails_naming, config_of, edit_config, eventually, small_world, success, text,
 };
 
 const GATEWAY: &str = "bank-gateway-0";
@@ -74,6 +75,20 @@ async fn mirrored_by(consortium: &Consortium, count: f64) {
     .await;
 }
 
+async fn give_sites(consortium: &mut Consortium) {
+    for (node, site) in [(MIRRORS[0], "north"), (MIRRORS[1], "south"), (GATEWAY, "north")] {
+        consortium.stop(node).await;
+        edit_config(&consortium.nodes(node)[0], |config| config.site = Some(site.into()));
+        consortium.start(node);
+    }
+}
+
+/// No file is due for an hour.
+async fn with_a_slow_log(replicas: usize) -> Consortium {
+    Consortium::up_with(small_world(), |it| (it.replicas, it.limits.log_every_ms) = (replicas, 3_600_000))
+        .await
+}
+
 /// How the mirror at one node refuses a call from another, if it does.
 async fn refusal(consortium: &Consortium, from: &str, to: &str) -> Option<Code> {
     let [(_, caller), (_, called)] =
@@ -128,11 +143,7 @@ async fn no_answer_goes_with_a_gateways_disk_although_the_store_was_down_and_eac
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_silent_site_costs_no_answer_and_the_gateways_own_site_takes_no_decision_with_it() {
     let (mut consortium, mut told) = (Consortium::up().await, Vec::new());
-    for (node, site) in [(MIRRORS[0], "north"), (MIRRORS[1], "south"), (GATEWAY, "north")] {
-        consortium.stop(node).await;
-        edit_config(&consortium.nodes(node)[0], |config| config.site = Some(site.into()));
-        consortium.start(node);
-    }
+    give_sites(&mut consortium).await;
     consortium.train().await;
     let gateway = consortium.nodes(GATEWAY).remove(0);
     mirrored_by(&consortium, 2.0).await;
@@ -254,4 +265,61 @@ async fn the_ledger_is_told_of_every_stream_and_answer_while_the_store_is_silent
         operator.log_streams().await.unwrap().iter().filter(|it| it.logged > 0).count() >= 2
     });
     timeout(HANG, counted).await.expect("the counts wait for the store");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_site_that_is_lost_while_the_far_mirror_is_away_takes_no_decision_with_it() {
+    let (mut consortium, mut told) = (with_a_slow_log(2).await, Vec::new());
+    give_sites(&mut consortium).await;
+    consortium.train().await;
+    consortium.kill(MIRRORS[1]).await;
+    mirrored_by(&consortium, 1.0).await;
+    ask(&consortium, &mut told).await;
+
+    let outage = StoreOutage::begin(&consortium.cluster.store("bank")).unwrap();
+    let body = json!({"customer_id": consortium.customers()[0]}).to_string();
+    let reply = consortium.client().post(0, "/v1/score", body.into()).await;
+    assert!(!reply.is_ok_and(|(status, _)| status == 200), "nothing off the site has that decision");
+    outage.end().unwrap();
+    mirrored_by(&consortium, 1.0).await;
+    ask(&consortium, &mut told).await;
+
+    // Neither may send the store its copy on seeing the other go.
+    for node in [GATEWAY, MIRRORS[0]] {
+        consortium.signal(node, Signal::STOP);
+    }
+    for node in [GATEWAY, MIRRORS[0]] {
+        destroy(&consortium, node).await;
+    }
+    consortium.start(MIRRORS[1]);
+    eventually("each answer is logged once", async || logged(&consortium).await == told).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_has_what_was_answered_before_it_began_or_fails() {
+    let (mut consortium, mut told) = (with_a_slow_log(1).await, Vec::new());
+    consortium.train().await;
+    let out = tempfile::tempdir().unwrap();
+    let back_up = ["backup", "--member", "bank", "--out", text(out.path())];
+    let backed_up = || {
+        let store = Store::open(&StoreConfig::folder(out.path())).unwrap();
+        async move { decisions::Search::default().check(&store).await.map_or(0, |it| it.decisions) }
+    };
+    ask(&consortium, &mut told).await;
+    success(consortium.command(&back_up).await);
+    assert_eq!(backed_up().await, 10);
+
+    // Nothing runs, and the last ten are only on the nodes' disks.
+    ask(&consortium, &mut told).await;
+    consortium.signal("", Signal::STOP);
+    consortium.kill("").await;
+    assert_fails_naming(consortium.command(&back_up).await, &["may lack", GATEWAY, "--accept-gaps"]);
+
+    consortium.start("");
+    mirrored_by(&consortium, 1.0).await;
+    eventually("they are recovered", async || logged(&consortium).await == told).await;
+    consortium.stop(GATEWAY).await;
+    consortium.stop("").await;
+    success(consortium.command(&back_up).await);
+    assert_eq!(backed_up().await, 20);
 }
