@@ -27,6 +27,20 @@ The far copy used to be told when it was late, and the ledger at once, so that a
 
 **A wrong guess.** At first the store had a say in the end only if the copies that were not heard could have released an answer. The model found a false gap at once: the lost site returns with an old image of one disk, which is then heard, and counts too few.
 
+## Results
+
+One run of a test build on three Garage servers, with their syncs on, and eight clients. The machine's load was over 200, so the times say little of a quiet one.
+
+| | answered | refused | median, ms | p99, ms |
+|---|---|---|---|---|
+| calm, 8 s | 3,320 | 0 | 5 | 46 |
+| all of south frozen, first 10 s | 357 | 10 | 125 | 1,622 |
+| the next 15 s | 516 | 0 | 193 | 868 |
+| south back, 25 s | 8,998 | 0 | 7 | 69 |
+
+The far mirror was then paused for 1.2 s and killed, and north was lost. None of 14,232 answers was lost or logged twice, and `--check` passed.
+The figures for a lost site at 30,000 and 100,000 a second were measured before this change, and have not been measured again.
+
 ## What is left
 
 A stream that began with no far mirror, and whose site is then lost, has all its decisions in the store, and no copy to say so. It stays `unclosed`.

@@ -8,7 +8,8 @@
 //! Every copy would make the same files, so only the one in seat 0 does. The others fetch each from the store, which
 //! shows that it arrived intact, and keep it in case the store loses it. They convert only what does not arrive.
 //!
-//! A node that holds 2 GiB which it has yet to convert takes no more until it has caught up.
+//! A node that holds 2 GiB which it has yet to convert takes no more until it has caught up. So one that is behind
+//! converts everything itself: the store must not set its pace.
 
 use std::{
     collections::BTreeMap,
@@ -28,6 +29,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::{
     closing::{Closing, Standing},
+    disk::Disk,
     file::{self, File},
     id_index::Indexer,
     outbox::Outbox,
@@ -42,9 +44,12 @@ const TURN: Duration = Duration::from_secs(3);
 /// A store that takes longer to list a stream, or to give a file, is taken to lack it.
 const LIST_TIMEOUT: Duration = Duration::from_secs(1);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+/// A copy with more of one stream's segments than this is behind. Waiting for its turn leaves it with about half as many.
+const MAX_WAITING_SEGMENTS: usize = 8;
 
 pub struct Converter {
     pub outbox: Outbox,
+    disk: Disk,
     /// Has one thread. The allocator gives each thread memory of its own, so a conversion on another thread would
     /// not reuse the last one's. Touching fresh memory can stall the answers for tens of milliseconds.
     pool: Arc<ThreadPool>,
@@ -56,6 +61,7 @@ pub struct Converter {
 /// What is known of one stream during one look at its folder.
 struct Round {
     is_patient: bool,
+    is_behind: bool,
     waiting_since: Instant,
     /// The stream's files in the store, once they have been needed.
     stored: Option<Vec<String>>,
@@ -86,9 +92,9 @@ enum Outcome {
 }
 
 impl Converter {
-    pub fn new(outbox: Outbox) -> Result<Self> {
+    pub fn new(outbox: Outbox, disk: Disk) -> Result<Self> {
         let pool = ThreadPoolBuilder::new().num_threads(1).thread_name(|_| "log-converter".into()).build()?;
-        Ok(Self { outbox, pool: pool.into(), indexer: Arc::default(), awaited: Mutex::default() })
+        Ok(Self { outbox, disk, pool: pool.into(), indexer: Arc::default(), awaited: Mutex::default() })
     }
 
     /// Unless it `is_patient`, it waits for no other copy. A segment that cannot be converted holds up only the rest
@@ -100,7 +106,8 @@ impl Converter {
         for segments in segments.chunk_by(|a, b| a.stream == b.stream) {
             let stream = &segments[0].stream;
             let waiting_since = self.awaited.lock().remove(stream).unwrap_or_else(Instant::now);
-            let mut round = Round { is_patient, waiting_since, stored: None };
+            let is_behind = segments.len() > MAX_WAITING_SEGMENTS;
+            let mut round = Round { is_patient, is_behind, waiting_since, stored: None };
             for (at, segment) in segments.iter().enumerate() {
                 match self.retire(segment, segments.get(at + 1).map(|next| next.first), &mut round).await {
                     Ok(Outcome::Done) => continue,
@@ -122,7 +129,10 @@ impl Converter {
             return Ok(Outcome::BeingWritten);
         };
         let mut fetched = None;
-        if let Some(end) = end.filter(|&end| end > segment.first) {
+        let disk = self.disk.clone();
+        if let Some(end) = end.filter(|&end| end > segment.first && !round.is_behind)
+            && !blocking(move || disk.is_crowded()).await
+        {
             fetched = self.fetch(segment, end, round).await;
             if fetched.is_some() {
                 round.waiting_since = Instant::now();

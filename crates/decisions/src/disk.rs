@@ -17,6 +17,8 @@ use crate::{appender::Appender, segment::Identity};
 const RESERVED_BYTES: u64 = 256 << 20;
 /// A node begins no segment while it holds this much in others. Its copies then go no faster than it converts them.
 const MAX_SEGMENT_BYTES: u64 = 2 << 30;
+/// From this much on, it lets nothing slow its converting down.
+const CROWDED_BYTES: u64 = MAX_SEGMENT_BYTES / 4;
 const ROOM_POLL: Duration = Duration::from_millis(50);
 /// A file of random bytes in a node's `data_dir`.
 const NAME_FILE: &str = "disk-name";
@@ -62,6 +64,10 @@ impl Disk {
         }
         let digest = Digest::of_json(&(fs::read(&file)?, Identity::of(&fs::metadata(&file)?)));
         Ok(u64::from_le_bytes(*digest.0.first_chunk().expect("a digest is longer")))
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        bytes_in(&self.root) > CROWDED_BYTES
     }
 
     pub fn wait_for_room(&self) -> io::Result<()> {

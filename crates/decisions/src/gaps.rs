@@ -151,7 +151,10 @@ impl fmt::Display for Gap {
             ),
             Loss::Missing => write!(f, "decisions {from} to {last} are missing"),
             Loss::Damaged => {
-                write!(f, "decisions {from} to {last} are left out, since their file is damaged")
+                write!(
+                    f,
+                    "decisions {from} to {last} are left out, since their file is damaged; a running node that still has a copy mends it, and otherwise `restore` does from a backup"
+                )
             }
             Loss::Unchained => write!(
                 f,

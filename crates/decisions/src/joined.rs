@@ -186,7 +186,7 @@ impl<'a> Shelf<'a> {
     }
 
     async fn get_known(&self, name: &str) -> Result<Option<File>, StoreError> {
-        // A spare is never joined, and is no part of the stream's chain, so it is not among the known names.
+        // Only the files of a stream's chain are among the known names. No other is ever joined.
         let places = self.known.lock().places.get(name).cloned().unwrap_or_else(|| vec![Place::Loose]);
         for place in places {
             let bytes = match place {

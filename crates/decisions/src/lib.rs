@@ -9,8 +9,8 @@
 //! 3. `converter`: each finished segment becomes a Parquet `file`, which names the digest of the one before.
 //!    `table` and `pages` write it, and its IDs go into an `id_index`.
 //!    The stream's own key signs it (`signing`). The first copy does that, and the others only if it fails to.
-//! 4. `outbox`: the file waits on the disk until the bank's store takes it. It is then kept among the `sent`, in
-//!    case the store loses it.
+//! 4. `outbox`: the file waits on the disk until the bank's store takes it. It is then kept among the `sent`, from
+//!    which the `mender` replaces it if the store loses or damages it.
 //! 5. `joiner`: the mirrors replace the store's small files with `joined` ones, so that it does not run out of names.
 //!
 //! Decisions are numbered within a [`Stream`], and the [`index`] names every stream. A [`Search`] reads them back,
@@ -33,6 +33,7 @@ mod joined;
 mod joiner;
 mod lines;
 mod log;
+mod mender;
 mod mirror;
 mod opened;
 mod outbox;

@@ -79,8 +79,8 @@ impl DecisionLog {
     /// Nothing is recorded until one of its [`Self::lines`] is fed, and no segment reaches the store unless
     /// [`Self::ship`] is running.
     pub async fn open(settings: Settings, store: Store) -> anyhow::Result<Self> {
-        let converter =
-            Converter::new(Outbox::open(&settings.outbox, store.clone(), settings.counts.clone()).await?)?;
+        let outbox = Outbox::open(&settings.outbox, store.clone(), settings.counts.clone()).await?;
+        let converter = Converter::new(outbox, Disk::of_a_gateway(&settings.folder))?;
         let (folder, tick) = (
             settings.folder.clone(),
             if settings.site.is_some() { SITE_TICK } else { TICK }.min(settings.timeout / 4),

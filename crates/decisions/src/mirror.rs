@@ -72,8 +72,10 @@ impl Mirror {
         counts: Counts,
         stopping: CancellationToken,
     ) -> anyhow::Result<Self> {
-        let converter = Converter::new(Outbox::open(&data_dir.join("outbox"), store, counts).await?)?;
-        Ok(Self { folder: data_dir.join("decisions"), converter, calls: Arc::default(), stopping })
+        let (folder, outbox) =
+            (data_dir.join("decisions"), Outbox::open(&data_dir.join("outbox"), store, counts).await?);
+        let converter = Converter::new(outbox, Disk::of_a_mirror(&folder))?;
+        Ok(Self { folder, converter, calls: Arc::default(), stopping })
     }
 
     /// Serves one gateway's call, on a thread of its own. Each of the `arrivals` is synced as a whole.

@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     file::{self, FOLDER, File, Kind, Name},
+    mender,
     sent::Sent,
     stream::Stream,
 };
@@ -93,7 +94,7 @@ impl Outbox {
         };
         tokio::select! {
             _ = futures::future::join(posting, self.keep_sending(&ended)) => {}
-            never = self.sent.keep_restoring(&self.store) => match never {},
+            never = mender::keep_mending(&self.store, &self.sent) => match never {},
         }
         if let Err(error) = self.send().await {
             tracing::warn!(%error, "decisions stay on this node's disk until it starts again");

@@ -1,8 +1,6 @@
-//! Files that the store has taken stay on the node's disk for a while, in case the store is put back to a backup.
+//! Files that the store has taken stay on the node's disk for a while, in case the store loses or damages them.
 
 use std::{
-    collections::BTreeSet,
-    convert::Infallible,
     fs, io,
     path::{Path, PathBuf},
     time::{Duration, Instant, SystemTime},
@@ -12,16 +10,12 @@ use cluster::{
     blocking,
     store::{Store, StoreConfig, StoreError},
 };
-use tokio::time::sleep;
 
 use crate::{
     disk,
-    file::{self, FOLDER, File, Kind, Name, folder_of},
-    joined,
+    file::{FOLDER, File, Kind, Name},
 };
 
-/// How often the store is held to what it was sent.
-const CHECK_EVERY: Duration = Duration::from_secs(60);
 /// The files take at most this, and a quarter of the room that the disk would have without them.
 const MAX_BYTES: u64 = 8 << 30;
 /// This bounds the work of each check.
@@ -48,10 +42,10 @@ struct Clock {
     start: Instant,
 }
 
-struct Kept {
-    name: String,
-    bytes: u64,
-    age: Duration,
+pub struct Kept {
+    pub name: String,
+    pub bytes: u64,
+    pub age: Duration,
 }
 
 impl Sent {
@@ -103,58 +97,29 @@ impl Sent {
         blocking(move || fs::File::open(kept).and_then(|file| file.set_modified(date)).ok()).await;
     }
 
-    pub async fn keep_restoring(&self, store: &Store) -> Infallible {
-        loop {
-            if let Err(error) = self.restore(store).await {
-                tracing::warn!(%error, "cannot see whether the store still has the decisions that it was sent");
-            }
-            sleep(CHECK_EVERY).await;
-        }
+    /// `None` unless the disk gives it intact.
+    pub async fn get(&self, name: &str) -> Option<File> {
+        let (name, bytes) = (name.to_owned(), self.disk.get(name).await.ok()??);
+        blocking(move || File::checked(&name, bytes)).await
     }
 
-    /// Sends again whatever the store lacks. A file that the disk will not read holds up no other.
-    async fn restore(&self, store: &Store) -> Result<(), StoreError> {
-        let names = self.trim().await?;
-        for stream in names.chunk_by(|a, b| folder_of(a) == folder_of(b)) {
-            let listed = store.list(folder_of(&stream[0])).await?;
-            let mut held = BTreeSet::from_iter(listed.iter().cloned());
-            let gone = stream.iter().filter(|&name| !held.contains(name)).filter_map(|it| file::numbers(it));
-            let gone = BTreeSet::from_iter(gone.map(|numbers| numbers.start));
-            for name in &listed {
-                if file::joined_numbers(name).is_some_and(|it| gone.iter().any(|first| it.contains(first))) {
-                    held.extend(joined::contents(store, name).await?.into_iter().map(|(name, _)| name));
-                }
-            }
-            for name in stream.iter().filter(|&name| !held.contains(name)) {
-                let bytes = self.disk.get(name).await.ok().flatten();
-                if let Some(file) = bytes.and_then(|bytes| File::checked(name, bytes)) {
-                    store.put(name, file.bytes).await?;
-                    tracing::warn!(
-                        name,
-                        "the store had lost a file of decisions, and has been sent it again"
-                    );
-                }
-            }
-        }
-        Ok(())
+    pub async fn delete(&self, name: &str) {
+        self.disk.delete(name).await.ok();
     }
 
-    /// Deletes what is too much or too old, and returns the names of the rest in order.
-    async fn trim(&self) -> Result<Vec<String>, StoreError> {
+    /// The files to keep, and those that are too much or too old. Each are in order of their names.
+    pub async fn sort_out(&self) -> Result<[Vec<Kept>; 2], StoreError> {
         let (dir, clock, names) = (self.dir.clone(), self.clock.clone(), self.disk.list(FOLDER).await?);
-        let (mut names, excess) = blocking(move || {
+        let sort_out = move || {
             let now = clock.read();
             let files = Vec::from_iter(names.into_iter().filter_map(|name| Kept::at(&dir, name, now)));
             let room =
                 disk::room(&dir).map_or(0, |(free, _)| free) + files.iter().map(|it| it.bytes).sum::<u64>();
-            choose(files, MAX_BYTES.min(room / 4))
-        })
-        .await;
-        for name in excess {
-            self.disk.delete(&name).await.ok();
-        }
-        names.sort_unstable();
-        Ok(names)
+            let mut both = choose(files, MAX_BYTES.min(room / 4));
+            both.iter_mut().for_each(|files| files.sort_unstable_by(|a, b| a.name.cmp(&b.name)));
+            both
+        };
+        Ok(blocking(sort_out).await)
     }
 }
 
@@ -191,19 +156,19 @@ impl Kept {
 
 /// The files to keep, and those to delete. The oldest go first, but closing records last, since with one of
 /// those an older loss is at least a gap.
-fn choose(mut files: Vec<Kept>, mut room: u64) -> (Vec<String>, Vec<String>) {
+fn choose(mut files: Vec<Kept>, mut room: u64) -> [Vec<Kept>; 2] {
     let is_closing = |name: &str| Name::parse(name).is_some_and(|name| matches!(name.kind, Kind::Closing));
     files.sort_by_cached_key(|file| (!is_closing(&file.name), file.age));
     let (mut kept, mut excess) = (Vec::new(), Vec::new());
-    for Kept { name, bytes, age } in files {
-        if age < MAX_AGE && bytes <= room && kept.len() < MAX_FILES {
-            room -= bytes;
-            kept.push(name);
+    for file in files {
+        if file.age < MAX_AGE && file.bytes <= room && kept.len() < MAX_FILES {
+            room -= file.bytes;
+            kept.push(file);
         } else {
-            excess.push(name);
+            excess.push(file);
         }
     }
-    (kept, excess)
+    [kept, excess]
 }
 
 #[cfg(test)]
@@ -212,13 +177,17 @@ mod tests {
 
     use super::*;
 
+    fn names(files: &[Kept]) -> Vec<String> {
+        files.iter().map(|it| it.name.clone()).collect()
+    }
+
     #[tokio::test]
     async fn a_file_ages_only_while_its_node_runs() {
         let (folder, name) = (tempfile::tempdir().unwrap(), "decisions/day=2027-01-02/2027-01-02-a/file");
         let (dir, posted) = (folder.path().join("sent"), folder.path().join("posted"));
         fs::write(&posted, "decisions").unwrap();
         Sent::open(dir.clone()).unwrap().keep(posted, name).await;
-        let kept = async || Sent::open(dir.clone()).unwrap().trim().await.unwrap();
+        let kept = async || names(&Sent::open(dir.clone()).unwrap().sort_out().await.unwrap()[0]);
 
         // To a node whose date has leapt ahead, all that it has written looks so old.
         let long_ago = SystemTime::now() - 2 * MAX_AGE;
@@ -236,7 +205,7 @@ mod tests {
             let ages = [("0-1", MAX_AGE), ("_closed", 3 * day), ("1-1", 2 * day), ("2-1", day)];
             ages.map(|(title, age)| Kept { name: name(title), bytes: 10, age }).into()
         };
-        assert_eq!(choose(files(), 25).0, ["_closed", "2-1"].map(name));
-        assert_eq!(choose(files(), 1000).1, [name("0-1")]);
+        assert_eq!(names(&choose(files(), 25)[0]), ["_closed", "2-1"].map(name));
+        assert_eq!(names(&choose(files(), 1000)[1]), [name("0-1")]);
     }
 }

@@ -1,7 +1,7 @@
 //! Appends what one line brings to one folder. A gateway's own disk and its mirrors all do it so.
 //!
-//! Whatever needs syncing is synced at the same time. So a new segment costs the answers one sync's wait more, where
-//! its header, its name, and the end of the segment before would cost four in turn.
+//! Whatever may be synced at the same time is. A new segment costs the answers two syncs' wait more: one for its
+//! header, and one for its name.
 
 use std::{collections::BTreeMap, io, mem, path::PathBuf, sync::Arc, thread};
 
@@ -80,6 +80,8 @@ impl Writer {
             (Kind::Rotate(_), Some(mut open)) if open.next > open.first && open.held_back.is_none() => {
                 self.disk.wait_for_room()?;
                 let segment = self.create(&open.header, open.next, Some(&mut open.segment))?;
+                // If this mark outlasted a loss of power and the new name did not, the copy would seem to lack a segment.
+                self.sync(&mut [])?;
                 open.segment.add_continued()?;
                 OpenStream { segment, held_back: Some(open.segment), first: open.next, ..open }
             }

@@ -5,6 +5,7 @@ mod files;
 mod joining;
 mod lists;
 mod look_ups;
+mod mending;
 mod mirrors;
 mod sites;
 

@@ -429,3 +429,32 @@ async fn two_lines_to_one_disk_are_one_copy_and_the_second_takes_over_from_the_f
     record(&log, 0..2).await.unwrap();
     assert_eq!(log.lines().mirrors(), 1, "three lines lead to two disks");
 }
+
+#[tokio::test]
+async fn a_mirror_that_is_far_behind_does_not_wait_for_a_store_that_is_slow_to_read() {
+    let site = Site::new();
+    let log = site.unmirrored().await;
+    let joined = site.join(&log, "mirror").await;
+    for customer in 0..20 {
+        record(&log, customer..customer + 1).await.unwrap();
+    }
+    stop(log).await;
+    // Each file becomes a pipe, which gives its bytes once, a while after it has been opened.
+    let reads = Arc::new(AtomicI64::new(0));
+    for file in site.files("store", ".parquet") {
+        let (bytes, reads) = (fs::read(&file).unwrap(), reads.clone());
+        fs::remove_file(&file).unwrap();
+        assert!(Command::new("mkfifo").arg(&file).status().unwrap().success());
+        let pipe = site.path(file.file_name().unwrap().to_str().unwrap());
+        fs::hard_link(file, &pipe).unwrap();
+        std::thread::spawn(move || {
+            let mut opened = fs::File::options().write(true).open(pipe)?;
+            reads.fetch_add(1, SeqCst);
+            std::thread::sleep(Duration::from_millis(100));
+            std::io::Write::write_all(&mut opened, &bytes)
+        });
+    }
+    joined.ship().await;
+    assert_eq!((reads.load(SeqCst), site.files("mirror/decisions", "")), (0, Vec::new()));
+    assert_eq!(site.logged().await, whole(0..20));
+}

@@ -35,6 +35,36 @@ void *opendir(const char *path) {
 }
 "#;
 
+/// The name of the first segment that continues a stream never reaches the disk, and the folder's sync says so.
+const LOST_NAME: &str = r#"
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/stat.h>
+
+static int is_spent;
+static ino_t folder;
+
+int rename(const char *from, const char *to) {
+    char path[4096];
+    struct stat found;
+    if (is_spent || !strstr(from, "/.draft") || !strstr(to, ".msgpack") || strstr(to, ".000000000000."))
+        return ((int (*)(const char *, const char *))dlsym(RTLD_NEXT, "rename"))(from, to);
+    snprintf(path, sizeof path, "%.*s", (int)(strrchr(to, '/') - to), to);
+    stat(path, &found);
+    is_spent = 1, folder = found.st_ino;
+    return 0;
+}
+
+int fsync(int file) {
+    struct stat found;
+    if (folder && !fstat(file, &found) && found.st_ino == folder) return folder = 0, errno = EIO, -1;
+    return ((int (*)(int))dlsym(RTLD_NEXT, "fsync"))(file);
+}
+"#;
+
 /// Sends ten more applications to the first gateway, all of which must be answered, and notes their IDs.
 async fn ask(consortium: &Consortium, told: &mut Vec<String>) {
     let (client, customer) = (consortium.client(), consortium.customers()[0]);
@@ -322,4 +352,27 @@ async fn a_backup_has_what_was_answered_before_it_began_or_fails() {
     consortium.stop("").await;
     success(consortium.command(&back_up).await);
     assert_eq!(backed_up().await, 20);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stream_is_closed_although_every_copy_has_lost_its_next_segments_name() {
+    let (mut consortium, mut told) = (with_a_slow_log(1).await, Vec::new());
+    consortium.train().await;
+    let preload = consortium.preload("lost-name", LOST_NAME);
+    for node in [GATEWAY, MIRRORS[0]] {
+        consortium.stop(node).await;
+        consortium.run_under(node, &["env", &preload]);
+    }
+    consortium.start(MIRRORS[0]);
+    consortium.start(GATEWAY);
+    mirrored_by(&consortium, 1.0).await;
+    ask(&consortium, &mut told).await;
+    // The check has the gateway finish its segment.
+    eventually("the stream has been recovered, and the log is whole", async || {
+        let checked = consortium.command(&["decisions", "--check"]).await;
+        let coverage: Value = serde_json::from_slice(&checked.stdout).unwrap_or_default();
+        checked.status.success() && coverage["recovered"] != json!([])
+    })
+    .await;
+    assert_eq!(logged(&consortium).await, told);
 }
