@@ -70,6 +70,12 @@ impl<'a> Chain<'a> {
         self.last = rows.start..rows.end.max(self.last.end);
     }
 
+    /// A spare names no file, and none names it. It has only its signature.
+    pub fn add_spare(&mut self, rows: Range<u64>) {
+        self.coverage.decisions += rows.end - rows.start;
+        self.add_unread(rows);
+    }
+
     pub fn add_forged(&mut self, rows: Range<u64>) {
         self.coverage.decisions += rows.end - rows.start;
         self.add_untrusted(rows, Loss::Unchained);
@@ -145,7 +151,10 @@ impl fmt::Display for Gap {
             ),
             Loss::Missing => write!(f, "decisions {from} to {last} are missing"),
             Loss::Damaged => {
-                write!(f, "decisions {from} to {last} are left out, since their file is damaged")
+                write!(
+                    f,
+                    "decisions {from} to {last} are left out, since their file is damaged; a running node that still has a copy mends it, and otherwise `restore` does from a backup"
+                )
             }
             Loss::Unchained => write!(
                 f,

@@ -186,7 +186,8 @@ impl<'a> Shelf<'a> {
     }
 
     async fn get_known(&self, name: &str) -> Result<Option<File>, StoreError> {
-        let places = self.known.lock().places.get(name).cloned().unwrap_or_default();
+        // Only the files of a stream's chain are among the known names. No other is ever joined.
+        let places = self.known.lock().places.get(name).cloned().unwrap_or_else(|| vec![Place::Loose]);
         for place in places {
             let bytes = match place {
                 Place::Loose => self.store.get(name).await?,

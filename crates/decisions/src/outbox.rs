@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     file::{self, FOLDER, File, Kind, Name},
+    mender,
     sent::Sent,
     stream::Stream,
 };
@@ -28,7 +29,7 @@ pub struct Counts {
     pub stored: Counter,
     /// In the outbox, and not yet in the store.
     pub waiting: Gauge,
-    /// Released while only one site had them, by a gateway that has a site.
+    /// Released while the disks that had them were on one site, so that the store stood in for the other.
     pub on_one_site: Counter,
     /// This one counts files: those that were found damaged on the node's disk.
     pub damaged: Counter,
@@ -93,7 +94,7 @@ impl Outbox {
         };
         tokio::select! {
             _ = futures::future::join(posting, self.keep_sending(&ended)) => {}
-            never = self.sent.keep_restoring(&self.store) => match never {},
+            never = mender::keep_mending(&self.store, &self.sent) => match never {},
         }
         if let Err(error) = self.send().await {
             tracing::warn!(%error, "decisions stay on this node's disk until it starts again");

@@ -1,7 +1,7 @@
 //! Appends what one line brings to one folder. A gateway's own disk and its mirrors all do it so.
 //!
-//! Whatever needs syncing is synced at the same time. So a new segment costs the answers one sync's wait more, where
-//! its header, its name, and the end of the segment before would cost four in turn.
+//! Whatever may be synced at the same time is. A new segment costs the answers two syncs' wait more: one for its
+//! header, and one for its name.
 
 use std::{collections::BTreeMap, io, mem, path::PathBuf, sync::Arc, thread};
 
@@ -76,11 +76,12 @@ impl Writer {
         }
         let open = match (step, self.open.remove(&id)) {
             (Kind::Begin(begin), None) if self.open.len() < MAX_OPEN_STREAMS => self.begin(begin)?,
-            (Kind::Confirm(_), Some(open)) => open.confirmed(true)?,
-            (Kind::NeedsBothSites(needs_both), Some(open)) => open.confirmed(needs_both)?,
+            (Kind::Confirm(_), Some(open)) => open.confirmed()?,
             (Kind::Rotate(_), Some(mut open)) if open.next > open.first && open.held_back.is_none() => {
                 self.disk.wait_for_room()?;
                 let segment = self.create(&open.header, open.next, Some(&mut open.segment))?;
+                // If this mark outlasted a loss of power and the new name did not, the copy would seem to lack a segment.
+                self.sync(&mut [])?;
                 open.segment.add_continued()?;
                 OpenStream { segment, held_back: Some(open.segment), first: open.next, ..open }
             }
@@ -100,14 +101,14 @@ impl Writer {
     }
 
     fn begin(&mut self, begin: Begin) -> io::Result<OpenStream> {
-        let Begin { stream, gateway, members, secret, seat, seats, far_seats } = begin;
+        let Begin { stream, gateway, members, secret, seat, seats, far_seats, store_stands_in } = begin;
         let header = Header {
             stream: stream.parse().map_err(io::Error::other)?,
             origin: Origin { gateway, members },
             secret: Secret::new(secret[..].try_into().map_err(io::Error::other)?),
             standing: Standing::Begun,
         };
-        let seat = Seat { number: seat, of: Copies { seats, far: far_seats } };
+        let seat = Seat { number: seat, of: Copies { seats, far: far_seats, store_stands_in } };
         let segment = self.create(&header, 0, None)?;
         Ok(OpenStream { header, seat, segment, held_back: None, first: 0, next: 0 })
     }
@@ -149,8 +150,8 @@ impl Writer {
 }
 
 impl OpenStream {
-    fn confirmed(mut self, needs_both_sites: bool) -> io::Result<Self> {
-        self.header.standing = self.seat.confirmed(needs_both_sites);
+    fn confirmed(mut self) -> io::Result<Self> {
+        self.header.standing = Standing::Confirmed(self.seat);
         self.segment.add_standing(self.header.standing).map(|()| self)
     }
 }

@@ -5,6 +5,7 @@ use std::{fs, time::Duration};
 use charter::Role;
 use cluster::{
     net,
+    store::{Store, StoreConfig},
     wire::mirror::{Entry, Synced},
 };
 use lab::campaign::disk::{self, Damage, StoreOutage};
@@ -14,7 +15,7 @@ use tokio::time::timeout;
 use tonic::Code;
 
 use crate::support::{
-    Consortium, assert_fails_naming, config_of, edit_config, eventually, small_world, success,
+    Consortium, assert_fails_naming, config_of, edit_config, eventually, small_world, success, text,
 };
 
 const GATEWAY: &str = "bank-gateway-0";
@@ -31,6 +32,36 @@ const SILENT_INDEX: &str = r#"
 void *opendir(const char *path) {
     while (strstr(path, "decision-streams")) sleep(1);
     return ((void *(*)(const char *))dlsym(RTLD_NEXT, "opendir"))(path);
+}
+"#;
+
+/// The name of the first segment that continues a stream never reaches the disk, and the folder's sync says so.
+const LOST_NAME: &str = r#"
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/stat.h>
+
+static int is_spent;
+static ino_t folder;
+
+int rename(const char *from, const char *to) {
+    char path[4096];
+    struct stat found;
+    if (is_spent || !strstr(from, "/.draft") || !strstr(to, ".msgpack") || strstr(to, ".000000000000."))
+        return ((int (*)(const char *, const char *))dlsym(RTLD_NEXT, "rename"))(from, to);
+    snprintf(path, sizeof path, "%.*s", (int)(strrchr(to, '/') - to), to);
+    stat(path, &found);
+    is_spent = 1, folder = found.st_ino;
+    return 0;
+}
+
+int fsync(int file) {
+    struct stat found;
+    if (folder && !fstat(file, &found) && found.st_ino == folder) return folder = 0, errno = EIO, -1;
+    return ((int (*)(int))dlsym(RTLD_NEXT, "fsync"))(file);
 }
 "#;
 
@@ -72,6 +103,20 @@ async fn mirrored_by(consortium: &Consortium, count: f64) {
         gateway.metric("tribunal_decision_mirrors").await == Some(count) && gateway.is_ready().await
     })
     .await;
+}
+
+async fn give_sites(consortium: &mut Consortium) {
+    for (node, site) in [(MIRRORS[0], "north"), (MIRRORS[1], "south"), (GATEWAY, "north")] {
+        consortium.stop(node).await;
+        edit_config(&consortium.nodes(node)[0], |config| config.site = Some(site.into()));
+        consortium.start(node);
+    }
+}
+
+/// No file is due for an hour.
+async fn with_a_slow_log(replicas: usize) -> Consortium {
+    Consortium::up_with(small_world(), |it| (it.replicas, it.limits.log_every_ms) = (replicas, 3_600_000))
+        .await
 }
 
 /// How the mirror at one node refuses a call from another, if it does.
@@ -128,11 +173,7 @@ async fn no_answer_goes_with_a_gateways_disk_although_the_store_was_down_and_eac
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_silent_site_costs_no_answer_and_the_gateways_own_site_takes_no_decision_with_it() {
     let (mut consortium, mut told) = (Consortium::up().await, Vec::new());
-    for (node, site) in [(MIRRORS[0], "north"), (MIRRORS[1], "south"), (GATEWAY, "north")] {
-        consortium.stop(node).await;
-        edit_config(&consortium.nodes(node)[0], |config| config.site = Some(site.into()));
-        consortium.start(node);
-    }
+    give_sites(&mut consortium).await;
     consortium.train().await;
     let gateway = consortium.nodes(GATEWAY).remove(0);
     mirrored_by(&consortium, 2.0).await;
@@ -254,4 +295,84 @@ async fn the_ledger_is_told_of_every_stream_and_answer_while_the_store_is_silent
         operator.log_streams().await.unwrap().iter().filter(|it| it.logged > 0).count() >= 2
     });
     timeout(HANG, counted).await.expect("the counts wait for the store");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_site_that_is_lost_while_the_far_mirror_is_away_takes_no_decision_with_it() {
+    let (mut consortium, mut told) = (with_a_slow_log(2).await, Vec::new());
+    give_sites(&mut consortium).await;
+    consortium.train().await;
+    consortium.kill(MIRRORS[1]).await;
+    mirrored_by(&consortium, 1.0).await;
+    ask(&consortium, &mut told).await;
+
+    let outage = StoreOutage::begin(&consortium.cluster.store("bank")).unwrap();
+    let body = json!({"customer_id": consortium.customers()[0]}).to_string();
+    let reply = consortium.client().post(0, "/v1/score", body.into()).await;
+    assert!(!reply.is_ok_and(|(status, _)| status == 200), "nothing off the site has that decision");
+    outage.end().unwrap();
+    mirrored_by(&consortium, 1.0).await;
+    ask(&consortium, &mut told).await;
+
+    // Neither may send the store its copy on seeing the other go.
+    for node in [GATEWAY, MIRRORS[0]] {
+        consortium.signal(node, Signal::STOP);
+    }
+    for node in [GATEWAY, MIRRORS[0]] {
+        destroy(&consortium, node).await;
+    }
+    consortium.start(MIRRORS[1]);
+    eventually("each answer is logged once", async || logged(&consortium).await == told).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_has_what_was_answered_before_it_began_or_fails() {
+    let (mut consortium, mut told) = (with_a_slow_log(1).await, Vec::new());
+    consortium.train().await;
+    let out = tempfile::tempdir().unwrap();
+    let back_up = ["backup", "--member", "bank", "--out", text(out.path())];
+    let backed_up = || {
+        let store = Store::open(&StoreConfig::folder(out.path())).unwrap();
+        async move { decisions::Search::default().check(&store).await.map_or(0, |it| it.decisions) }
+    };
+    ask(&consortium, &mut told).await;
+    success(consortium.command(&back_up).await);
+    assert_eq!(backed_up().await, 10);
+
+    // Nothing runs, and the last ten are only on the nodes' disks.
+    ask(&consortium, &mut told).await;
+    consortium.signal("", Signal::STOP);
+    consortium.kill("").await;
+    assert_fails_naming(consortium.command(&back_up).await, &["may lack", GATEWAY, "--accept-gaps"]);
+
+    consortium.start("");
+    mirrored_by(&consortium, 1.0).await;
+    eventually("they are recovered", async || logged(&consortium).await == told).await;
+    consortium.stop(GATEWAY).await;
+    consortium.stop("").await;
+    success(consortium.command(&back_up).await);
+    assert_eq!(backed_up().await, 20);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stream_is_closed_although_every_copy_has_lost_its_next_segments_name() {
+    let (mut consortium, mut told) = (with_a_slow_log(1).await, Vec::new());
+    consortium.train().await;
+    let preload = consortium.preload("lost-name", LOST_NAME);
+    for node in [GATEWAY, MIRRORS[0]] {
+        consortium.stop(node).await;
+        consortium.run_under(node, &["env", &preload]);
+    }
+    consortium.start(MIRRORS[0]);
+    consortium.start(GATEWAY);
+    mirrored_by(&consortium, 1.0).await;
+    ask(&consortium, &mut told).await;
+    // The check has the gateway finish its segment.
+    eventually("the stream has been recovered, and the log is whole", async || {
+        let checked = consortium.command(&["decisions", "--check"]).await;
+        let coverage: Value = serde_json::from_slice(&checked.stdout).unwrap_or_default();
+        checked.status.success() && coverage["recovered"] != json!([])
+    })
+    .await;
+    assert_eq!(logged(&consortium).await, told);
 }
