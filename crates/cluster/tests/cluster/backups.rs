@@ -18,11 +18,14 @@ use tempfile::TempDir;
 use crate::store::folder;
 
 async fn back_up(store: &Store, to: &Path) -> anyhow::Result<Copied> {
-    Backup::begin(store, "bank", to).await?.finish(|_| ()).await
+    Backup::begin(store, Owner { member: "bank".into(), consortium: None }, to).await?.finish(|_| ()).await
 }
 
 async fn restore(store: &Store, from: &Path, snapshot: Option<u64>) -> anyhow::Result<Copied> {
-    Restore::begin(store, "bank", from, snapshot).await?.finish(|_| ()).await
+    Restore::begin(store, Owner { member: "bank".into(), consortium: None }, from, snapshot)
+        .await?
+        .finish(|_| ())
+        .await
 }
 
 async fn contents(store: &Store) -> BTreeMap<String, Bytes> {
@@ -142,11 +145,17 @@ async fn the_wrong_folder_or_member_is_refused() {
     refuses(restore(&store, out.path(), None).await.err(), "no finished backup");
     refuses(back_up(&store, &dir.path().join("backup")).await.err(), "within the store");
     refuses(back_up(&folder(empty.path()), dir.path()).await.err(), "neither empty nor a backup");
-    let backup = Backup::begin(&store, "bank", out.path()).await.unwrap();
+    let backup =
+        Backup::begin(&store, Owner { member: "bank".into(), consortium: None }, out.path()).await.unwrap();
     refuses(back_up(&store, out.path()).await.err(), "another backup");
     backup.finish(|_| ()).await.unwrap();
     refuses(restore(&store, out.path(), Some(2)).await.err(), "no snapshot 2");
-    refuses(Restore::begin(&store, "payroll", out.path(), None).await.err(), "a backup of bank");
+    refuses(
+        Restore::begin(&store, Owner { member: "payroll".into(), consortium: None }, out.path(), None)
+            .await
+            .err(),
+        "a backup of bank",
+    );
 }
 
 #[tokio::test]
@@ -190,7 +199,12 @@ async fn a_backup_lets_go_of_the_log_of_updates_before_it_copies_the_rest() {
         };
         std::thread::scope(|it| _ = it.spawn(|| tokio::runtime::Runtime::new().unwrap().block_on(tidy)));
     };
-    Backup::begin(&store, "bank", to.path()).await.unwrap().finish(tidy).await.unwrap();
+    Backup::begin(&store, Owner { member: "bank".into(), consortium: None }, to.path())
+        .await
+        .unwrap()
+        .finish(tidy)
+        .await
+        .unwrap();
     assert_eq!(*left.lock().unwrap(), [&names[..], &names[..1]]);
     assert!(restored(to.path(), None).await.keys().eq(names));
 }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use charter::{CustomerKey, Digest, Erasure, Secret};
 use cluster::store::{
     Sequence, SequenceFolders, Store, StoreConfig,
-    backup::{Backup, Restore},
+    backup::{Backup, Owner, Restore},
 };
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -130,9 +130,19 @@ async fn a_restore_finishes_the_put_in_which_an_earlier_one_was_cut_short() {
     let ((server, store), [old, backup]) = (start(), [(); 2].map(|()| TempDir::new().unwrap()));
     let old = crate::store::folder(old.path());
     old.put(NAME, "first".into()).await.unwrap();
-    Backup::begin(&old, "bank", backup.path()).await.unwrap().finish(|_| ()).await.unwrap();
+    Backup::begin(&old, Owner { member: "bank".into(), consortium: None }, backup.path())
+        .await
+        .unwrap()
+        .finish(|_| ())
+        .await
+        .unwrap();
     server.write_half(NAME, "first".into());
-    Restore::begin(&store, "bank", backup.path(), None).await.unwrap().finish(|_| ()).await.unwrap();
+    Restore::begin(&store, Owner { member: "bank".into(), consortium: None }, backup.path(), None)
+        .await
+        .unwrap()
+        .finish(|_| ())
+        .await
+        .unwrap();
     server.lose_a_machine();
     assert_eq!(store.get(NAME).await.unwrap(), Some("first".into()));
 }

@@ -208,8 +208,10 @@ impl Driver {
         let mut checks = interval(timers::STEP_STALLED_AFTER);
         checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         let (mut waits, mut step_began) = (StepWaits::new(self.outboxes.len()), Instant::now());
-        for action in machine.tidy().into_iter().filter(|_| machine.step() > Step(0)) {
-            self.perform(action).await?;
+        if machine.step() > Step(0) {
+            for action in machine.tidy() {
+                self.perform(action).await?;
+            }
         }
         while !machine.is_finished() {
             let (step, waiting_for, idle_since) = (machine.step(), machine.waiting_for(), Instant::now());

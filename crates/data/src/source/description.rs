@@ -147,7 +147,10 @@ impl Description {
     fn parse(text: &str) -> Result<Self, Problem> {
         let mut description: Self = toml::from_str(text).map_err(|error| {
             let before = text.get(..error.span().unwrap_or_default().start).unwrap_or_default();
-            Problem::NotToml { line: before.matches('\n').count() + 1, words: error.message().trim_end().into() }
+            Problem::NotToml {
+                line: before.matches('\n').count() + 1,
+                words: error.message().trim_end().into(),
+            }
         })?;
         // It is no feature anyway, and to ignore it would take deleted rows for live ones.
         description.ignore.retain(|column| !marks_deletions(column));

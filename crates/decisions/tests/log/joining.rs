@@ -251,7 +251,10 @@ async fn a_file_that_the_store_cannot_read_holds_up_no_other_stream() {
 #[tokio::test]
 async fn a_backup_that_the_joining_overtakes_has_every_decision_from_before_it() {
     let site = Site::with_files(3).await;
-    let backup = Backup::begin(&site.store, "bank", &site.path("backup")).await.unwrap();
+    let backup =
+        Backup::begin(&site.store, Owner { member: "bank".into(), consortium: None }, &site.path("backup"))
+            .await
+            .unwrap();
     site.join_all().await;
     backup.finish(|_| ()).await.unwrap();
     site.join_all().await;

@@ -271,7 +271,13 @@ async fn a_backup_that_the_tidying_overtakes_has_every_table() {
     nights.tidy(&[2], 0).await;
     nights.seal(0..50, "a", |id| id.to_string()).await;
     let folder = nights.folder.path().join("backup");
-    let backup = cluster::store::backup::Backup::begin(&nights.archive.store, "bank", &folder).await.unwrap();
+    let backup = cluster::store::backup::Backup::begin(
+        &nights.archive.store,
+        cluster::store::backup::Owner { member: "bank".into(), consortium: None },
+        &folder,
+    )
+    .await
+    .unwrap();
     nights.tidy(&[3], 1).await;
     backup.finish(|_| ()).await.unwrap();
     nights.archive.store = Store::open(&StoreConfig::folder(&folder)).unwrap();

@@ -2,17 +2,19 @@
 
 use std::{
     path::{Path, PathBuf, absolute},
+    sync::Arc,
     time::Duration,
 };
 
 use anyhow::Context;
+use charter::Charter;
 use clap::Args;
 use cluster::{
     config::{self, NodeConfig, OperatorConfig},
     ledger::Ledger,
     store::{
         Store,
-        backup::{self, Copied},
+        backup::{self, Copied, Owner},
     },
 };
 use control::operator::Operator;
@@ -68,13 +70,13 @@ impl Backup {
     pub async fn run(self) -> anyhow::Result<()> {
         let (folder, dir) = (absolute(&self.out)?, absolute(&self.of.dir)?);
         super::mounted::require(&self.of.member, node_files(&dir)?).await?;
-        let (store, is_the_banks) = self.of.open()?;
+        let (store, charter) = self.of.open()?;
         let mut gaps = None;
-        if is_the_banks {
+        if self.of.member == charter.label_holder {
             let answered = answered::wait(&store, operator(&dir, &store), self.accept_gaps);
             gaps = Some(spinning("waiting for the latest decisions", answered).await?);
         }
-        let backup = backup::Backup::begin(&store, &self.of.member, &folder).await?;
+        let backup = backup::Backup::begin(&store, self.of.owner(&charter), &folder).await?;
         let bar = progress_bar().with_message("copying");
         bar.set_length(backup.bytes());
         let copied = backup.checking(updates::is_intact).finish(move |bytes| bar.inc(bytes)).await?;
@@ -88,8 +90,8 @@ impl Backup {
 impl Restore {
     pub async fn run(self) -> anyhow::Result<()> {
         let folder = absolute(&self.folder)?;
-        let restore =
-            backup::Restore::begin(&self.to.open()?.0, &self.to.member, &folder, self.snapshot).await?;
+        let (store, charter) = self.to.open()?;
+        let restore = backup::Restore::begin(&store, self.to.owner(&charter), &folder, self.snapshot).await?;
         let bar = progress_bar().with_message("copying");
         bar.set_length(restore.bytes());
         let copied = restore.checking(updates::is_intact).finish(move |bytes| bar.inc(bytes)).await?;
@@ -98,17 +100,16 @@ impl Restore {
 }
 
 impl MembersStore {
-    /// Opens it as the member's nodes do, which moves to the folder of their configuration. Also says whether
-    /// the member is the bank.
-    fn open(&self) -> anyhow::Result<(Store, bool)> {
+    /// Opens it as the member's nodes do, which moves to the folder of their configuration.
+    fn open(&self) -> anyhow::Result<(Store, Arc<Charter>)> {
         let mut members = Vec::new();
         for file in node_files(&absolute(&self.dir)?)? {
             let config = enter_node(&file)?;
             let Some(store) = config.role.store() else { continue };
-            let identity = config.identity.load()?.1;
-            let member = identity.charter().name(identity.peer().member);
+            let (charter, identity) = config.identity.load()?;
+            let member = charter.name(identity.peer().member);
             if member == self.member {
-                return Ok((Store::open(store)?, member == identity.charter().label_holder));
+                return Ok((Store::open(store)?, charter));
             }
             members.push(member.to_owned());
         }
@@ -117,6 +118,10 @@ impl MembersStore {
         let others =
             if members.is_empty() { String::new() } else { format!(", only of {}", members.join(", ")) };
         anyhow::bail!("{} has no configuration of a node of {}{others}", self.dir.display(), self.member)
+    }
+
+    fn owner(&self, charter: &Charter) -> Owner {
+        Owner { member: self.member.clone(), consortium: Some(charter.consortium()) }
     }
 
     fn print(&self, verb: &str, it: &Copied) -> anyhow::Result<()> {

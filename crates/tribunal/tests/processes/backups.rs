@@ -5,7 +5,7 @@ use std::fs;
 use client::Status;
 use cluster::store::{
     Store, StoreConfig,
-    backup::{Backup, Restore},
+    backup::{Backup, Owner, Restore},
 };
 use local::Records;
 use serde_json::Value;
@@ -76,6 +76,28 @@ async fn backups_of_running_stores_bring_back_a_consortium_that_has_lost_everyth
 }
 
 #[tokio::test]
+async fn another_consortiums_backup_is_neither_restored_nor_added_to() {
+    let folder = tempfile::tempdir().unwrap();
+    let (back_up, restore) = (
+        ["backup", "--member", "telecom", "--out", text(folder.path())],
+        ["restore", "--member", "telecom", text(folder.path())],
+    );
+    for seed in [1, 2] {
+        let mut it = Consortium::up_with(small_world(), |it| (it.replicas, it.seed) = (1, Some(seed))).await;
+        it.train().await;
+        if seed == 1 {
+            success(it.command(&back_up).await);
+            let change = local::Change { terms: vec!["cutoff = 0.2".into()], ..Default::default() };
+            it.cluster.amend(&change, local::Lifetime::Tethered).await.unwrap();
+            success(it.command(&restore).await);
+        } else {
+            assert_fails_naming(it.command(&restore).await, &["another consortium"]);
+            assert_fails_naming(it.command(&back_up).await, &["another consortium"]);
+        }
+    }
+}
+
+#[tokio::test]
 async fn not_even_a_first_backup_is_made_of_a_bare_mount_point() {
     let it = Consortium::without_standbys().await;
     let backups = tempfile::tempdir().unwrap();
@@ -137,9 +159,13 @@ async fn nothing_that_a_former_release_stored_is_taken_for_damage() {
                 |place: &str| Store::open(&StoreConfig::folder(&root.join(place).join(member))).unwrap();
             let (store, restored, out) =
                 (open("cluster/stores"), open("restored"), root.join("backups").join(member));
-            let backup = Backup::begin(&store, member, &out).await.unwrap();
+            let backup =
+                Backup::begin(&store, Owner { member: member.into(), consortium: None }, &out).await.unwrap();
             backup.checking(updates::is_intact).finish(|_| ()).await.unwrap();
-            let restore = Restore::begin(&restored, member, &out, None).await.unwrap();
+            let restore =
+                Restore::begin(&restored, Owner { member: member.into(), consortium: None }, &out, None)
+                    .await
+                    .unwrap();
             restore.checking(updates::is_intact).finish(|_| ()).await.unwrap();
             assert_eq!(restored.list("").await.unwrap(), store.list("").await.unwrap());
         }

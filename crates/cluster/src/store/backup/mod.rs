@@ -20,7 +20,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
-pub use self::{restore::Restore, soundness::OwnCheck};
+pub use self::{restore::Restore, shelf::Owner, soundness::OwnCheck};
 use self::{
     shelf::{Lock, Saved, Shelf, Snapshot},
     soundness::{Judge, Soundness},
@@ -60,7 +60,7 @@ impl Copied {
 pub struct Backup {
     store: Store,
     shelf: Shelf,
-    member: String,
+    owner: Owner,
     listed: BTreeMap<String, Listed>,
     own_check: OwnCheck,
     number: u64,
@@ -71,10 +71,10 @@ pub struct Backup {
 }
 
 impl Backup {
-    pub async fn begin(store: &Store, member: &str, folder: &Path) -> Result<Self> {
+    pub async fn begin(store: &Store, owner: Owner, folder: &Path) -> Result<Self> {
         let (shelf, _lock) = Shelf::open_to_write(folder, store)?;
         let newest = shelf.newest()?;
-        let last = newest.map(|number| shelf.snapshot(number, member)).transpose()?.unwrap_or_default();
+        let last = newest.map(|number| shelf.snapshot(number, &owner)).transpose()?.unwrap_or_default();
         let holds = tokio::try_join!(store.hold(), store.hold_but_for_updates())?;
         let listed = as_of_one_moment(store).await?;
         let was_used = shelf.is_of_a_used_store()?;
@@ -83,8 +83,8 @@ impl Backup {
             let lack = if was_used { "has none of the versions that were backed up" } else { "is empty" };
             bail!("the store {} {lack}; {IS_IT_MOUNTED}", store.url);
         }
-        let (store, member, number) = (store.clone(), member.into(), newest.unwrap_or(0) + 1);
-        Ok(Self { store, shelf, member, listed, own_check: |_, _| None, number, last, holds, _lock })
+        let (store, number) = (store.clone(), newest.unwrap_or(0) + 1);
+        Ok(Self { store, shelf, owner, listed, own_check: |_, _| None, number, last, holds, _lock })
     }
 
     /// The same backup, which also checks objects of a format that this crate does not know.
@@ -115,7 +115,7 @@ impl Backup {
         let sizes = taken.iter().filter(|it| it.is_new).map(|it| it.saved.bytes).collect();
         let copied = Copied::new(self.number, taken.len(), sizes);
         let objects = taken.iter().map(|it| (it.name.clone(), it.saved.clone())).collect();
-        self.shelf.add(self.number, &Snapshot { member: self.member, objects }).await?;
+        self.shelf.add(self.number, &Snapshot { owner: self.owner, objects }).await?;
 
         let damaged = Vec::from_iter(taken.iter().filter(|it| it.is_damaged));
         let Some(worst) = damaged.iter().min_by_key(|it| it.saved.soundness) else { return Ok(copied) };

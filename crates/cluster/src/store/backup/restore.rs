@@ -10,7 +10,9 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use charter::Digest;
 
-use super::{Copied, Judge, OwnCheck, Saved, Shelf, Soundness, each, shows_use, soundness::is_written_once};
+use super::{
+    Copied, Judge, OwnCheck, Owner, Saved, Shelf, Soundness, each, shows_use, soundness::is_written_once,
+};
 use crate::{
     folders,
     store::{Hold, Listed, Store, digest, top_folder},
@@ -20,7 +22,7 @@ use crate::{
 pub struct Restore {
     store: Store,
     shelf: Shelf,
-    member: String,
+    owner: Owner,
     number: u64,
     objects: BTreeMap<String, Saved>,
     /// What the store had when the restore began.
@@ -31,18 +33,18 @@ pub struct Restore {
 
 impl Restore {
     /// The default `snapshot` is the newest.
-    pub async fn begin(store: &Store, member: &str, folder: &Path, snapshot: Option<u64>) -> Result<Self> {
+    pub async fn begin(store: &Store, owner: Owner, folder: &Path, snapshot: Option<u64>) -> Result<Self> {
         let unfinished = || format!("{} holds no finished backup by `tribunal backup`", folder.display());
         ensure!(folder.is_dir(), unfinished());
         let shelf = Shelf::open(folder)?;
         let newest = shelf.newest()?.with_context(unfinished)?;
         let number = snapshot.unwrap_or(newest);
-        let mut objects = shelf.snapshot(number, member)?;
+        let mut objects = shelf.snapshot(number, &owner)?;
         // Release 5.0.0 made snapshots of bare mount points.
         if snapshot.is_none() && !shows_use(objects.keys()) {
             for earlier in (1..number).rev() {
                 ensure!(
-                    !shows_use(shelf.snapshot(earlier, member)?.keys()),
+                    !shows_use(shelf.snapshot(earlier, &owner)?.keys()),
                     "snapshot {number} has no version, so its store was lost or not mounted. Restore `--snapshot \
                      {earlier}`, and then any later one by its number"
                 );
@@ -53,8 +55,8 @@ impl Restore {
             objects.retain(|name, _| !is_of_the_ledger(name));
         }
         let live = store.survey("").await?;
-        let (hold, store, member) = (store.hold().await?, store.clone(), member.into());
-        Ok(Self { store, shelf, member, number, objects, live, own_check: |_, _| None, hold })
+        let (hold, store) = (store.hold().await?, store.clone());
+        Ok(Self { store, shelf, owner, number, objects, live, own_check: |_, _| None, hold })
     }
 
     /// The same restore, which also checks objects of a format that this crate does not know.
@@ -162,7 +164,7 @@ impl Restore {
     /// passed over, since it could not have been restored either.
     fn former(&self) -> Former {
         let mut former = Former::new();
-        let snapshots = (1..self.number).filter_map(|number| self.shelf.snapshot(number, &self.member).ok());
+        let snapshots = (1..self.number).filter_map(|number| self.shelf.snapshot(number, &self.owner).ok());
         for (name, then) in snapshots.flatten() {
             if self.objects.get(&name).is_some_and(|now| now.digest != then.digest) {
                 former.entry(name).or_default().insert(then.digest);

@@ -26,9 +26,18 @@ use crate::{
 const SNAPSHOTS: &str = ".snapshots";
 const EARLIER: &str = ".earlier";
 
+/// Whose store a backup is of.
+#[derive(Serialize, Deserialize)]
+pub struct Owner {
+    pub member: String,
+    /// See [`charter::Charter::consortium`]. Snapshots from before release 6.0.0 do not say.
+    pub consortium: Option<Digest>,
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Snapshot {
-    pub member: String,
+    #[serde(flatten)]
+    pub owner: Owner,
     pub objects: BTreeMap<String, Saved>,
 }
 
@@ -95,16 +104,17 @@ impl Shelf {
         Ok(self.0.list(SNAPSHOTS)?.iter().filter_map(number).max())
     }
 
-    pub fn snapshot(&self, number: u64, member: &str) -> Result<BTreeMap<String, Saved>> {
+    pub fn snapshot(&self, number: u64, owner: &Owner) -> Result<BTreeMap<String, Saved>> {
         let folder = self.0.root().display();
         let json = self.0.get(&snapshot_name(number))?;
         let json = json.with_context(|| format!("{folder} has no snapshot {number}"))?;
         let snapshot: Snapshot = serde_json::from_slice(&json)
             .with_context(|| format!("snapshot {number} in {folder} is damaged"))?;
+        let Owner { member, consortium } = snapshot.owner;
+        ensure!(member == owner.member, "{folder} is a backup of {member}, and not of {}", owner.member);
         ensure!(
-            snapshot.member == member,
-            "{folder} is a backup of {}, and not of {member}",
-            snapshot.member
+            consortium.zip(owner.consortium).is_none_or(|(theirs, ours)| theirs == ours),
+            "{folder} is a backup from another consortium"
         );
         Ok(snapshot.objects)
     }
