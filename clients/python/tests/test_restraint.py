@@ -169,3 +169,51 @@ def test_plain_http_never_goes_through_a_web_proxy(troubled, monkeypatch, variab
         with pytest.raises(BlockingIOError):
             proxy.accept()
     assert troubled.requests
+
+
+NEAR, FAR = "http://127.0.0.1:1", "http://127.0.0.1:2"
+
+
+class Sites:
+    """Two gateways, of which those in `sick` give no full answer, and a clock that each request moves on."""
+
+    def __init__(self, trouble: str, monkeypatch: pytest.MonkeyPatch) -> None:
+        self.trouble, self.sick, self.asked = trouble, {NEAR}, list[str]()
+        monkeypatch.setattr(gateways.Gateway, "post", lambda gateway, _, __, body, ___: self.reply(gateway.url, body))
+        monkeypatch.setattr(gateways, "monotonic", lambda: len(self.asked) / 10)
+        monkeypatch.setattr(client, "BACKOFF_S", 0)
+
+    def reply(self, url: str, body: bytes) -> tuple[int, bytes]:
+        self.asked.append(url)
+        if url in self.sick and self.trouble == "overload":
+            return batch("overload")
+        if b"stranger" in body:
+            return batch("unknown customer")
+        return 200, batch(None)[1].replace(b"flagged", b"degraded" if url in self.sick else b"flagged")
+
+    def full_answers(self, scorer: Client, calls: int) -> int:
+        statuses = [scorer.score_many([customer])[0].status for customer in ["1", "1", "stranger"] * (calls // 2)]
+        return statuses.count("flagged")
+
+
+@pytest.mark.parametrize("trouble", ["overload", "degraded"])
+@pytest.mark.parametrize("other_site", [[FAR], []])
+def test_a_gateway_that_gives_no_full_answer_is_left_until_it_does(
+    trouble: str, other_site: list[str], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    sites, own = Sites(trouble, monkeypatch), [NEAR] if other_site else [NEAR, FAR]
+    with Client(own, "token", other_site=other_site, connections=2, batch_timeout_s=3600) as scorer:
+        assert sites.full_answers(scorer, 400) >= 400 - 8
+        sites.sick.clear()
+        assert sites.full_answers(scorer, 100) == 100
+    assert sites.asked[-20:].count(NEAR) == 20 // len(own)
+
+
+def test_a_member_that_every_gateway_lacks_has_no_call_made_twice(monkeypatch: pytest.MonkeyPatch) -> None:
+    sites = Sites("degraded", monkeypatch)
+    sites.sick.add(FAR)
+    with Client([NEAR], "token", other_site=[FAR], batch_timeout_s=3600) as scorer:
+        assert sites.full_answers(scorer, 400) == 0
+        assert len(sites.asked) == 600 and sites.asked.count(FAR) < 60
+        sites.sick.remove(FAR)
+        assert sites.full_answers(scorer, 400) >= 400 - 40

@@ -3,6 +3,8 @@
 //! - A call goes to the healthy gateway with the fewest requests in flight, for its limit ("least
 //!   outstanding requests"). A slow gateway therefore gets less, and a silent one soon gets nothing.
 //!   A gateway of another site is asked only when none of the caller's own is healthy and has room.
+//! - A gateway can be ready and prompt, and yet give no full answer, as when its line to a member is slow or cut. It is
+//!   then *ailing*, and is asked only when no other has room, or now and then as a check. One full answer ends that.
 //! - Each gateway has a limit on requests in flight. It falls by a quarter or more when replies show a standing
 //!   queue there, and grows back when they do not, much as TCP Vegas treats its window. The queue then
 //!   stands in the client, where shedding a request costs no gateway anything.
@@ -13,7 +15,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::Options;
+use crate::{Options, tally::Tally};
 
 /// A stall cannot take the limit below this, so a client with little traffic never sheds any.
 const LEAST_LIMIT: f64 = 32.0;
@@ -23,6 +25,11 @@ const INCREASE: f64 = 0.25;
 const CALLS_PER_RETRY: usize = 10;
 /// How long a gateway that failed is left alone before it is asked whether it is ready.
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// A gateway ails after so many replies in a row with no full answer. Fewer could be due to their customers.
+const AILING_AFTER: usize = 8;
+/// An ailing gateway is checked once so many calls, and a [`PROBE_INTERVAL`], have passed it by. A check that goes badly
+/// is retried, so they must be rarer than the budget for that allows.
+const CALLS_PER_CHECK: usize = 2 * CALLS_PER_RETRY;
 
 /// How an attempt ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +51,7 @@ pub struct Balancer {
     turn: usize,
     /// Each call earns one, and a retry or a hedge costs `CALLS_PER_RETRY`.
     credit: usize,
+    calls: usize,
 }
 
 struct Gateway {
@@ -59,6 +67,10 @@ struct Gateway {
     service_time: Duration,
     /// When it last replied, or when it was given work after having none, whichever is later.
     quiet_since: Instant,
+    /// How many of its latest replies in a row had no full answer.
+    shortfalls: usize,
+    /// When it was last given work, and how many calls had then begun, unless that showed nothing.
+    last_asked: Option<(Instant, usize)>,
 }
 
 /// An unbroken run of slow replies.
@@ -96,9 +108,11 @@ impl Balancer {
             fastest_reply: None,
             service_time: Duration::ZERO,
             quiet_since: now,
+            shortfalls: 0,
+            last_asked: None,
         };
         let credit = options.connections * CALLS_PER_RETRY;
-        Self { options, gateways: (0..gateways).map(gateway).collect(), turn: 0, credit }
+        Self { options, gateways: (0..gateways).map(gateway).collect(), turn: 0, credit, calls: 0 }
     }
 
     /// The gateway for a call's first attempt, or `None` if the call must wait for room. Unhealthy
@@ -113,6 +127,7 @@ impl Balancer {
             return None;
         }
         self.turn = chosen + 1;
+        self.calls += 1;
         self.credit = (self.credit + 1).min(self.options.connections * CALLS_PER_RETRY);
         Some(self.occupy(chosen, now))
     }
@@ -120,6 +135,15 @@ impl Balancer {
     /// The gateway for another attempt, after those at the gateways in `tried` have failed.
     pub fn retry(&mut self, tried: &[usize], now: Instant) -> Option<usize> {
         let chosen = self.best(tried, now)?;
+        self.credit = self.credit.checked_sub(CALLS_PER_RETRY)?;
+        Some(self.occupy(chosen, now))
+    }
+
+    /// The gateway for another attempt, after an ailing one has replied with no full answer. If all are ailing, the
+    /// fault is not theirs, and asking again would only add to their load.
+    pub fn second_opinion(&mut self, tried: &[usize], now: Instant) -> Option<usize> {
+        let is_well = |at| self.is_healthy(at, now) && !self.is_ailing(at) && !self.gateways[at].is_full();
+        let chosen = self.best_of((0..self.gateways.len()).filter(|&at| is_well(at)), tried, now)?;
         self.credit = self.credit.checked_sub(CALLS_PER_RETRY)?;
         Some(self.occupy(chosen, now))
     }
@@ -155,6 +179,22 @@ impl Balancer {
         }
     }
 
+    /// Takes note of what a reply's answers show of their gateway.
+    pub fn judge(&mut self, at: usize, tally: Tally) {
+        let gateway = &mut self.gateways[at];
+        if tally.full > 0 {
+            gateway.shortfalls = 0;
+        } else if tally.falls_short() {
+            gateway.shortfalls = gateway.shortfalls.saturating_add(1);
+        } else if tally.settled() > 0 {
+            gateway.last_asked = None;
+        }
+    }
+
+    pub fn is_ailing(&self, at: usize) -> bool {
+        self.gateways[at].shortfalls >= AILING_AFTER
+    }
+
     pub fn release(&mut self, gateway: usize) {
         self.gateways[gateway].in_flight -= 1;
     }
@@ -179,14 +219,22 @@ impl Balancer {
 
     fn best(&self, tried: &[usize], now: Instant) -> Option<usize> {
         let count = self.gateways.len();
-        let untried = (self.turn..self.turn + count).map(|at| at % count).filter(|at| !tried.contains(at));
+        self.best_of((self.turn..self.turn + count).map(|at| at % count), tried, now)
+    }
+
+    fn best_of(&self, gateways: impl Iterator<Item = usize>, tried: &[usize], now: Instant) -> Option<usize> {
+        let untried = gateways.filter(|at| !tried.contains(at));
         // Floats that are not negative have the same order as their bits.
         let fullness = |gateway: &Gateway| (gateway.in_flight as f64 / gateway.limit).to_bits();
         // A survivor that stalls for a moment, or has refused someone, is a better hope than a gateway that has died.
         untried.min_by_key(|&at| {
             let gateway = &self.gateways[at];
             let health = (gateway.is_unfit, self.silences(at, now), gateway.state != State::Up);
-            (health, gateway.is_full(), self.is_far(at), fullness(gateway))
+            let was_just_checked =
+                |(asked, calls)| now < asked + PROBE_INTERVAL || self.calls < calls + CALLS_PER_CHECK;
+            let is_shunned =
+                self.is_ailing(at) && (!tried.is_empty() || gateway.last_asked.is_some_and(was_just_checked));
+            (health, gateway.is_full(), is_shunned, self.is_far(at), fullness(gateway))
         })
     }
 
@@ -200,6 +248,7 @@ impl Balancer {
             gateway.quiet_since = now;
         }
         gateway.in_flight += 1;
+        gateway.last_asked = Some((now, self.calls));
         at
     }
 

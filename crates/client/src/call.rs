@@ -22,6 +22,7 @@ use crate::{
     balancer::{Balancer, Ending},
     endpoint::Endpoint,
     pool::Pool,
+    tally::Tally,
 };
 
 const MAX_ATTEMPTS: usize = 4;
@@ -65,19 +66,13 @@ pub(crate) struct Shared {
     room: Notify,
 }
 
-/// What a reply's body says, where its status does not. That is so for a batch.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Tally {
-    /// How many customers have an answer that no other gateway would better, and how many do not.
-    pub settled: usize,
-    pub unsettled: usize,
-}
-
 /// One attempt's share of a gateway's limit.
 struct Slot {
     shared: Arc<Shared>,
     gateway: usize,
     sent: Instant,
+    /// It is a call's first, and went to a gateway that was ailing.
+    is_a_check: bool,
     has_ended: bool,
 }
 
@@ -95,19 +90,20 @@ impl Shared {
         })
     }
 
-    /// Of several replies, the one that settles the most customers stands, and among equals the last.
+    /// Of several replies, the one that settles the most customers stands, then the fullest, and among equals the last.
     pub async fn call(
         self: &Arc<Self>,
         path: &'static str,
         body: Bytes,
-        tally: fn(&[u8]) -> Tally,
+        tally: fn(&Reply) -> Tally,
     ) -> Exchange {
         let (began, patience) = (Instant::now(), self.options.deadline + self.options.grace);
         let Some(first) = self.wait_for_room(began).await else { return Exchange::failed(Error::Shed) };
 
+        let checked = first.is_a_check.then_some(first.gateway);
         let mut exchange = Exchange::failed(Error::Deadline(patience));
         let (mut tried, mut attempts, mut next) = (Vec::new(), FuturesUnordered::new(), Some(first));
-        let (give_up, mut review, mut most_settled) = (began + patience, began, 0);
+        let (give_up, mut review, mut best) = (began + patience, began, (0, 0));
         loop {
             if let Some(slot) = next.take() {
                 tried.push(slot.gateway);
@@ -117,18 +113,23 @@ impl Shared {
             tokio::select! {
                 biased;
                 ended = attempts.next() => {
-                    let Some((gateway, ending, settled, reply)) = ended else { break };
+                    let Some((gateway, ending, tally, reply)) = ended else { break };
                     // A refusal says more than an error does.
-                    if (reply.is_ok(), settled) >= (exchange.reply.is_ok(), most_settled) {
-                        (exchange.gateway, exchange.reply, most_settled) = (Some(gateway), reply, settled);
+                    let merit = (tally.settled(), tally.full);
+                    if (reply.is_ok(), merit) >= (exchange.reply.is_ok(), best) {
+                        (exchange.gateway, exchange.reply, best) = (Some(gateway), reply, merit);
                     }
                     if !matches!(ending, Ending::Refused | Ending::Failed) {
-                        break;
-                    }
-                    if attempts.is_empty() {
+                        if checked == Some(gateway) && tally.falls_short() {
+                            next = self.another_slot(&tried, Balancer::second_opinion);
+                        }
+                        if next.is_none() {
+                            break;
+                        }
+                    } else if attempts.is_empty() {
                         next = self.another_slot(&tried, Balancer::retry);
-                        exchange.retries += u32::from(next.is_some());
                     }
+                    exchange.retries += u32::from(next.is_some());
                 }
                 () = sleep_until(review.min(give_up).into()) => {
                     let now = Instant::now();
@@ -192,12 +193,13 @@ impl Shared {
     fn first_slot(self: &Arc<Self>, now: Instant) -> Option<Slot> {
         let mut balancer = self.balancer.lock();
         let (to_probe, chosen) = (balancer.take_probe(now), balancer.begin(now));
+        let is_a_check = chosen.is_some_and(|it| balancer.is_ailing(it));
         drop(balancer);
         if let Some(gateway) = to_probe {
             let shared = self.clone();
             tokio::spawn(async move { shared.probe(gateway, PROBE_TIMEOUT).await });
         }
-        Some(Slot { shared: self.clone(), gateway: chosen?, sent: now, has_ended: false })
+        Some(Slot { shared: self.clone(), gateway: chosen?, sent: now, is_a_check, has_ended: false })
     }
 
     fn another_slot(
@@ -208,7 +210,7 @@ impl Shared {
         let sent = Instant::now();
         let gateway =
             (tried.len() < MAX_ATTEMPTS).then(|| choose(&mut self.balancer.lock(), tried, sent))??;
-        Some(Slot { shared: self.clone(), gateway, sent, has_ended: false })
+        Some(Slot { shared: self.clone(), gateway, sent, is_a_check: false, has_ended: false })
     }
 }
 
@@ -229,40 +231,42 @@ impl Slot {
         mut self,
         path: &'static str,
         body: Bytes,
-        tally: fn(&[u8]) -> Tally,
-    ) -> (usize, Ending, usize, Result<Reply, Error>) {
+        tally: fn(&Reply) -> Tally,
+    ) -> (usize, Ending, Tally, Result<Reply, Error>) {
         let gateway = self.gateway;
         let reply =
             self.shared.pools[gateway].send(Method::POST, PathAndQuery::from_static(path), body).await;
         let reply =
             reply.and_then(|it| if is_a_proxys(&it) { Err(Error::not_an_answer(&it)) } else { Ok(it) });
-        let Tally { settled, unsettled } = reply.as_ref().map(|(_, body)| tally(body)).unwrap_or_default();
+        let tally = reply.as_ref().map(tally).unwrap_or_default();
         let ending = match &reply {
             Ok((StatusCode::TOO_MANY_REQUESTS, _)) => Ending::Overloaded,
-            Ok((status, _)) if !status.is_server_error() && unsettled == 0 => Ending::Answered,
+            Ok((status, _)) if !status.is_server_error() && tally.refused == 0 => Ending::Answered,
             Ok(_) => Ending::Refused,
             Err(_) => Ending::Failed,
         };
-        self.end(ending);
+        self.end(ending, tally);
         if ending == Ending::Overloaded {
             tokio::spawn(async move {
                 sleep(BACK_OFF).await;
                 drop(self);
             });
         }
-        (gateway, ending, settled, reply)
+        (gateway, ending, tally, reply)
     }
 
-    fn end(&mut self, ending: Ending) {
+    fn end(&mut self, ending: Ending, tally: Tally) {
         self.has_ended = true;
-        self.shared.balancer.lock().observe(self.gateway, ending, self.sent, Instant::now());
+        let mut balancer = self.shared.balancer.lock();
+        balancer.observe(self.gateway, ending, self.sent, Instant::now());
+        balancer.judge(self.gateway, tally);
     }
 }
 
 impl Drop for Slot {
     fn drop(&mut self) {
         if !self.has_ended {
-            self.end(Ending::Abandoned);
+            self.end(Ending::Abandoned, Tally::default());
         }
         self.shared.balancer.lock().release(self.gateway);
         self.shared.room.notify_last();

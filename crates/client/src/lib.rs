@@ -12,6 +12,7 @@
 //! |---|---|
 //! | `call.rs` | one call, from the queue through its attempts to a reply |
 //! | `balancer.rs` | which gateway to ask, how much to ask of it, and the retry budget, with no I/O |
+//! | `tally.rs` | how many of a reply's answers are full, degraded or refused |
 //! | `pool.rs`, `endpoint.rs` | the connections to one gateway |
 //! | `intake.rs` | a member's updates, which go to its own embedders |
 
@@ -22,6 +23,7 @@ mod endpoint;
 mod error;
 mod intake;
 mod pool;
+mod tally;
 
 use std::{sync::Arc, time::Duration};
 
@@ -35,11 +37,12 @@ use tokio::time::timeout;
 
 pub use answer::*;
 pub use call::Exchange;
-use call::{Shared, Tally};
+use call::Shared;
 pub use endpoint::Http;
 pub use error::Error;
 pub use intake::{Accepted, Intake, Losses, MAX_UPDATE_BYTES, Served, Span, Withheld};
 pub use pool::Reply;
+use tally::Tally;
 
 pub const SCORE_PATH: &str = "/v1/score";
 const BATCH_PATH: &str = "/v1/score/batch";
@@ -155,14 +158,14 @@ impl Client {
 
     /// Like [`Self::decide`], but leaves the reply unparsed, and says what it took to get it.
     pub async fn exchange(&self, application: &Application<'_>) -> Exchange {
-        self.0.call(SCORE_PATH, application.to_json(), |_| Tally::default()).await
+        self.0.call(SCORE_PATH, application.to_json(), Tally::of_single).await
     }
 
     /// An answer with its receipt, with nothing left out or added.
     pub async fn receipt(&self, application: &Application<'_>) -> Result<Value, Error> {
         let mut body = json!(application);
         body["receipt"] = true.into();
-        let reply = self.0.call(SCORE_PATH, body.to_string().into(), |_| Tally::default()).await.reply?;
+        let reply = self.0.call(SCORE_PATH, body.to_string().into(), Tally::of_single).await.reply?;
         let answer = serde_json::from_slice::<Value>(&reply.1).ok();
         answer.filter(|answer| answer.get("status").is_some()).ok_or_else(|| Error::not_an_answer(&reply))
     }
@@ -187,7 +190,7 @@ impl Client {
                 unsent.extend([second, first]);
                 continue;
             }
-            let Batch { answers } = parse(self.0.call(BATCH_PATH, body.into(), tally_batch).await)?;
+            let Batch { answers } = parse(self.0.call(BATCH_PATH, body.into(), Tally::of_batch).await)?;
             if answers.len() != some.len() {
                 return Err(Error::WrongCount { asked: some.len(), answered: answers.len() });
             }
@@ -211,20 +214,6 @@ impl Client {
 #[derive(Deserialize)]
 struct Batch<T> {
     answers: Vec<T>,
-}
-
-/// A batch comes with HTTP 200 even from a gateway that cannot score, so its answers have to tell.
-fn tally_batch(body: &[u8]) -> Tally {
-    #[derive(Deserialize)]
-    struct Summary {
-        status: Status,
-        reason: Option<String>,
-    }
-    let failed =
-        |it: &&Summary| it.status == Status::Refused && it.reason.as_deref() != Some("unknown customer");
-    let Ok(Batch { answers }) = serde_json::from_slice(body) else { return Tally::default() };
-    let unsettled = answers.iter().filter(failed).count();
-    Tally { settled: answers.len() - unsettled, unsettled }
 }
 
 fn parse<T: DeserializeOwned>(exchange: Exchange) -> Result<T, Error> {

@@ -67,6 +67,7 @@ class Client:
     the newest calls are sent first, and the others raise `Unavailable` at their deadline, unsent.
 
     `other_site` lists more gateways, which are asked only when none of `gateways` is healthy and has room.
+    A gateway whose last eight replies had no full answer is passed over too, while another gives such answers.
 
     A gateway that was passed over may have decided all the same. The application is then logged
     twice, though the caller sees one answer.
@@ -197,14 +198,17 @@ class Client:
         failures: dict[str, Exception] = {}
         while gateway := self._balancer.acquire(tried, left_s()):
             tried.append(gateway)
-            well, answers = True, []
+            well, answers, is_full = True, [], None
+            is_a_check = len(tried) == 1 and gateway.is_ailing
             has_little_time = len(tried) > 1 or left_s() < min(patience.timeout_s, patience.deadline_s / 2)
             try:
                 answers = self._post(gateway, path, body, min(patience.timeout_s, max(left_s(), 0.001)))
-                # To shun an overloaded gateway would only overload the others.
+                # To rest a gateway for one overloaded moment would only overload the others.
                 reasons = {answer.get("reason") for answer in answers} - FINAL_REASONS
                 well = reasons <= {"overload"}
-                if not reasons:
+                is_full = _has_full_answer(answers)
+                is_in_doubt = is_a_check and is_full is False
+                if not reasons and not (is_in_doubt and self._balancer.has_a_well_gateway(tried)):
                     return answers
                 refused = max(answers, refused, key=_settled)
             except Rejected:
@@ -216,8 +220,10 @@ class Client:
                 # A gateway is not to blame if the call had little of its time left to give it.
                 well = has_little_time and not left_s()
             finally:
-                self._balancer.release(gateway, well=well, has_answered=bool(answers))
+                self._balancer.release(gateway, well=well, has_answered=bool(answers), has_full_answer=is_full)
 
+            if len(tried) > 1 and refused and _settled(refused) == len(refused):
+                break
             has_tried_all = len(tried) >= len(self._balancer.gateways)
             pause_s = random.uniform(BACKOFF_S / 2, BACKOFF_S) if has_tried_all else 0
             if len(tried) == MAX_ATTEMPTS or left_s() <= pause_s:
@@ -248,6 +254,12 @@ class Client:
 
 def _settled(answers: list[Json]) -> int:
     return sum(answer.get("reason") in FINAL_REASONS for answer in answers)
+
+
+def _has_full_answer(answers: list[Json]) -> bool | None:
+    """None if every customer is unknown, which even a gateway that lacks a member can tell."""
+    statuses = {answer["status"] for answer in answers if answer.get("reason") != "unknown customer"}
+    return bool(statuses - {"degraded", "refused"}) if statuses else None
 
 
 def _options(cutoff: float | None, explain: bool) -> dict[str, Any]:

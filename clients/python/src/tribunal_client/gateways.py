@@ -18,6 +18,12 @@ from .errors import Unavailable
 REST_S = 5.0
 # The retry budget: once its reserve is spent, only one call in this many may be tried again.
 CALLS_PER_RETRY = 10
+# A gateway ails after so many replies in a row with no full answer. Fewer could be due to their customers.
+AILING_AFTER = 8
+# An ailing gateway is checked once so many calls, and so much time, have passed it by. A check that goes badly is
+# tried again, so they must be rarer than the budget for that allows.
+CALLS_PER_CHECK = 2 * CALLS_PER_RETRY
+CHECK_S = 0.2
 _FAILURES = (ConnectionError, pyqwest.ReadError, pyqwest.WriteError, pyqwest.RemoteProtocolError, pyqwest.StreamError)
 
 # The process that made the first call. pyqwest then starts threads, which every later call needs and no fork has.
@@ -48,12 +54,20 @@ class Gateway:
         self.rests_until: float | None = None
         # It gave no answer at all, which is worse than a refusal that may concern just one customer.
         self.is_unfit = False
+        # How many of its latest replies in a row had no full answer.
+        self.shortfalls = 0
+        # When it was last given work, and how many calls had then begun, unless that showed nothing.
+        self.last_asked: tuple[float, int] | None = None
         self._authority = Path(authority).read_bytes() if authority and address.scheme == "https" else None
         self._version = pyqwest.HTTPVersion.HTTP2 if http2 else pyqwest.HTTPVersion.HTTP1
         # A web proxy that the environment names would read plain HTTP. pyqwest ignores those only if it is given a
         # proxy, so it gets one that applies to no plain request.
         self._proxy = pyqwest.Proxy(url, scheme="https") if address.scheme == "http" else None
         self._transport = self._new_transport()
+
+    @property
+    def is_ailing(self) -> bool:
+        return self.shortfalls >= AILING_AFTER
 
     def post(self, path: str, headers: Mapping[str, str], body: bytes, timeout_s: float) -> tuple[int, bytes]:
         return self.send(path, headers, body, timeout_s)
@@ -101,6 +115,9 @@ class Balancer:
 
     One that is `far` gets only what none of the others can take.
 
+    A gateway can be prompt and yet give no full answer, as when its line to a member is slow or cut. It is then ailing,
+    and is asked only when no other has room, or now and then as a check. One full answer ends that.
+
     Calls that find no room wait in order. Once the oldest has used half of its time, the newest goes first, as at a
     gateway. Otherwise, in an overload, every call would be sent when it was too late.
     """
@@ -115,6 +132,7 @@ class Balancer:
         # The reserve lets every request in flight be tried again once.
         self._most_credit = CALLS_PER_RETRY * sum(gateway.connections for gateway in self.gateways)
         self._credit = self._most_credit
+        self._calls = 0
 
     def acquire(self, tried: Collection[Gateway], wait_s: float) -> Gateway | None:
         """A gateway with room for a request, or None if there is none in time. Give it back to `release`.
@@ -138,11 +156,22 @@ class Balancer:
             self._waiting.pop(waiter, None)
         return waiter.gateway
 
-    def release(self, gateway: Gateway, *, well: bool, has_answered: bool) -> None:
+    def release(self, gateway: Gateway, *, well: bool, has_answered: bool, has_full_answer: bool | None = None) -> None:
+        """`has_full_answer` is None if the reply says nothing about that."""
         with self._lock:
+            if has_full_answer is not None:
+                gateway.shortfalls = 0 if has_full_answer else gateway.shortfalls + 1
+            elif has_answered:
+                gateway.last_asked = None
             gateway.rests_until = None if well else monotonic() + REST_S
             gateway.is_unfit = not (well or has_answered)
             self._give_back(gateway)
+
+    def has_a_well_gateway(self, tried: Collection[Gateway]) -> bool:
+        """Whether another attempt would go at once to one. If all are ailing, the fault is not theirs."""
+        with self._lock:
+            best = self._best(tried)
+            return best is not None and best not in tried and not best.is_ailing and best.rests_until is None
 
     def spend_retry(self, *, has_answer: bool) -> bool:
         """Whether the budget allows one more attempt. A call that has a refusal leaves some for calls that find a gateway down."""
@@ -183,16 +212,21 @@ class Balancer:
             gateway.rests_until = monotonic() + REST_S
         if not tried:
             self._credit = min(self._credit + 1, self._most_credit)
+            self._calls += 1
+        gateway.last_asked = (monotonic(), self._calls)
         return gateway
 
     def _best(self, tried: Collection[Gateway]) -> Gateway | None:
         now = monotonic()
         untried = [gateway for gateway in self.gateways if gateway not in tried] or self.gateways
 
-        def rank(gateway: Gateway) -> tuple[bool, bool, bool, bool, int]:
+        def rank(gateway: Gateway) -> tuple[bool, bool, bool, bool, bool, int]:
             rests = (gateway.rests_until or 0) > now
             is_full = gateway.in_flight >= gateway.connections
-            return rests, rests and gateway.is_unfit, is_full, gateway in self._far, gateway.in_flight
+            last = gateway.last_asked
+            was_just_checked = last is not None and (now < last[0] + CHECK_S or self._calls < last[1] + CALLS_PER_CHECK)
+            is_shunned = gateway.is_ailing and (bool(tried) or was_just_checked)
+            return rests, rests and gateway.is_unfit, is_full, is_shunned, gateway in self._far, gateway.in_flight
 
         best = min(untried, key=rank)
         return best if best.in_flight < best.connections else None

@@ -25,6 +25,10 @@ pub enum Health {
     Slow(Duration),
     /// Answers 503 to everything.
     Behind,
+    /// Says that it is ready, and answers 429 to everything.
+    Congested,
+    /// Says that it is ready, and lacks a member for every customer.
+    Degrading,
     /// Answers nothing until its health changes.
     Paused,
     /// Closes every socket, for good.
@@ -132,6 +136,9 @@ async fn score(
     let answer = |id: &Value| {
         let (code, status) = match id.as_str().unwrap().chars().last().unwrap() {
             _ if readiness != StatusCode::OK => (readiness, "refused"),
+            _ if health == Health::Congested => (StatusCode::TOO_MANY_REQUESTS, "refused"),
+            '8' if health == Health::Degrading => (StatusCode::NOT_FOUND, "refused"),
+            _ if health == Health::Degrading => (StatusCode::OK, "degraded"),
             '6' => (StatusCode::OK, "flagged"),
             '7' => (StatusCode::OK, "degraded"),
             '8' => (StatusCode::NOT_FOUND, "refused"),

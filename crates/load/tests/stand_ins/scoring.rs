@@ -163,3 +163,57 @@ async fn an_update_passes_over_an_embedder_that_alone_does_not_know_the_token() 
     let away = always(http::StatusCode::SERVICE_UNAVAILABLE, r#"{"error": "later"}"#);
     assert!(tokio::time::timeout(Duration::from_secs(1), update(vec![stale, away])).await.is_err());
 }
+
+/// How many of so many calls, made one at a time, got a full answer. A call for an unknown customer follows each.
+async fn full_answers(client: &Client, calls: usize, in_batches: bool) -> usize {
+    let ([known, unknown], mut full) = ([1, 8].map(CustomerId::from), 0);
+    for _ in 0..calls {
+        let answer = match in_batches {
+            true => client.score_all(&[known, known], false).await.unwrap().remove(0),
+            false => client.score(known, false).await.unwrap(),
+        };
+        full += usize::from(answer.status.is_full());
+        client.score(unknown, false).await.unwrap();
+    }
+    full
+}
+
+fn patient(all: &[&Gateway], near: usize) -> Client {
+    let options = Options { near, connections: 8, deadline: Duration::from_secs(600), ..Options::default() };
+    Client::with_options(&gateways(all), options).unwrap()
+}
+
+#[tokio::test]
+async fn a_gateway_that_is_ready_but_gives_no_full_answer_is_left_until_it_does() {
+    for health in [Health::Congested, Health::Degrading] {
+        for (near, in_batches) in [(1, false), (1, true), (0, false), (0, true)] {
+            let [sick, well] = [health, Health::Well].map(Gateway::start);
+            let client = patient(&[&sick, &well], near);
+            let mut full = 0;
+            for _ in 0..3 {
+                full += full_answers(&client, 40, in_batches).await;
+                // The sick one is then due to be tried again, which must cost no answer.
+                tokio::time::sleep(Duration::from_millis(250)).await;
+            }
+            assert!(full >= 120 - 8, "{health:?}, near {near}: {full} of 120");
+
+            sick.set(Health::Well);
+            well.set(health);
+            assert!(full_answers(&client, 120, in_batches).await >= 120 - 8, "{health:?}, near {near}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_member_that_every_gateway_lacks_has_no_call_made_twice_and_the_near_gateway_is_taken_back() {
+    let [near, far] = [Health::Degrading; 2].map(Gateway::start);
+    let client = patient(&[&near, &far], 1);
+    assert_eq!(full_answers(&client, 100, false).await, 0);
+    assert_eq!(near.requests() + far.requests(), 200);
+    assert!(far.requests() <= 40, "{}", far.requests());
+
+    near.set(Health::Well);
+    full_answers(&client, 2, false).await;
+    let before = far.requests();
+    assert_eq!((full_answers(&client, 100, false).await, far.requests()), (100, before));
+}
