@@ -11,8 +11,8 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{request::Rejection, visit::Visit};
 use crate::{
     limits::{
-        BODY_TIMEOUT, BUFFER_BYTES, DISCARDED_BYTES_DISCOUNT, LEAST_CHUNK_BYTES, MAX_BATCH_BYTES,
-        MAX_DISCARDED_BYTES, MAX_SINGLE_BYTES, REPLY_TIMEOUT,
+        BODY_TIMEOUT, BUFFER_BYTES, BUFFER_BYTES_PER_TOKEN, DISCARDED_BYTES_DISCOUNT, LEAST_CHUNK_BYTES,
+        MAX_BATCH_BYTES, MAX_DISCARDED_BYTES, MAX_SINGLE_BYTES, REPLY_TIMEOUT,
     },
     quota::Account,
 };
@@ -102,9 +102,16 @@ async fn read(
 impl Share {
     pub fn grow(&mut self, bytes: usize) -> Result<(), Rejection> {
         let permits = u32::try_from(bytes).unwrap_or(u32::MAX);
+        let held = BUFFER_BYTES_PER_TOKEN - self.account.buffer_bytes.available_permits();
         let own = self.account.buffer_bytes.try_acquire_many(permits);
         let own = own.map_err(|_| self.account.owner.breaches.record(Resource::BufferBytes))?;
-        ALL_BUFFER_BYTES.try_acquire_many(permits).map_err(|_| Rejection::Busy)?.forget();
+        let common = ALL_BUFFER_BYTES.try_acquire_many(permits).map_err(|_| Rejection::Busy)?;
+        // A token must leave as much free as it already holds. So busy tokens settle at even shares, and one more such
+        // share stays free for a token that holds nothing. This is Choudhury and Hahne's rule for a switch's buffers.
+        if ALL_BUFFER_BYTES.available_permits() < held {
+            return Err(Rejection::Busy);
+        }
+        common.forget();
         own.forget();
         self.bytes += bytes;
         Ok(())
@@ -130,5 +137,34 @@ impl Drop for Share {
 impl AsRef<[u8]> for Unsent {
     fn as_ref(&self) -> &[u8] {
         &self.reply
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cluster::quota::Breaches;
+
+    use super::*;
+
+    /// About the largest that a reply can be.
+    const REPLY_BYTES: usize = 17 << 20;
+
+    #[test]
+    fn busy_tokens_leave_room_for_another_and_one_alone_has_its_whole_quota() {
+        let token = |number| Account::open(number, "lender", Breaches::unreported("lender"), 1);
+        let call = |account, bytes| {
+            let mut share = Share { account, bytes: 0 };
+            share.grow(bytes).ok().map(|()| share)
+        };
+        let alone = token(0);
+        let whole = Vec::from_iter((0..300).map_while(|_| call(alone, 1 << 20)));
+        assert_eq!(whole.len(), 256);
+        drop(whole);
+
+        for count in 2..=12 {
+            let busy = Vec::from_iter((0..count).map(token));
+            let _held = Vec::from_iter(busy.repeat(15).into_iter().filter_map(|it| call(it, REPLY_BYTES)));
+            assert!(call(alone, REPLY_BYTES).is_some(), "{count} tokens have taken all the room");
+        }
     }
 }
