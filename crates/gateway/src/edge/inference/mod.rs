@@ -16,7 +16,10 @@ use cluster::config::Permission;
 
 use self::output::Output;
 use super::{Edge, body::Share, request::Rejection, rounds::Answers, visit::Visit};
-use crate::{answer::Refusal, application::Applications};
+use crate::{
+    answer::{Answer, Refusal},
+    application::Applications,
+};
 
 /// Of the server, its one model, and that model's platform.
 pub const NAME: &str = "tribunal";
@@ -118,8 +121,12 @@ impl Call {
         share.grow(applications.len() * ANSWER_BYTES + id_bytes)?;
         let write = move |answers: &Answers| {
             // A roll-out may have come between. All of a call's answers are from one version.
-            // The reply names that version for every row, so one answer that has none, and so is not logged, refuses the call.
-            let telling = answers.iter().find(|answer| answer.terms().is_none()).or(answers.iter().next());
+            // A customer whose erasure waits is refused with no version, which is a row like any other with too few
+            // members, as long as another row vouches for the version. Any other answer with none refuses the call.
+            let refuses = |it: &Answer| it.terms().is_none() && it.refusal() != Some(Refusal::TooFewMembers);
+            let telling = (answers.iter().find(refuses))
+                .or_else(|| answers.iter().find(|answer| answer.terms().is_some()))
+                .or(answers.iter().next());
             let version = match telling.map(|answer| (answer.terms(), answer.refusal())) {
                 Some((Some(terms), _)) => model.accept(terms.version)?,
                 Some((None, Some(refusal))) => return Err(Failure::Refused(refusal)),

@@ -371,3 +371,25 @@ async fn a_steady_feed_of_strangers_rows_is_no_backlog() {
         () = watch => {}
     }
 }
+
+#[tokio::test]
+async fn a_waiting_erasure_refuses_only_its_own_row_of_an_inference_call() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [erased, other] = consortium.customers().as_chunks().0[0];
+    consortium.kill("coordinator").await;
+    consortium.intake("bank").erase("erasure", &[erased]).await.unwrap();
+    let infer = async |customers: &[CustomerId]| {
+        let input = json!({"name": "customer_id", "datatype": "BYTES", "shape": [customers.len()], "data": customers});
+        let body = json!({"inputs": [input], "outputs": [{"name": "reason"}, {"name": "revision"}]});
+        let reply = consortium.client().post(0, "/v2/models/tribunal/infer", body.to_string().into()).await;
+        serde_json::from_slice::<Value>(&reply.map_or("null".into(), |it| it.1)).unwrap()
+    };
+    eventually("the other customer is scored beside the refusal", async || {
+        let reply = infer(&[erased, other]).await;
+        reply["outputs"][0]["data"] == json!(["too few members", ""]) && reply["model_version"] == "1"
+    })
+    .await;
+    // With no row that vouches for a version, a reply could name none.
+    eventually("it is refused alone", async || infer(&[erased]).await["error"] == "too few members").await;
+}
