@@ -20,7 +20,7 @@ use axum::{
     Router,
     body::HttpBody,
     extract::{Request, State},
-    http::{Method, StatusCode, header},
+    http::{HeaderName, Method, StatusCode, header},
     response::{IntoResponse, Response},
     routing::{any, get, post},
 };
@@ -39,6 +39,7 @@ use super::{
 };
 
 const SCORE_PATH: &str = "/v1/score";
+const FAIL_OVER: HeaderName = HeaderName::from_static("tribunal-fail-over");
 const HEALTH_PATHS: [&str; 6] = [
     "/healthz",
     "/readyz",
@@ -71,7 +72,9 @@ pub struct Api {
 impl Site for Api {
     /// Every request passes here or [`Self::respond_plainly`], so none can cost anything that its token is not charged for.
     fn respond(&self, mut request: Request, caller: &Arc<Caller>) -> impl Future<Output = Response> {
-        let visit = Arc::new(Visit::new(caller.clone(), &self.edge.tokens));
+        let mut visit = Visit::new(caller.clone(), &self.edge.tokens);
+        visit.can_fail_over = request.headers().contains_key(FAIL_OVER);
+        let visit = Arc::new(visit);
         let credentials = request.headers().get(header::AUTHORIZATION);
         visit.identify(&self.edge.tokens, credentials.and_then(|value| request::token(value.as_bytes())));
         let span = tracing::debug_span!("request", path = request.uri().path(), token = visit.account().name);

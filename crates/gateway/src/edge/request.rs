@@ -268,6 +268,8 @@ pub enum Rejection {
     SlowBody,
     #[error("too many batch calls are under way; try again shortly")]
     Busy,
+    #[error("this gateway can score none of these at present; ask another")]
+    AskAnother,
     #[error(transparent)]
     OverQuota(#[from] Exceeded),
     #[error("the answer cannot be written as JSON")]

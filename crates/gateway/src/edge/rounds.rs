@@ -27,8 +27,15 @@ use crate::{
 pub struct Answers {
     pub judged: Arc<Judged>,
     rows: Range<usize>,
-    /// They are refusals for which the token is to blame.
-    is_over_quota: bool,
+    turned_away: Option<TurnedAway>,
+}
+
+/// Why a call was refused before the gateway looked at what it could serve.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum TurnedAway {
+    /// The token is to blame.
+    OverQuota,
+    NoRoom,
 }
 
 /// The rounds that each thread is gathering. There is at most one for each token.
@@ -61,6 +68,13 @@ type Drafter = Box<dyn FnOnce(&Answers) + Send>;
 impl Answers {
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Answer<'_>> {
         self.judged.answers(self.rows.clone())
+    }
+
+    /// Nobody is scored, and another gateway may do better. To send an overload's excess on would only multiply it.
+    fn call_for_another_gateway(&self) -> bool {
+        self.turned_away.is_none()
+            && self.iter().all(|it| it.refusal().is_some())
+            && self.iter().any(|it| it.refusal() != Some(Refusal::UnknownCustomer))
     }
 }
 
@@ -134,6 +148,9 @@ impl Edge {
             Box::new(move |answers: &Answers| _ = drafted.send(write(answers))) as Drafter
         });
         let answers = self.score(applications, visit, drafter).await?;
+        if visit.can_fail_over && answers.call_for_another_gateway() {
+            return Err(Rejection::AskAnother);
+        }
         Ok(match draft.try_recv() {
             Ok(draft) if answers.judged.first_record.get().is_some() => draft,
             _ => visit.account().work(is_large, move || write(&answers)).await,
@@ -154,9 +171,13 @@ impl Edge {
             permit.take_turn().await;
         }
         if let Err(refusal) = permit {
-            self.reply(Judged::refused(applications, refusal), vec![call], false);
+            self.reply(Judged::refused(applications, refusal), vec![call], Some(TurnedAway::NoRoom));
         } else if wants_receipts(&applications) && account.spend(Resource::Receipts, 1).is_err() {
-            self.reply(Judged::refused(applications, Refusal::Overload), vec![call], true);
+            self.reply(
+                Judged::refused(applications, Refusal::Overload),
+                vec![call],
+                Some(TurnedAway::OverQuota),
+            );
         } else if weight > SMALL_CALL_APPLICATIONS {
             Box::pin(self.clone().decide(
                 Round { account, applications, calls: vec![call], weight },
@@ -191,13 +212,17 @@ impl Edge {
     async fn decide(self: Arc<Self>, mut round: Round, is_large: bool, drafter: Option<Drafter>) {
         let account = round.account;
         if pay_for(round.applications.len(), account, self.log.waiting()).is_err() {
-            return self.reply(Judged::refused(round.applications, Refusal::Overload), round.calls, true);
+            return self.reply(
+                Judged::refused(round.applications, Refusal::Overload),
+                round.calls,
+                Some(TurnedAway::OverQuota),
+            );
         }
         // Every call in the round has arrived by now, so the view is out of date for none.
         let view = match self.views.settled().await {
             Ok(view) => view,
             Err(refusal) => {
-                return self.reply(Judged::refused(round.applications, refusal), round.calls, false);
+                return self.reply(Judged::refused(round.applications, refusal), round.calls, None);
             }
         };
         self.reject_misfits(&mut round, &view);
@@ -209,12 +234,12 @@ impl Edge {
             account.charge(Resource::Decisions, judged.records as usize);
             account.charge(Resource::LogBytes, judged.chosen_bytes);
             if let Some(drafter) = drafter {
-                drafter(&Answers { judged, rows, is_over_quota: false });
+                drafter(&Answers { judged, rows, turned_away: None });
             }
             logged
         };
         let logged = account.work(is_large, judge).await;
-        self.reply(logged.await, calls, false);
+        self.reply(logged.await, calls, None);
     }
 
     /// Takes out the calls that ask for what the version's charter does not allow.
@@ -235,12 +260,12 @@ impl Edge {
         }
     }
 
-    fn reply(&self, judged: Arc<Judged>, calls: Vec<Call>, is_over_quota: bool) {
+    fn reply(&self, judged: Arc<Judged>, calls: Vec<Call>, turned_away: Option<TurnedAway>) {
         self.metrics.note_answers(&judged);
         let (now, mut first) = (Instant::now(), 0);
         for Call { rows, began, reply } in calls {
             self.metrics.note_call(rows, now - began);
-            reply.send(Ok(Answers { judged: judged.clone(), rows: first..first + rows, is_over_quota })).ok();
+            reply.send(Ok(Answers { judged: judged.clone(), rows: first..first + rows, turned_away })).ok();
             first += rows;
         }
     }
@@ -258,7 +283,7 @@ fn account_for(
 ) -> Result<Answers, Rejection> {
     let answers = reply.unwrap_or(Err(Rejection::Unwritable));
     tracing::debug!(elapsed = ?began.elapsed(), "logged");
-    if !answers.as_ref().is_ok_and(|answers| !answers.is_over_quota) {
+    if !answers.as_ref().is_ok_and(|answers| answers.turned_away != Some(TurnedAway::OverQuota)) {
         visit.note_applications(0);
     }
     answers

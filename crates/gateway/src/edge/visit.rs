@@ -25,6 +25,8 @@ use crate::{
 
 pub struct Visit {
     pub caller: Arc<Caller>,
+    /// A proxy has asked for a status by which it can tell that a batch should go to another gateway.
+    pub can_fail_over: bool,
     holder: OnceLock<Holder>,
     /// The request showed a token while the gateway could not tell whether any is valid.
     is_unchecked: AtomicBool,
@@ -37,7 +39,15 @@ pub struct Visit {
 impl Visit {
     pub fn new(caller: Arc<Caller>, tokens: &Tokens) -> Self {
         let (holder, is_unchecked, body_bytes, applications) = Default::default();
-        Self { caller, holder, is_unchecked, strangers: tokens.strangers, body_bytes, applications }
+        Self {
+            caller,
+            can_fail_over: false,
+            holder,
+            is_unchecked,
+            strangers: tokens.strangers,
+            body_bytes,
+            applications,
+        }
     }
 
     /// If the token is valid, charges this request and its connection to the token's account.

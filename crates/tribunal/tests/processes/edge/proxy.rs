@@ -8,7 +8,7 @@ use lab::patrol::Patrol;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use servers::Nginx;
 use tokio::{
-    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
     net::{TcpListener, TcpStream},
     sync::watch,
 };
@@ -60,13 +60,16 @@ async fn nginx_passes_answers_on_refuses_a_tokens_excess_and_fails_over() {
 }
 
 fn without_tls(gateways: [String; 2], protocol: &str) -> Nginx {
-    let config = Vec::from_iter(CONFIG.lines().filter(|line| !line.contains("ssl_")))
+    Nginx::start(&plain_config(gateways, protocol)).unwrap()
+}
+
+fn plain_config(gateways: [String; 2], protocol: &str) -> String {
+    Vec::from_iter(CONFIG.lines().filter(|line| !line.contains("ssl_")))
         .join("\n")
         .replace("https:", "http:")
         .replace("ssl http2", protocol)
         .replace("gateway-0.bank.example:7004", &gateways[0])
-        .replace("gateway-1.bank.example:7004", &gateways[1]);
-    Nginx::start(&config).unwrap()
+        .replace("gateway-1.bank.example:7004", &gateways[1])
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -123,4 +126,98 @@ async fn nginx_does_not_take_gateways_that_are_all_slow_for_overloaded_ones() {
         assert_eq!(status.as_deref(), Some("HTTP/1.1 200 OK"));
     };
     futures::future::join_all((0..UNDER_WAY).map(call)).await;
+}
+
+#[tokio::test]
+async fn a_batch_that_one_gateway_refuses_whole_goes_to_another_and_never_loses_its_status() {
+    let well = serving(|_| ()).await;
+    // This one has no version. It is given the same token.
+    let untrained = Consortium::without_standbys().await;
+    let tokens = |it: &Consortium| it.cluster.dir.join("tokens.toml");
+    std::fs::copy(tokens(&well), tokens(&untrained)).unwrap();
+    let [good, bad] = [&well, &untrained].map(|it| address(it, "gateway"));
+    let body = batch(&well.customers()[..3], false);
+    let ask = async |address: &str| {
+        let urls = vec![format!("http://{address}")];
+        let client = Client::new(Gateways { urls, ..well.gateways() }).unwrap();
+        let (status, reply) = client.post(0, "/v1/score/batch", body.clone()).await.ok()?;
+        let reply: serde_json::Value = serde_json::from_slice(&reply).unwrap();
+        Some((status.as_u16(), reply["answers"][2]["status"] == "refused"))
+    };
+    eventually("it refuses each row", async || ask(&bad).await == Some((200, true))).await;
+
+    let nginx = without_tls([bad.clone(), good], "http2");
+    for _ in 0..20 {
+        assert_eq!(ask(&nginx.address).await, Some((200, false)));
+    }
+    let nginx = without_tls([bad.clone(), bad], "http2");
+    for _ in 0..5 {
+        assert_eq!(ask(&nginx.address).await, Some((200, true)));
+    }
+}
+
+/// Stands in for a gateway that gives this reply to any JSON object that has no other within it.
+fn answering(reply: &'static str) -> String {
+    let socket = net::listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = socket.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = socket.accept().await {
+            let mut stream = BufReader::new(stream);
+            stream.read_until(b'}', &mut Vec::new()).await.ok();
+            let head = format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\nconnection: close", reply.len());
+            stream.write_all(format!("{head}\r\n\r\n{reply}").as_bytes()).await.ok();
+        }
+    });
+    address
+}
+
+/// The whole reply to a request that ends its connection.
+async fn exchange(nginx: &Nginx, path: &str, framing: &str, body: &str) -> String {
+    let request = format!("POST {path} HTTP/1.1\r\nhost: x\r\nconnection: close\r\n{framing}\r\n\r\n{body}");
+    let (mut stream, mut reply) = (TcpStream::connect(&nginx.address).await.unwrap(), String::new());
+    stream.write_all(request.as_bytes()).await.unwrap();
+    stream.read_to_string(&mut reply).await.unwrap();
+    reply
+}
+
+#[tokio::test]
+async fn an_inference_call_does_not_wait_out_a_silent_gateway() {
+    let silent = net::listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let config = plain_config([silent.local_addr().unwrap().to_string(), answering("scored")], "");
+    // A call that is given the long timeout then never ends.
+    assert!(config.contains("proxy_read_timeout 15s"));
+    let nginx = Nginx::start(&config.replace("proxy_read_timeout 15s", "proxy_read_timeout 1d")).unwrap();
+    for path in ["/v2/models/tribunal/infer", "/v2/models/tribunal/versions/1/infer"].repeat(3) {
+        let reply =
+            tokio::time::timeout(PATIENCE / 10, exchange(&nginx, path, "content-length: 2", "{}")).await;
+        assert!(reply.expect("nginx waits for the silent gateway").ends_with("scored"));
+    }
+}
+
+#[tokio::test]
+async fn the_largest_batch_stays_off_the_disk_even_in_chunks_of_one_byte() {
+    // nginx makes this folder as it starts, and cannot write a body there once it is gone.
+    let scratch = tempfile::tempdir().unwrap();
+    let config = plain_config([(); 2].map(|()| answering("scored")), "").replace(
+        "  server {",
+        &format!("  server {{ client_body_temp_path {};", text(&scratch.path().join("bodies"))),
+    );
+    let nginx = Nginx::start(&config).unwrap();
+    std::fs::remove_dir(scratch.path().join("bodies")).unwrap();
+    std::fs::write(scratch.path().join("bodies"), "").unwrap();
+    let chunks = "1\r\n \r\n".repeat((512 << 10) - 1) + "1\r\n}\r\n0\r\n\r\n";
+    let reply = exchange(&nginx, "/v1/score/batch", "transfer-encoding: chunked", &chunks).await;
+    assert!(reply.ends_with("scored"), "{reply}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "open bug C5")]
+async fn nginx_leaves_a_gateway_that_degrades_every_answer() {
+    let nginx = without_tls([r#"{"status":"degraded"}"#, r#"{"status":"certified"}"#].map(answering), "");
+    let mut degraded = 0;
+    for _ in 0..200 {
+        let reply = exchange(&nginx, "/v1/score", "content-length: 2", "{}").await;
+        degraded += usize::from(reply.contains("degraded"));
+    }
+    assert!(degraded < 30, "open bug C5: {degraded} of 200 answers through nginx were degraded");
 }
