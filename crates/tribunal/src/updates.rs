@@ -80,8 +80,11 @@ impl Command {
         match self {
             Self::Update(Update { submitting, member, file }) => {
                 let (intake, rows) = (intake_in(&submitting.dir, &member)?, read_rows(&file)?);
+                let is_blank = rows.trim_ascii().is_empty();
                 submitting
-                    .submit(intake, "updated", async |intake, id| intake.update(id, rows.into()).await)
+                    .submit(intake, "updated", is_blank, async |intake, id| {
+                        intake.update(id, rows.into()).await
+                    })
                     .await
             }
             Self::Erase(Erase { submitting, customers }) => {
@@ -89,7 +92,7 @@ impl Command {
                 let charter: Charter = cluster::config::read(&operator.identity.charter)?;
                 let intake = intake_in(&submitting.dir, &charter.label_holder)?;
                 submitting
-                    .submit(intake, "erased", async |intake, id| intake.erase(id, &customers).await)
+                    .submit(intake, "erased", false, async |intake, id| intake.erase(id, &customers).await)
                     .await
             }
         }
@@ -101,6 +104,7 @@ impl Submitting {
         self,
         intake: Intake,
         done: &str,
+        is_blank: bool,
         send: impl AsyncFnOnce(&Intake, &str) -> anyhow::Result<Accepted>,
     ) -> anyhow::Result<()> {
         let (id, made_after) = match self.id {
@@ -110,7 +114,8 @@ impl Submitting {
         let intake = intake.made_after(made_after);
         let Accepted { rows, position, unknown, warnings, .. } =
             spinning("sending", send(&intake, &id)).await?;
-        if rows == 0 {
+        // Only the body can show that there is nothing to wait for. Of a repeat, an embedder may count too few rows.
+        if is_blank {
             let nothing =
                 json!({ "revision": 0, "rows": 0, "position": position, "unknown": [], "unmatched": 0 });
             return print(self.json, &nothing, "there were no rows, so nothing has changed");
