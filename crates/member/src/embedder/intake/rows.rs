@@ -103,12 +103,16 @@ impl Intake {
                 false => refusal,
             });
         };
-        let description = self.description().await.ok();
+        let (description, home) = (self.description().await.ok(), self.home.clone());
         let count = move || {
             let source = description?.open_rows(Path::new("the update"), body).ok()?;
             source.count_rows().ok()
         };
-        Ok(json!({ "rows": blocking(count).await.unwrap_or(0), "position": known.position }))
+        // The log lacks only those of its rows that no longer count.
+        let logged = move || home.log.index().customers_at(known.position).len();
+        Ok(
+            json!({ "rows": blocking(move || count().unwrap_or_else(logged)).await, "position": known.position }),
+        )
     }
 
     /// `train` can return before a ping has named its version here. So if a later one is signed, this waits for that.

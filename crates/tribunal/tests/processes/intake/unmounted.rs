@@ -193,3 +193,27 @@ async fn a_leader_on_an_empty_folder_gives_way_to_a_standby_that_has_the_store()
     consortium.update_with("payroll", other, customer).await;
     eventually("everyone is present", async || consortium.lacks(other, &[], true).await).await;
 }
+
+#[tokio::test]
+async fn a_repeat_that_an_embedder_cannot_read_is_not_taken_for_an_empty_submission() {
+    let mut consortium = Consortium::up_with(world(), |settings| {
+        settings.replicas = 1;
+        let description = "source = 'insurer.parquet'\ncsv = { delimiter = ';', decimal = ',' }";
+        fs::write(settings.data.join("insurer.toml"), description).unwrap();
+    })
+    .await;
+    consortium.train().await;
+    let [one, other] = consortium.customers().as_chunks().0[0];
+    let file = consortium.lend("insurer", &[(one, other), (other, one)]);
+    consortium.kill("coordinator").await;
+    let send = async |intake: Intake| intake.update("feed", fs::read(&file).unwrap().into()).await.unwrap();
+    let first = send(consortium.intake("insurer")).await;
+
+    fs::remove_file(consortium.settings.data.join("insurer.toml")).unwrap();
+    let repeat = send(consortium.intake("insurer")).await;
+    assert_eq!((repeat.rows, repeat.position), (2, first.position));
+    let command = consortium.json::<Value>(&["update", "--member", "insurer", "--id", "feed", text(&file)]);
+    consortium.start("coordinator");
+    let said = command.await;
+    assert!(said["rows"] == 2 && said["revision"].as_u64() > Some(0), "{said}");
+}
