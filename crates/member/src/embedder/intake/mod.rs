@@ -1,6 +1,7 @@
 //! Where a member hands in its updates: HTTP, on a listener that only the member's own tokens open.
 //! `docs/updates.md` describes the calls.
 
+mod body;
 mod committer;
 mod description;
 mod erasures;
@@ -38,7 +39,7 @@ use updates::{Known, Looked};
 use self::{
     committer::Committer,
     headroom::Headroom,
-    request::{BUFFER_BYTES, Refusal, conflict, id_of, unavailable},
+    request::{Refusal, conflict, id_of, unavailable},
 };
 use super::{Home, lack::LACKS_THE_VERSION};
 use crate::signed;
@@ -53,7 +54,7 @@ struct Intake {
     data: PathBuf,
     tokens: PathBuf,
     owner: Arc<Owner>,
-    buffers: Semaphore,
+    buffers: body::Buffers,
     parsers: Arc<Semaphore>,
     /// The last token that the file had, and when that reading began.
     good_token: Mutex<Option<(Digest, Instant)>>,
@@ -81,7 +82,7 @@ pub async fn serve(home: Arc<Home>, config: IntakeConfig) -> Result<()> {
         data,
         tokens,
         owner: Owner::new(node.identity.accounts().of_token("updates")),
-        buffers: Semaphore::new(BUFFER_BYTES),
+        buffers: body::Buffers::default(),
         added: Default::default(),
         parsers: Semaphore::new(PARSERS).into(),
         headroom: Headroom::default(),

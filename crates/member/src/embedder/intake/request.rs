@@ -1,4 +1,4 @@
-//! What every call to the intake shares: its token, its headers, its body, and how it is refused.
+//! What every call to the intake shares: its token, its headers, and how it is refused.
 
 use axum::{
     body::Body,
@@ -11,21 +11,10 @@ use cluster::{
     config::{Permission, Tokens},
     net::Caller,
 };
-use futures::StreamExt;
-use tokio::{
-    sync::SemaphorePermit,
-    time::{Instant, timeout},
-};
+use tokio::time::Instant;
 
-use super::Intake;
+use super::{Intake, body::Room};
 use crate::timers;
-
-const MAX_BODY_BYTES: usize = 256 << 20;
-/// The most bytes of bodies in memory at once. Each body counts as at least [`LEAST_BODY_BYTES`].
-pub const BUFFER_BYTES: usize = 2 * MAX_BODY_BYTES;
-const LEAST_BODY_BYTES: usize = 2 << 20;
-/// Once a body is known to be plain text, it need count only as so many times its length.
-const TEXT_GROWTH: usize = 16;
 
 pub struct Refusal(pub StatusCode, pub String);
 
@@ -40,7 +29,7 @@ pub struct Posted<'a> {
     /// In a repair, the position at which these rows were first acknowledged.
     pub first_at: Option<u64>,
     pub body: Bytes,
-    _room: SemaphorePermit<'a>,
+    _room: Room<'a>,
 }
 
 impl Intake {
@@ -86,44 +75,9 @@ impl Intake {
         if first_at.is_some_and(|it| !(1..=repair_after.unwrap_or(0)).contains(&it)) {
             return Err(malformed("only lost rows have an old position, and it cannot be beyond the loss"));
         }
-        let (body, _room) = self.read(request, caller).await?;
+        let (body, _room) = self.buffers.read(request, |bytes| caller.note_read(bytes)).await?;
         let made_after = (named.is_some() && repair_after.is_none()).then_some(made_after);
         Ok(Posted { id, made_after, repair_after, first_at, body, _room })
-    }
-
-    async fn read(
-        &self,
-        request: Request<Body>,
-        caller: &Caller,
-    ) -> Result<(Bytes, SemaphorePermit<'_>), Refusal> {
-        let too_large = || {
-            let advice =
-                format!("a submission may have at most {} MB; split it, or refresh", MAX_BODY_BYTES >> 20);
-            Refusal(StatusCode::PAYLOAD_TOO_LARGE, advice)
-        };
-        let announced =
-            request.headers().get(header::CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
-        let most = Some(announced.unwrap_or(MAX_BODY_BYTES))
-            .filter(|&it| it <= MAX_BODY_BYTES)
-            .ok_or_else(too_large)?;
-        let mut room =
-            self.buffers.acquire_many(most.max(LEAST_BODY_BYTES) as u32).await.map_err(unavailable)?;
-        let (mut chunks, mut body) =
-            (request.into_body().into_data_stream(), Vec::with_capacity(announced.unwrap_or(0)));
-        while let Some(chunk) =
-            timeout(timers::BODY_SILENCE, chunks.next()).await.map_err(|_| unavailable("the body stalled"))?
-        {
-            let chunk = chunk.map_err(malformed)?;
-            caller.note_read(chunk.len());
-            if body.len() + chunk.len() > most {
-                return Err(too_large());
-            }
-            body.extend_from_slice(&chunk);
-        }
-        if body.len() < LEAST_BODY_BYTES && str::from_utf8(&body).is_ok() {
-            drop(room.split(room.num_permits().saturating_sub(body.len().saturating_mul(TEXT_GROWTH))));
-        }
-        Ok((body.into(), room))
     }
 }
 

@@ -21,6 +21,7 @@ mod two_sites;
 mod unanswered;
 mod unheard;
 mod unmounted;
+mod uploads;
 mod waking;
 mod worst_moments;
 

@@ -1,0 +1,165 @@
+//! Receiving a submission's body, within a bound on the memory of them all.
+//!
+//! A body takes room only as its bytes come, so a slow sender holds no more than it has sent. When the shared room runs
+//! out, one body at a time moves to a room that fits the largest. That one can always finish, so bodies that have each
+//! come half way cannot block each other.
+
+use axum::{
+    body::Body,
+    http::{Request, StatusCode, Version, header},
+};
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt};
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    task::unconstrained,
+    time::timeout,
+};
+
+use super::request::{Refusal, malformed, unavailable};
+use crate::timers;
+
+const MAX_BODY_BYTES: usize = 256 << 20;
+/// Erasures share a room of their own, so that no uploads of rows hold them up. It fits a million IDs.
+const ERASURES_BYTES: usize = 32 << 20;
+/// A small body may grow as it is read, so it counts as this much once it has come.
+const LEAST_BODY_BYTES: usize = 2 << 20;
+/// If it is plain text, it need count only as so many times its length.
+const TEXT_GROWTH: usize = 16;
+
+pub struct Buffers {
+    max_body_bytes: usize,
+    shared: Semaphore,
+    erasures: Semaphore,
+    /// Its one permit is the room for the largest body.
+    overflow: Semaphore,
+    /// What small bodies count beyond their length. Only whole bodies hold this, so no sender can keep it.
+    growth: Semaphore,
+}
+
+/// What one body holds until its call ends.
+pub struct Room<'a> {
+    _bytes: SemaphorePermit<'a>,
+    _growth: SemaphorePermit<'a>,
+}
+
+impl Default for Buffers {
+    fn default() -> Self {
+        Self::for_bodies_of(MAX_BODY_BYTES)
+    }
+}
+
+impl Buffers {
+    fn for_bodies_of(max_body_bytes: usize) -> Self {
+        Self {
+            max_body_bytes,
+            shared: Semaphore::new(max_body_bytes),
+            erasures: Semaphore::new(ERASURES_BYTES),
+            overflow: Semaphore::new(1),
+            growth: Semaphore::new(MAX_BODY_BYTES),
+        }
+    }
+
+    /// `note_read` is told of each piece.
+    pub async fn read(
+        &self,
+        request: Request<Body>,
+        note_read: impl Fn(usize),
+    ) -> Result<(Bytes, Room<'_>), Refusal> {
+        let announced =
+            request.headers().get(header::CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
+        self.require_to_fit(announced.unwrap_or(0))?;
+        let shared = if request.uri().path() == "/v1/erasures" { &self.erasures } else { &self.shared };
+        // A stream that is left unread fills its connection's window, and so stalls the bodies that it waits for.
+        let may_wait = request.version() < Version::HTTP_2;
+        let (mut room, mut has_overflowed) = (shared.acquire_many(0).await.map_err(unavailable)?, false);
+        let mut body = Vec::with_capacity(announced.unwrap_or(0).min(LEAST_BODY_BYTES));
+        let mut chunks = request.into_body().into_data_stream();
+        while let Some(chunk) =
+            timeout(timers::BODY_SILENCE, chunks.next()).await.map_err(|_| unavailable("the body stalled"))?
+        {
+            let chunk = chunk.map_err(malformed)?;
+            note_read(chunk.len());
+            self.require_to_fit(body.len() + chunk.len())?;
+            if !has_overflowed {
+                let taking = async {
+                    tokio::select! {
+                        biased;
+                        more = shared.acquire_many(chunk.len() as u32) => more.map(|it| room.merge(it)),
+                        all = self.overflow.acquire() => all.map(|it| (room, has_overflowed) = (it, true)),
+                    }
+                };
+                // The runtime must not make room that is there look as if it were not.
+                let taken = if may_wait { Some(taking.await) } else { unconstrained(taking).now_or_never() };
+                let no_room =
+                    || unavailable("other submissions fill this embedder's memory; send this again");
+                taken.ok_or_else(no_room)?.map_err(unavailable)?;
+            }
+            body.extend_from_slice(&chunk);
+        }
+        let counted = match body.len() < LEAST_BODY_BYTES && str::from_utf8(&body).is_ok() {
+            true => LEAST_BODY_BYTES.min(body.len() * TEXT_GROWTH),
+            false => LEAST_BODY_BYTES,
+        };
+        let growth = self.growth.acquire_many(counted.saturating_sub(body.len()) as u32).await;
+        Ok((body.into(), Room { _bytes: room, _growth: growth.map_err(unavailable)? }))
+    }
+
+    fn require_to_fit(&self, bytes: usize) -> Result<(), Refusal> {
+        if bytes <= self.max_body_bytes {
+            return Ok(());
+        }
+        let advice =
+            format!("a submission may have at most {} MB; split it, or refresh", MAX_BODY_BYTES >> 20);
+        Err(Refusal(StatusCode::PAYLOAD_TOO_LARGE, advice))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{convert::Infallible, pin::pin};
+
+    use futures::{future::join_all, stream};
+    use tokio::task::yield_now;
+
+    use super::*;
+
+    const MOST: usize = 1000;
+
+    /// Its bytes come one at a time, and others get a turn in between.
+    async fn send<'a>(
+        buffers: &'a Buffers,
+        (path, version): (&str, Version),
+        bytes: usize,
+    ) -> Result<Room<'a>, StatusCode> {
+        let pieces = stream::iter(0..bytes).then(|_| yield_now().map(|()| Ok::<_, Infallible>("x")));
+        let request = Request::post(path).version(version).body(Body::from_stream(pieces)).unwrap();
+        let (body, room) = buffers.read(request, |_| ()).await.map_err(|refusal| refusal.0)?;
+        assert_eq!(body.len(), bytes);
+        Ok(room)
+    }
+
+    const ROWS: (&str, Version) = ("/v1/updates", Version::HTTP_11);
+    const MULTIPLEXED: (&str, Version) = ("/v1/updates", Version::HTTP_2);
+
+    #[tokio::test]
+    async fn the_largest_bodies_all_finish_although_they_do_not_fit_together() {
+        let buffers = Buffers::for_bodies_of(MOST);
+        let one = async |_| send(&buffers, ROWS, MOST).await.map(drop);
+        assert_eq!(join_all((0..7).map(one)).await, [Ok(()); 7]);
+        assert_eq!(send(&buffers, ROWS, MOST + 1).await.err(), Some(StatusCode::PAYLOAD_TOO_LARGE));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn with_no_room_an_erasure_is_read_a_stream_is_refused_and_other_rows_wait() {
+        let buffers = Buffers::for_bodies_of(MOST);
+        let both = tokio::try_join!(send(&buffers, MULTIPLEXED, MOST), send(&buffers, MULTIPLEXED, MOST));
+        let full = both.unwrap();
+        assert!(send(&buffers, ("/v1/erasures", Version::HTTP_2), 100).await.is_ok());
+        assert_eq!(send(&buffers, MULTIPLEXED, 1).await.err(), Some(StatusCode::SERVICE_UNAVAILABLE));
+        let mut waiting = pin!(send(&buffers, ROWS, 1));
+        assert!(timeout(2 * timers::BODY_SILENCE, &mut waiting).await.is_err());
+        drop(full);
+        assert!(waiting.await.is_ok());
+    }
+}
