@@ -52,7 +52,9 @@ impl MembersLog {
         key: &PublicKey,
         served: &CursorSet,
     ) -> Result<Self> {
-        let floor = served.iter().fold(LogCursor::EMPTY, |floor, cursor| floor.union(cursor));
+        // The embedders believe no cursor under a former key, since it may be a thief's. So no repair could close its gap.
+        let believed = served.iter().filter(|cursor| cursor.is_believed_by(key));
+        let floor = believed.fold(LogCursor::EMPTY, |floor, cursor| floor.union(cursor));
         let mut log = Self::read(store, member, Some(key), floor).await?;
         let deadline = Instant::now() + REFILL_PATIENCE;
         while log.view.index().gap().is_some() && Instant::now() < deadline {

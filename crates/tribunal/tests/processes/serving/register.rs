@@ -82,6 +82,41 @@ async fn after_a_new_key_the_bank_signs_what_it_has_again_and_status_counts_what
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bank_that_has_lost_served_updates_and_replaced_its_secret_can_train() {
+    let mut scene = Scene::with_short_leases().await;
+    let (erased, log) = (scene.world.customer(1), scene.cluster.store("bank").join("updates"));
+    disk::snapshot(&log).unwrap();
+    success(scene.command(&["erase", erased.as_str()]).await);
+    for member in MEMBERS {
+        eventually("it is stored", async || scene.has_stored_the_erasure(member, erased).await).await;
+    }
+    scene.kill("").await;
+    scene.wipe("bank-embedder");
+    Damage::Old.befall(&log).unwrap();
+    replace_secret(&mut scene, "bank").await;
+    scene.reconnect();
+    success(scene.command(&["train", "--epochs", "1"]).await);
+    scene.settle(BOTH).await;
+    assert_eq!(scene.client().score(erased, false).await.unwrap().risk, None);
+    eventually("`status` counts the erasure", async || !scene.status().await.lost_erasures.is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "open bug K21")]
+async fn a_customer_whose_erasure_was_lost_with_the_banks_key_is_not_scored() {
+    let mut scene = Scene::with_short_leases().await;
+    let erased = scene.world.customer(2);
+    scene.forget_an_erasure_but_at_payroll(erased).await;
+    replace_secret(&mut scene, "bank").await;
+    scene.reconnect();
+    eventually("`status` counts it", async || !scene.status().await.lost_erasures.is_empty()).await;
+    scene.train().await;
+    scene.settle(BOTH).await;
+    let answer = scene.client().score(erased, false).await.unwrap();
+    assert!(answer.risk.is_none(), "open bug K21: an erased customer is scored");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_member_that_forges_an_erasure_or_never_ends_the_exchange_holds_up_nobody_else() {
     let mut scene = Scene::up().await;
     scene.kill("telecom-embedder-1").await;
