@@ -129,3 +129,25 @@ async fn a_leader_that_inherits_a_decision_from_a_restarted_ledger_stops_a_forgo
     assert!(forgotten.metric("tribunal_lease_remaining_seconds").await > Some(0.0));
     assert_eq!(scene.sample(&[2]).await.versions(), [0; 0]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "open bug K8")]
+async fn a_gateway_that_restarts_after_every_coordinator_died_in_a_switch_answers() {
+    let mut scene = Scene::up().await;
+    let (ledger, StalledSwitch { copies, .. }) = (scene.ledger(), stall_a_switch(&scene, &["refresh"]).await);
+    scene.kill("coordinator").await;
+    copies.end().unwrap();
+    let (mut record, revision) = keys::record(&ledger).await.unwrap();
+    record.enter(Phase::Decided);
+    record.sequence += 1;
+    ledger.put(RECORD, cluster::wire::json(&record), &[(RECORD, revision)]).await.unwrap().unwrap();
+    let store = cluster::store::Store::open(&scene.cluster.operator_config().unwrap().store).unwrap();
+    control::ledger::mirror::write(&store, &record).await.unwrap();
+
+    scene.kill("gateway-0").await;
+    scene.start("gateway-0");
+    let gateway = scene.nodes("gateway-0").remove(0);
+    let has_given_up = || gateway.log().contains("no coordinator has activated it yet");
+    eventually("it answers or objects", async || has_given_up() || gateway.is_ready().await).await;
+    assert!(!has_given_up(), "open bug K8: the gateway waits for a coordinator");
+}
