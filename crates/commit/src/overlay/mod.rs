@@ -92,6 +92,11 @@ pub struct Summary {
     pub floors: BTreeMap<String, CursorSet>,
     /// For each kept version that has had changes, the entry that its overlay begins with.
     pub firsts: BTreeMap<Version, Revision>,
+    /// For each kept version whose overlay has had to begin again, the entry that it began with the first time. Answers
+    /// name the entries since then, so those that survive are kept as long as the version is.
+    /// It is left out while empty, since a head is signed as JSON and earlier releases signed theirs without it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub restarted: BTreeMap<Version, Revision>,
     /// How far each member's changes have come, in each version that a gateway may still be serving.
     pub cursors: BTreeMap<Version, Vec<Cursor>>,
     /// The versions for which the bank has once answered that it has no more changes. Until then a version may lack
@@ -107,6 +112,11 @@ impl Summary {
 
     pub fn cursors<'a>(&'a self, origin: &'a Origin) -> &'a [Cursor] {
         self.cursors.get(&origin.version).unwrap_or(&origin.cursors)
+    }
+
+    /// The first entry that an answer under this version may rest on, if it has had changes.
+    pub fn earliest(&self, version: Version) -> Option<Revision> {
+        self.restarted.get(&version).or(self.firsts.get(&version)).copied()
     }
 
     /// How many additions and erasures the bank has made under this version.

@@ -261,6 +261,9 @@ impl<C> Sequencer<C> {
             for origin in self.wanted.origins() {
                 // A gateway may switch with what it has from the lost entries, so the next version counts too.
                 summary.raise_floors_to(origin, &self.wanted.keys);
+                summary
+                    .restarted
+                    .insert(origin.version, summary.earliest(origin.version).unwrap_or(revision));
                 summary.firsts.insert(origin.version, revision);
                 summary.cursors.insert(origin.version, origin.cursors.clone());
                 summary.vetted.retain(|&it| it != origin.version);
@@ -336,6 +339,7 @@ impl<C> Sequencer<C> {
         // A gateway may read a head just before it reads that its version has been replaced.
         let replaced = kept.iter().rfind(|&&version| active.as_ref().is_some_and(|it| version < it.version));
         summary.firsts.retain(|version, _| kept.contains(version));
+        summary.restarted.retain(|version, _| kept.contains(version));
         summary.cursors.retain(|version, _| kept.contains(version) && Some(version) >= replaced);
         summary.vetted.retain(|version| summary.cursors.contains_key(version));
         // A member that is expelled may come back with a new log, and no rollback crosses either change.
