@@ -28,7 +28,7 @@ use futures::{TryFutureExt, future::try_join_all};
 use model::{Heads, Layout, WeightsError, scoring::Recipe};
 
 pub use self::{
-    overlay::{Inputs, Overlay, Positions, Snapshot},
+    overlay::{History, Inputs, Overlay, Positions, Snapshot, Timeline},
     packed::{pack, unpack},
     receipt::{NoReceipt, Proven, Receipt, Unproven},
     rows::{Place, SealedRows},

@@ -1,13 +1,10 @@
 //! What each panel should say about a customer, worked out from the bank's store. No gateway is asked,
 //! and every bundle is checked against its members' signatures.
 
-use std::{
-    collections::{BTreeMap, btree_map::Entry},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, btree_map::Entry};
 
 use anyhow::{Context, Result};
-use bundle::{Bundle, Inputs, Overlay, Snapshot};
+use bundle::{Bundle, History, Inputs, Snapshot, Timeline};
 use charter::{Charter, CustomerId, FieldValues, MemberSet, Panel, Publication, Revision, Version};
 use client::{Alert, AlertKind, Answer};
 use cluster::{config::OperatorConfig, store::Store};
@@ -19,11 +16,8 @@ pub struct Archive {
     operator: Operator,
     store: Store,
     /// The versions that have been loaded. They stay, also once the cluster has retired them.
-    loaded: Mutex<BTreeMap<Version, Overlay>>,
+    loaded: Mutex<BTreeMap<Version, History>>,
 }
-
-/// One version at every revision. A look-up at any of them costs the same, so a history may come in any order.
-pub struct Timeline(Vec<Arc<Snapshot>>);
 
 /// What one version holds about its customers at one revision.
 #[derive(Clone, Copy)]
@@ -35,18 +29,14 @@ pub struct Reference<'a> {
     pub cutoff: f64,
 }
 
-impl Timeline {
-    /// `None` if there has been no such revision. Those before the version's first change are all alike.
-    pub fn at(&self, revision: Revision) -> Option<Reference<'_>> {
-        let reached = self.0.partition_point(|it| it.revision <= revision);
-        let snapshot =
-            self.0[..reached].last().filter(|it| reached < self.0.len() || it.revision == revision)?;
-        let behind = if snapshot.revision == revision { snapshot.behind } else { MemberSet::EMPTY };
-        Some(Reference { snapshot, behind, cutoff: snapshot.bundle.charter.cutoff })
-    }
-}
-
 impl<'a> Reference<'a> {
+    /// `None` if there has been no such revision. Those before the version's first change are all alike.
+    pub fn at(timeline: &'a Timeline, revision: Revision) -> Option<Self> {
+        let snapshot = timeline.at(revision)?;
+        let behind = if snapshot.revision == revision { snapshot.behind } else { MemberSet::EMPTY };
+        Some(Self { snapshot, behind, cutoff: snapshot.bundle.charter.cutoff })
+    }
+
     pub fn charter(&self) -> &'a Charter {
         &self.snapshot.bundle.charter
     }
@@ -145,17 +135,17 @@ impl Archive {
             serving.past.into_iter().chain(serving.active).find(|it| it.version == version)
         {
             let cannot = || format!("cannot load version {version}");
-            let overlay = match loaded.entry(version) {
-                Entry::Occupied(overlay) => overlay.into_mut(),
+            let history = match loaded.entry(version) {
+                Entry::Occupied(history) => history.into_mut(),
                 Entry::Vacant(place) => place.insert(self.load(publication).await.with_context(cannot)?),
             };
-            overlay.load(self.operator.head().await?).await.with_context(cannot)?;
+            history.load(self.operator.head().await?).await.with_context(cannot)?;
         }
-        Ok(loaded.get(&version).map(|overlay| Timeline(overlay.history().into())))
+        Ok(loaded.get(&version).map(|history| history.timeline().clone()))
     }
 
-    async fn load(&self, publication: Publication) -> Result<Overlay> {
+    async fn load(&self, publication: Publication) -> Result<History> {
         let bundle = Bundle::load(&self.store, &self.operator.charter, publication).await?;
-        Ok(Overlay::with_history(bundle.into(), &self.store))
+        Ok(History::new(bundle.into(), &self.store))
     }
 }

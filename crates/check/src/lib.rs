@@ -19,7 +19,8 @@ use std::{
 
 use anyhow::Result;
 pub use archive::Archive;
-use archive::Timeline;
+use archive::Reference;
+use bundle::Timeline;
 use charter::{Revision, Version};
 use client::Status;
 use cluster::blocking;
@@ -96,15 +97,22 @@ impl Checker {
         *report.by_version.entry(version).or_default() += 1;
         report.note(Promise::Monotonic, promises::monotonic(line, version, horizon), &place);
         report.add_evidence(Promise::Monotonic, promises::could_go_backwards(line, horizon));
-        let at_its_revision = |timeline| Timeline::at(timeline, Revision(answer.revision?));
+        let at_its_revision = |timeline| {
+            let revision = Revision(answer.revision?);
+            Some((Reference::at(timeline, revision)?, timeline.has_lost(revision)))
+        };
         match &self.timelines.get(&version).map(at_its_revision) {
             Some(None) => {
                 let error = format!("version {version} has had no revision {:?}", answer.revision);
                 report.note(Promise::Recomputed, Err(error), &place)
             }
-            Some(Some(reference)) => {
+            Some(Some((reference, is_lost))) => {
                 let [recomputed, unanimous] =
                     promises::recomputed_and_unanimous(line, answer, *customer, reference);
+                // It was held to the last values that survive, and a lost update may explain the difference.
+                if *is_lost && recomputed.is_err() {
+                    return *report.lost.entry(version).or_default() += 1;
+                }
                 report.note(Promise::Recomputed, recomputed, &place);
                 report.note(Promise::Unanimous, unanimous, &place);
                 report.add_evidence(Promise::Recomputed, answer.prediction.is_some());

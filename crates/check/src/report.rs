@@ -39,6 +39,8 @@ pub struct Report {
     pub by_version: BTreeMap<Version, u64>,
     /// Answers that could not be recomputed, because their version has been deleted.
     pub retired: BTreeMap<Version, u64>,
+    /// Answers that could not be recomputed, because the bank's store has lost the updates of their revision.
+    pub lost: BTreeMap<Version, u64>,
     /// How many requests put each promise to the test. A promise with none is not called kept.
     pub evidence: BTreeMap<Promise, u64>,
     pub violations: BTreeMap<Promise, Violations>,
@@ -53,7 +55,11 @@ pub struct Violations {
 impl Report {
     /// Whether there were predictions to check, all of them were checked, and no promise was broken.
     pub fn is_clean(&self) -> bool {
-        self.violations.is_empty() && self.retired.is_empty() && self.has_predictions()
+        self.violations.is_empty() && self.is_whole() && self.has_predictions()
+    }
+
+    fn is_whole(&self) -> bool {
+        self.retired.is_empty() && self.lost.is_empty()
     }
 
     pub fn has_predictions(&self) -> bool {
@@ -74,7 +80,11 @@ impl Report {
 
     pub(crate) fn absorb(&mut self, part: Self) {
         self.by_status += part.by_status;
-        for (whole, part) in [(&mut self.by_version, part.by_version), (&mut self.retired, part.retired)] {
+        for (whole, part) in [
+            (&mut self.by_version, part.by_version),
+            (&mut self.retired, part.retired),
+            (&mut self.lost, part.lost),
+        ] {
             part.into_iter().for_each(|(version, count)| *whole.entry(version).or_default() += count);
         }
         for (promise, count) in part.evidence {
@@ -105,7 +115,7 @@ impl fmt::Display for Report {
             let needs_stores = matches!(promise, Promise::Recomputed | Promise::Unanimous);
             match (self.violations.get(&promise), self.evidence.get(&promise)) {
                 (None, None) => writeln!(f, "untested  {wording}")?,
-                (None, Some(count)) if needs_stores && !self.retired.is_empty() => {
+                (None, Some(count)) if needs_stores && !self.is_whole() => {
                     writeln!(f, "in part   {wording} ({count} checked)")?
                 }
                 (None, Some(count)) => writeln!(f, "kept      {wording} ({count} checked)")?,
@@ -114,6 +124,12 @@ impl fmt::Display for Report {
                     examples.iter().try_for_each(|example| writeln!(f, "          {example}"))?;
                 }
             }
+        }
+        for (version, count) in &self.lost {
+            writeln!(
+                f,
+                "{count} answers were not recomputed, since the bank's store has lost updates to version {version}"
+            )?;
         }
         self.retired.iter().try_for_each(|(version, count)| {
             writeln!(f, "{count} answers were not recomputed, since version {version} has been retired")

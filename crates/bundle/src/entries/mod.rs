@@ -5,6 +5,7 @@
 
 mod basis;
 mod shelf;
+mod stretches;
 #[cfg(test)]
 mod tests;
 
@@ -35,6 +36,7 @@ pub use self::basis::{Bases, Basis};
 pub(crate) use self::shelf::SignedHead;
 use self::shelf::{ALWAYS_LOOSE, Span};
 pub use self::shelf::{Shelf, Stored};
+pub(crate) use self::stretches::Stretches;
 use crate::{
     Bundle,
     changes::{Author, BadChanges, Changes, Customers, MAX_ROWS, SignedChanges, VerifiedChanges},

@@ -17,12 +17,15 @@ use commit::{
     claim::Claim,
     overlay::{Head, Summary},
 };
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use prost::Message;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::ReadError;
+use super::{PACKS_AT_ONCE, ReadError};
 use crate::changes::SignedChanges;
 
 const LOOSE: &str = "overlay/entries";
@@ -144,10 +147,16 @@ impl Shelf {
         let (loose, packs, mark) =
             (self.loose().votes().await?, self.packs().await?, self.loose().mark().await?);
         let packed = packs.iter().map(|span| *span.end()).max().unwrap_or(0).max(mark);
-        let revision = Revision(loose.keys().next_back().copied().unwrap_or(0).max(packed));
+        let mut revision = Revision(loose.keys().next_back().copied().unwrap_or(0).max(packed));
         let mut found = None;
-        for (_, vote) in loose.range(packed.saturating_add(1)..).rev() {
-            found = self.entry(vote).await?;
+        for (&number, vote) in loose.range(packed.saturating_add(1)..).rev() {
+            let (bytes, is_last) = (self.loose().get(vote).await?, loose.range(number..).nth(1).is_none());
+            // A put that was cut short can leave a name with no object. That entry was never chosen, so its revision is
+            // free. If it was chosen and then lost, those who have seen it say so, as when its name has gone too.
+            if bytes.is_none() && is_last && self.loose().mark().await? < number {
+                revision = Revision(number - 1);
+            }
+            found = parse(bytes, number).await;
             if found.is_some() {
                 break;
             }
@@ -188,10 +197,13 @@ impl Shelf {
     /// Returns `false` if the store's entries have changed meanwhile.
     async fn finish(&self, head: &Head) -> Result<bool, StoreError> {
         let is_it = |entry: &Stored| entry.head.digest == head.digest;
-        if let Some(vote) = self.loose().votes().await?.remove(&head.revision.0)
+        let mut votes = self.loose().votes().await?;
+        // The next entry's name shows that this one was chosen, even if its own put was cut short.
+        let is_chosen = votes.contains_key(&head.revision.next().0);
+        if let Some(vote) = votes.remove(&head.revision.0)
             && let Some((bytes, claim)) = self.loose().get_with_claim(&vote).await?
             && let Some(entry) = parse(Some(bytes), vote.number).await.filter(is_it)
-            && self.write(Some(claim), &entry).await?.is_some()
+            && (is_chosen || self.write(Some(claim), &entry).await?.is_some())
         {
             return Ok(true);
         }
@@ -274,6 +286,29 @@ impl Shelf {
         Ok(parse(self.loose().get(vote).await?, vote.number).await)
     }
 
+    /// Those of these loose entries that can be read, whether or not they lead anywhere. A later one must be chosen.
+    async fn surviving_loose(&self, span: Span) -> Result<Vec<Stored>, StoreError> {
+        let mut votes = Vec::from_iter(self.loose().votes().await?.into_values());
+        votes.retain(|vote| span.contains(&vote.number));
+        let reads = stream::iter(votes).map(|vote| async move { self.entry(&vote).await });
+        let entries: Vec<_> = reads.buffered(READS_AT_ONCE).try_collect().await?;
+        // A loser's vote may land after the winner's was deleted.
+        let mark = self.loose().mark().await?;
+        Ok(entries.into_iter().flatten().filter(|entry| entry.head.revision.0 > mark).collect())
+    }
+
+    /// All that can be read of these entries, oldest first and many at a time. Some may come twice, and others with them.
+    pub(crate) async fn surviving(
+        &self,
+        span: Span,
+    ) -> Result<BoxStream<'_, Result<Vec<Stored>, StoreError>>, StoreError> {
+        // In this order, because an entry is in a pack before it is deleted.
+        let (loose, mut packs) = (self.surviving_loose(span.clone()).await?, self.packs().await?);
+        packs.retain(|pack| pack.end() >= span.start() && pack.start() <= span.end());
+        let packed = stream::iter(packs).map(move |pack| async move { self.pack(&pack).await });
+        Ok(packed.buffered(PACKS_AT_ONCE).chain(stream::iter([Ok(loose)])).boxed())
+    }
+
     /// The entries in a pack, or none if it is lost or damaged.
     pub(super) async fn pack(&self, span: &Span) -> Result<Vec<Stored>, StoreError> {
         let bytes = self.0.get(&pack_name(span)).await?.unwrap_or_default();
@@ -295,12 +330,17 @@ impl Shelf {
     /// Packs the older loose entries, and deletes those that no kept version needs. `head` may be out of date.
     pub async fn tidy(&self, head: &Head) -> Result<(), StoreError> {
         let firsts = &head.summary.firsts;
-        let needed = firsts.values().min().unwrap_or(&head.revision).0;
+        let needed =
+            firsts.keys().filter_map(|&it| head.summary.earliest(it)).min().unwrap_or(head.revision).0;
         let (packs, mark) = (self.packs().await?, self.loose().mark().await?);
         let mut spare = mark.max(needed.saturating_sub(1));
 
         if head.revision.0.saturating_sub(spare) >= (PACK_ENTRIES + ALWAYS_LOOSE) as u64 {
             let mut tail = self.tail(spare + 1, head, &mut None).await?;
+            // What came before a loss does not lead to the head, and receipts still cite it.
+            if let Some(first) = tail.first().map(|it| it.head.revision.0).filter(|&it| it > spare + 1) {
+                tail.splice(..0, self.surviving_loose(spare + 1..=first - 1).await?);
+            }
             tail.truncate(tail.len().saturating_sub(ALWAYS_LOOSE));
             let (mut count, mut bytes) = (0, 0);
             // A pack ends where a version begins, so that it can go when the version before does.
@@ -308,6 +348,7 @@ impl Shelf {
                 (count, bytes) = (count + 1, bytes + earlier.signed.body.len());
                 let ends = count == PACK_ENTRIES
                     || bytes >= PACK_BYTES
+                    || later.head.revision != earlier.head.revision.next()
                     || firsts.values().any(|&first| first == later.head.revision);
                 if ends {
                     (count, bytes) = (0, 0);

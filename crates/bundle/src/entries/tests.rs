@@ -2,6 +2,7 @@ use charter::{Contents, CustomerId, Manifest, Member, Publication};
 use cluster::store::StoreConfig;
 use commit::overlay::Summary;
 use data::CustomerList;
+use futures::TryStreamExt;
 
 use super::*;
 
@@ -146,4 +147,58 @@ async fn objects_that_are_put_late_after_their_deletion_change_nothing_that_is_r
     assert_eq!(read(&mut Reader::new(&store, base(2)), &head).await.unwrap(), Vec::from_iter(100..=600));
     shelf.tidy(&head).await.unwrap();
     assert_eq!(store.list("overlay").await.unwrap(), tidy);
+}
+
+/// A link to nothing is listed and cannot be read, as in Garage after a put that was cut short.
+#[tokio::test]
+async fn a_name_that_a_put_left_without_an_object_is_no_loss() {
+    let folder = tempfile::tempdir().unwrap();
+    let (shelf, mut head) =
+        (Shelf(Store::open(&StoreConfig::folder(folder.path())).unwrap()), Head::default());
+    let tear = async |revision: usize| {
+        let file = folder.path().join(&shelf.0.list("overlay/entries").await.unwrap()[revision - 1]);
+        std::fs::remove_file(&file).unwrap();
+        std::os::unix::fs::symlink("nothing", file).unwrap();
+    };
+    extend(&shelf, &mut head, 2, &[(1, 1)]).await;
+    let (announced, bank) = (head.clone(), &base(1).bank_keys);
+    extend(&shelf, &mut head, 3, &[(1, 1)]).await;
+    extend(&shelf, &mut head.clone(), 4, &[(1, 1), (2, 4)]).await;
+    tear(4).await;
+    assert_eq!(shelf.0.list("overlay/entries").await.unwrap().len(), 4);
+    assert_eq!(shelf.settled(announced.clone(), bank).await.unwrap(), head);
+
+    // The name shows that the entry before it was chosen.
+    tear(3).await;
+    assert!(matches!(shelf.later_than(announced, bank).await, Err(ReadError::Lost(Revision(3)))));
+    extend(&shelf, &mut head, 5, &[(1, 1)]).await;
+    assert_eq!(shelf.newest().await.unwrap(), head);
+}
+
+#[tokio::test]
+async fn what_survives_a_loss_is_packed_and_kept_as_long_as_its_version() {
+    let folder = tempfile::tempdir().unwrap();
+    let (shelf, mut head) =
+        (Shelf(Store::open(&StoreConfig::folder(folder.path())).unwrap()), Head::default());
+    let surviving = async |head: &Head| {
+        let batches: Vec<_> =
+            shelf.surviving(1..=head.revision.0).await.unwrap().try_collect().await.unwrap();
+        let mut stretches = Stretches::new(base(1));
+        let runs = batches.into_iter().flat_map(|stored| stretches.take(stored));
+        Vec::from_iter(runs.flat_map(|run| run.entries).map(|entry| entry.revision.0))
+    };
+    extend(&shelf, &mut head, 20, &[(1, 1)]).await;
+    shelf.0.delete(&shelf.0.list("overlay/entries").await.unwrap()[10]).await.unwrap();
+    head.revision = Revision(1000);
+    extend(&shelf, &mut head, 1040, &[(1, 1001)]).await;
+    head.summary.restarted = [(Version(1), Revision(1))].into();
+
+    for _ in 0..2 {
+        assert_eq!(surviving(&head).await, Vec::from_iter((1..=10).chain(1001..=1040)));
+        shelf.tidy(&head).await.unwrap();
+        assert_eq!(shelf.packs().await.unwrap(), [1..=10, 12..=20, 1001..=1008]);
+    }
+    extend(&shelf, &mut head, 1041, &[(2, 1041)]).await;
+    shelf.tidy(&head).await.unwrap();
+    assert!(shelf.packs().await.unwrap().is_empty());
 }

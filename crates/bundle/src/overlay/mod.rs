@@ -2,22 +2,25 @@
 //!
 //! One task owns the [`Overlay`], which reads entries from the bank's store and applies them. Everybody else reads
 //! a [`Snapshot`], which costs a few bytes. So a gateway answers a whole call from one while later entries
-//! arrive, and a checker can hold one for every revision.
+//! arrive, and a [`History`] can hold one for every revision.
 
 mod cells;
+mod history;
 mod snapshot;
 
 use std::sync::Arc;
 
-use charter::{CustomerId, Revision};
 use cluster::{blocking, store::Store};
 use commit::overlay::Head;
 use tokio::sync::Mutex;
 
 use self::snapshot::Writer;
-pub use self::snapshot::{Inputs, Positions, Snapshot};
+pub use self::{
+    history::{History, Timeline},
+    snapshot::{Inputs, Positions, Snapshot},
+};
 use crate::{
-    Bundle, NoReceipt, Receipt,
+    Bundle,
     entries::{Base, Entry, ReadError, Reader, Shelf},
 };
 
@@ -27,15 +30,13 @@ pub struct Overlay {
     reader: Reader,
     /// The writer is behind a lock because it moves to another thread while entries are applied.
     writer: Arc<Mutex<Writer>>,
-    /// Every snapshot so far, oldest first, if they are being kept.
-    history: Option<Vec<Arc<Snapshot>>>,
 }
 
 impl Overlay {
     pub fn new(bundle: Arc<Bundle>, store: &Store) -> Self {
         let base = Arc::new(Base::of(&bundle));
         let (reader, writer) = (Reader::new(store, base.clone()), Mutex::new(Writer::new(bundle)).into());
-        Self { store: store.clone(), base, reader, writer, history: None }
+        Self { store: store.clone(), base, reader, writer }
     }
 
     /// The version at the last revision, up to `head`, at which no member had passed its position in `limits`.
@@ -55,34 +56,6 @@ impl Overlay {
             writer = blocking(apply).await;
         }
         writer.newest
-    }
-
-    /// An overlay that keeps a snapshot of every revision, and so every value that a row has ever had. Each write then
-    /// takes longer than the last, and a member chooses how many there are, so no node may use this.
-    pub fn with_history(bundle: Arc<Bundle>, store: &Store) -> Self {
-        Self { history: Some(vec![Snapshot::sealed(bundle.clone()).into()]), ..Self::new(bundle, store) }
-    }
-
-    /// The snapshots kept by [`Self::with_history`]. They skip the revisions before the version's first change.
-    pub fn history(&self) -> &[Arc<Snapshot>] {
-        self.history.as_deref().unwrap_or_default()
-    }
-
-    /// What a gateway held of a customer at a revision in the [history](Self::history), and its receipt.
-    pub async fn receipt_at(
-        &self,
-        revision: Revision,
-        customer: CustomerId,
-    ) -> Result<Option<(Inputs, Receipt)>, NoReceipt> {
-        let history = self.history();
-        let Some(next) = history.iter().find(|it| it.revision >= revision) else { return Ok(None) };
-        let snapshot = if next.revision == revision { next } else { &history[0] };
-        let Some(row) = snapshot.row(customer) else { return Ok(None) };
-        let mut receipt = snapshot.receipt(row, &self.store).await?;
-        if next.revision > revision {
-            receipt.backdate(next.signed_head(&self.store).await?, revision);
-        }
-        Ok(Some((snapshot.inputs(row), receipt)))
     }
 
     /// Goes on to the head that the ledger has announced, or to the store's newest entry if that is later. A ledger
@@ -107,15 +80,7 @@ impl Overlay {
                 }
                 Err(error) => return Err(error),
             };
-            let keeps_history = self.history.is_some();
-            let apply = move |entry| {
-                writer.apply(entry);
-                keeps_history.then(|| writer.newest.clone())
-            };
-            let made: Vec<_> = blocking(|| entries.into_iter().filter_map(apply).collect()).await;
-            if let Some(history) = &mut self.history {
-                history.extend(made);
-            }
+            blocking(move || entries.into_iter().for_each(|entry| writer.apply(entry))).await;
         }
     }
 }

@@ -93,10 +93,10 @@ impl Operator {
     }
 
     /// A kept version at each of its revisions so far.
-    pub async fn history(&self, version: Version) -> Result<Overlay> {
-        let mut overlay = Overlay::with_history(self.bundle(version).await?, &self.store);
-        overlay.load(self.head().await?).await?;
-        Ok(overlay)
+    pub async fn history(&self, version: Version) -> Result<bundle::History> {
+        let mut history = bundle::History::new(self.bundle(version).await?, &self.store);
+        history.load(self.head().await?).await?;
+        Ok(history)
     }
 
     async fn bundle(&self, version: Version) -> Result<Arc<Bundle>> {

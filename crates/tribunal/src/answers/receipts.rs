@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use bundle::Overlay;
+use bundle::History;
 use charter::{Revision, Version};
 use gateway::auditor::Auditor;
 use serde::Deserialize;
@@ -17,7 +17,7 @@ use crate::{common::Target, runs::progress::progress_bar};
 /// What it takes to prove the decisions of one version.
 struct Prover {
     version: Version,
-    history: Overlay,
+    history: History,
     auditor: Auditor,
 }
 
@@ -71,8 +71,13 @@ impl Prover {
         let held = self.history.receipt_at(revision, customer).await?;
         let (_, receipt) = (held
             .filter(|(inputs, _)| record["contributions"] == hex::encode(&inputs.contributions)))
-        .with_context(|| {
-            format!("version {version} does not have, at revision {revision}, the values in that record")
+        .with_context(|| match self.history.timeline().has_lost(revision) {
+            true => format!(
+                "the bank's store has lost the updates that version {version} had at revision {revision}"
+            ),
+            false => {
+                format!("version {version} does not have, at revision {revision}, the values in that record")
+            }
         })?;
         let answer = self.auditor.recompute_logged(version, record);
         let mut answer = Record::deserialize(answer.context("the record is not what its version gives")?)?;

@@ -31,6 +31,7 @@ impl Check {
             report.retired.is_empty(),
             "some versions are gone; check sooner, or raise the charter's `keep_versions`"
         );
+        ensure!(report.lost.is_empty(), "some answers name updates that the bank's store has lost");
         ensure!(report.has_predictions(), "no answer holds a prediction, so the histories show nothing");
         Ok(())
     }

@@ -65,6 +65,24 @@ async fn what_release_1_stored_gives_the_same_answers() {
     upgrade_from("1.0.0", 0).await;
 }
 
+/// The upgrade has the members send their updates again, under later revisions than these decisions name.
+#[tokio::test]
+async fn decisions_of_release_4_on_updated_customers_get_receipts() {
+    let _turn = turn().await;
+    let mut upgraded = Upgraded::unpack("4.0.0");
+    upgraded.start("4.0.0").await;
+    for application in [
+        "late-updated-once-updated",
+        "late-returned-once-returned",
+        "late-added-at-last",
+        "middle-updated-at-last",
+    ] {
+        let asked = ["decisions", "--application-id", application, "--receipt"];
+        eventually("it is logged", async || upgraded.command(&asked[..3]).await.status.success()).await;
+        assert!(success(upgraded.command(&asked).await).contains(r#""changed""#), "{application}");
+    }
+}
+
 async fn upgrade_from(release: &str, codes_within_noise: usize) {
     let _turn = turn().await;
     let mut upgraded = Upgraded::unpack(release);

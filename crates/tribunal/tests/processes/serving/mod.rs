@@ -5,6 +5,7 @@ mod checker;
 mod floors;
 mod heard;
 mod leaves;
+mod lost_entries;
 mod members;
 mod outages;
 mod overlay;

@@ -29,7 +29,7 @@ use crate::{receipts::forgeries, support::*};
 const NEWCOMERS: [&str; 2] = ["newcomer-a", "newcomer-b"];
 
 /// Gives each customer the row of the second of their pair, and returns the revision that serves them.
-async fn update(scene: &Scene, member: &str, pairs: &[(CustomerId, CustomerId)]) -> u64 {
+pub async fn update(scene: &Scene, member: &str, pairs: &[(CustomerId, CustomerId)]) -> u64 {
     let file = scene.cluster.dir.join("update.parquet");
     Records::read(&scene.file(member))
         .unwrap()
