@@ -6,6 +6,7 @@ early model in PyTorch, whose figures are marked as such.
 - [The baseline](baseline.md): the first whole system, which later figures are measured against.
 - [Bugs](bugs/README.md): how each one showed, what caused it, how it was fixed, and what that cost.
 - [What the fixes of 4.0.0 cost](costs-of-release-4.md): in speed, availability and privacy.
+- [What the fixes of 6.0.0 cost](costs-of-release-6.md), and every run that checked them.
 - [Figures by release](figures-by-release.md): the summaries that earlier manuals gave.
 - [The manual](the-manual.md): what we cut and where it went, and installing as a new user.
 
@@ -33,6 +34,8 @@ early model in PyTorch, whose figures are marked as such.
 - [The matrix unit](the-matrix-unit.md): the first layer on AMX, with the same bits.
 
 ## Defences
+- [Alerts for absent customers](alerts-for-absent-customers.md): a peak goes by customer and life, and not by row.
+- [Gates that cannot be measured](gates-that-cannot-be-measured.md) fail.
 - [Seals](seals.md): how much of the Merkle tree a gateway keeps.
 - [Alerts](alerts.md): why they look for leaps between versions, through a head for each member alone, and why they end.
 - [Receipts](receipts.md), and what a member checks before it signs.
@@ -52,6 +55,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Safe defaults](safe-defaults.md): consent, what counts as a training, and the drafted charter.
 
 ## Data
+- [One reading of a cell](one-reading.md), by every route, and `1.250` between commas.
 - [Ingest](ingest.md): from a file in any order to a byte a cell, in bounded memory.
 - [A shorter night](a-shorter-night.md): reading before there is a roster, and decoding each file once.
 - [Customer IDs](customer-ids.md): any string in 16 bytes, so that not even a chosen pair collides.
@@ -67,6 +71,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Disk and memory at full size](disk-and-memory-at-full-size.md): one copy of each large object, and each role measured at 16 and 64 million customers.
 
 ## Training, the ledger and the stores
+- [Telling absent, damaged and unmounted apart](telling-absent-from-damaged.md), with no file of identity.
 - [One round trip a step](one-round-trip-a-step.md): the trainer asks, and the coordinator only answers.
 - [One record](one-record.md) in the ledger, and no control service.
 - [One client for two ledgers](one-client-for-two-ledgers.md): the embedded one speaks etcd's protocol.
@@ -77,6 +82,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Step size](step-size.md): rows in a step, against round trips.
 
 ## Serving
+- [Ailing gateways](ailing-gateways.md): leaving one that is ready, and gives no full answer.
 - [The bundle](the-bundle.md): scoring from memory, and how a gateway verifies 200 million embeddings.
 - [The bundle in shards](the-bundle-in-shards.md): 37 bytes a customer, seals that any machine can make a part of, and fetching them in parallel.
 - [The overlay in memory](the-overlay-in-memory.md): a day of updates in about 500 MB, readable at any revision, and when a gateway may answer.
@@ -111,6 +117,8 @@ early model in PyTorch, whose figures are marked as such.
 
 ## Updates and erasure
 - [Streams of batches](streams-of-batches.md): names that no restore gives out twice, and a register of erasures.
+- [Claims of IDs](claims-of-ids.md): one body at one position, with no leader.
+- [History outlasts a loss](history-outlasts-a-loss.md): receipts and checks from the entries that survive.
 - [What a table contains](what-a-table-contains.md), and which row is served.
 - [Answering over a cursor](answering-over-a-cursor.md): how an embedder tells the bank what has changed.
 - [Reasons by position](reasons-by-position.md): a decision names the rows that it scored.
@@ -121,6 +129,7 @@ early model in PyTorch, whose figures are marked as such.
 ## Operation
 - [Two of three](two-of-three.md): the decision log on any two disks, and how a stream is closed.
 - [A late site](a-late-site.md): answering without the far mirror, while it stays in the stream.
+- [The store stands in](the-store-stands-in.md) for a late site, so that no answer rests on one.
 - [The line to a mirror](the-line-to-a-mirror.md): plain TLS in place of gRPC, and what else shortened the wait.
 - [Two sites](two-sites.md): a store that outlasts either, and what losing and cutting them found.
 - [A decision's record](the-decision-record.md), its ID and its Parquet.

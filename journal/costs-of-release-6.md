@@ -1,0 +1,1 @@
+# What the fixes of 6.0.0 cost
