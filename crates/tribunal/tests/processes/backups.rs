@@ -121,13 +121,13 @@ async fn not_even_a_first_backup_is_made_of_a_bare_mount_point() {
 /// Neither is named by the digest of its bytes.
 #[tokio::test]
 async fn a_damaged_batch_or_shard_is_not_backed_up_as_sound_nor_restored_over_a_sound_one() {
-    let it = Consortium::without_standbys().await;
+    let mut it = Consortium::without_standbys().await;
     it.train().await;
     let (file, customer) = (it.cluster.dir.join("changed.parquet"), it.world.customer(0));
     let rows = Records::read(&it.file("bank")).unwrap().borrowed([(customer, customer)].into_iter());
     rows.unwrap().write(&file).unwrap();
     success(it.command(&["update", "--member", "bank", text(&file)]).await);
-    it.kill("").await;
+    it.cluster.down().unwrap();
     for folder in ["updates/log", "sealed/1/table"] {
         let out = tempfile::tempdir().unwrap();
         let file = fs::read_dir(it.cluster.store("bank").join(folder)).unwrap().flatten().map(|it| it.path());
