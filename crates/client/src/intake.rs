@@ -118,7 +118,7 @@ struct Call<'a> {
     /// A call that has one is a submission.
     body: Option<Bytes>,
     repair_after: Option<u64>,
-    first_at: Option<u64>,
+    first_at: Option<HeaderValue>,
 }
 
 impl<'a> Call<'a> {
@@ -169,13 +169,15 @@ impl Intake {
     }
 
     /// The same for rows that were first acknowledged at this position, which a table from there on outranks.
+    /// It may also be one of the words that the header `First-At` takes.
     pub async fn update_again_as_of(
         &self,
         id: &str,
         rows: Bytes,
         after: u64,
-        first_at: u64,
+        first_at: impl ToString,
     ) -> Result<Accepted> {
+        let first_at = HeaderValue::try_from(first_at.to_string())?;
         self.call("/v1/updates", Call { first_at: Some(first_at), ..Call::submit(id, rows, Some(after)) })
             .await
     }
@@ -267,7 +269,7 @@ impl Intake {
         let headers = HeaderMap::from_iter(
             id.into_iter()
                 .chain(after)
-                .chain(call.first_at.map(|position| ("first-at", position.into())))
+                .chain(call.first_at.clone().map(|it| ("first-at", it)))
                 .chain(made_after)
                 .map(|(name, value)| (header::HeaderName::from_static(name), value)),
         );
