@@ -84,6 +84,9 @@ pub(crate) struct RowList {
     pub is_undated: bool,
     /// The system whose numbers the rows' `source_order` gives.
     pub source: Option<Box<str>>,
+    /// See [`crate::rule::Logged::is_estimated`]. Fields are stored by their order, so only the last may be left out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_estimated: bool,
 }
 
 /// Which submission a part is from.

@@ -11,6 +11,7 @@
 
 mod batch;
 mod batch_set;
+mod dating;
 mod dead;
 mod expiry;
 mod fetch;

@@ -14,8 +14,9 @@ use crate::{
     Appended, Index, Submission,
     batch::{Batch, Content, Head, Receipt, RowHead, RowList, compress},
     batch_set::Point,
+    dating::Dating,
     log::claims::{Claim, Rivals},
-    submission::{Change, Repair},
+    submission::Change,
 };
 
 /// The start of 2026, from which positions count microseconds.
@@ -76,6 +77,17 @@ struct Block {
     first_part: usize,
     rows: Arc<Rows>,
     lines: Vec<usize>,
+}
+
+/// Where some rows come from.
+#[derive(Clone, Copy)]
+struct Origin {
+    receipt: Receipt,
+    /// Only a repair has one.
+    dating: Option<Dating>,
+    /// If they are not new, the lowest position at which they can have been sent. They knew only of the erasures that this
+    /// log had stored below that.
+    sent_from: Option<u64>,
 }
 
 pub(crate) struct Draft<'a> {
@@ -161,10 +173,17 @@ impl<'a> Draft<'a> {
         let repaired = repair.filter(|_| !submission.erases()).map(|it| it.position);
         let position = repaired.or(claimed).unwrap_or_else(|| self.position());
         let receipt = Receipt { id: Some(id), body, position, forgotten: self.index.forgotten() };
+        let dating = repair.map(|it| it.dating);
+        let sent_from = match dating {
+            Some(Dating::Exact) => Some(position),
+            Some(Dating::Estimated | Dating::Undated) => Some(self.index.earliest_sending(body)),
+            None => Some(position).filter(|&position| position < self.first),
+        };
+        let origin = Origin { receipt, dating, sent_from };
         match &submission.change {
-            Change::Rows(pieces) if pieces.is_empty() => self.add_rows(receipt, &[], Bytes::new(), repair),
+            Change::Rows(pieces) if pieces.is_empty() => self.add_rows(origin, &[], Bytes::new()),
             Change::Rows(pieces) => {
-                pieces.iter().for_each(|(rows, cells)| self.add_rows(receipt, rows, cells.clone(), repair));
+                pieces.iter().for_each(|(rows, cells)| self.add_rows(origin, rows, cells.clone()));
             }
             Change::Line(row, rows, line) => {
                 let part = self.parts.len();
@@ -174,7 +193,7 @@ impl<'a> Draft<'a> {
                     }
                     _ => self.blocks.push(Block { first_part: part, rows: rows.clone(), lines: vec![*line] }),
                 }
-                self.add_rows(receipt, &[*row], Bytes::new(), repair);
+                self.add_rows(origin, &[*row], Bytes::new());
             }
             Change::Erasure(customers, sign) => {
                 let expired_use = self.index.last_use(id).map(|known| known.position);
@@ -190,14 +209,8 @@ impl<'a> Draft<'a> {
         Appended::At(position)
     }
 
-    fn add_rows(&mut self, receipt: Receipt, rows: &[RowHead], cells: Bytes, repair: Option<Repair>) {
+    fn add_rows(&mut self, Origin { receipt, dating, sent_from }: Origin, rows: &[RowHead], cells: Bytes) {
         self.unregistered.drain(..).for_each(|erasure| _ = self.erasures.insert(erasure));
-        // A row with an old position knew only of the erasures that this log had stored before it can have been sent.
-        let sent_from = match repair {
-            Some(Repair { is_undated: true, .. }) => Some(self.index.gap().map_or(0, |gap| gap.first)),
-            Some(Repair { position, .. }) => Some(position),
-            None => Some(receipt.position).filter(|&position| position < self.first),
-        };
         let life = |customer: &CustomerKey| match sent_from {
             Some(position) => self.index.life_before(customer, position),
             None => {
@@ -206,8 +219,14 @@ impl<'a> Draft<'a> {
             }
         };
         let rows = rows.iter().map(|row| RowHead { life: life(&row.customer), ..*row }).collect();
-        let is_undated = repair.is_some_and(|it| it.is_undated);
-        let list = RowList { receipt, rows, is_repaired: repair.is_some(), is_undated, ..RowList::default() };
+        let list = RowList {
+            receipt,
+            rows,
+            is_repaired: dating.is_some(),
+            is_undated: dating == Some(Dating::Undated),
+            source: None,
+            is_estimated: dating == Some(Dating::Estimated),
+        };
         self.parts.push((Content::Rows(list), cells));
     }
 

@@ -32,6 +32,8 @@ pub trait Logged {
     fn is_repaired(&self) -> bool;
     /// If a repair has handed it in without its first position, the lowest that this can have been. Its own is the highest.
     fn undated_from(&self) -> Option<u64>;
+    /// A repair has chosen its position to order it among rows and tables. That places it on neither side of an erasure.
+    fn is_estimated(&self) -> bool;
     /// Whether both came in the same bytes, under whatever IDs.
     fn has_body_of(&self, other: &Self) -> bool;
     /// It says that the member has no record.
@@ -186,10 +188,11 @@ impl<'a, R: Logged> History<'a, R> {
 
     /// It judges the submission, so every copy gets the same verdict.
     pub fn judge(&self, row: &R) -> Verdict {
+        let is_ended =
+            |copy: &R| !copy.is_estimated() && self.erasures.iter().any(|(_, it)| copy.position() <= it.ends);
         if self.follows_the_erasures(row) {
             if self.standing(row) == Standing::Unknown { Verdict::Withheld } else { Verdict::Good }
-        } else if self.copies(row).any(|copy| self.erasures.iter().any(|(_, it)| copy.position() <= it.ends))
-        {
+        } else if self.copies(row).any(is_ended) {
             Verdict::Ended
         } else {
             Verdict::Withheld
@@ -200,7 +203,8 @@ impl<'a, R: Logged> History<'a, R> {
     fn follows_the_erasures(&self, row: &R) -> bool {
         let follows = |erasure: &ErasureBounds| {
             let is_after = |copy: &R| erasure.after.is_some_and(|after| copy.position() > after);
-            self.copies(row).all(|copy| copy.undated_from().is_none() && is_after(copy))
+            self.copies(row)
+                .all(|copy| copy.undated_from().is_none() && !copy.is_estimated() && is_after(copy))
         };
         let (mut known, mut followed) = (Vec::new(), Vec::new());
         for (name, bounds) in &self.erasures {
@@ -306,10 +310,11 @@ mod tests {
         position: u64,
         life: Life,
         is_undated: bool,
+        is_estimated: bool,
     }
 
     fn sent(submission: char, position: u64) -> Sent {
-        Sent { submission, position, life: Life::EMPTY, is_undated: false }
+        Sent { submission, position, life: Life::EMPTY, is_undated: false, is_estimated: false }
     }
 
     impl Logged for Sent {
@@ -330,6 +335,9 @@ mod tests {
         }
         fn undated_from(&self) -> Option<u64> {
             self.is_undated.then_some(100)
+        }
+        fn is_estimated(&self) -> bool {
+            self.is_estimated
         }
         fn has_body_of(&self, other: &Self) -> bool {
             self.submission.eq_ignore_ascii_case(&other.submission)
@@ -409,6 +417,16 @@ mod tests {
         assert_eq!(payroll.gives(&retried, 0, Hold::Nothing), "NoRecord");
         payroll.erase(600, None);
         assert_eq!(payroll.gives(&[Sent { life, ..sent('A', 900) }], 0, Hold::Nothing), "Withheld");
+    }
+
+    #[test]
+    fn an_estimated_position_is_on_neither_side_of_an_erasure() {
+        let mut payroll = Payroll::default();
+        let life = payroll.erase(100, Some(500));
+        let gives =
+            |life, at| payroll.gives(&[Sent { life, is_estimated: true, ..sent('A', at) }], 0, Hold::Nothing);
+        assert_eq!([90, 900].map(|at| gives(Life::EMPTY, at)), ["Withheld"; 2]);
+        assert_eq!([90, 900].map(|at| gives(life, at)), ["A"; 2]);
     }
 
     /// U144.

@@ -9,6 +9,7 @@ use data::Rows;
 use crate::{
     Effect, RowKind,
     batch::{RowHead, compress},
+    dating::Dating,
 };
 
 /// Makes the bank's record from its name, its customers and its position in the bank's log.
@@ -36,7 +37,7 @@ pub(crate) enum Change {
 #[derive(Clone, Copy)]
 pub(crate) struct Repair {
     pub position: u64,
-    pub is_undated: bool,
+    pub dating: Dating,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,7 +92,14 @@ impl Submission {
     /// It makes up for a loss. Rows take this position, and an erasure takes a new one.
     #[must_use]
     pub fn repaired_at(self, position: u64, is_undated: bool) -> Self {
-        Self { repair: Some(Repair { position, is_undated }), ..self }
+        let dating = if is_undated { Dating::Undated } else { Dating::Exact };
+        Self { repair: Some(Repair { position, dating }), ..self }
+    }
+
+    /// Likewise, at a position that was chosen only to put the rows before or after what has survived.
+    #[must_use]
+    pub fn repaired_about(self, position: u64) -> Self {
+        Self { repair: Some(Repair { position, dating: Dating::Estimated }), ..self }
     }
 
     pub fn erases(&self) -> bool {

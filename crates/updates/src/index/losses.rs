@@ -160,6 +160,13 @@ impl Index {
         BatchSet::from_iter(put_back.chain([&self.losses.unnoted])).positions()
     }
 
+    /// The lowest position that the store has ever lacked, whether or not that came back. It is `None` if there is no gap.
+    pub(crate) fn first_ever_lost(&self) -> Option<u64> {
+        let noted = self.losses.notes.values().filter(|(note, _)| *note != Note::Lapsed).map(|(_, it)| it);
+        let firsts = noted.chain([&self.losses.unnoted]).filter_map(BatchSet::positions).map(|it| it.first);
+        Some(firsts.fold(self.gap()?.first, u64::min))
+    }
+
     /// The highest position at which a submission's ID may have been lost before its time.
     pub(crate) fn ids_lost_through(&self) -> u64 {
         let recent = self.write_offs().into_iter().filter(|it| it.position > self.forgotten);

@@ -98,6 +98,8 @@ pub struct LoggedRow {
     pub is_repaired: bool,
     /// See [`rule::Logged::undated_from`].
     pub undated_from: Option<u64>,
+    /// See [`rule::Logged::is_estimated`].
+    pub is_estimated: bool,
     /// An earlier release had dropped it. Only [`crate::LogView::of_customers`] shows such rows.
     pub is_retired: bool,
     pub kind: RowKind,
@@ -119,6 +121,7 @@ impl LoggedRow {
             life: row.life,
             is_repaired: list.is_repaired,
             undated_from: list.is_undated.then(|| head.repairs_from.unwrap_or(position)),
+            is_estimated: list.is_estimated,
             is_retired: row.is_retired,
             kind: row.kind,
             is_thinned: row.is_thinned,
@@ -162,6 +165,11 @@ impl Index {
     /// An erasure's ID is remembered here for good, so that its next use gets another name.
     pub(crate) fn last_use(&self, id: Digest) -> Option<Known> {
         self.submissions.get(&id).copied()
+    }
+
+    /// The lowest position at which these bytes were handed in, under any ID that has not expired.
+    pub fn first_position_of(&self, body: Digest) -> Option<u64> {
+        self.submissions.values().filter(|known| known.body == body).map(|known| known.position).min()
     }
 
     pub(crate) fn forgotten(&self) -> u64 {
@@ -440,6 +448,10 @@ impl rule::Logged for LoggedRow {
 
     fn undated_from(&self) -> Option<u64> {
         self.undated_from
+    }
+
+    fn is_estimated(&self) -> bool {
+        self.is_estimated
     }
 
     fn has_body_of(&self, other: &Self) -> bool {

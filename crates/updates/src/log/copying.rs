@@ -108,7 +108,7 @@ impl UpdateLog {
         self.copy(&mut journal, objects).await
     }
 
-    async fn copy(&self, journal: &mut Journal, objects: Vec<Arc<Encoded>>) -> Result<()> {
+    pub(super) async fn copy(&self, journal: &mut Journal, objects: Vec<Arc<Encoded>>) -> Result<()> {
         let (mut records, mut taken) = (Vec::new(), BatchSet::default());
         for object in objects {
             let lacking = journal.lacks(&object.pack.label.batches).without(&taken);

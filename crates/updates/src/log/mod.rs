@@ -214,12 +214,13 @@ impl UpdateLog {
     pub async fn look(&self) -> Result<()> {
         self.follow(Depth::Quick).await?;
         // A commit that is under way mends the log itself.
-        if let Ok(mut writer) = self.writer.try_lock() {
-            self.mend(&mut writer).await?;
-        }
-        // An embedder whose disk fails goes on serving.
+        let mended = match self.writer.try_lock() {
+            Ok(mut writer) => self.mend(&mut writer).await,
+            Err(_) => Ok(()),
+        };
+        // An embedder whose disk fails goes on serving. One whose store keeps losing batches needs its journal the most.
         self.copy_some().await.ok();
-        Ok(())
+        mended
     }
 
     async fn follow(&self, depth: Depth) -> Result<()> {
@@ -398,8 +399,9 @@ impl UpdateLog {
         }
     }
 
-    /// Stores a batch that acknowledges no submission, and so can do without the journal.
+    /// Stores a batch that acknowledges no submission, and so does not fail with the journal.
     async fn commit(&self, writer: &mut Writer, contents: Vec<Content>) -> Result<()> {
+        let is_put_back = contents.iter().any(|it| matches!(it, Content::Found { by_journal: true, .. }));
         let batch = {
             let index = self.index();
             let mut start = self.start(writer, self.clock.unix_us(), false);
@@ -410,10 +412,18 @@ impl UpdateLog {
             contents.into_iter().for_each(|content| draft.add(content));
             draft.finish(None)
         };
-        self.put(writer, batch).await
+        let object = self.put(writer, batch).await?;
+        // A look must not wait for a disk that hangs, unless it is putting batches back from that disk anyway.
+        let journal =
+            if is_put_back { Some(self.journal.lock().await) } else { self.journal.try_lock().ok() };
+        // At the bank a lost note looks like a lost update, and the store may lose it before the next look.
+        if let Some(mut journal) = journal.filter(|it| !it.is_failing) {
+            self.copy(&mut journal, vec![object]).await.ok();
+        }
+        Ok(())
     }
 
-    async fn put(&self, writer: &mut Writer, batch: Batch) -> Result<()> {
+    async fn put(&self, writer: &mut Writer, batch: Batch) -> Result<Arc<Encoded>> {
         let end = StreamEnd::of(&batch.head);
         writer.given = batch.head.position;
         let stream = match batch.head.repairs_from {
@@ -424,9 +434,9 @@ impl UpdateLog {
         *stream = None;
         let object = Encoded::of(Pack::of([batch])).await;
         let name = shelf::write(&*self.reader.store, &object).await?;
-        self.reader.add_loose(vec![(name, object)], Some(self.clock.uptime())).await?;
+        self.reader.add_loose(vec![(name, object.clone())], Some(self.clock.uptime())).await?;
         *stream = Some(end);
         self.changes.send_replace(());
-        Ok(())
+        Ok(object)
     }
 }

@@ -46,6 +46,8 @@ struct TestStore {
     packs_fail: tokio::sync::Mutex<bool>,
     /// After so many more puts and deletes, all of them fail. Claims do not count.
     writes_left: Mutex<Option<usize>>,
+    /// Each put of a batch succeeds, and the batch is gone at once.
+    loses_batches: Mutex<bool>,
     /// The puts that failed, which may yet land.
     late: Mutex<Backup>,
     /// What the next listings of the log show in place of the truth. Such a store is a folder.
@@ -81,6 +83,9 @@ impl Objects for TestStore {
             self.write(name)
                 .await
                 .inspect_err(|_| _ = self.late.lock().insert(name.into(), bytes.clone()))?;
+            if name.starts_with(shelf::LOG) && *self.loses_batches.lock() {
+                return Ok(());
+            }
             self.objects.put(name, bytes).await
         }
         .boxed()

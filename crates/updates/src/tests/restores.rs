@@ -267,6 +267,61 @@ async fn a_lost_copy_of_an_erasure_needs_a_repair_only_at_the_bank() {
 }
 
 #[tokio::test]
+async fn a_note_that_is_lost_as_soon_as_it_is_written_is_no_lost_update() {
+    let member = Member { is_bank: true, ..Member::default() };
+    let log = member.embedder().await;
+    let position = send(&log, rows("ann,1")).await;
+    let backup = member.backup();
+    member.restore(&Backup::new());
+    *member.store.loses_batches.lock() = true;
+    for _ in 0..3 {
+        log.look().await.unwrap_err();
+    }
+    *member.store.loses_batches.lock() = false;
+    member.copy_in(&backup);
+    assert_eq!(served(&log, "ann").await, Some(position));
+    assert_eq!(log.index().gap(), None);
+    assert_eq!(gap_after_showing(&member.embedder().await, &cursor(&log)).await, None);
+}
+
+/// The file is from before the gap. Either a journal has put it back, or the backup has it.
+#[tokio::test]
+async fn a_repaired_file_without_its_position_follows_no_erasure_that_may_have_come_after_it() {
+    for (is_in_backup, is_estimated) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (member, disk) = (Member::default(), Arc::default());
+        let writer = member.embedder().await;
+        let erase = async |customer: &str| {
+            let erasure = sign(Digest::of(customer.as_bytes()), vec![key(customer)], 0);
+            writer.store_erasures(vec![erasure]).await.unwrap();
+        };
+        erase("bob").await;
+        send(&writer, rows("cat,1")).await;
+        let mut backup = member.backup();
+        send(&writer, rows("ann,1 bob,1")).await;
+        erase("ann").await;
+        send(&writer, rows("cat,2")).await;
+        member.on(&disk).await;
+        if is_in_backup {
+            backup = member.backup();
+        }
+        send(&writer, rows("cat,3")).await;
+        member.restore(&backup);
+        let log = member.on(&disk).await;
+        let loss = gap_after_showing(&log, &cursor(&writer)).await.unwrap();
+
+        let bytes: &[u8] = if is_in_backup { b"ann,1 bob,1" } else { b"the same rows in other bytes" };
+        let file = Submission::of_rows(Digest::of(b"repair"), Digest::of(bytes), &pieces("ann,1 bob,1"));
+        let file =
+            if is_estimated { file.repaired_about(loss.last) } else { file.repaired_at(loss.last, true) };
+        send(&log, file).await;
+        log.write_off(loss, false).await.unwrap();
+        let fresh = member.embedder().await;
+        assert_eq!([served(&fresh, "ann").await, served(&fresh, "bob").await], [None, Some(loss.last)]);
+        assert_eq!(fresh.index().history(&key("ann")).last().unwrap().is_estimated, is_estimated);
+    }
+}
+
+#[tokio::test]
 #[should_panic(expected = "open bug K15")]
 async fn no_clock_orders_two_changes_that_a_restore_hid_from_each_other() {
     let (member, disk) = (Member::default(), Arc::default());

@@ -1,0 +1,30 @@
+//! What a repair may assume of a file's place in time.
+//!
+//! The operator hands in all that was sent since the backup, which is more than the gap: journals may have put some of
+//! it back, and the backup may have some too. So only the position at which a file was first acknowledged says which
+//! erasures it followed. Without that it may be from as early as [`Index::earliest_sending`], and its row for anyone
+//! who has been erased since then is withheld.
+
+use charter::Digest;
+
+use crate::Index;
+
+/// What a repaired file's position is worth.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Dating {
+    /// The file was first acknowledged there.
+    Exact,
+    /// It only puts the file before or after what has survived. It says nothing about erasures.
+    Estimated,
+    /// It is the latest that the file can have had.
+    Undated,
+}
+
+impl Index {
+    /// The lowest position at which a file of a repair can first have been sent.
+    pub(crate) fn earliest_sending(&self, body: Digest) -> u64 {
+        // The log does not record which backup was restored, or which of its losses came from one restore.
+        let since_a_backup = self.first_ever_lost().unwrap_or(0);
+        self.first_position_of(body).map_or(since_a_backup, |copy| copy.min(since_a_backup))
+    }
+}
