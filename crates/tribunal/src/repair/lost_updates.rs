@@ -34,9 +34,10 @@ pub struct LostUpdates {
     /// Go on although no embedder has a copy of what was lost, and give up whatever is not handed in here
     #[arg(long)]
     give_up: bool,
-    /// The position at which a file was first acknowledged. Give one for each file if the repair asks for them
+    /// The position at which a file was first acknowledged. Give one for each file if the repair asks for them. If you
+    /// no longer know it, give `older` or `newer`
     #[arg(long, value_name = "POSITION")]
-    first_at: Vec<u64>,
+    first_at: Vec<String>,
     /// The files of rows, oldest first
     files: Vec<PathBuf>,
 }
@@ -44,10 +45,9 @@ pub struct LostUpdates {
 impl LostUpdates {
     pub async fn run(self) -> anyhow::Result<()> {
         let Self { dir, member, erase, in_table, give_up, first_at, files } = self;
-        ensure!(
-            first_at.is_empty() || (first_at.len() == files.len() && first_at.is_sorted()),
-            "give one `--first-at` for each file, oldest first"
-        );
+        if !first_at.is_empty() {
+            require_order(&first_at, files.len())?;
+        }
         let in_table = in_table || (erase.is_empty() && files.is_empty());
         let intake = intake_in(&dir, &member)?;
         // A file that cannot be read must stop the repair before any of it is served.
@@ -84,8 +84,10 @@ impl LostUpdates {
         }
         for (at, rows) in files.into_iter().enumerate().rev() {
             let (id, rows) = (random_id()?, rows.into());
-            let accepted = match first_at.get(at).filter(|_| lost.is_some()) {
-                Some(&position) => intake.update_again_as_of(&id, rows, after, position).await?,
+            let first_at =
+                if lost.is_some() { first_at.get(at).map(String::as_str) } else { Some("before-recovered") };
+            let accepted = match first_at {
+                Some(position) => intake.update_again_as_of(&id, rows, after, position).await?,
                 None => intake.update_again(&id, rows, after).await?,
             };
             if accepted.withheld.rows > 0 {
@@ -117,4 +119,22 @@ impl LostUpdates {
         }
         Ok(())
     }
+}
+
+fn require_order(first_at: &[String], files: usize) -> anyhow::Result<()> {
+    let rank = |it: &String| match it.as_str() {
+        "older" => Ok(0),
+        "newer" => Ok(u64::MAX),
+        _ => it
+            .parse()
+            .with_context(|| format!("`--first-at` takes a position, `older` or `newer`, and not `{it}`")),
+    };
+    let ranks = first_at.iter().map(rank).collect::<anyhow::Result<Vec<_>>>()?;
+    ensure!(ranks.len() == files && ranks.is_sorted(), "give one `--first-at` for each file, oldest first");
+    // A position is trusted to say which erasures a file followed, so one that is plainly made up must not pass.
+    ensure!(
+        ranks.is_sorted_by(|a, b| a < b || [0, u64::MAX].contains(a)),
+        "no two files were acknowledged at one position; if you no longer know a file's, give `older` or `newer`"
+    );
+    Ok(())
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use axum::http::HeaderValue;
 use charter::{CustomerKey, Digest};
 use cluster::blocking;
 use data::Rows;
@@ -20,6 +21,31 @@ struct Repair {
     lost: Loss,
     #[serde(default)]
     in_table: bool,
+}
+
+/// The header `First-At`.
+#[derive(Clone, Copy, PartialEq)]
+pub enum FirstAt {
+    Position(u64),
+    /// Than whatever has survived from inside the loss.
+    Older,
+    Newer,
+    /// The repair began when the journals had put back all that is known to be lost. The rows go below that.
+    BeforeRecovered,
+}
+
+impl FirstAt {
+    pub fn read(header: &HeaderValue, repair_after: Option<u64>) -> Result<Self, Refusal> {
+        let after = repair_after.ok_or_else(|| malformed("only lost rows have an old position"))?;
+        match header.to_str().map_err(malformed)? {
+            "older" => Ok(Self::Older),
+            "newer" => Ok(Self::Newer),
+            "before-recovered" => Ok(Self::BeforeRecovered),
+            text => text.parse().ok().filter(|it| (1..=after).contains(it)).map(Self::Position).ok_or_else(|| {
+                malformed("the header first-at must be `older`, `newer` or a position, which cannot be beyond the loss")
+            }),
+        }
+    }
 }
 
 /// The customers whose lost erasure a repair must make again.
@@ -63,7 +89,7 @@ impl Intake {
         Ok(json!({ "rows": 0, "position": position }))
     }
 
-    /// Stores lost rows at the position that they first had, or else at the end of the gap. Returns that position.
+    /// Stores lost rows at the position that they first had, or else at one end of the gap. Returns that position.
     pub async fn repair_rows(
         &self,
         posted: &Posted<'_>,
@@ -75,13 +101,8 @@ impl Intake {
         if after > self.home.log.index().cursor().position() {
             return Err(malformed("the log has not come as far as the position in `Repair-After`"));
         }
-        let gap = self.home.log.index().gap().filter(|gap| gap.first <= after);
-        if let Some(gap) = gap.filter(|_| posted.first_at.is_none()) {
-            self.require_nothing_inside(Loss { first: gap.first, last: after }, pieces.clone()).await?;
-        }
-        // With no gap, the journals have put back all that is known to be lost. These rows then go below that.
-        let position = posted.first_at.unwrap_or(after + u64::from(gap.is_none()));
-        let (home, id, is_undated) = (self.home.clone(), posted.id, posted.first_at.is_none());
+        let (home, id, first_at) = (self.home.clone(), posted.id, posted.first_at);
+        let position = self.place(first_at, after, digest, &pieces).await?;
         let submission = blocking(move || {
             // The files of one repair share a position, and the newest comes first.
             let is_first = |index: &Index, key| index.history(&key).iter().all(|it| it.position != position);
@@ -90,7 +111,12 @@ impl Intake {
                 rows.filter(&Vec::from_iter(chosen))
             };
             let pieces = Vec::from_iter(pieces.iter().map(unrepaired).filter(|it| it.len() > 0));
-            Submission::of_rows(id, digest, &pieces).repaired_at(position, is_undated)
+            let submission = Submission::of_rows(id, digest, &pieces);
+            match first_at {
+                Some(FirstAt::Position(_)) => submission.repaired_at(position, false),
+                Some(FirstAt::Older | FirstAt::Newer) => submission.repaired_about(position),
+                Some(FirstAt::BeforeRecovered) | None => submission.repaired_at(position, true),
+            }
         });
         match submission.await {
             submission if submission.rows() == 0 => Ok(position),
@@ -98,14 +124,57 @@ impl Intake {
         }
     }
 
-    /// Rows that come without their old position would outrank whatever has survived from inside the gap.
-    async fn require_nothing_inside(&self, gap: Loss, pieces: Vec<Rows>) -> Result<(), Refusal> {
-        let (home, inside) = (self.home.clone(), gap.first..gap.last);
+    /// The position that a file takes.
+    async fn place(
+        &self,
+        first_at: Option<FirstAt>,
+        after: u64,
+        body: Digest,
+        pieces: &[Rows],
+    ) -> Result<u64, Refusal> {
+        let gap = self.home.log.index().gap().filter(|gap| gap.first <= after);
+        match (first_at, gap) {
+            (Some(FirstAt::Position(position)), _) => Ok(position),
+            (Some(FirstAt::BeforeRecovered), _) => Ok(after + 1),
+            // No loss ends at 0, so these rows are older than the whole log.
+            (None, None) if after == 0 => Ok(1),
+            // At the end of a loss that has come back, an older file would outrank the newer rows in it.
+            (_, None) => Err(conflict(format!(
+                "the updates up to position {after} are no longer lost, since they have come back or been given up; \
+                 run the repair again"
+            ))),
+            (Some(FirstAt::Newer), Some(_)) => Ok(after),
+            (Some(FirstAt::Older), Some(gap)) => Ok(self.span_of(body, gap.first, after).await?.0),
+            (None, Some(gap)) => {
+                let (first, tables) = self.span_of(body, gap.first, after).await?;
+                self.require_nothing_inside(Loss { first, last: after }, tables, pieces.to_vec()).await?;
+                Ok(after)
+            }
+        }
+    }
+
+    /// From where a file must be ordered against what has survived, and the kept tables between there and `after`.
+    /// That is the gap's start, unless the log has the same bytes below a table that is older than the gap.
+    async fn span_of(&self, body: Digest, gap: u64, after: u64) -> Result<(u64, Vec<u64>), Refusal> {
+        let home = self.home.clone();
         let mut tables = BTreeSet::from_iter(home.positions_of_kept_tables().await.map_err(unavailable)?);
         if let Some(served) = home.served_version() {
             tables.insert(home.versions.get(&served).await.map_err(unavailable)?.highest_position);
         }
-        let tables = Vec::from_iter(tables.range(inside.clone()).map(u64::to_string)).join(" or ");
+        let copy = blocking(move || home.log.index().first_position_of(body)).await;
+        let first = copy.filter(|&copy| tables.iter().any(|it| (copy..gap).contains(it))).unwrap_or(gap);
+        Ok((first, tables.range(first..after).copied().collect()))
+    }
+
+    /// Rows that come without their old position would outrank whatever has survived from inside their span.
+    async fn require_nothing_inside(
+        &self,
+        span: Loss,
+        tables: Vec<u64>,
+        pieces: Vec<Rows>,
+    ) -> Result<(), Refusal> {
+        let (home, inside) = (self.home.clone(), span.first..span.last);
+        let tables = Vec::from_iter(tables.iter().map(u64::to_string)).join(" or ");
         let surviving_row = move || {
             let mut found = home.with_index(pieces.iter().flat_map(Rows::customers), |index, id| {
                 let row = index.history(&id.key()).into_iter().find(|it| inside.contains(&it.position))?;
@@ -121,8 +190,7 @@ impl Intake {
             Err(conflict(format!(
                 "{survivor}, so it may be newer than these rows or older. Give the position at which each file was \
                  first acknowledged, with one `--first-at` for each, or the header `First-At`. If you no longer know it, \
-                 give {} for a file that is older than that, and {} for one that is newer",
-                gap.first, gap.last
+                 give the word `older` or `newer`, as the file is older than that or newer. Never guess a number"
             )))
         })
     }

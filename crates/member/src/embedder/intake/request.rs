@@ -17,7 +17,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::Intake;
+use super::{Intake, repairs::FirstAt};
 use crate::timers;
 
 const MAX_BODY_BYTES: usize = 256 << 20;
@@ -37,8 +37,8 @@ pub struct Posted<'a> {
     pub made_after: Option<u64>,
     /// It is part of a repair, and older than all that the log has above this position.
     pub repair_after: Option<u64>,
-    /// In a repair, the position at which these rows were first acknowledged.
-    pub first_at: Option<u64>,
+    /// In a repair, what the operator knows of when these rows were first acknowledged.
+    pub first_at: Option<FirstAt>,
     pub body: Bytes,
     _room: SemaphorePermit<'a>,
 }
@@ -82,10 +82,8 @@ impl Intake {
         }
         let made_after = position_in(&request, "made-after")?.unwrap_or(0);
         let repair_after = position_in(&request, "repair-after")?;
-        let first_at = position_in(&request, "first-at")?;
-        if first_at.is_some_and(|it| !(1..=repair_after.unwrap_or(0)).contains(&it)) {
-            return Err(malformed("only lost rows have an old position, and it cannot be beyond the loss"));
-        }
+        let first_at =
+            request.headers().get("first-at").map(|it| FirstAt::read(it, repair_after)).transpose()?;
         let (body, _room) = self.read(request, caller).await?;
         let made_after = (named.is_some() && repair_after.is_none()).then_some(made_after);
         Ok(Posted { id, made_after, repair_after, first_at, body, _room })

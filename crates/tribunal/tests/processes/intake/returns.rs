@@ -1,6 +1,7 @@
 //! Which of a member's rows count for a customer who was erased and added again.
 
 mod lives;
+mod repairs;
 
 use lab::campaign::disk::{self, Damage};
 use local::{Change, Lifetime};
