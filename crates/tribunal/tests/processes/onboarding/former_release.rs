@@ -90,6 +90,9 @@ async fn upgrade_from(release: &str, codes_within_noise: usize) {
     disk::snapshot(&store).unwrap();
     upgraded.start(release).await;
     upgraded.join_decisions().await;
+    if release == "5.0.0" {
+        upgraded.expect_the_alert_that_a_rollback_ended();
+    }
     let mut differences = Vec::new();
     for step in &upgraded.steps {
         differences.extend(step.repeat().await.into_iter().map(|it| format!("{}: {it}", step.what)));
@@ -191,6 +194,19 @@ impl Upgraded {
             answer.is_ok_and(|it| it.status.is_full())
         })
         .await;
+    }
+
+    /// An alert on an update outlasts rollbacks. Release 5.0.0 lost one of this customer's two, so its answer was wrong.
+    fn expect_the_alert_that_a_rollback_ended(&mut self) {
+        let mut swap = |what: &str, alerts: Value| {
+            let answers = self.steps.iter_mut().find(|it| it.what == what).unwrap().prints.as_mut().unwrap();
+            let answer = answers.iter_mut().find(|it| it["customer_id"] == "middle-updated").unwrap();
+            std::mem::replace(&mut answer["alerts"], alerts)
+        };
+        let replay = |member| serde_json::json!({"member": member, "kind": "replay"});
+        let both = Value::from(["bank", "payroll"].map(replay));
+        assert_eq!(swap("the served version", both.clone()), both);
+        assert_eq!(swap("kept version 5", both), Value::from([replay("payroll")]));
     }
 
     fn telecoms_trainers(&self) -> Vec<&LocalNode> {
