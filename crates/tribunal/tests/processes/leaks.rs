@@ -124,6 +124,7 @@ async fn a_slip_in_a_members_files_shows_the_bank_no_secret_and_no_cell() {
     let world = synth::Settings { members: 3, customers: 1000, features: 9, ..small_world() };
     let consortium = Consortium::under(world, &TERMS).await;
     let [description, table] = ["telecom.toml", "rows.csv"].map(|it| consortium.settings.data.join(it));
+    fs::remove_file(consortium.file("telecom")).unwrap();
     // The header has lost its line break.
     fs::write(table, format!("customer_id,was,is1,{PRIVATE},{PRIVATE}\n2,good,good\n")).unwrap();
     let with_a_password = format!("s3 = {{ endpoints = 'http://export:{PRIVATE}@127.0.0.1:1' }}");
