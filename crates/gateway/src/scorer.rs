@@ -192,6 +192,12 @@ impl Judged {
             decision.application.clear();
             if !asked.fields.is_empty() {
                 decision.application.extend(asked.field_values(charter).named(charter));
+                // The gates try a candidate on these records, and it may read a field that only the amended charter names.
+                for (name, value) in asked.details.fields.iter().filter(|(_, value)| !value.is_nan()) {
+                    if decision.application.iter().all(|&(logged, _)| logged != &**name) {
+                        _ = decision.application.try_push((name, *value));
+                    }
+                }
             }
             chosen_bytes += asked.id.as_ref().map_or(0, String::len);
             match ruling {
