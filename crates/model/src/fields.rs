@@ -60,6 +60,10 @@ impl Fields {
         inputs
     }
 
+    pub fn median(&self, name: &str) -> Option<f64> {
+        Some(self.0.iter().find(|field| field.name == name)?.quantiles[QUANTILES / 2].into())
+    }
+
     /// Adds the alerts that an application draws by itself. It has one value for each field.
     pub fn alert(&self, values: &[f64], mut alerts: Alerts) -> Alerts {
         for (Field { quantiles, .. }, &value) in self.0.iter().zip(values) {

@@ -194,6 +194,11 @@ impl Heads {
         }
     }
 
+    /// An application field's median among the loans that the heads were fitted to.
+    pub fn median_of(&self, field: &str) -> Option<f64> {
+        self.fields.median(field)
+    }
+
     /// A customer's sealed alerts, and those that the application draws by itself.
     pub fn alerts_with(&self, sealed: Alerts, application: &[f64]) -> Alerts {
         self.fields.alert(application, sealed)

@@ -27,7 +27,7 @@ impl Attempt<'_> {
         let Some(served) = self.leader.record().serving.active.clone().filter(|_| is_wanted) else {
             return Ok(None);
         };
-        let by_token = recent::sample(hub.store(), (clock::unix_ms(), DAYS), MAX_APPLICATIONS).await?;
+        let mut by_token = recent::sample(hub.store(), (clock::unix_ms(), DAYS), MAX_APPLICATIONS).await?;
         if by_token.is_empty() {
             return Ok(None);
         }
@@ -43,6 +43,11 @@ impl Attempt<'_> {
         let candidate =
             Snapshot::sealed(Bundle::of_candidate(&hub.cache, charter, candidate.clone()).await?.into());
         Ok(blocking(move || {
+            if let Some(served) = &served {
+                by_token
+                    .values_mut()
+                    .for_each(|it| fill_new_fields(it, &served.latest.bundle, &candidate.bundle));
+            }
             let both = |application: &Application| {
                 let (served, customer) = (served.as_ref()?, application.customer);
                 let before = action(&served.latest.bundle, &served.inputs(customer)?, application);
@@ -119,6 +124,17 @@ impl SameData {
         }
         inputs.contributions = contributions;
         Some(inputs)
+    }
+}
+
+/// Once a token has sent a field that only the candidate reads, its applications without it are taken to be from before
+/// the amendment, and get the median. Those of a token that has never sent it stay incomplete, as its next ones would be.
+fn fill_new_fields(sample: &mut [Application], served: &Bundle, candidate: &Bundle) {
+    for name in candidate.charter.application.iter().filter(|&it| !served.charter.application.contains(it)) {
+        let has_it = |application: &Application| application.fields.iter().any(|(given, _)| given == name);
+        if let Some(median) = candidate.heads.median_of(name).filter(|_| sample.iter().any(has_it)) {
+            sample.iter_mut().filter(|it| !has_it(it)).for_each(|it| it.fields.push((name.clone(), median)));
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! The terms of the loan, from the charter through training to every kind of answer.
 
-use std::fs;
+use std::{fs, ops::Range};
 
 use client::{Action, AlertKind, Answer, Application, Fields, Status};
 use data::synth;
@@ -224,4 +224,40 @@ async fn an_amendment_turns_columns_into_fields_at_the_next_training() {
     let after = answers_on(&consortium, terms.clone()).await;
     assert!(after.iter().all(|answer| answer.version == Some(3) && json!(answer.application) == terms));
     assert!(!towers_read_the_terms(&consortium).await);
+}
+
+#[tokio::test]
+async fn a_new_field_is_logged_and_passes_the_gate_on_actions_once_clients_send_it() {
+    let terms = [
+        "application = ['amount']",
+        "risk_rises_with = ['amount']",
+        "policy.flagged = 'offer'",
+        "gates = { max_changed_actions = 0.4 }",
+    ];
+    let mut consortium = with_loans(&terms).await;
+    consortium.train().await;
+    let send = async |consortium: &Consortium, customers: Range<u64>, terms: Value| {
+        let last = consortium.world.customer(customers.end - 1).to_string();
+        let apply = |at| json!({"customer_id": consortium.world.customer(at), "application": terms});
+        let batch = json!({"applications": Vec::from_iter(customers.map(apply))});
+        assert_eq!(post(consortium, "/v1/score/batch", batch).await.0, 200);
+        let logged = async || consortium.command(&["decisions", "--customer", &last]).await.stdout;
+        eventually("they are logged", async || !logged().await.is_empty()).await;
+        serde_json::from_slice::<Value>(&logged().await).unwrap()
+    };
+    send(&consortium, 0..600, json!({"amount": 9000})).await;
+    amend(&consortium, &["--set", FIELDS, "--set", "risk_rises_with = ['amount', 'term']"]).await;
+    consortium.kill("").await;
+    consortium.start("");
+    consortium.ready("").await;
+    // No client sends it yet, so the new version would refer everyone.
+    assert_fails_naming(consortium.command(&["train"]).await, &["max_changed_actions"]);
+
+    let record = send(&consortium, 600..700, json!({"amount": 9000, "term": 36})).await;
+    assert_eq!(record["application"], json!({"amount": 9000.0, "term": 36.0}));
+    let customer = record["customer_id"].as_str().unwrap();
+    success(consortium.command(&["explain", "--token", "trial", "--logged", customer]).await);
+    let receipt = success(consortium.command(&["decisions", "--customer", customer, "--receipt"]).await);
+    assert_eq!(serde_json::from_str::<Value>(&receipt).unwrap()["application"], json!({"amount": 9000}));
+    consortium.train().await;
 }
