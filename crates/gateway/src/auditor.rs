@@ -24,6 +24,13 @@ pub struct Auditor {
     layout: Layout,
 }
 
+/// Release 5.0.0 shared an anchored risk out among the drivers otherwise, and its receipts are no forgeries.
+#[derive(Clone, Copy)]
+enum Release {
+    Five,
+    Current,
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum Forgery {
     #[error("it is not an answer with a receipt, as `tribunal score --receipt` prints: {0}")]
@@ -81,7 +88,10 @@ impl Auditor {
             return Err(Forgery::OtherHeads(publication.version));
         }
         let embeddings: Vec<_> = embeddings.iter().map(AsRef::as_ref).collect();
-        let due = self.recompute((publication.version, revision), &stated, &embeddings, alerts)?;
+        let given_by =
+            |release| self.recompute((publication.version, revision), &stated, &embeddings, alerts, release);
+        let former = given_by(Release::Five)?;
+        let due = if former == stated { former } else { given_by(Release::Current)? };
         if let Some(member) = behind.iter().find(|&member| !self.members(&stated, "missing").contains(member))
         {
             return Err(Forgery::Behind(self.charter.name(member).into()));
@@ -120,7 +130,7 @@ impl Auditor {
             ..Alerts::default()
         };
         let revision = Revision::deserialize(record.get("revision").unwrap_or(&Value::Null))?;
-        let due = self.recompute((version, revision), record, &embeddings, alerts)?;
+        let due = self.recompute((version, revision), record, &embeddings, alerts, Release::Current)?;
         let outcome =
             ["status", "prediction", "action", "risk", "risk_bounds", "offer", "could_flip", "alerts"];
         // An answer of the panels lacks this field, which is null in its record, or absent from an older one.
@@ -140,6 +150,7 @@ impl Auditor {
         stated: &Map<String, Value>,
         embeddings: &[&[u8]],
         alerts: Alerts,
+        release: Release,
     ) -> Result<Map<String, Value>, Forgery> {
         let missing = self.members(stated, "missing");
         let recently_present = stated.get("within_grace") == Some(&Value::Bool(true));
@@ -156,10 +167,13 @@ impl Auditor {
 
         let case =
             Case { embeddings, alerts, fields: application.of(&self.charter), missing, recently_present };
-        let ruling = Recipe::of(&self.charter)
-            .at(cutoff)
-            .apply(&self.heads, &case, true)
-            .ok_or(Forgery::TooFewMembers)?;
+        let recipe = Recipe::of(&self.charter);
+        let mut ruling = recipe.at(cutoff).apply(&self.heads, &case, true).ok_or(Forgery::TooFewMembers)?;
+        if let (Release::Five, Some(explanation)) = (release, &mut ruling.explanation)
+            && let Some(drivers) = recipe.layer().former_drivers(&self.heads, embeddings, case.fields)
+        {
+            explanation.drivers = drivers;
+        }
         let fields = application.named(&self.charter).map(|(name, value)| (name.into(), value)).collect();
         let customer = customer(stated)?;
         let details = &Details { id: application_id, fields, cutoff, ..Details::NONE };

@@ -8,7 +8,7 @@
 //! stands alone. So they are scaled until they do, in a way that changes no sign.
 //!
 //! The anchored layer's risk is a sum, so nothing is scaled there. Each other member's effect is how far its own term
-//! would fall, and the bank's is the rest.
+//! would fall, and the bank's is the rest, as long as that has the sign of the bank's own panel.
 
 use charter::{Disclosure, MemberId, MemberSet};
 
@@ -63,9 +63,58 @@ impl Heads {
         Drivers::new(sigmoid(base + left_over as f32).into(), effects, fields)
     }
 
-    /// A member's term also moves with the bank's values. That part is the bank's, or a notice could cite a member
+    /// No driver has another sign than its member's own reasons, or a notice could cite a member, the bank included,
     /// whose own scores speak for the customer.
     pub(crate) fn anchored_drivers(
+        &self,
+        rule: &AnchoredRule,
+        embeddings: &[&[u8]],
+        application: &[f64],
+    ) -> Drivers {
+        let (layout, said) = (self.layout(), self.layout().values_of(embeddings));
+        let bank = layout.bank().expect("an anchored layout has a bank");
+        let mut drivers = self.drivers_with_the_rest_as_the_banks(rule, embeddings, application);
+        let with_typical = |members: MemberSet| {
+            let value = |member, at| {
+                if members.contains(member) { self.typical(member)[at] } else { said(member, at) }
+            };
+            self.scores_of(value, &[])
+        };
+        let (asked, excess) = (with_typical(MemberSet::EMPTY), drivers.of(bank));
+        // What the member's own values add to the panel at this place, beside typical ones.
+        let own =
+            |member, panel: usize| f64::from(asked[panel] - with_typical(MemberSet::only(member))[panel]);
+        if excess * own(bank, 0) >= 0.0 {
+            return drivers;
+        }
+
+        // The terms move with the bank's forecasts, and here by more than its own panel does. So the others take the excess.
+        // None goes beyond what its term adds to a typical customer's, nor past zero against its own values.
+        let (way, typical) = (excess.signum(), with_typical(layout.members()));
+        let mut rooms = vec![0.0; layout.members().len()];
+        for (panel, ((member, term), (_, usual))) in
+            (1..).zip(rule.adjustments(&asked).zip(rule.adjustments(&typical)))
+        {
+            let furthest = if way * own(member, panel) > 0.0 { f64::INFINITY } else { 0.0 };
+            rooms[member.index()] =
+                ((way * (term - usual)).min(furthest) - way * drivers.of(member)).max(0.0);
+        }
+        let room: f64 = rooms.iter().sum();
+        let share = (excess.abs() / room).min(1.0);
+        let effect = |member: MemberId| match member == bank {
+            true => 0.0,
+            false => drivers.of(member) + way * share * rooms[member.index()],
+        };
+        let effects = layout.members().iter().map(effect).collect();
+        if room < excess.abs() {
+            let left_over = excess - way * room;
+            drivers.base_risk = 1.0 / (1.0 + (1.0 / drivers.base_risk - 1.0) * libm::exp(-left_over));
+        }
+        Drivers::new(drivers.base_risk, effects, drivers.fields)
+    }
+
+    /// Each other member's own effect, and all the rest as the bank's. Receipts of release 5.0.0 state these bits.
+    pub(crate) fn drivers_with_the_rest_as_the_banks(
         &self,
         rule: &AnchoredRule,
         embeddings: &[&[u8]],
@@ -102,6 +151,10 @@ impl Drivers {
         let mut log_odds: Vec<_> = (0..).map(MemberId).zip(effects).collect();
         log_odds.sort_by(|a, b| b.1.total_cmp(&a.1));
         Self { base_risk, log_odds, fields }
+    }
+
+    fn of(&self, member: MemberId) -> f64 {
+        self.log_odds.iter().find(|it| it.0 == member).map_or(0.0, |it| it.1)
     }
 }
 

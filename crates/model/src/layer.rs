@@ -192,6 +192,17 @@ impl Layer {
         }
     }
 
+    /// The drivers that a receipt of release 5.0.0 states, where those are not [`Self::drivers`].
+    pub fn former_drivers(
+        &self,
+        heads: &Heads,
+        embeddings: &[&[u8]],
+        application: &[f64],
+    ) -> Option<Drivers> {
+        let Rules::Anchored(rule) = &self.rules else { return None };
+        Some(heads.drivers_with_the_rest_as_the_banks(rule, embeddings, application))
+    }
+
     /// Turns every output that the liars have a hand in to certain default, or else to certain repayment. What is lent
     /// never rises with such an output, so no real lie does more.
     pub fn assume_worst(&self, liars: MemberSet, to_default: bool, outputs: &mut [f32]) {

@@ -137,6 +137,11 @@ impl AnchoredRule {
         scores[..=self.others.len()].iter().map(with).map(probability).collect()
     }
 
+    /// Each other member's `g`.
+    pub(crate) fn adjustments(&self, scores: &[f32]) -> impl Iterator<Item = (MemberId, f64)> {
+        self.others.iter().zip(self.terms(&self.sum(scores)).map(|term| term as f64 / ONE))
+    }
+
     /// The log-odds of the risk.
     pub(crate) fn log_odds(&self, scores: &[f32]) -> f64 {
         self.total(&self.sum(scores), self.max_rise) as f64 / ONE

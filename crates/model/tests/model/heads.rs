@@ -226,6 +226,47 @@ fn the_anchored_layer_keeps_a_larger_loan_riskier_and_its_drivers_agree_with_the
 }
 
 #[test]
+fn under_the_anchored_layer_the_bank_counts_against_a_customer_just_when_its_own_score_says_so() {
+    // The members see much the same, so the bank's values forecast theirs, and move their terms.
+    let mut world = World::new(0..20_000, |[a, b, c, d, e], _| 2.0 * a + b + c + d + e - 1.5);
+    let value = |member: usize, row: usize| world.embeddings[member][row * TOWERS] as i8;
+    let of_others = |row| (1..MEMBERS).map(move |member| (value(member, row) + value(0, row)) as u8);
+    let rows = Vec::from_iter((0..20_000).map(|row| {
+        let forecasts = of_others(row).map(|it| (it as i8 / 2 + value(0, row) / 2) as u8);
+        let bank = Vec::from_iter(
+            [(value(0, row) / 2 + (20.0 * noise(row, 7, 7)) as i8) as u8].into_iter().chain(forecasts),
+        );
+        Vec::from_iter([bank].into_iter().chain(of_others(row).map(|it| vec![it])))
+    }));
+    world.embeddings =
+        (0..MEMBERS).map(|member| rows.iter().flat_map(|it| it[member].clone()).collect()).collect();
+    let charter = Charter { top_layer: TopLayer::Anchored, ..charter(Disclosure::Scores, &[]) };
+    let (heads, layer, bank) = (world.fit(&charter), Layer::of(&charter), charter.bank());
+    let exactly = |risk: f64| (risk / (1.0 - risk)).ln();
+    let (mut adverse, mut turned) = (0, 0);
+    for row in &rows[..2000] {
+        let (said, terms) = (slices(row), [0.2, -0.4]);
+        let risk = layer.full(&layer.outputs(&heads, &said, &terms, 1)).risk;
+        let drivers = layer.drivers(&heads, &said, &terms, risk);
+        let sum: f64 = drivers.log_odds.iter().map(|(_, driver)| driver).chain(&drivers.fields).sum();
+        assert!((exactly(drivers.base_risk) + sum - exactly(risk)).abs() < 1e-9);
+        for &(member, driver) in &drivers.log_odds {
+            let levels = heads.layout().sealed_levels(member);
+            let sealed = Vec::from_iter(said[member.index()].iter().map(|&it| levels.nearest(it)));
+            let own = f64::from(slopes::push(heads.slopes(member), heads.typical(member), &sealed));
+            let has_no_record = member != bank && sealed[0] == Levels::NO_RECORD;
+            assert!(has_no_record || driver * own >= 0.0, "{member:?} finds {own}, beside {drivers:?}");
+            assert!(member == bank || driver.abs() <= 0.7);
+            let former = layer.former_drivers(&heads, &said, &terms).unwrap().log_odds;
+            turned += usize::from(member == bank && former.iter().any(|it| it.0 == bank && it.1 * own < 0.0));
+            adverse += usize::from(member == bank && driver > 0.0);
+        }
+    }
+    assert!(adverse > 500, "{adverse}");
+    assert!(turned > 0, "the bank's forecasts must turn some customer's sign");
+}
+
+#[test]
 fn an_applicant_gets_the_same_bits_in_any_company_as_alone() {
     const ROWS: usize = 83;
     for (members, disclosure, fields) in

@@ -371,3 +371,50 @@ async fn a_consortium_changes_its_layer_rolls_back_and_expels_a_member() {
     answers.iter().for_each(assert_follows_the_formula);
     assert!(answers.iter().all(|it| it.panels.as_ref().unwrap().len() == 4 && it.status.is_full()));
 }
+
+#[tokio::test]
+#[should_panic(expected = "open bug F15")]
+async fn no_reason_is_said_to_move_the_risk_further_than_its_member_can() {
+    let world = synth::Settings { customers: 12_000, features: 15, ..small_world() };
+    let caps = ["anchor.max_fall = 0.1", "anchor.max_rise = 0.1"];
+    let consortium = Consortium::under(world, &[ANCHORED, LITTLE_NOISE, caps[0], caps[1]]).await;
+    consortium.train().await;
+    let customers = consortium.customers();
+    let ids = customers[..300].iter().map(|it| it.as_str());
+    let given: Value = consortium.json(&Vec::from_iter(["reasons"].into_iter().chain(ids))).await;
+    let of_others = given["notices"].as_array().unwrap().iter().filter(|it| it["member"] != "bank");
+    let reasons = of_others.flat_map(|it| it["reasons"].as_array().unwrap());
+    let largest = reasons.map(|it| it["log_odds"].as_f64().unwrap()).max_by(f64::total_cmp).unwrap();
+    assert!(largest < 0.2001, "open bug F15: a column is said to add {largest}, where the caps allow 0.2");
+}
+
+#[tokio::test]
+async fn a_receipt_with_the_drivers_of_release_5_is_verified_and_one_with_any_others_is_not() {
+    let consortium = Consortium::under(small_world(), &[ANCHORED, LITTLE_NOISE]).await;
+    consortium.train().await;
+    // Release 5.0.0 gave the bank a driver against its own score here.
+    let is_spared =
+        |it: &Answer| it.drivers.iter().flatten().any(|it| it.member == "bank" && it.log_odds == 0.0);
+    let customer = consortium.answers().await.into_iter().find(is_spared).unwrap().customer_id;
+    let operator = consortium.operator();
+    let receipt = success(consortium.command(&["score", "--receipt", customer.as_str()]).await);
+    let mut receipt: Value = serde_json::from_str(&receipt).unwrap();
+    let logged = async || consortium.command(&["decisions", "--customer", customer.as_str()]).await.stdout;
+    eventually("it is logged", async || !logged().await.is_empty()).await;
+    let record: Value =
+        serde_json::Deserializer::from_slice(&logged().await).into_iter().next().unwrap().unwrap();
+
+    let (charter, layout) = (&operator.charter, model::Layout::of(&operator.charter));
+    let heads = model::Heads::from_bytes(&layout, &operator.heads(None).await.unwrap()).unwrap();
+    let contributions = hex::decode(record["contributions"].as_str().unwrap()).unwrap();
+    let mut rest = &contributions[..];
+    let said = charter.everyone().iter().map(|it| rest.split_off(..layout.embedding_bytes(it)).unwrap());
+    let former = model::Layer::of(charter).former_drivers(&heads, &Vec::from_iter(said), &[]).unwrap();
+    let drivers = former.log_odds.iter().map(|&(it, by)| json!({"member": charter.name(it), "log_odds": by}));
+    let drivers = Value::from_iter(drivers);
+    assert_ne!(receipt["drivers"], drivers);
+    (receipt["drivers"], receipt["base_risk"]) = (drivers, former.base_risk.into());
+    success(consortium.verify(&receipt.to_string()).await);
+    receipt["drivers"][0]["log_odds"] = json!(0.5);
+    assert_fails_naming(consortium.verify(&receipt.to_string()).await, &["1 of 1"]);
+}
