@@ -22,6 +22,8 @@ use crate::{archive::Snapshot, signed};
 
 /// The folder of [`View`]s. It counts against the store's quota, but outlives every run, as the bank's knowledge does.
 const VIEWS: &str = "sealed/views";
+/// The folder of [`Past`]s, which is kept alike.
+const PASTS: &str = "sealed/past-views";
 /// Exposures on this many customers are right to about a hundredth.
 const SAMPLE_ROWS: usize = 16_384;
 /// In our trials a grader left less than these, on average and for the column that showed most.
@@ -30,6 +32,39 @@ const WORTH_GRADING: (f64, f64) = (0.35, 0.8);
 /// What one set of towers last sealed for a sample of customers, by their [`Roster::stable_keys`].
 #[derive(Serialize, Deserialize)]
 pub(crate) struct View(BTreeMap<u64, Vec<u8>>);
+
+/// What the same towers had sealed before their [`View`], for those of its customers whose values have changed.
+///
+/// A column that stays while others move shows best in the first values, the last, and the mean of all. So these stand for
+/// every seal, in room that does not grow with the nights.
+#[derive(Default, Serialize, Deserialize)]
+struct Past(BTreeMap<u64, Earlier>);
+
+#[derive(Serialize, Deserialize)]
+struct Earlier {
+    first: Vec<u8>,
+    sums: Vec<f32>,
+    seals: u32,
+}
+
+impl Past {
+    async fn load(store: &Store, towers: impl fmt::Display) -> Result<Self, StoreError> {
+        Ok(store.get_json(&format!("{PASTS}/{towers}")).await?.unwrap_or_default())
+    }
+
+    /// Takes in the values that `next` displaces. Values that are sealed again unchanged tell nothing new.
+    fn add(&mut self, kept: View, next: &View) {
+        self.0.retain(|customer, _| next.0.contains_key(customer));
+        for (customer, values) in kept.0 {
+            if next.0.get(&customer).is_some_and(|next| *next != values) {
+                let begin = || Earlier { first: values.clone(), sums: vec![0.0; values.len()], seals: 0 };
+                let Earlier { sums, seals, .. } = self.0.entry(customer).or_insert_with(begin);
+                sums.iter_mut().zip(&values).for_each(|(sum, &value)| *sum += decode_embedding(value));
+                *seals += 1;
+            }
+        }
+    }
+}
 
 impl View {
     /// A roster is in the order of its customers' hashes, so its first rows are a fair sample, and much
@@ -43,17 +78,32 @@ impl View {
     /// The bank chooses the roster, so a view of few customers must not displace one of many.
     pub async fn keep(&self, store: &Store, towers: Digest) -> Result<(), StoreError> {
         let name = format!("{VIEWS}/{towers}");
-        if store.get_json::<Self>(&name).await?.is_some_and(|kept| 2 * self.0.len() < kept.0.len()) {
-            return Ok(());
+        if let Some(kept) = store.get_json::<Self>(&name).await? {
+            if 2 * self.0.len() < kept.0.len() {
+                return Ok(());
+            }
+            let mut past = Past::load(store, towers).await?;
+            past.add(kept, self);
+            if !past.0.is_empty() {
+                store.put(&format!("{PASTS}/{towers}"), wire::json(&past)).await?;
+            }
         }
         store.put(&name, wire::json(self)).await
     }
 
-    /// Each value, for all of these customers. It is 0 for one who was not in the sample.
-    fn values(&self, customers: &[u64]) -> impl Iterator<Item = Vec<f64>> {
-        let value = |customer, at| self.0.get(customer)?.get(at).copied().map(decode_embedding);
-        let width = self.0.values().next().map_or(0, Vec::len);
-        (0..width).map(move |at| customers.iter().map(|it| value(it, at).unwrap_or(0.0).into()).collect())
+    /// Each value's last, first and mean, for all of these customers. They are 0 for one who was not in the sample.
+    fn values(&self, past: &Past, customers: &[u64]) -> Vec<Vec<f64>> {
+        let summary = |customer, at: usize| {
+            let last = decode_embedding(*self.0.get(customer)?.get(at)?);
+            let Some(Earlier { first, sums, seals }) = past.0.get(customer) else { return Some([last; 3]) };
+            Some([last, decode_embedding(*first.get(at)?), (sums.get(at)? + last) / (seals + 1) as f32])
+        };
+        let (width, parts) =
+            (self.0.values().next().map_or(0, Vec::len), if past.0.is_empty() { 1 } else { 3 });
+        let column = |(at, part): (usize, usize)| {
+            customers.iter().map(|it| summary(it, at).map_or(0.0, |it| it[part].into())).collect()
+        };
+        (0..width).flat_map(|at| (0..parts).map(move |part| (at, part))).map(column).collect()
     }
 }
 
@@ -72,13 +122,16 @@ pub struct Report {
 }
 
 pub async fn report(store: Store, member: &str) -> Result<Report> {
-    let (version, mut views) = (signed::highest(&store).await?, Vec::<View>::new());
+    let (version, mut views) = (signed::highest(&store).await?, Vec::<(View, Past)>::new());
     ensure!(version.0 > 0, "this member has signed no version yet; `tribunal grade fit` needs none");
     for name in store.list(VIEWS).await? {
-        views.extend(store.get(&name).await?.map(|json| wire::document(&json)).transpose()?);
+        if let Some(json) = store.get(&name).await? {
+            let towers = name.rsplit('/').next().unwrap_or_default();
+            views.push((wire::document(&json)?, Past::load(&store, towers).await?));
+        }
     }
     let snapshot = Snapshot::load(store, member, version).await?;
-    let keys: BTreeSet<_> = views.iter().flat_map(|view| view.0.keys().copied()).collect();
+    let keys: BTreeSet<_> = views.iter().flat_map(|(view, _)| view.0.keys().copied()).collect();
     let keys: Vec<_> = keys.into_iter().take(SAMPLE_ROWS).collect();
     let sample = snapshot.sample(&keys).await?;
     let (customers, cells): (Vec<_>, Vec<_>) =
@@ -90,8 +143,9 @@ pub async fn report(store: Store, member: &str) -> Result<Report> {
 
     Ok(blocking(move || {
         let preprocessing = &snapshot.preprocessing;
-        let guess =
-            Regression::on(&views.iter().flat_map(|view| view.values(&customers)).collect::<Vec<_>>());
+        let guess = Regression::on(
+            &views.iter().flat_map(|(view, past)| view.values(past, &customers)).collect::<Vec<_>>(),
+        );
         let kinds = preprocessing.kinds().collect::<Vec<_>>().into_par_iter().enumerate();
         let exposures: Vec<_> = kinds
             .map(|(at, kind)| exposure(&guess, kind, cells.iter().map(|row| row[at]).collect()))

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fs};
 
-use arrow_array::{cast::AsArray, types::Float32Type};
+use arrow_array::{RecordBatch, cast::AsArray, types::Float32Type};
 use charter::MemberId;
 use commit::Job;
 use data::synth;
@@ -11,7 +11,7 @@ use lab::{
     privacy::hijack::{Hijack, Way},
 };
 use member::disclosure::Report;
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use parquet::arrow::{ArrowWriter, arrow_reader::ParquetRecordBatchReaderBuilder};
 
 use crate::support::*;
 
@@ -75,4 +75,40 @@ async fn contributions_are_the_values_that_answers_are_made_from() {
             "{answer:?}"
         );
     }
+}
+
+#[tokio::test]
+async fn a_column_that_stays_while_the_others_move_shows_more_with_each_refresh() {
+    const NIGHTS: usize = 5;
+    let world = synth::Settings { features: 30, categories: 0.0, absent: 0.0, ..small_world() };
+    let consortium =
+        Consortium::under(world, &[crate::anchored::ANCHORED, "privacy.label_epsilon = 4"]).await;
+    consortium.train().await;
+    let (config, file) = (consortium.nodes("telecom-trainer").remove(0).config, consortium.file("telecom"));
+    let report = async || {
+        let printed = success(tribunal(&["disclosure", "--json", "--config", text(&config)]).await);
+        serde_json::from_str::<Report>(&printed).unwrap()
+    };
+    let first = report().await;
+    let (steady, &before) = first.exposure.iter().max_by(|(_, a), (_, b)| a.total_cmp(b)).unwrap();
+    success(consortium.command(&["refresh"]).await);
+    assert!((report().await.exposure[steady] - before).abs() < 1e-6, "the same seal tells nothing new");
+
+    let table = ParquetRecordBatchReaderBuilder::try_new(fs::File::open(&file).unwrap()).unwrap();
+    let table = table.with_batch_size(1 << 20).build().unwrap().next().unwrap().unwrap();
+    for night in 1..=NIGHTS {
+        // In every other column, each customer takes the cell of one further down.
+        let moved = table.schema_ref().fields().iter().zip(table.columns()).map(|(field, column)| {
+            let stays = [steady, "customer_id"].contains(&field.name().as_str());
+            column.slice(if stays { 0 } else { night }, table.num_rows() - NIGHTS)
+        });
+        let moved = RecordBatch::try_new(table.schema(), moved.collect()).unwrap();
+        let mut writer =
+            ArrowWriter::try_new(fs::File::create(&file).unwrap(), table.schema(), None).unwrap();
+        writer.write(&moved).unwrap();
+        writer.close().unwrap();
+        success(consortium.command(&["refresh", "--accept-data-change", "telecom"]).await);
+    }
+    let last = report().await;
+    assert!(last.trainings == 1 && last.exposure[steady] > before + 0.1, "{first}{last}");
 }
