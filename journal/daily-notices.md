@@ -65,4 +65,4 @@ A release build then ran once, on eight cores of a machine at a load of 30, with
 At first `audit` took the signed versions from their manifests, which expire, and a restore of the store silently dropped later runs and additions.
 Each signature now gets a short note that stays, and each trainer levels all the notes between its disk and the store every 10 s. So a restore can still lose the last 10 s of runs, signatures and additions.
 
-Writing the disk's copy before each act would close that gap, but a hung disk would then block a rollback. For the same reason the notes of signatures count with the records, and not with the runs, in the store's quota.
+Writing the disk's copy before each act would close that gap, but a hung disk would then block a rollback. (Since 6.0.0 it is written first, with a bounded wait: see `bugs/6-K25-restore-takes-a-run-from-the-audit.md`.) For the same reason the notes of signatures count with the records, and not with the runs, in the store's quota.

@@ -15,8 +15,9 @@ pub use crate::signed::Signed;
 use crate::{
     notes::{Notes, unix_time},
     reasons::{RELEASES, Release, Released},
-    signed,
+    signed::{self, Signing},
     strangers::given,
+    timers::WAIT_FOR_DISKS_NOTE,
     trainer::allowance,
 };
 
@@ -33,7 +34,7 @@ pub enum Act {
     Trained,
     /// It sent every customer's embedding.
     Sealed,
-    /// It signed what this run sealed. That is noted in [`SIGNATURES`].
+    /// It signed what this run sealed, or returned to. That is noted in [`SIGNATURES`].
     Signed(Version),
 }
 
@@ -70,6 +71,13 @@ pub struct Run {
     pub acts: BTreeSet<Act>,
 }
 
+impl Run {
+    fn add(&mut self, Part { act, unix_seconds }: Part) {
+        self.unix_seconds = self.unix_seconds.into_iter().chain([unix_seconds]).min();
+        self.acts.insert(act);
+    }
+}
+
 #[derive(Serialize)]
 pub struct Given {
     pub unix_seconds: u64,
@@ -82,7 +90,19 @@ pub struct Given {
 pub(crate) async fn note(parts: &Notes, run: RunId, act: Act) -> Result<(), StoreError> {
     let noted = parts.read::<Part>(|number, _| number == run.0).await?;
     if noted.iter().all(|(.., part)| part.as_ref().is_none_or(|it| it.act != act)) {
-        parts.keep(run.0, &Part { act, unix_seconds: unix_time().as_secs() }).await?;
+        parts
+            .keep_within(WAIT_FOR_DISKS_NOTE, run.0, &Part { act, unix_seconds: unix_time().as_secs() })
+            .await?;
+    }
+    Ok(())
+}
+
+/// Notes that this run has had a version signed, once, however many terms repeat that.
+pub(crate) async fn note_signature(signatures: &Notes, run: RunId, signed: Signed) -> Result<(), StoreError> {
+    let noted = signatures.read::<Signed>(|number, _| number == signed.version.0).await?;
+    if noted.into_iter().filter_map(|(.., it)| it?.signing).all(|it| it.run != run) {
+        let signed = Signed { signing: Some(Signing { run, unix_seconds: unix_time().as_secs() }), ..signed };
+        signatures.keep_within(WAIT_FOR_DISKS_NOTE, signed.version.0, &signed).await?;
     }
     Ok(())
 }
@@ -94,9 +114,8 @@ pub async fn audit(store: &Store, member: &str, releases_since: u64) -> Result<A
     for (number, _, part) in Notes::in_store(store, PARTS).read::<Part>(|_, _| true).await? {
         damaged_notes += usize::from(part.is_none());
         let run = runs.entry(RunId(number)).or_default();
-        if let Some(Part { act, unix_seconds }) = part {
-            run.unix_seconds = run.unix_seconds.into_iter().chain([unix_seconds]).min();
-            run.acts.insert(act);
+        if let Some(part) = part {
+            run.add(part);
         }
     }
     // In this order, so that one which is noted meanwhile is not missed.
@@ -105,13 +124,18 @@ pub async fn audit(store: &Store, member: &str, releases_since: u64) -> Result<A
     for signed in unnoted.chain(noted.into_iter().map(|(.., signed)| signed)) {
         damaged_notes += usize::from(signed.is_none());
         if let Some(signed) = signed {
-            runs.entry(signed.run).or_default().acts.extend([
-                Act::Read,
-                Act::Sealed,
-                Act::Signed(signed.version),
-            ]);
-            versions.insert((signed.version, signed.run), signed);
+            runs.entry(signed.run).or_default().acts.extend([Act::Read, Act::Sealed]);
+            let key = (signed.version, signed.run);
+            if let Some(Signing { run, unix_seconds }) = signed.signing {
+                runs.entry(run).or_default().add(Part { act: Act::Signed(signed.version), unix_seconds });
+                versions.insert(key, signed);
+            } else {
+                versions.entry(key).or_insert(signed);
+            }
         }
+    }
+    for signed in versions.values().filter(|it| it.signing.is_none()) {
+        runs.entry(signed.run).or_default().acts.insert(Act::Signed(signed.version));
     }
     let added = given::added(store, None).await?;
     let mut releases = Vec::new();

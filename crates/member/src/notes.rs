@@ -10,6 +10,7 @@ use cluster::{
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Serialize, de::DeserializeOwned};
+use tokio::time::timeout;
 
 const PARALLEL_READS: usize = 16;
 
@@ -29,7 +30,7 @@ impl Notes {
         Self { own: Some(disk.series(folder)), ..Self::in_store(store, folder) }
     }
 
-    /// For a command, and for writing a note that counts against no limit, and so need not wait for the disk.
+    /// For a command.
     pub fn in_store(store: &Store, folder: &str) -> Self {
         Self { shared: store.series(folder), own: None }
     }
@@ -61,10 +62,23 @@ impl Notes {
     }
 
     pub async fn keep(&self, number: u64, note: &impl Serialize) -> Result<(), StoreError> {
+        self.keep_within(Duration::MAX, number, note).await
+    }
+
+    /// Waits only so long for the disk. That suits a note that counts against no limit: a hung disk must not block a rollback.
+    pub async fn keep_within(
+        &self,
+        wait: Duration,
+        number: u64,
+        note: &impl Serialize,
+    ) -> Result<(), StoreError> {
         let json = wire::json(note);
         self.shared.save(number, json.clone()).await?;
         if let Some(disk) = &self.own {
-            _ = disk.save(number, json).await.inspect_err(warn);
+            match timeout(wait, disk.save(number, json)).await {
+                Ok(saved) => _ = saved.inspect_err(warn),
+                Err(_) => tracing::warn!("this disk is slow to keep its copy of the member's notes"),
+            }
         }
         Ok(())
     }

@@ -17,6 +17,27 @@ pub struct Signed {
     pub run: RunId,
     pub customers: u32,
     pub towers: Option<Digest>,
+    /// Releases before 6.0.0 did not note it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signing: Option<Signing>,
+}
+
+/// When a version was signed. A rollback signs what an earlier run sealed.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Signing {
+    pub run: RunId,
+    pub unix_seconds: u64,
+}
+
+impl Signed {
+    pub(crate) fn of(
+        version: Version,
+        Manifest { contents, customers, .. }: &Manifest,
+        member: &str,
+    ) -> Self {
+        let towers = contents.place(member).and_then(|it| contents.towers.get(it.index()).copied());
+        Self { version, run: contents.run, customers: *customers, towers, signing: None }
+    }
 }
 
 /// The versions that have a manifest, and no note in [`SIGNATURES`] yet.
@@ -26,10 +47,9 @@ pub async fn unnoted(store: &Store, member: &str) -> Result<Vec<Signed>, StoreEr
     for (number, digest) in series.list().await? {
         if noted.binary_search_by_key(&number, |it| it.0).is_err()
             && let Some(json) = unless_lost(series.load(number, digest).await)?
-            && let Ok(Manifest { contents, customers, .. }) = wire::document(&json)
+            && let Ok(manifest) = wire::document(&json)
         {
-            let towers = contents.place(member).and_then(|it| contents.towers.get(it.index()).copied());
-            unnoted.push(Signed { version: Version(number), run: contents.run, customers, towers });
+            unnoted.push(Signed::of(Version(number), &manifest, member));
         }
     }
     Ok(unnoted)

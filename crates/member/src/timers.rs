@@ -75,3 +75,6 @@ pub const OUTCOME_AWAITED_FOR: Duration = Duration::from_millis(100);
 pub const PING_AWAITED_FOR: Duration = Duration::from_secs(1);
 /// How long one call waits for the gateways.
 pub const GATEWAYS_AWAITED_FOR: Duration = Duration::from_secs(2);
+
+/// How long an act waits for its note to reach the trainer's disk, before it goes on with the store's alone.
+pub const WAIT_FOR_DISKS_NOTE: Duration = Duration::from_secs(5);

@@ -106,7 +106,7 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
         consent: Consent::in_force(config.consent, &node.charter, node.identity.name()),
         secret: config::read_secret(&config.secret)?,
         trainings: Notes::open(&store, &disk, TRAININGS),
-        parts: Notes::in_store(&store, PARTS),
+        parts: Notes::open(&store, &disk, PARTS),
         releases,
         disk,
         cache,

@@ -15,7 +15,15 @@ use super::{
     seal_tasks::{Checking, Sealing},
     session::{Rows, Session},
 };
-use crate::{disclosure::View, error::TrainerError, signed, tables::TableRef, waiting};
+use crate::{
+    audit,
+    disclosure::View,
+    error::TrainerError,
+    notes::Notes,
+    signed::{self, Signed},
+    tables::TableRef,
+    waiting,
+};
 
 impl Session {
     /// Returns every customer's embedding, a bit for each that says whether this member holds a record of them, and the
@@ -161,6 +169,8 @@ impl Session {
             .map_err(TrainerError::Log)?;
         log.require_order_with_repairs(&table)?;
         self.keep_profile(manifest).await?;
+        let signatures = Notes::open(self.store(), &self.home.disk, folders::SIGNATURES);
+        audit::note_signature(&signatures, self.run, Signed::of(version, manifest, name)).await?;
         Ok(manifest.sign(version, &self.home.secret))
     }
 }

@@ -149,7 +149,7 @@ impl Account {
         let trained = runs.iter().filter(|run| run.acts.contains(&Act::Trained)).count();
         writeln!(words, "\nIts towers were trained in {trained} of those. {}", self.trainings())?;
         writeln!(words, "\nVersions that it has signed: {}.", versions.len())?;
-        for Signed { version, run, customers, towers } in versions {
+        for Signed { version, run, customers, towers, .. } in versions {
             let towers = towers.unwrap_or_default();
             writeln!(
                 words,

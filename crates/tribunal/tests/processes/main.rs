@@ -33,6 +33,7 @@ mod no_record;
 mod nothing_overwritten;
 mod observability;
 mod onboarding;
+mod own_records;
 mod policies;
 mod receipts;
 mod replays;
