@@ -113,3 +113,16 @@ async fn offences_outlast_a_restart_and_a_member_that_stalls_every_night_is_name
     }
     Ok(())
 }
+
+#[tokio::test]
+#[should_panic(expected = "open bug F13")]
+async fn a_repeated_application_counts_once_in_the_review_of_members() {
+    let consortium = Consortium::without_standbys().await;
+    consortium.train().await;
+    let application = json!({"customer_id": consortium.customers()[0], "application_id": "A-1"});
+    let batch = json!({"applications": vec![application; 100]}).to_string();
+    assert_eq!(consortium.client().post(0, "/v1/score/batch", batch.into()).await.unwrap().0, 200);
+    until_the_page_has(&consortium, "/answers", |it| it.as_u64() > Some(0)).await;
+    let review: Value = consortium.json(&["review", "members"]).await;
+    assert!(review["answers"] == 1, "open bug F13: one application counts {} times", review["answers"]);
+}

@@ -5,6 +5,7 @@ use std::fs;
 use client::Gateways;
 use cluster::config::{self, Permission, Token, Tokens};
 use futures::future::join_all;
+use lab::campaign::disk::StoreOutage;
 use serde_json::Value;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -125,4 +126,47 @@ async fn a_token_that_floods_is_refused_and_named_and_another_is_answered() {
         said.contains("token receipts greedy has exceeded its quota of receipts at bank-gateway-0"),
         "{said}"
     );
+}
+
+/// Once the file `SMALL` exists, the disk has room for 8 MiB more.
+const SMALL_DISK: &str = r#"
+#define _GNU_SOURCE
+#include <errno.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static _Atomic size_t used;
+ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t at) {
+    if (!access(SMALL, F_OK) && (used += count) > 8 << 20) return errno = ENOSPC, -1;
+    return syscall(SYS_pwrite64, file, bytes, count, at);
+}"#;
+
+#[tokio::test]
+#[should_panic(expected = "open bug K39")]
+async fn a_token_cannot_take_the_room_that_another_needs_in_the_log() {
+    let mut consortium = serving(|limits| limits.log_timeout_ms = 2000).await;
+    add_tokens(&consortium, [Token { quota_factor: None, ..token("room") }]);
+    let small = consortium.cluster.dir.join("small");
+    let preload = consortium.preload("small-disk", &format!("#define SMALL {:?}{SMALL_DISK}", text(&small)));
+    consortium.kill("gateway").await;
+    consortium.run_under("gateway", &["env", &preload]);
+    consortium.start("gateway");
+    consortium.ready("gateway").await;
+
+    let (honest, customer) = (consortium.client(), consortium.customers()[0]);
+    let greedy = Client::new(Gateways { token: token("room").token, ..consortium.gateways() }).unwrap();
+    let ask = async || honest.post(0, "/v1/score", single(customer, false)).await.unwrap();
+    eventually("the honest token is answered", async || ask().await.0 == 200).await;
+    // The store takes nothing, so nothing leaves the disk.
+    let _outage = StoreOutage::begin(&consortium.cluster.store("bank")).unwrap();
+    fs::write(&small, "").unwrap();
+    eventually("it still is", async || ask().await.0 == 200).await;
+    let unknown = json!({"customer_ids": vec!["x".repeat(128); 1000]}).to_string();
+    eventually("the greedy token is refused", async || {
+        let (status, reply) = greedy.post(0, "/v1/score/batch", unknown.clone().into()).await.unwrap();
+        let is_full = String::from_utf8_lossy(&reply).contains("cannot write its decision log");
+        status == 429 || is_full && !consortium.nodes("gateway")[0].is_ready().await
+    })
+    .await;
+    let (status, reply) = ask().await;
+    assert!(status == 200, "open bug K39: another token gets {}", String::from_utf8_lossy(&reply));
 }
