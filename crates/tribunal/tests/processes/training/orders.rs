@@ -87,7 +87,13 @@ async fn old_checkpoints_are_collected_and_never_a_committed_or_later_one() {
     }
     // The tables stay in the stores with their version, and must not on the trainers' own disks.
     for trainer in trial.nodes("trainer") {
-        let is_bare = async || files(&trainer.data_dir).iter().all(|file| file.ends_with("last-run.json"));
+        // Only the short notes that must outlive a restore of the store may stay.
+        let notes =
+            ["sealed/runs", "signatures", "profile"].map(|it| trainer.data_dir.join("consent").join(it));
+        let is_bare = async || {
+            let mut left = files(&trainer.data_dir).into_iter();
+            left.all(|file| file.ends_with("last-run.json") || notes.iter().any(|it| file.starts_with(it)))
+        };
         eventually("the trainer drops its table", is_bare).await;
     }
 }
