@@ -13,3 +13,5 @@ Nothing can tell a disk that is lost from one that is switched off. So a lasting
 **Test.** `a_backup_has_what_was_answered_before_it_began_or_fails` was seen to fail. `awaited.rs` in `decisions` has the finer cases.
 
 **Cost.** A backup of the bank takes a second or so longer. It fails while a gateway is cut off from the ledger or the store, and needs a configuration that reaches the ledger while gateways run.
+
+**What a tester (a model) of the fix found.** After one `--accept-gaps` with no ledger in reach, later such backups waited for nothing, and lacked the last 100 decisions. An accepted gap now counts only while the ledger answers. `a_gap_that_was_accepted_is_not_awaited_again_unless_its_stream_is_open` checks that.

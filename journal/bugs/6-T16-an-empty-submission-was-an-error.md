@@ -11,3 +11,5 @@
 **Test.** `meanings::a_submission_with_no_rows_is_empty_and_no_error`, in `data`, was seen to fail without the fix.
 
 **Cost.** None.
+
+**What a tester (a model) of the fix found.** `curl -d` strips line breaks, so rows passed for a long header, and were acknowledged and dropped. A header alone is now empty only if the model reads all of its features. `a_submission_with_no_rows_is_empty_and_no_error` has those bodies.

@@ -11,3 +11,5 @@
 **Test.** `meanings::a_file_that_is_not_in_its_stated_encoding_is_refused_wherever_that_shows`, in `data`, was seen to fail without the fix.
 
 **Cost.** One more pass over the bytes up to the first accent, only where an encoding is stated.
+
+**What a tester (a model) of the fix found.** A sound GBK table was refused if its first rows all had 女, whose two bytes are valid UTF-8. For such encodings only the whole file now decides. An update with only such letters was misread, in 5.0.0 too, and is now refused as ambiguous. The test is `a_table_that_only_begins_like_utf8_is_read_and_an_update_that_could_be_either_is_refused`.

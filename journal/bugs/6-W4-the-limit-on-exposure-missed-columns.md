@@ -11,3 +11,5 @@
 **Test.** `the_limit_holds_for_a_column_that_is_banned_or_ignored_or_has_a_stray_word`.
 
 **Cost.** `grade fit` samples the table once more, and reads it again for each ignored column. Under a limit, grades may be coarser than before.
+
+**What a tester (a model) of the fix found.** A banned column that could not be read failed the fit. It now draws the same warning as an ignored one, in `a_banned_column_that_cannot_be_read_only_draws_a_warning`.

@@ -68,6 +68,8 @@ def test_a_decimal_is_sent_as_a_number_with_its_own_digits(member: Intake) -> No
     assert Embedder.bodies == [b'{"customer_id": 9100000000000001, "debt": 1.250, "cap": 1000, "town": "Ulm"}\n']
     with pytest.raises(ValueError, match="JSON"):
         member.update([{"customer_id": 1, "debt": Decimal("NaN")}], id="feed-2")
+    member.update([{"customer_id": Decimal("9100000000000001.0000")}], id="feed-3")
+    assert Embedder.bodies[-1] == b'{"customer_id": 9100000000000001}\n'
 
 
 def test_a_withheld_row_is_an_error_that_names_its_customer(member: Intake) -> None:

@@ -42,7 +42,8 @@ impl Source {
         if self.feed().is_none()
             && (self.deletion_marks().next().is_none() || preprocessing.reads_only(&features))
         {
-            let mut doubts = self.bin_each(preprocessing, Extent::Unknown, visit)?;
+            let binned = self.bin_each(preprocessing, Extent::Unknown, visit);
+            let mut doubts = binned.map_err(|error| self.unless_only_a_header(error, preprocessing))?;
             doubts.extend(Doubt::merge(preprocessing.unread_marks(&features)));
             return Ok(doubts);
         }

@@ -153,7 +153,10 @@ pub enum Problem {
         place = if *.row == 0 { "its header".into() } else { format!("row {}", .row) }
     )]
     NotUtf8 { row: u64 },
-    #[error("is UTF-8, but the table's TOML file names another encoding; remove `csv.encoding`")]
+    #[error(
+        "is UTF-8, but the table's TOML file names another encoding; remove `csv.encoding`. If its letters only happen \
+         to be valid in both, write it as UTF-8 with a byte-order mark"
+    )]
     IsUtf8,
     #[error(
         "row {row} is not in the encoding that the table's TOML file names; correct `csv.encoding`, or remove it and \

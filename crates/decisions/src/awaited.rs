@@ -41,10 +41,11 @@ impl Awaited {
     pub async fn up_to_now(store: &Store, ask: impl AsyncFnOnce() -> Witnessed) -> Result<Self> {
         // The index is read first, so that it has no stream that began after the gateways counted.
         let (indexed, Witnessed { mut begun, open, logged, .. }) = (index::list(store).await?, ask().await);
+        // Only the ledger can say that a stream with an accepted gap is not still being written.
+        let accepted = if begun.is_empty() { Vec::new() } else { store.list(ACCEPTED).await? };
         let latest =
             BTreeMap::from_iter(indexed.union(&begun).map(|it| (it.gateway().to_owned(), it.clone())));
         begun.extend(latest.into_values());
-        let accepted = store.list(ACCEPTED).await?;
         begun.retain(|it| {
             open.contains_key(it) || accepted.binary_search(&format!("{ACCEPTED}/{it}")).is_err()
         });

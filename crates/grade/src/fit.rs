@@ -51,14 +51,17 @@ pub fn fit(table: Source, labels: &Source, settings: &Settings) -> Result<(Grade
     let customers = table.sample(sample::most_rows(table.features(true).len()))?;
     let known = known_groups(&table, settings.earlier, &customers)?;
     let (mut gauges, mut warnings) = (Gauges::default(), Vec::new());
-    gauges.add(&table, &customers)?;
-    for (name, alone) in table.each_ignored() {
-        // A column may be ignored just because it cannot be read, as one of lists.
+    let is_banned = |column: &str| settings.charter.is_some_and(|charter| charter.bans(column));
+    for (name, alone) in table.each_unread(is_banned) {
+        // A column may be left out just because it cannot be read, as one of lists.
         if let Err(error) = gauges.add(&alone, &customers) {
-            warnings.push(format!("the exposure of the ignored column `{name}` is not known: {error}"));
+            warnings.push(format!(
+                "the exposure of the column `{name}`, which is left out, is not known: {error}"
+            ));
         }
     }
-    let table = table.without(|column| settings.charter.is_some_and(|charter| charter.bans(column)));
+    let table = table.without(is_banned);
+    gauges.add(&table, &customers)?;
     let preprocessing = Preprocessing::fit(&table, true)?;
     ensure!(preprocessing.inputs() > 0, "the table has no column that varies and that a grader may read");
 

@@ -252,6 +252,21 @@ fn the_limit_holds_for_a_column_that_is_banned_or_ignored_or_has_a_stray_word() 
 }
 
 #[test]
+fn a_banned_column_that_cannot_be_read_only_draws_a_warning() {
+    let (member, mut charter) = (Member::new(), Charter::new(Vec::new(), "bank", 0));
+    charter.banned_columns = vec!["region".into()];
+    let file = member.folder.path().join("table.csv");
+    member.table();
+    let mut bytes = fs::read(&file).unwrap();
+    bytes.extend(b"30001,1,1,1,K\xf6ln\n");
+    fs::write(&file, bytes).unwrap();
+    let (labels, settings) = (member.labels(|it| it.defaults), Settings { charter: Some(&charter), ..PLAIN });
+    let (_, findings) = grade::fit(Source::at(&file).unwrap(), &labels, &settings).unwrap();
+    assert!(findings.warnings.iter().any(|it| it.contains("`region`")), "{findings:?}");
+    assert!(findings.exposure["late"] > 0.5);
+}
+
+#[test]
 fn reasons_name_the_raw_column_that_made_a_grade_high() {
     let member = Member::new();
     let (grader, _) = member.fit(|it| it.defaults, PLAIN);

@@ -244,7 +244,8 @@ def _line(row: Mapping[str, Any]) -> str:
 
     def written(cell: Any) -> str:
         if isinstance(cell, Decimal) and cell.is_finite():
-            return format(cell, "f")
+            # A whole one may be an ID, which its column's scale must not turn into another.
+            return str(int(cell)) if cell == int(cell) else format(cell, "f")
         return json.dumps(cell, allow_nan=False, default=_plain)
 
     return "{" + ", ".join(f"{json.dumps(str(name))}: {written(cell)}" for name, cell in dict(row).items()) + "}\n"

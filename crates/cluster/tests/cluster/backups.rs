@@ -10,7 +10,7 @@ use std::{
 use bytes::Bytes;
 use cluster::store::{
     Store,
-    backup::{Backup, Copied, Restore},
+    backup::{Backup, Copied, Owner, Restore},
 };
 use servers::S3;
 use tempfile::TempDir;

@@ -7,7 +7,7 @@ mod reports;
 mod stage_clock;
 
 use charter::{
-    Charter, CharterError, Digest, Night, Publication, RunId, Schedule, SignedCharter, Term, Version,
+    Charter, CharterError, Digest, Night, Publication, RunId, Schedule, SignedCharter, Step, Term, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +57,9 @@ pub struct Record {
     pub nights: Nights,
     /// How many scheduled nights have kept the towers since new ones were last published, or a night tried to train some.
     pub refit_nights: u32,
+    /// The charter under which towers were last trained and not served.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub towers_failed_under: Option<Digest>,
     /// When the served version was published, by the wall clock.
     pub published_unix_ms: Option<u64>,
     /// The last candidate to be rejected, unless a version has been published since.
@@ -204,6 +207,7 @@ impl Record {
         // An amendment may have changed the model's shape, or what the members are willing to disclose.
         let has_towers = served_under == Some(charter);
         let are_due = self.refit_nights >= schedule.towers_every_nights - 1 && !labels_are_stale;
+        let are_wanted = are_due || !has_towers && self.towers_failed_under != Some(charter);
         let have_just_failed = self.runs.last().is_some_and(|run| {
             matches!(run.job, Job::Train { .. })
                 && run.charter == charter
@@ -213,7 +217,7 @@ impl Record {
             has_towers.then_some(Job::Refresh)
         } else if self.serves_reversed_towers() || served_under.is_none() {
             Some(Job::Train { epochs: None })
-        } else if has_towers && !are_due || have_just_failed && self.refit_nights == 0 {
+        } else if !are_wanted || have_just_failed && self.refit_nights == 0 {
             Some(Job::Refit)
         } else {
             Some(Job::Train { epochs: None })
@@ -289,7 +293,7 @@ impl Record {
         self.published_unix_ms = self.run_mut().reached_unix_ms.values().last().copied();
         self.rejected = None;
         if self.brings_new_towers() {
-            self.refit_nights = 0;
+            (self.refit_nights, self.towers_failed_under) = (0, None);
             // Training repeats itself to the bit, so the same towers come back if it was the labels that were wrong.
             let trained = self.served_towers();
             self.suspect_towers.retain(|&towers| Some(towers) != trained);
@@ -305,6 +309,11 @@ impl Record {
         }
         // An adoption that halts or fails a gate leaves the candidate waiting, since today's data may be at fault.
         let is_adoption = self.adopted().is_some();
+        let run = self.run_mut();
+        // One that halted before its first step has cost the members nothing.
+        if run.committed_step() > Step(0) && !matches!(outcome, Outcome::Served | Outcome::Cancelled) {
+            self.towers_failed_under = Some(run.charter);
+        }
         let run = self.run_mut();
         run.commits.drain(..run.commits.len().saturating_sub(1));
         run.replies.clear();

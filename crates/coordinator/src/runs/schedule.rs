@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use charter::{Night, RunId};
-use commit::{Order, Record, Tonight, UnchangedTimer};
+use commit::{Job, Order, Record, Tonight, UnchangedTimer};
 use control::clock;
 
 use super::draws;
@@ -26,7 +26,12 @@ impl Scheduler {
             Tonight::First => drop(leader.update(move |record| record.nights.mark(night)).await),
             Tonight::Due => {
                 let labels_are_stale = draws::is_stale_and_in_force(&leader.hub, record).await.ok()?;
-                let job = record.nightly_job(schedule, leader.hub.charter().digest(), labels_are_stale)?;
+                let charter = leader.hub.charter();
+                let job = record.nightly_job(schedule, charter.digest(), labels_are_stale)?;
+                // A model of other members cannot be brought up to date.
+                let has_other_members =
+                    record.serving.active.as_ref().is_some_and(|it| !it.has_members_of(charter));
+                let job = if has_other_members { Job::Train { epochs: None } } else { job };
                 return Some((Order::new(record.last_run().next(), job), night));
             }
         }

@@ -60,7 +60,17 @@ impl Source {
         binner: &RowBinner,
         piece_rows: usize,
     ) -> Result<Vec<Rows>, DataError> {
-        self.pieces(Reading::Whole, is_label_holder, binner, piece_rows)
+        let pieces = self.pieces(Reading::Whole, is_label_holder, binner, piece_rows);
+        pieces.map_err(|error| self.unless_only_a_header(error, &binner.preprocessing))
+    }
+
+    /// A header alone is an empty submission. But rows that have lost their line breaks look like one with odd names.
+    pub(crate) fn unless_only_a_header(&self, error: DataError, bins: &Preprocessing) -> DataError {
+        if !error.is_empty() || bins.unread(&self.features(true)).is_empty() {
+            return error;
+        }
+        let what = "a header with unknown columns and no row";
+        self.error(Problem::Foreign(what, "keep its line breaks, as `curl --data-binary` does"))
     }
 
     /// There are none if the rows cannot be read [apart](Reading::Apart).

@@ -64,7 +64,7 @@ pub(super) struct Dialect {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
-pub(super) struct NamedEncoding(&'static Encoding);
+pub(super) struct NamedEncoding(pub &'static Encoding);
 
 /// With no lists, the column holds 0 and 1.
 #[derive(Clone, Debug, Default, Deserialize)]

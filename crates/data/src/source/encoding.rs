@@ -8,7 +8,8 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use super::storage::Window;
 use crate::Problem;
 
-/// No other encoding has so many bytes beyond ASCII in a row that are all valid UTF-8, so the rest need not be read.
+/// No encoding with one byte a letter has so many beyond ASCII in a row that are all valid UTF-8, so the rest need not be
+/// read. In one such as GBK many letters are, and a sorted column may repeat one, so only the whole file can tell.
 const CONVINCING_BYTES: usize = 64;
 
 /// The file in UTF-8, by its byte-order mark or else by the encoding. With neither, its bytes pass unchecked.
@@ -16,7 +17,21 @@ pub(super) fn text(file: &Window, encoding: Option<&'static Encoding>) -> Box<dy
     let mut decoder = DecodeReaderBytesBuilder::new();
     decoder.encoding(encoding).bom_override(true).utf8_passthru(encoding.is_none()).strip_bom(true);
     let unchecked = encoding.is_some_and(Encoding::is_ascii_compatible).then(Vec::new);
-    Box::new(decoder.build(NotUtf8 { bytes: file.cursor(0), file: file.clone(), unchecked, beyond_ascii: 0 }))
+    let convincing =
+        if encoding.is_some_and(Encoding::is_single_byte) { CONVINCING_BYTES } else { usize::MAX };
+    let (bytes, file) = (file.cursor(0), file.clone());
+    Box::new(decoder.build(NotUtf8 { bytes, file, unchecked, beyond_ascii: 0, convincing }))
+}
+
+/// Whether a few rows are plain ones in UTF-8, though their table has this encoding. Text in another is valid UTF-8 only if
+/// it has NULs or escapes, or if its letters take two bytes each, or by a freak.
+pub(super) fn are_plain(rows: &[u8], encoding: &'static Encoding) -> bool {
+    str::from_utf8(rows).is_ok_and(|text| {
+        let may_be_pairs = !encoding.is_single_byte()
+            && encoding.is_ascii_compatible()
+            && text.chars().map(char::len_utf8).max() == Some(2);
+        !text.contains(['\0', '\x1b']) && !may_be_pairs
+    })
 }
 
 /// Whether the decoder has put U+FFFD in place of some bytes. UTF-16 can hold that letter itself.
@@ -32,6 +47,7 @@ struct NotUtf8<R> {
     /// A letter that the last read cut in two. `None` once there is nothing left to watch for.
     unchecked: Option<Vec<u8>>,
     beyond_ascii: usize,
+    convincing: usize,
 }
 
 impl<R: Read> Read for NotUtf8<R> {
@@ -49,7 +65,7 @@ impl<R: Read> Read for NotUtf8<R> {
         self.beyond_ascii += bytes.drain(..valid).filter(|byte| !byte.is_ascii()).count();
         self.unchecked = Some(bytes);
         let has_ended = count == 0 && !buffer.is_empty();
-        if self.beyond_ascii >= CONVINCING_BYTES || has_ended && self.beyond_ascii > 0 {
+        if self.beyond_ascii >= self.convincing || has_ended && self.beyond_ascii > 0 {
             return Err(self.file.fail(Problem::IsUtf8));
         }
         Ok(count)

@@ -348,16 +348,18 @@ impl Source {
         self
     }
 
-    /// Each column that the description ignores, as the only feature of the same file.
-    pub fn each_ignored(&self) -> impl Iterator<Item = (&str, Self)> {
-        let is_a_feature = |name: &&String| {
-            ![ID_COLUMN, LABEL_COLUMN, self.description.label_column()].contains(&name.as_str())
-        };
-        self.ignored.iter().filter(is_a_feature).map(|name| {
+    /// Each column that the description ignores or that `is_left_out`, as the only feature of the same file.
+    pub fn each_unread(&self, is_left_out: impl Fn(&str) -> bool) -> Vec<(&str, Self)> {
+        let is_a_feature =
+            |name: &&str| ![ID_COLUMN, LABEL_COLUMN, self.description.label_column()].contains(name);
+        let ignored = self.ignored.iter().map(String::as_str).filter(is_a_feature);
+        let alone = |name: &str| {
             let mut alone = self.clone().without(|it| it != ID_COLUMN && !marks_deletions(it));
-            alone.columns.insert(name.clone(), name.clone());
-            (name.as_str(), alone)
-        })
+            alone.columns.insert(name.into(), name.into());
+            alone
+        };
+        let left_out = self.features(true).into_iter().filter(|name| is_left_out(name));
+        ignored.chain(left_out).map(|name| (name, alone(name))).collect()
     }
 
     /// The same file, in which the ID `42.0` is `42`.

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Description, Source,
     description::{Dialect, is_toml},
+    encoding::are_plain,
     feed::Feed,
     id_form::IdForm,
     notation::{DecimalMark, has_two_meanings},
@@ -87,8 +88,7 @@ impl Description {
             Source::open(Self { source: name.into(), ..like }, Arc::new(rows.clone()), header.clone())
         };
         let mut csv = self.dialect();
-        // Plain rows are in UTF-8. Text in another encoding is valid UTF-8 only if it has NULs or escapes, or by a freak.
-        csv.encoding.take_if(|_| str::from_utf8(&rows).is_ok_and(|text| !text.contains(['\0', '\x1b'])));
+        csv.encoding.take_if(|named| are_plain(&rows, named.0));
         let described = open(Self { csv, ..self.clone() });
         if let Ok(source) = &described
             && csv.decimal == Some(DecimalMark::Comma)

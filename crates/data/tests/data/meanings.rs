@@ -203,6 +203,24 @@ fn a_file_that_is_not_in_its_stated_encoding_is_refused_wherever_that_shows() {
     assert_refused(training(&japanese(b"Caf\xe9 31337")), &["row 1", "`csv.encoding`"]);
 }
 
+/// In GBK, the bytes of 女 are a letter of UTF-8 too.
+#[test]
+fn a_table_that_only_begins_like_utf8_is_read_and_an_update_that_could_be_either_is_refused() {
+    let row = |id: u64| {
+        [format!("{id},").as_bytes(), if id < 20_000 { b"\xc5\xae\n" } else { b"\xc4\xd0\n" }].concat()
+    };
+    let rows = Vec::from_iter(b"customer_id,x\n".iter().copied().chain((0..30_000).flat_map(row)));
+    let table = described("csv.encoding = 'gbk'", rows);
+    training(&table).unwrap();
+    let binner = RowBinner::new(table.fit().unwrap());
+    let send = |cell: &[u8]| {
+        take(&table, &binner, [b"customer_id,x\n1,", cell].concat()).map(|it| binner.bin(&it[0]))
+    };
+    assert_refused(send(b"\xc5\xae"), &["is UTF-8"]);
+    assert_eq!(send(b"\xc4\xd0").unwrap(), send("男".as_bytes()).unwrap());
+    assert_ne!(send("女".as_bytes()).unwrap(), send("男".as_bytes()).unwrap());
+}
+
 #[test]
 fn a_few_bare_numbers_do_not_let_fractions_pass_for_percentages() {
     let with = |bare: &str| table(|id| if id == 9 { bare.into() } else { format!("{}%", id % 100) });
@@ -313,6 +331,10 @@ fn a_submission_with_no_rows_is_empty_and_no_error() {
     }
     for body in ["7,1\n", "PAR1", "null\n7", &format!("{}customer_id,x\n7,1", "\n".repeat(100))] {
         assert!(!read(body.into()).unwrap_err().is_empty(), "{body}");
+    }
+    // These have lost their line breaks, as in `curl -d`.
+    for body in ["customer_id,x7,1", "customer_id,__deleted7,true", "customer_id,x,default7,1,0"] {
+        assert_refused(read(body.into()), &["line breaks"]);
     }
 }
 

@@ -69,6 +69,8 @@ async fn a_gap_that_was_accepted_is_not_awaited_again_unless_its_stream_is_open(
     assert!(awaits(false).await);
     site.awaited(counted(&stream, 4, false)).await.accept_gaps().await.unwrap();
     assert_eq!((awaits(false).await, awaits(true).await), (false, true));
+    let unheard = site.awaited(Witnessed::default()).await;
+    assert_eq!(unheard.streams(), [stream].into(), "without the ledger, it may be open");
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use arrow_array::{cast::AsArray, types::UInt64Type};
-use cluster::store::backup::Backup;
+use cluster::store::backup::{Backup, Owner};
 use decisions::{Joiner, Mirror, has_arrived};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use tokio_util::sync::CancellationToken;

@@ -32,7 +32,8 @@ const LEDGER_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 struct MembersStore {
-    /// The folder that `up` made, or one that holds the configuration of one of the member's nodes
+    /// The folder that `up` made, or one that holds the configuration of one of the member's nodes. To back up
+    /// the bank, it needs a gateway's, a coordinator's or the operator's
     #[arg(long)]
     dir: PathBuf,
     /// Whose store it is

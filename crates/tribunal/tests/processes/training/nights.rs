@@ -161,3 +161,20 @@ async fn after_a_night_whose_towers_fail_the_next_ones_refit_until_towers_are_du
     let [trains, refits, fails] = [(true, true), (false, true), (true, false)];
     assert_eq!(nights, [trains, refits, refits, fails, refits, refits, trains]);
 }
+
+#[tokio::test]
+async fn an_amendment_whose_towers_are_rejected_does_not_make_the_later_nights_train() {
+    let mut calendar = Calendar::up(30).await;
+    calendar.until("the schedule begins", |record| !record.nights.done().is_empty()).await;
+    calendar.consortium.train().await;
+    let terms = ["top_layer = 'anchored'", "gates.min_auc = 0.999"].map(String::from).into();
+    let change = local::Change { terms, ..Default::default() };
+    calendar.consortium.cluster.amend(&change, local::Lifetime::Tethered).await.unwrap();
+    let mut jobs = Vec::new();
+    for day in 1..=3 {
+        calendar.consortium.go_to_day(day as i64);
+        let ended = |record: &Record| record.last_run() == RunId(1 + day) && record.active_run().is_none();
+        jobs.push(calendar.until("the night ends", ended).await.runs.pop().unwrap().job);
+    }
+    assert_eq!(jobs, [Job::Train { epochs: None }, Job::Refit, Job::Refit]);
+}
