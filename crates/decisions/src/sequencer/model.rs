@@ -80,6 +80,8 @@ struct State {
 struct World {
     /// Day, the eve, and the next day.
     hour: u64,
+    /// One of the places is on another site.
+    has_site: bool,
     streams: Vec<Written>,
     unsettled: u8,
     /// The true disk of each line.
@@ -93,6 +95,8 @@ struct World {
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 struct Written {
+    /// As in [`World`], whatever the sequencer tells the copies.
+    has_site: bool,
     copies: Vec<Copy>,
     released: u64,
     is_announced: bool,
@@ -126,7 +130,7 @@ impl Effects<usize, ()> for World {
     }
 
     fn name_stream(&mut self, _: NaiveDate) -> usize {
-        self.streams.push(Written::default());
+        self.streams.push(Written { has_site: self.has_site, ..Written::default() });
         self.streams.len() - 1
     }
 
@@ -185,7 +189,8 @@ impl Effects<usize, ()> for World {
 impl State {
     fn new(places: &[(Place, DiskName)], groups_left: u8, mishaps_left: u8) -> Self {
         let has_site = places.iter().any(|it| it.0 == Place::OtherSite);
-        let (sequencer, world) = (Sequencer::new(TIMEOUT, Duration::ZERO, has_site), World::default());
+        let sequencer = Sequencer::new(TIMEOUT, Duration::ZERO, has_site);
+        let world = World { has_site, ..World::default() };
         Self { sequencer, world, absent: places.into(), groups_left, mishaps_left, stalls_left: 0 }
     }
 
@@ -390,7 +395,7 @@ impl Written {
         let is_within = |part: u32| harmed & !part == 0;
         let is_one_disk =
             self.copies.iter().any(|one| is_within(set_of(self.copies.iter().map(|it| it.disk == one.disk))));
-        let is_one_site = copies.store_stands_in && (is_within(copies.far) || is_within(!copies.far));
+        let is_one_site = self.has_site && (is_within(copies.far) || is_within(!copies.far));
         // After an image, only the ledger shows a second fault. Otherwise it may know nothing.
         let has_an_image = remains.iter().any(|it| matches!(it.fate, Fate::Image(_)));
         let logged = if has_an_image { self.released } else { 0 };

@@ -163,16 +163,25 @@ impl Year {
 
 #[cfg(test)]
 mod tests {
+    use self::Outcome::{Allowed, RefusedAtBegin, RefusedAtEnd};
     use super::*;
 
-    /// Whether each of these trainings is allowed, at two a year. Each has its day, the number of amendments so far,
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    enum Outcome {
+        Allowed,
+        RefusedAtBegin,
+        /// It has sent its embeddings by then.
+        RefusedAtEnd,
+    }
+
+    /// What becomes of each of these trainings, at two a year. Each has its day, the number of amendments so far,
     /// its data, and the towers that it ends with, if it ends.
-    async fn allowed<const N: usize>(trainings: [(u32, u8, &str, Option<&str>); N]) -> [bool; N] {
+    async fn allowed<const N: usize>(trainings: [(u32, u8, &str, Option<&str>); N]) -> [Outcome; N] {
         let folder = tempfile::tempdir().unwrap();
         let store = Store::open(&cluster::store::StoreConfig::folder(folder.path())).unwrap();
-        let mut allowed = [false; N];
-        for (run, ((day, amendments, data, towers), is_allowed)) in
-            (1..).zip(trainings.into_iter().zip(&mut allowed))
+        let mut outcomes = [RefusedAtBegin; N];
+        for (run, ((day, amendments, data, towers), outcome)) in
+            (1..).zip(trainings.into_iter().zip(&mut outcomes))
         {
             let allowance = Allowance {
                 notes: Notes::in_store(&store, TRAININGS),
@@ -183,31 +192,44 @@ mod tests {
                 charter: Digest::of(&[amendments]),
                 is_amended: amendments > 0,
             };
-            *is_allowed = allowance.begin().await.is_ok();
-            if let Some(towers) = towers.filter(|_| *is_allowed) {
+            if allowance.begin().await.is_err() {
+                continue;
+            }
+            *outcome = Allowed;
+            if let Some(towers) = towers {
                 let end = async || allowance.end(Digest::of(towers.as_bytes())).await.is_ok();
-                *is_allowed = end().await;
+                let is_allowed = end().await;
+                *outcome = if is_allowed { Allowed } else { RefusedAtEnd };
                 // A later term of the same run fares no better and no worse.
-                assert_eq!(allowance.begin().await.is_ok() && end().await, *is_allowed, "run {run}");
+                assert_eq!(allowance.begin().await.is_ok() && end().await, is_allowed, "run {run}");
             }
         }
-        allowed
+        outcomes
     }
 
     #[tokio::test]
     async fn a_training_counts_for_a_year_even_if_it_never_ends_or_the_clock_goes_back() {
         let trainings = [(9, "a"), (20, "b"), (21, "c"), (1, "c"), (373, "c"), (374, "c"), (375, "d")];
         let allowed = allowed(trainings.map(|(day, data)| (day, 0, data, None))).await;
-        assert_eq!(allowed, [true, true, false, false, false, true, false]);
+        assert_eq!(
+            allowed,
+            [Allowed, Allowed, RefusedAtBegin, RefusedAtBegin, RefusedAtBegin, Allowed, RefusedAtBegin]
+        );
     }
 
     #[tokio::test]
     async fn a_retry_is_free_only_while_it_ends_with_the_same_towers() {
         let train = |(data, towers)| (1, 0, data, Some(towers));
         let same = [("a", "1"), ("a", "1"), ("a", "1"), ("b", "2"), ("a", "1"), ("c", "3")];
-        assert_eq!(allowed(same.map(train)).await, [true, true, true, true, true, false]);
+        assert_eq!(
+            allowed(same.map(train)).await,
+            [Allowed, Allowed, Allowed, Allowed, Allowed, RefusedAtBegin]
+        );
         let other_labels = [("a", "1"), ("a", "2"), ("a", "3"), ("b", "4")];
-        assert_eq!(allowed(other_labels.map(train)).await, [true, true, false, false]);
+        assert_eq!(
+            allowed(other_labels.map(train)).await,
+            [Allowed, Allowed, RefusedAtBegin, RefusedAtBegin]
+        );
     }
 
     #[tokio::test]
@@ -215,7 +237,7 @@ mod tests {
         let trainings = [("a", "1"), ("b", "2"), ("a", "3"), ("b", "2")];
         assert_eq!(
             allowed(trainings.map(|(data, towers)| (1, 0, data, Some(towers)))).await,
-            [true, true, false, true]
+            [Allowed, Allowed, RefusedAtEnd, Allowed]
         );
     }
 
@@ -223,6 +245,9 @@ mod tests {
     async fn each_amendment_pays_for_one_training() {
         let trainings = [(0, "a"), (1, "a"), (1, "b"), (1, "c"), (2, "c"), (2, "c"), (2, "d"), (1, "d")];
         let allowed = allowed(trainings.map(|(amendments, data)| (1, amendments, data, None))).await;
-        assert_eq!(allowed, [true, true, true, false, true, true, false, false]);
+        assert_eq!(
+            allowed,
+            [Allowed, Allowed, Allowed, RefusedAtBegin, Allowed, Allowed, RefusedAtBegin, RefusedAtBegin]
+        );
     }
 }

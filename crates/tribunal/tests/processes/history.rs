@@ -92,8 +92,11 @@ async fn a_history_makes_the_report_true_and_only_todays_customers_are_scored() 
             && comparison.drift <= 2.0
             && comparison.auc.is_some_and(|auc| auc.served == auc.candidate)
     );
-    consortium.json::<Published>(&["refresh"]).await;
-    consortium.json::<Published>(&["refresh", "--refit"]).await;
+    for refresh in [&["refresh"][..], &["refresh", "--refit"]] {
+        consortium.json::<Published>(refresh).await;
+        let drift = consortium.json::<Report>(&["report"]).await.comparison.unwrap().drift;
+        assert!(drift <= 2.0, "{refresh:?} drifts by {drift}");
+    }
 
     fs::remove_file(data.join("history/telecom.parquet")).unwrap();
     assert_fails_naming(consortium.command(&["train"]).await, &["history", "telecom.parquet"]);

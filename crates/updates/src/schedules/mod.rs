@@ -37,17 +37,15 @@ fn seeds() -> Range<u64> {
 }
 
 /// It is played twice. The first time, the log is such as 5.0.0 has left: see [`World::is_former`].
-fn run(schedule: &Schedule, flaw: Option<Flaw>) -> Result<Tally, Broken> {
-    let mut tally = Tally::new();
-    for is_former in [true, false] {
+fn run(schedule: &Schedule, flaw: Option<Flaw>) -> Result<[Tally; 2], Broken> {
+    let play = |is_former: bool| {
         let mut world = World::new(flaw, schedule.has_wrong_clocks());
         (world.is_former, world.oracle.claims_are_sound) = (is_former, !is_former);
-        world.oracle.tally = tally.into();
         world.play(schedule)?;
         world.check_at_the_end()?;
-        tally = world.oracle.tally.take();
-    }
-    Ok(tally)
+        Ok(world.oracle.tally.take())
+    };
+    Ok([play(true)?, play(false)?])
 }
 
 /// The shortest story that the seed's failure comes down to.
@@ -65,14 +63,17 @@ fn the_invariants_hold_in_every_schedule() {
     let stories: Vec<_> = failures.par_iter().take(30).map(|(seed, it)| explain(*seed, None, it)).collect();
     assert!(failures.is_empty(), "{} schedules fail:\n{}", failures.len(), stories.join("\n"));
 
-    let mut total = Tally::new();
-    outcomes
-        .into_iter()
-        .flatten()
-        .flatten()
-        .for_each(|(event, count)| *total.entry(event).or_default() += count);
-    println!("{total:?}");
-    assert_eq!(total.len(), oracle::EVENTS, "the schedules never reach some events: {total:?}");
+    let totals = [0, 1].map(|play| {
+        let mut total = Tally::new();
+        for (&event, count) in outcomes.iter().flatten().flat_map(|tallies| &tallies[play]) {
+            *total.entry(event).or_default() += count;
+        }
+        total
+    });
+    println!("{totals:?}");
+    for (play, total) in totals.iter().enumerate() {
+        assert_eq!(total.len(), oracle::EVENTS, "play {play} never reaches some events: {total:?}");
+    }
 }
 
 #[test]

@@ -83,8 +83,8 @@ pub struct Sent {
     pub acked: Option<Acked>,
     /// The stored batches that have it.
     pub copies: BTreeSet<BatchId>,
-    /// The names of the claims that have had it at each position.
-    pub claims: BTreeMap<u64, BTreeSet<String>>,
+    /// The claims that have had it at each position.
+    pub claims: BTreeMap<u64, Claimed>,
     /// Where the batches have it that were sent on their way.
     pub positions: BTreeSet<u64>,
     /// It was numbered while a restore hid some batch.
@@ -99,6 +99,12 @@ pub struct Sent {
     pub had_no_ping: bool,
     /// For an erasure: when each party first stored it.
     pub told: [Option<u64>; 2],
+}
+
+pub struct Claimed {
+    names: BTreeSet<String>,
+    /// The batches that had been stored when the first of them was made.
+    stored_before: BTreeSet<BatchId>,
 }
 
 #[derive(Clone, Copy)]
@@ -149,8 +155,12 @@ impl Oracle {
     pub fn written(&mut self, party: Party, (name, bytes): &Put, heard: &BTreeSet<BatchId>) -> Outcome {
         if name.starts_with(shelf::CLAIMED_IDS) {
             for (id, claim) in decode::<Claims>(bytes).unwrap() {
-                let names = self.submissions[submission_of(id)].claims.entry(claim.position).or_default();
-                names.insert(name.clone());
+                let stored_before = self.batches_that(party, |it| self.batches[party][&it].is_stored);
+                let claimed = self.submissions[submission_of(id)].claims.entry(claim.position);
+                claimed
+                    .or_insert(Claimed { names: BTreeSet::new(), stored_before })
+                    .names
+                    .insert(name.clone());
             }
         }
         let Ok(pack) = Heads::from_bytes(bytes) else { return Ok(()) };
@@ -241,9 +251,10 @@ impl Oracle {
             it.positions.insert(position);
             let has_one = it.positions.len() == 1 || it.erases || !self.claims_are_sound;
             need(has_one, "applied once", "a submission has two positions")?;
-            // An earlier attempt gave that position out, and all that has been stored since overlaps the submission.
-            let is_adopted = it.claims[&position].len() > 1;
-            for head in stored.iter().filter(|head| head.position >= position && !is_adopted) {
+            // If an earlier attempt gave that position out, all that has been stored since overlaps the submission.
+            let claimed = &it.claims[&position];
+            let overlaps = |batch| claimed.names.len() > 1 && !claimed.stored_before.contains(&batch);
+            for head in stored.iter().filter(|head| head.position >= position && !overlaps(head.id)) {
                 let is_hidden = !visible.contains(&head.id) && !shown.contains(&head.id);
                 need(self.has_wrong_clocks && is_hidden, "later wins", "a position fell")?;
                 self.misnumbered.insert(it.customer);

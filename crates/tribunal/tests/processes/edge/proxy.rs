@@ -214,10 +214,12 @@ async fn the_largest_batch_stays_off_the_disk_even_in_chunks_of_one_byte() {
 #[should_panic(expected = "open bug C5")]
 async fn nginx_leaves_a_gateway_that_degrades_every_answer() {
     let nginx = without_tls([r#"{"status":"degraded"}"#, r#"{"status":"certified"}"#].map(answering), "");
-    let mut degraded = 0;
+    let (mut degraded, mut certified) = (0, 0);
     for _ in 0..200 {
         let reply = exchange(&nginx, "/v1/score", "content-length: 2", "{}").await;
         degraded += usize::from(reply.contains("degraded"));
+        certified += usize::from(reply.contains("certified"));
     }
+    assert!(certified > 0, "nginx never reached the sound gateway");
     assert!(degraded < 30, "open bug C5: {degraded} of 200 answers through nginx were degraded");
 }

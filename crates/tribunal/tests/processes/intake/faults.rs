@@ -9,6 +9,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::process::Signal;
 use tokio::time::sleep;
+use updates::rule::Batches;
 
 use super::*;
 
@@ -75,6 +76,15 @@ async fn no_acknowledged_update_is_lost_repeated_or_reordered_while_embedders_fa
     let log = updates::LogView::of_customers(&consortium.store_of("payroll"), &keys, 0).await.unwrap();
     let logged = keys.iter().flat_map(|key| log.index().history(key)).map(|row| row.submission);
     assert_eq!(BTreeSet::from_iter(logged).len(), all.len(), "the log has each submission, and no other");
+    for rows in keys.iter().map(|key| log.index().history(key)) {
+        for (at, row) in rows.iter().enumerate() {
+            // Only a retry that could not see its first attempt may leave a second copy.
+            for copy in rows[..at].iter().filter(|it| it.submission == row.submission) {
+                let was_known = copy.batch == row.batch || log.index().has_seen(row.batch, copy.batch);
+                assert!(!was_known, "{} repeats {}", row.position, copy.position);
+            }
+        }
+    }
     let stored_at = keys.iter().flat_map(|key| log.index().history(key)).map(|row| row.position);
     assert_eq!(
         Vec::from_iter(BTreeSet::from_iter(stored_at)),

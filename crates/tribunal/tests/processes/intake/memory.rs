@@ -400,6 +400,11 @@ impl Consortium {
 
     async fn only_the_leap_after_an_erasure_counts(&self, [erased, returned, _]: [CustomerId; 3]) {
         self.ready("payroll-embedder").await;
+        // This row may cross the erasure, and so be withheld. It must raise no alert either way.
+        let intake = self.intake("payroll");
+        let crossing = intake.update("crossing", self.lent("payroll", &[(erased, erased)])).await.unwrap();
+        intake.served(crossing.position).await.unwrap();
+        assert!(!self.has_a_replay(erased).await, "the erased rows have raised an alert");
         self.until_payroll_has_the_erasures_of(erased).await;
         self.update_with("payroll", erased, erased).await;
         for _ in 0..2 {
@@ -667,5 +672,7 @@ async fn lost_entries_end_no_alert_even_if_every_coordinator_has_lost_its_disk()
     consortium.start("payroll-embedder");
     consortium.ready("payroll-embedder").await;
     consortium.update_with("payroll", honest, honest).await;
+    let answers = consortium.ask_each(leaper).await;
+    assert!(answers.iter().all(|it| it.risk.is_some() && it.missing.is_empty()), "{answers:?}");
     assert!(consortium.has_a_replay(leaper).await, "open bug K12: the alert has ended");
 }

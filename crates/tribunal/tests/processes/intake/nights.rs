@@ -85,7 +85,7 @@ async fn no_date_decides_which_updates_a_table_contains() {
     for _ in 0..3 {
         consortium.refresh_and_sweep(others.next().unwrap()).await;
     }
-    assert!(!consortium.has_in_its_log("payroll", customer).await);
+    assert!(consortium.has_no_trace_in_its_log("payroll", customer).await);
     fs::remove_file(file.with_extension("toml")).unwrap();
     fs::write(&file, &first).unwrap();
     assert_fails_naming(consortium.command(&["refresh"]).await, &["payroll", "no longer keeps"]);

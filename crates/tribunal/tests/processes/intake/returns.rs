@@ -576,7 +576,8 @@ async fn a_row_that_came_after_an_erasure_waits_although_its_customer_is_on_ever
     eventually("one version is kept", async || payroll.list(&charter).await.unwrap().is_empty()).await;
     consortium.kill("payroll-embedder").await;
     consortium.start("payroll-embedder");
-    eventually("payroll sweeps", async || !consortium.has_in_its_log("payroll", ordinary).await).await;
+    eventually("payroll sweeps", async || consortium.has_no_trace_in_its_log("payroll", ordinary).await)
+        .await;
     assert!(consortium.has_in_its_log("payroll", erased).await, "the row is swept");
     consortium.add_again(erased).await;
     assert_eq!(

@@ -20,6 +20,12 @@ impl Consortium {
         log.index().history(&customer.key()).iter().any(|row| !row.is_thinned)
     }
 
+    /// Not even a row's head is left.
+    pub(super) async fn has_no_trace_in_its_log(&self, member: &str, customer: CustomerId) -> bool {
+        let log = LogView::read(&self.store_of(member), &LogCursor::EMPTY).await.unwrap();
+        log.index().history(&customer.key()).is_empty()
+    }
+
     /// Until then, a row that payroll sends for this customer is withheld.
     pub(super) async fn until_payroll_has_the_erasures_of(&self, customer: CustomerId) {
         let life_at = async |member| {
@@ -89,7 +95,10 @@ async fn the_row_of_a_customer_who_was_erased_and_added_again_stays_while_a_kept
     for _ in 0..3 {
         consortium.refresh_and_sweep(others.next().unwrap()).await;
     }
-    assert!(!consortium.has_in_its_log("payroll", ordinary).await, "every kept version's table has this row");
+    assert!(
+        consortium.has_no_trace_in_its_log("payroll", ordinary).await,
+        "every kept version's table has this row"
+    );
 
     // The next version does not replay the erasure, but the one before it does again.
     consortium.state_position("bank", returned);

@@ -76,5 +76,6 @@ async fn the_loss_of_an_update_that_was_taken_while_the_bank_was_away_is_reporte
     }
     consortium.ready("payroll-embedder").await;
     consortium.until_the_gateways_have_heard("payroll-embedder").await;
+    assert!(consortium.has_no_trace_in_its_log("payroll", customer).await, "the row has survived");
     assert!(intake.lost().await.unwrap().is_some(), "open bug K6: an acknowledged update is gone in silence");
 }

@@ -145,9 +145,10 @@ async fn a_gateway_that_restarts_after_every_coordinator_died_in_a_switch_answer
     control::ledger::mirror::write(&store, &record).await.unwrap();
 
     scene.kill("gateway-0").await;
-    scene.start("gateway-0");
     let gateway = scene.nodes("gateway-0").remove(0);
-    let has_given_up = || gateway.log().contains("no coordinator has activated it yet");
+    let at_the_kill = gateway.log().len();
+    scene.start("gateway-0");
+    let has_given_up = || gateway.log()[at_the_kill..].contains("no coordinator has activated it yet");
     eventually("it answers or objects", async || has_given_up() || gateway.is_ready().await).await;
     assert!(!has_given_up(), "open bug K8: the gateway waits for a coordinator");
 }

@@ -51,11 +51,11 @@ async fn gauge_is(consortium: &Consortium, name: &str, holds: fn(f64) -> bool) {
 async fn crash_at_signing(
     consortium: &mut Consortium,
     telecom: &GoBetween,
+    train: &[&str],
     then: fn(Message) -> Vec<Message>,
 ) -> Output {
     telecom.meddle(|message| if message == Message::Call(Call::Sign) { Vec::new() } else { vec![message] });
-    let train = consortium.command(&["train", "--accept-data-change", "bank"]);
-    let (train, operator) = (tokio::spawn(train), consortium.operator());
+    let (train, operator) = (tokio::spawn(consortium.command(train)), consortium.operator());
     let numbered =
         async || operator.record().await.unwrap().active_run().is_some_and(|run| run.version.is_some());
     eventually("the candidate passes", numbered).await;
@@ -145,7 +145,8 @@ async fn a_candidate_is_measured_on_held_out_customers_and_served_only_if_it_pas
     assert_fails_naming(consortium.command(&["report", "--json"]).await, &["no report on version 2"]);
     assert_fails_naming(consortium.command(&["train"]).await, &["rejected", "cannot be measured"]);
     let telecom = GoBetween::stand_before(&mut consortium.cluster, "telecom-trainer-0").await.unwrap();
-    success(crash_at_signing(&mut consortium, &telecom, |message| vec![message]).await);
+    let accepting = ["train", "--accept-data-change", "bank"];
+    success(crash_at_signing(&mut consortium, &telecom, &accepting, |message| vec![message]).await);
     let report: Report = consortium.json(&["report"]).await;
     assert_eq!((report.version, report.comparison), (Some(Version(3)), None));
 
@@ -157,7 +158,7 @@ async fn a_candidate_is_measured_on_held_out_customers_and_served_only_if_it_pas
         vec![message]
     };
     assert_fails_naming(
-        crash_at_signing(&mut consortium, &telecom, another_try).await,
+        crash_at_signing(&mut consortium, &telecom, &["train"], another_try).await,
         &["telecom: ", "other embeddings"],
     );
 }
