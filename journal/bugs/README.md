@@ -5,25 +5,138 @@ what an independent attempt to break the fix found, and what the fix cost. A *ca
 
 ## What is left
 
-These leads were read from the code, or seen only in passing, and nobody has followed them:
+These faults have been seen, and have no test:
 
 - At 250 million customers, [a switch](../the-number-at-the-target.md#the-second-visit) missed 3,102 requests, and changed rows then took up to 44 s. With no fault, an embedder twice found updates missing from a busy Garage, and put them back from its journal.
-- A writer that dies together with its SeaweedFS server may leave its folder unmended, and so out of listings (S15).
+- After the ledger and the bank's store were put back under running nodes, no gateway gave a full answer for three minutes. That was seen once, and its cause is not known.
+- A writer that dies together with its SeaweedFS server may leave its folder unmended, and so out of listings (S15). One paused SeaweedFS server stalls updates for 80 to 90 s.
 - On a saturated disk, `tribunal relay` took all three live Garage servers for frozen, 31 times in four minutes. They were failing calls anyway, and nobody has compared that with no relay.
-- One paused SeaweedFS server stalls updates for 80 to 90 s.
-- A feed that leaves no gap between entries may delay a switch of version on a slow ledger.
+- An election in etcd during a switch costs answers, and a feed that leaves no gap between entries may delay a switch on a slow ledger.
 - Batches that a thief made up still need a repair after a new key, if the member took a submission meanwhile, or has over 12 streams.
-- In ten minutes at 15,000 requests a second on an overloaded machine, 4.7% got no answer. Nobody has looked for another cause than the load.
+- In ten minutes at 15,000 requests a second on an overloaded machine, 4.7% got no answer, and some refreshes have taken minutes there. Nobody has looked for another cause than the load.
+- A candidate's book and `export customers` list a customer on the roster whom the bank has withdrawn.
+- A bank's worker on a bare mount point writes there, which costs terms, and `doctor --config` passes it.
+- `a_lying_embedder_can_make_its_own_member_missing_and_nothing_else` failed in 10 of 29 runs at a load average of about 200, when a gateway did not answer within 5 s.
+
+These leads were read from the code, or seen only in passing:
+
 - A row of the bank's that is acknowledged just while a repair makes that customer's erasure again may be ended by it. The two overlap in time, so either order is allowed.
-- A customer who was erased twice within one loss, and whom `--erase` names only once, keeps the members' rows from between the two if the first erasure has come back.
+- If lost updates come back between a repair's check and its commit, and the newest file was left out, an older one may still be served (E12). A note that is lost before any journal has it still passes for a lost update (B7).
+- An alert that is raised after a run has examined, on a customer who is withdrawn before the switch, is kept only by the coordinators (E4).
+- The schedules of updates report a false loss at seed 11308, which is beyond those that CI runs.
+- Embedders seem to go on taking raw rows after their member has withdrawn its consent.
+- A backup that overlaps the end of a run puts off that run's clean-up until the next has ended (B8).
+- Raising `held_out` and then running `refresh` would report on customers who were trained on.
+- Charters and their signatures seem to be written without a sync.
+- In NDJSON, Debezium's dates as days before 1997 pass for codes, with only a warning.
 
 These have no test, or have not been tried:
 
 - The intake's 503 while a restore fills an empty store.
 - Withholding a stranger's row under a version that lacks a loss which was repaired with `--in-table`.
-- The open bugs in [the README](../../README.md#known-issues). For `check`, a head would have to say that its overlay began again, and receipts carry the head. The false loss was [seen once](../the-last-attempt-to-break-it.md), on a mock store. By reading, `Shelf::later_than` takes a newest vote that is listed and not found for a lost entry.
 - The container image and the systemd units, as installed.
 - The fence and seniority in the simulator.
+
+## Fixed in 6.0.0
+
+Testers (models) found these in 5.0.0, on real processes. Their numbers begin again, so their files begin with `6-`.
+
+- [A2](6-A2-a-replaced-row-came-back-after-an-erasure.md). A withdrawn or replaced row came back after an erasure and a return.
+- [A3](6-A3-lifting-a-threshold-ends-replays.md). A few updates towards decline ended `replay` alerts.
+- [B1](6-B1-a-backup-lacked-answered-decisions.md). A backup lacked decisions that were answered before it began.
+- [B2](6-B2-receipts-after-the-upgrade.md). The upgrade from 4.0.0 lost the receipts of updated customers.
+- [B3](6-B3-a-damaged-file-over-a-sound-one.md). `restore` put a damaged file over a sound one.
+- [B4](6-B4-an-older-snapshots-notes.md). Restoring the newest snapshot kept an older one's notes.
+- [B5](6-B5-a-backup-of-a-bare-mount-point.md). A backup of an unmounted store became the newest snapshot.
+- [B6](6-B6-receipts-after-a-restore.md). A restore of the bank's store ended the receipts of earlier decisions.
+- [B7](6-B7-a-lost-note-stopped-scoring.md). The bank's own note passed for a lost update, and all scoring stopped.
+- [B8](6-B8-a-backup-paused-a-training-for-good.md). A backup during a training could pause it for good.
+- [B9](6-B9-another-consortiums-backup.md). `restore` took another consortium's backup.
+- [C2](6-C2-a-decimal-id-went-to-another-customer.md). A `Decimal` ID updated another customer.
+- [C3](6-C3-plain-http-went-to-a-web-proxy.md). Raw rows and tokens went to a web proxy in the clear.
+- [C4](6-C4-nginx-passes-on-refused-batches.md). nginx passed on batches that a cut-off gateway refused.
+- [C5](6-C5-gateway-that-degrades-everything.md). Clients stayed on a gateway that had lost its line to one member.
+- [C6](6-C6-nginx-holds-inference-calls.md). nginx held inference calls for 15 s at a paused gateway.
+- [C7](6-C7-python-gave-up-before-a-lease-ended.md). Python's `Intake` gave up before a dead gateway's lease ended.
+- [C8](6-C8-python-took-a-withheld-row-for-served.md). Python's `update` gave a revision for a withheld row.
+- [C9](6-C9-waiting-erasure-fails-inference-call.md). One waiting erasure failed a whole inference call.
+- [C10](6-C10-plain-http-to-another-machine.md). The commands sent tokens and rows to another machine in the clear.
+- [C11](6-C11-nginx-writes-chunked-batch.md). nginx wrote a chunked batch to its disk.
+- [C12](6-C12-repeat-taken-for-empty.md). A repeated update was taken for an empty one.
+- [C13](6-C13-gateway-that-refuses-everything.md). Clients stayed on a gateway that refused everything with 429.
+- [C14](6-C14-slow-uploads-stop-erasures.md). Two slow uploads stopped erasures.
+- [C15](6-C15-streamed-submissions-deadlock.md). Streamed submissions on one connection stalled each other.
+- [C16](6-C16-busy-tokens-take-all-buffers.md). Busy tokens took all of a gateway's buffers.
+- [E1](6-E1-a-second-return-lost-members-rows.md). A customer who had once been erased lost the members' rows on coming back a second time.
+- [E2](6-E2-rollback-ends-replays-of-new-customers.md). A rollback ended the `replay` of a customer whom its version lacked.
+- [E3](6-E3-a-stale-export-discarded-updates.md). A stale export with a fresh date discarded acknowledged updates.
+- [E4](6-E4-withdrawal-by-the-bank-ends-a-replay.md). The bank's delete and insert of a customer ended a `replay`.
+- [E5](6-E5-withdrawals-took-room-uncounted.md). Withdrawing a bulk load stopped the bank's updates and erasures.
+- [E6](6-E6-a-withdrawal-kept-an-erased-id.md). The bank's `__deleted` after an erasure kept the ID for good.
+- [E7](6-E7-candidates-book-lists-the-erased.md). A candidate's book listed erased customers.
+- [E8](6-E8-refresh-forgets-who-withdrew-a-record.md). A refresh forgot who had withdrawn an added customer's record.
+- [E9](6-E9-a-damaged-mark.md). A damaged mark let an old table lose an update.
+- [E10](6-E10-a-repaired-file-from-before-the-gap.md). A repair served a row from before an erasure.
+- [E11](6-E11-a-guessed-position-in-a-repair.md). The repair advised a made-up position, and then believed it.
+- [E12](6-E12-a-gap-that-closes-during-a-repair.md). A journal that returned during a repair was outranked by older files.
+- [F1](6-F1-first-history-waives-the-gates.md). The first history waived every gate that compares.
+- [F2](6-F2-other-customers-waive-the-auc-gate.md). A history of other customers waived `max_auc_drop`.
+- [F3](6-F3-new-customers-count-as-unchanged.md). `max_changed_actions` counted new customers as unchanged.
+- [F4](6-F4-gate-invents-swaps.md). `max_changed_actions` rejected a refresh that changed nothing.
+- [F5](6-F5-new-application-field-is-not-logged.md). A new application field was not logged, so the gate blocked the change.
+- [F6](6-F6-one-failed-training-made-every-night-train.md). One rejected training made every later night train towers.
+- [F7](6-F7-one-tokens-share-is-cut.md). One token's share of changed actions was cut by three standard errors.
+- [F8](6-F8-an-approved-clearing-cleared-nothing.md). A clearing of alerts that was approved after a night cleared nothing.
+- [F9](6-F9-anchored-notice-blames-the-bank.md). An anchored notice blamed the bank, whose data had helped.
+- [F10](6-F10-members-heard-of-declines-that-did-not-name-them.md). Members heard of declines whose notices did not name them.
+- [F11](6-F11-history-gives-strangers-alerts.md). With a history, the report gave customers strangers' alerts.
+- [F12](6-F12-disclosure-counts-only-the-last-seal.md). `disclosure` counted only the last seal of each set of towers.
+- [F14](6-F14-candidates-book-lacks-a-returned-customer.md). A candidate's book lacked a customer who had returned before it was made.
+- [F16](6-F16-a-lower-limit-took-codes-back.md). Lowering `daily_limit` took back codes that had been released.
+- [F17](6-F17-audit-omits-a-rollbacks-run.md). A member's `audit` omitted a rollback's run.
+- [H1](6-H1-one-mirror-counted-as-two-disks.md). One mirror under two addresses counted as two disks.
+- [H2](6-H2-a-damaged-file-was-never-sent-again.md). A damaged file of decisions was never replaced from the nodes' copies.
+- [H3](6-H3-slow-reads-stopped-scoring.md). A store that was slow to read stopped scoring.
+- [H4](6-H4-a-hung-store-took-every-thread.md). A hung folder store took every thread.
+- [H6](6-H6-a-power-cut-at-a-new-segment.md). A loss of power at a new segment left a stream `unclosed`.
+- [K1](6-K1-a-lost-site-took-answered-decisions.md). A lost site took answered decisions while the far mirror was late or away.
+- [K2](6-K2-that-loss-could-be-silent.md). The loss of a site could be silent, and the model allowed a false gap.
+- [K3](6-K3-a-put-cut-short-is-no-loss.md). A leader that died in a put caused a false loss.
+- [K4](6-K4-a-repair-took-one-erasure-for-another.md). A repair served a row from between two lost erasures.
+- [K9](6-K9-check-after-a-loss.md). `check` faulted right answers after the bank's store was put back.
+- [K11](6-K11-two-bodies-under-one-id.md). Two bodies under one ID both applied.
+- [K15](6-K15-a-fast-clock-passed-an-erased-row.md). A fast clock brought back a row from before an erasure.
+- [K25](6-K25-restore-takes-a-run-from-the-audit.md). A restore took a signed run from a member's `audit`.
+- [K47](6-K47-a-trial-lost-its-ports.md). A trial whose nodes were all down lost its ports to another.
+- [R66](6-R66-new-secret-after-a-restore.md). After a restore and a new secret, the bank could neither train nor repair.
+- [T1](6-T1-a-dotted-id-went-to-another-customer.md). An update with a dotted ID went to another customer.
+- [T2](6-T2-bare-numbers-among-dates.md). Bare numbers among dates, and dates among numbers, were published.
+- [T3](6-T3-the-next-version-misread-an-update.md). The next version misread an acknowledged update.
+- [T4](6-T4-ndjson-guessed-a-point.md). NDJSON gave its strings a decimal point.
+- [T5](6-T5-a-point-between-commas-was-guessed.md). Between commas, `1.250` was guessed.
+- [T6](6-T6-utf8-was-garbled-past-64-kb.md). An export that had moved to UTF-8 was garbled.
+- [T7](6-T7-a-deletion-passed-for-a-row-of-nulls.md). The bank's deletion of a customer with no values was undone by the next night.
+- [T8](6-T8-a-grader-lost-the-description.md). The pipe through a grader lost the description.
+- [T9](6-T9-one-bare-zero-among-percentages.md). One bare `0` turned off the guard on percentages.
+- [T10](6-T10-a-members-own-customer-id.md). A member's own `customer_id` was taken for the consortium's.
+- [T11](6-T11-a-description-missed-parquets-strings.md). `csv.dates` did not reach Parquet's strings.
+- [T12](6-T12-deleted-rows-were-not-left-out.md). Deleted rows were not left out.
+- [T13](6-T13-a-grader-could-not-pass-on-a-feed.md). A grader could not pass on a change feed.
+- [T14](6-T14-a-file-outranked-its-folder.md). A column in a file outranked its folder.
+- [T15](6-T15-a-feature-named-default.md). A feature named `default` was dropped in silence.
+- [T16](6-T16-an-empty-submission-was-an-error.md). An empty submission was an error.
+- [T17](6-T17-a-table-was-refused-in-one-order.md). A sound table was refused in one order of its rows.
+- [T18](6-T18-a-history-in-another-unit.md). A history in another unit was published.
+- [T19](6-T19-a-renamed-column-proved-an-update.md). A stale export with a renamed column passed as containing an update.
+- [W1](6-W1-a-trainer-on-an-empty-store.md). A trainer on an empty store signed a version, and skipped the check of its data.
+- [W2](6-W2-an-unreadable-table-beside-a-standby.md). One trainer's unreadable table halted every run.
+- [W3](6-W3-workers-cut-from-each-other.md). Workers that could not reach each other stalled the run.
+- [W4](6-W4-the-limit-on-exposure-missed-columns.md). Banning a column doubled what a grade told of it.
+- [W5](6-W5-codes-for-raw-columns-after-grading.md). A member that graded still released codes for raw columns.
+- [W6](6-W6-a-worker-had-sound-shards-deleted.md). A worker that could not see the store had sound shards deleted.
+- [W7](6-W7-a-training-beyond-the-limit.md). A training beyond the yearly limit was not halted.
+- [W8](6-W8-a-crash-spent-the-last-training.md). One crash halted the last allowed training.
+- [W9](6-W9-errors-showed-the-bank-a-secret-and-a-cell.md). A member's errors showed the bank a secret and a cell.
 
 ## Updates and restores
 - [U1](U1-forked-log.md). After a store was put back, the log forked, and a repair was silently lost.
