@@ -11,3 +11,5 @@
 **Test.** `a_column_that_may_have_been_renamed_proves_no_update_but_a_deletion`.
 
 **Cost.** A table that renames a column, or adds one while dropping another, must state its position.
+
+**A regression.** A tester (a model) of the fixes to updates found that a table which only added a column halted the night, if the updates had Debezium's `__op`. That counted as a column which the table lacked, and so as the added one's former name. Debezium's usual fields are now left out of that count. They go by a list of names, since a feature too may begin with `__`, and the served model need not have the columns that an old update was read by. Any other column that only the feed has still makes such a table state its position. The test is `a_feeds_own_fields_are_no_renamed_columns`.

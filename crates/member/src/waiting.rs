@@ -5,13 +5,13 @@
 //! Those are held in memory. Everyone else's rows are among the [`strangers`](crate::strangers).
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     io::BufReader,
 };
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use charter::{Charter, Contents, CustomerKey, Life, Lives};
+use charter::{Charter, Contents, CustomerId, CustomerKey, Life, Lives};
 use cluster::{
     blocking, folders,
     store::{Store, StoreError, unless_lost},
@@ -23,7 +23,7 @@ use updates::{
     Loss,
     rule::Contains,
     tables::MembersLog,
-    version_table::{KeptRow, RosterLives, VersionTable},
+    version_table::{KeptRow, RosterLives, VersionTable, WithheldReturns},
 };
 
 use crate::archive::TableId;
@@ -54,6 +54,9 @@ pub struct Waiting {
     kept: HashMap<CustomerKey, KeptRow>,
     strangers: Option<Vec<u32>>,
     keeps_strangers: bool,
+    /// In order, so that the same table gives the same bytes.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    withheld: BTreeMap<CustomerKey, Option<CustomerId>>,
     /// Only in an earlier format: the updates that were lost when the table was read, whose customers were not kept.
     #[serde(skip_serializing)]
     lost: Vec<Loss>,
@@ -90,7 +93,7 @@ pub async fn table_with_bank(
     let columns = wire::document::<Preprocessing>(&preprocessing)?.columns().len();
     let former = formerly_contained(contents, member);
     // Earlier releases stored nothing for the bank, or for a table that contained no update.
-    let Waiting { contains, kept, strangers, keeps_strangers, lost } = match &former {
+    let Waiting { contains, kept, strangers, keeps_strangers, withheld, lost } = match &former {
         Some(contains) if is_banks || *contains == Contains::NOTHING => Waiting::default(),
         _ => Waiting::load(store, table, columns).await?,
     };
@@ -110,6 +113,7 @@ pub async fn table_with_bank(
         roster,
         lives,
         kept,
+        withheld: withheld.into_iter().collect(),
         strangers,
         keeps_strangers,
         is_banks,
@@ -149,8 +153,12 @@ impl Waiting {
             contains,
             strangers,
             keeps_strangers,
-            lost: Vec::new(),
+            ..Self::default()
         })
+    }
+
+    pub fn with(self, withheld: WithheldReturns) -> Self {
+        Self { withheld: withheld.into_iter().collect(), ..self }
     }
 
     /// One line of JSON comes first. Each customer then has a key, a life, a byte that says whether cells follow, and those.

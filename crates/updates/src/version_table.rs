@@ -2,12 +2,12 @@
 
 use std::collections::HashMap;
 
-use charter::{CustomerKey, Life, Lives, Register, Row};
+use charter::{CustomerId, CustomerKey, Life, Lives, Register, Row};
 use data::Roster;
 
 use crate::{
     WriteOff,
-    rule::{Contains, History, Hold, Logged, Value},
+    rule::{Contains, History, Hold, Logged, Value, Verdict},
 };
 
 pub struct VersionTable {
@@ -16,12 +16,17 @@ pub struct VersionTable {
     pub lives: RosterLives,
     /// What the table says of some customers who are not sealed.
     pub kept: HashMap<CustomerKey, KeptRow>,
+    pub withheld: WithheldReturns,
     /// The [`hint`]s of the table's customers who are not on the roster, in rising order. `None` stands for anyone.
     pub strangers: Option<Vec<u32>>,
     /// The store has the rows of all of those who did not stand erased. Runs before 5.0.0 kept none, and the bank has none.
     pub keeps_strangers: bool,
     pub is_banks: bool,
 }
+
+/// The returned customers for whom the rule withheld the table when the run read it. Each has their ID if the table has
+/// a row for them. The roster has no IDs, and their erasure took theirs from the log.
+pub type WithheldReturns = HashMap<CustomerKey, Option<CustomerId>>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct KeptRow {
@@ -122,7 +127,11 @@ impl VersionTable {
             Some(kept) => kept.cells.as_deref().map(Given::Kept),
             None => self.may_keep_a_row(customer).then_some(Given::Stranger),
         };
+        let is_ended =
+            || history.winner(&self.contains).is_some_and(|it| history.judge(it) == Verdict::Ended);
         match value {
+            // A table with no row gives no record, whether it is older than the ended row or newer.
+            Value::Withheld if self.withheld.get(customer) == Some(&None) && is_ended() => Given::NoRecord,
             Value::Table => self
                 .sealed_row(customer, register)
                 .map(Given::Sealed)

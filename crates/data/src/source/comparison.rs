@@ -17,6 +17,9 @@ use crate::{DataError, Preprocessing, Rows, preprocessing::Column as Fitted, row
 const EXACT_IN_F32: f64 = (1 << f32::MANTISSA_DIGITS) as f64;
 /// The hash of a null, and so of a row of nulls.
 const NULL: u64 = 0;
+/// What Debezium adds to a flattened record, each after `__` or `__source_`.
+const FEEDS_FIELDS: [&str; 11] =
+    ["op", "ts_ms", "ts_us", "ts_ns", "connector", "db", "schema", "table", "snapshot", "lsn", "txid"];
 
 pub struct Comparison {
     is_label_holder: bool,
@@ -61,8 +64,10 @@ impl Comparison {
             hashes.iter_mut().zip(found.unwrap_or_default()).for_each(|(row, cell)| *row ^= cell);
         }
         // If each has a column that the other lacks, that may be one column under two names, and the very one that changed.
-        let features = rows.names().into_iter().filter(|&name| name != WITHDRAWN && !marks_deletions(name));
-        let may_be_renamed = has.contains(&false) && features.count() > has.iter().filter(|&&it| it).count();
+        let is_feature = |name: &str| name != WITHDRAWN && !marks_deletions(name) && !is_feeds_field(name);
+        let shared = self.columns.iter().zip(&has).filter(|(column, has)| **has && is_feature(&column.name));
+        let features = rows.names().into_iter().filter(|name| is_feature(name));
+        let may_be_renamed = has.contains(&false) && features.count() > shared.count();
         let shape = self.shapes.iter().position(|known| *known == has).unwrap_or_else(|| {
             self.shapes.push(has);
             self.shapes.len() - 1
@@ -110,6 +115,12 @@ impl Comparison {
         let needs_row = |it: &&Update| it.hash != Some(NULL) || roster_differs(it, false);
         Ok(differing + self.latest.values().filter(needs_row).count())
     }
+}
+
+/// Whether it describes the change and not the customer. Any other name may be a feature's, even after `__`.
+fn is_feeds_field(column: &str) -> bool {
+    let field = column.strip_prefix("__source_").or(column.strip_prefix("__"));
+    field.is_some_and(|field| FEEDS_FIELDS.iter().any(|it| it.eq_ignore_ascii_case(field)))
 }
 
 impl Column {

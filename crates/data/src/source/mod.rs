@@ -17,6 +17,7 @@ mod hybrid;
 pub(crate) mod id_form;
 mod ids;
 mod label_copies;
+mod lookup;
 mod lowest;
 mod names;
 mod notation;

@@ -95,3 +95,14 @@ fn each_row_of_an_update_is_binned_as_it_would_be_alone() {
         assert_eq!(binner.bin_each(rows), (alone, expected.to_vec()));
     }
 }
+
+#[test]
+fn a_feeds_own_fields_are_no_renamed_columns() {
+    let update = "customer_id,debt,__op,__source_ts_ms,__table\n0,9,u,17,pay\n";
+    assert_eq!(differing("customer_id,debt,region\n0,9,north\n", update, false), 0);
+    for stale in ["customer_id,debt,region\n0,1,north\n", "customer_id,arrears\n0,1\n"] {
+        assert_eq!(differing(stale, update, false), 1, "{stale}");
+    }
+    let odd_feature = "customer_id,__debt,years,__op\n0,9,7,u\n";
+    assert_eq!(differing("customer_id,arrears,years\n0,1,7\n", odd_feature, false), 1);
+}

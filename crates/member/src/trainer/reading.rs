@@ -13,6 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 use updates::{
     rule::Contains,
     tables::{self, Found, MembersLog, Table},
+    version_table::WithheldReturns,
 };
 
 use super::{
@@ -41,6 +42,8 @@ pub struct Files {
     pub contains: Contains,
     /// A reason to doubt that.
     pub warning: Option<String>,
+    /// It also has those who have not returned, since the roster is not known yet.
+    pub withheld: WithheldReturns,
 }
 
 #[derive(Default)]
@@ -159,10 +162,16 @@ impl Home {
         let preprocessing = table.preprocessing.clone();
         let find = async move {
             let _turn = turn;
-            tables::find(&log, table, signed.as_ref()).await
+            let found = tables::find(&log, table.clone(), signed.as_ref()).await?;
+            let contains = found.contains.clone();
+            let withheld = match is_label_holder {
+                true => WithheldReturns::new(),
+                false => blocking(move || log.withheld_returns(&table.source, &contains)).await?,
+            };
+            Ok::<_, TrainerError>((found, withheld))
         };
-        let Found { contains, warning } = tokio::spawn(find).await??;
-        Ok(Files { preprocessing, current, history, sources, contains, warning })
+        let (Found { contains, warning }, withheld) = tokio::spawn(find).await??;
+        Ok(Files { preprocessing, current, history, sources, contains, warning, withheld })
     }
 
     pub async fn convert_log(&self) -> anyhow::Result<()> {

@@ -84,6 +84,7 @@ fn shipped(
         roster: Roster::for_inspection(&roster).unwrap(),
         lives: RosterLives::Listed(lives),
         kept: kept.iter().map(|it: (&Customer, &Life)| row(it)).collect(),
+        withheld: Default::default(),
         strangers: None,
         keeps_strangers: false,
         is_banks: party == BANK,

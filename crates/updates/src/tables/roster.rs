@@ -3,10 +3,14 @@
 use std::collections::{HashMap, HashSet};
 
 use charter::{CustomerKey, Life, Lives};
-use data::{DataError, Roster, SortedFile};
+use data::{DataError, Roster, SortedFile, Source};
 
 use super::MembersLog;
-use crate::{Loss, rule::Contains, version_table::KeptRow};
+use crate::{
+    Loss,
+    rule::{Contains, Hold, Value},
+    version_table::{KeptRow, WithheldReturns},
+};
 
 /// Everyone whom the bank has ever erased, as one of its tables finds them.
 #[derive(Default)]
@@ -62,6 +66,18 @@ impl MembersLog {
     /// Everyone whom the bank has erased, but for those whose return its table contains.
     pub fn standing_erased(&self, lives: &Lives) -> HashSet<CustomerKey> {
         self.view.index().register().customers().copied().filter(|it| lives.of(it).is_empty()).collect()
+    }
+
+    /// The erased customers for whom this table would be withheld, if the roster had them again.
+    pub fn withheld_returns(&self, source: &Source, table: &Contains) -> Result<WithheldReturns, DataError> {
+        let mut customers = HashSet::new();
+        self.each_history(&self.view.index(), |customer, history| {
+            if !history.life().is_empty() && matches!(history.value(table, Hold::Speaks), Value::Withheld) {
+                customers.insert(customer);
+            }
+        });
+        let mut ids = source.ids_of(&customers)?;
+        Ok(customers.into_iter().map(|customer| (customer, ids.remove(&customer))).collect())
     }
 
     /// What the file says of each customer who will not be sealed, and [needs that](crate::rule::History::needs_its_row_in).

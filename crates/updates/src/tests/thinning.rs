@@ -16,6 +16,7 @@ impl Member {
             roster: Roster::for_inspection(&CustomerList::sorted(customers)).unwrap(),
             lives: RosterLives::Listed(lives.into_iter().collect()),
             kept: Default::default(),
+            withheld: Default::default(),
             strangers: Default::default(),
             keeps_strangers: false,
             is_banks: self.is_bank,

@@ -1,6 +1,9 @@
 //! What has become of a submission: whether the gateways serve it, and which of its rows reach nobody.
 
-use std::collections::{BTreeMap, HashSet};
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+};
 
 use anyhow::{Context, Result};
 use axum::http::StatusCode;
@@ -171,6 +174,7 @@ impl Intake {
     }
 
     /// The customers whom the bank has added to the served version, and for whom this member has nothing that counts.
+    /// Also those whom the version has sealed since their return, and for whom it is missing.
     /// At the bank, those whom it has tried to add with a row that is withheld.
     pub async fn new_customers(&self) -> Result<Value, Refusal> {
         self.home.log.look().await.map_err(unavailable)?;
@@ -189,6 +193,7 @@ impl Intake {
             let withheld = blocking(move || home.withheld_winners(&table)).await;
             return Ok(json!({ "customer_ids": self.ids_of(&withheld, None).await.map_err(unavailable)? }));
         }
+        let returned = self.withheld_returns(table.clone()).await.map_err(unavailable)?;
         let told = home.told.clone().lock_owned().await;
         let doubtful = blocking(move || {
             let changes =
@@ -212,14 +217,40 @@ impl Intake {
             });
             Ok::<_, Refusal>(Vec::from_iter(lacking))
         });
-        let (doubtful, mut lacking) = (doubtful.await?, Vec::new());
+        let (doubtful, mut lacking) =
+            (doubtful.await?, Vec::from_iter(returned.iter().map(CustomerId::as_str)));
         for some in doubtful.chunks(data::SHARD_ROWS) {
             let strangers = Vec::from_iter(some.iter().filter_map(|&(_, key)| key));
             let found = sealed.newcomers.find(&strangers).await.map_err(unavailable)?;
             let is_in_table = |key| found.get(&key).is_some_and(|cells| data::has_record(cells));
-            lacking.extend(some.iter().filter(|(_, key)| !key.is_some_and(is_in_table)).map(|(id, _)| id));
+            lacking.extend(
+                some.iter().filter(|(_, key)| !key.is_some_and(is_in_table)).map(|(id, _)| id.as_str()),
+            );
         }
         Ok(json!({ "customer_ids": lacking }))
+    }
+
+    /// Each sealed customer's ID comes from the table, or else from a row that crossed their erasure.
+    async fn withheld_returns(&self, table: Arc<VersionTable>) -> Result<Vec<CustomerId>> {
+        let home = self.home.clone();
+        let (mut ids, crossed) = blocking(move || {
+            let is_missing = |index: &Index, customer: &CustomerKey| {
+                let contribution = || home.contribution(index, &table, customer, &index.history(customer));
+                table.sealed_row(customer, index.register()).is_some()
+                    && matches!(contribution(), Contribution::Withheld)
+            };
+            let named =
+                home.with_index(&table.withheld, |index, (key, id)| id.filter(|_| is_missing(index, key)));
+            let crossed = home.with_index(home.withheld_winners(&table), |index, row| {
+                (!row.is_thinned && is_missing(index, &row.customer)).then_some(row)
+            });
+            (Vec::from_iter(named), Vec::from_iter(crossed))
+        })
+        .await;
+        ids.extend(self.ids_of(&crossed, None).await?);
+        ids.sort_unstable_by(|a, b| a.as_str().cmp(b.as_str()));
+        ids.dedup();
+        Ok(ids)
     }
 }
 

@@ -676,3 +676,26 @@ async fn lost_entries_end_no_alert_even_if_every_coordinator_has_lost_its_disk()
     assert!(answers.iter().all(|it| it.risk.is_some() && it.missing.is_empty()), "{answers:?}");
     assert!(consortium.has_a_replay(leaper).await, "open bug K12: the alert has ended");
 }
+
+/// The customer's one update changes nothing, and the rollback's table contains it.
+#[tokio::test]
+#[should_panic(expected = "open bug E13")]
+async fn a_rollback_forgets_what_only_seals_raised_on_a_customer_who_was_once_updated() {
+    let consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
+    consortium.train().await;
+    let ([honest, ..], risky) = consortium.safe_and_risky().await;
+    let table = fs::read(consortium.file("payroll")).unwrap();
+    consortium.update_with("payroll", honest, honest).await;
+    consortium.state_all_updates("payroll").await;
+    success(consortium.command(&["refresh"]).await);
+    consortium.export("payroll", &[(honest, risky)]);
+    success(consortium.command(&["refresh"]).await);
+    fs::write(consortium.file("payroll"), table).unwrap();
+    success(consortium.command(&["refresh"]).await);
+    assert!(consortium.has_a_replay(honest).await);
+
+    success(consortium.command(&["rollback", "--to", "2"]).await);
+    assert!(!consortium.has_a_replay(honest).await);
+    success(consortium.command(&["refresh"]).await);
+    assert!(!consortium.has_a_replay(honest).await, "open bug E13: the stray alert is back");
+}

@@ -120,3 +120,39 @@ async fn a_fast_clock_passes_no_row_that_was_acknowledged_before_an_erasure() {
     consortium.update_with("payroll", erased, risky).await;
     assert!(consortium.lacks(erased, &[], true).await);
 }
+
+#[tokio::test]
+async fn a_table_that_states_nothing_has_its_doubtful_returns_counted_and_listed() {
+    let consortium = Consortium::for_returns().await;
+    let [safe, risky] = consortium.opposites().await;
+    let mut others = consortium.customers().into_iter().filter(|it| ![safe, risky].contains(it));
+    let [withdrawn, replaced, untouched, gone] = std::array::from_fn(|_| others.next().unwrap());
+    consortium.send_withdrawals("payroll", &[withdrawn]).await;
+    for customer in [replaced, gone] {
+        consortium.update_with("payroll", customer, risky).await;
+    }
+    consortium.export("payroll", &[(replaced, risky), (gone, risky)]);
+    consortium.export_without("payroll", &[withdrawn]);
+    success(consortium.command(&["erase", gone.as_str()]).await);
+    for customer in [withdrawn, replaced, untouched] {
+        consortium.erase_and_export_the_return(customer).await;
+    }
+    let night = async || success(consortium.command(&["refresh", "--json"]).await);
+    let listed = async || consortium.intake("payroll").new_customers().await.unwrap();
+    for _ in 0..2 {
+        let said = night().await;
+        assert_eq!(listed().await, [replaced]);
+        assert!(said.contains("missing for 1 of") && said.contains("export new-customers"), "{said}");
+        assert!(consortium.lacks(replaced, &["payroll"], true).await);
+        for customer in [withdrawn, untouched] {
+            assert!(consortium.lacks(customer, &[], true).await);
+            let has_no_record = consortium.payrolls_reasons(customer, &[]).await["no_record"] == true;
+            assert_eq!(has_no_record, customer == withdrawn);
+        }
+    }
+
+    consortium.update_with("payroll", replaced, risky).await;
+    assert_eq!(listed().await, []);
+    assert!(!night().await.contains("export new-customers"));
+    assert!(consortium.lacks(replaced, &[], true).await);
+}
