@@ -52,6 +52,9 @@ pub(crate) struct Column {
     /// Whether its table wrote three decimals although it needed fewer, so that a later `2.000` is no sign of thousands.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pads_decimals: bool,
+    /// Whether its table had a number such as `12.375`, though too few of them for the bins' edges to show it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_rare_thousandths: bool,
     /// Its one number, if it had no other.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) only: Option<f64>,
@@ -84,6 +87,7 @@ impl Column {
     pub(super) fn fit(name: &str, sample: ColumnSample, sampled_rows: usize, marks_missing: bool) -> Self {
         let (present, has_numbers) = (sample.presence().rows, sample.numbers.is_some());
         let is_plain = has_numbers && !sample.has_times();
+        let has_thousandths = sample.has_thousandths();
         let only = |numbers: &Vec<f64>| {
             numbers
                 .first()
@@ -102,6 +106,7 @@ impl Column {
             percentages: sample.are_percentages(),
             codes_among_percentages: sample.codes_among_percentages(),
             pads_decimals: sample.pads_decimals(),
+            has_rare_thousandths: false,
             only: sample.numbers.as_ref().and_then(only),
             range: has_numbers.then_some(sample.range),
             bins: match sample.numbers {
@@ -111,6 +116,7 @@ impl Column {
             },
         };
         column.pads_decimals &= column.may_have_thousands();
+        column.has_rare_thousandths = has_thousandths && column.may_have_thousands();
         // A flag that is "Y" or empty has no other way to reach the model.
         let rarer_side = present.min(sampled_rows - present);
         column.marks_missing |=
@@ -294,7 +300,7 @@ impl Column {
     }
 
     fn is_in_steps_of(&self, step: f64) -> bool {
-        self.landmarks().all(|(_, sum)| is_multiple(sum, step))
+        !self.has_rare_thousandths && self.landmarks().all(|(_, sum)| is_multiple(sum, step))
     }
 
     /// Which numbers lie so far outside the table's that they are likely to mean something else: -1 for true, a year
@@ -341,7 +347,7 @@ impl Column {
 }
 
 /// As nearly as an `f32` can tell, since a table may keep its cents in those.
-fn is_multiple(number: f64, step: f64) -> bool {
+pub(super) fn is_multiple(number: f64, step: f64) -> bool {
     let steps = number / step;
     (steps - steps.round()).abs() <= steps.abs() * f64::from(f32::EPSILON)
 }

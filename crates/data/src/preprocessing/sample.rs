@@ -6,6 +6,7 @@ use rayon::prelude::*;
 
 use super::{
     categories::{MAX_FREQUENT, Names},
+    column::is_multiple,
     spelling::{self, Category},
 };
 use crate::{
@@ -44,6 +45,8 @@ pub(crate) struct ColumnSample {
     codes_among_percentages: Vec<f64>,
     /// Whether a sampled cell is like `12.500`, or their type has three decimals.
     has_padded_decimals: bool,
+    /// Whether any cell that was read is like `12.375`, if its mark is a point.
+    has_thousandths: bool,
     /// How many are like `01.2026`.
     dotted_months: usize,
     is_typed_as_strings: bool,
@@ -161,6 +164,11 @@ impl ColumnSample {
         self.has_padded_decimals && self.notation.mark != Some(DecimalMark::Comma)
     }
 
+    /// Whether its writer has meant a cell such as `12.375` as a decimal.
+    pub(super) fn has_thousandths(&self) -> bool {
+        self.has_thousandths && self.notation.mark != Some(DecimalMark::Comma)
+    }
+
     /// Whether it has so few distinct numbers, dates aside, that they may be codes for "never".
     pub(super) fn has_few_numbers(&self) -> bool {
         self.plain_numbers.len() <= MAX_STRAYS && self.bare_numbers.len() <= MAX_STRAYS
@@ -215,6 +223,7 @@ impl ColumnSample {
         self.has_any_time = self.has_any_time || numbers.first_time().is_some();
         numbers.bare().for_each(|(_, number)| note_distinct(&mut self.bare_numbers, number));
         self.note_codes_among_percentages(cells, &numbers);
+        self.has_thousandths = self.has_thousandths || has_thousandths(cells, &numbers);
         if let Some(example) = numbers.ambiguous.first().map(|&at| cells.value(at)) {
             let is_date = { Notation::POINT }.read(example.as_bytes()) == Value::Ambiguous;
             self.undecided_examples[usize::from(is_date)] = Some(example);
@@ -289,6 +298,19 @@ impl ColumnSample {
             && !self.has_punctuation
             && (self.has_leading_zero || are_few())
     }
+}
+
+fn has_thousandths(cells: &Cells, numbers: &Numbers) -> bool {
+    let needs_three = |number: f64| {
+        (1.0..1000.0).contains(&number.abs()) && !is_multiple(number, 0.01) && is_multiple(number, 0.001)
+    };
+    let with_point = |&at: &usize| { Notation::POINT }.read(cells.value(at).as_bytes());
+    numbers.values.iter().copied().any(needs_three)
+        || numbers
+            .ambiguous
+            .iter()
+            .map(with_point)
+            .any(|it| matches!(it, Value::Number(it) if needs_three(it)))
 }
 
 fn note_distinct(distinct: &mut Vec<f64>, number: f64) {

@@ -3,7 +3,7 @@
 //! Every value is kept as it was written, and then means what it would in CSV. So no long ID passes through a float.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     fmt,
 };
 
@@ -18,7 +18,7 @@ use serde::{
 use serde_json::value::RawValue;
 
 use super::{
-    BATCH_ROWS, Cells, DecimalMark, Description, MAX_COLUMNS, Misfit, Notation, Reader,
+    BATCH_ROWS, Cells, DecimalMark, Description, MAX_COLUMNS, Misfit, Notation, Reader, Value,
     deletions::marks_deletions, notation::has_two_meanings, world::Batches,
 };
 use crate::Problem;
@@ -34,6 +34,8 @@ pub(crate) struct Feed {
     /// The columns that have a string such as `"1.250"` or `"1,250"`, each with the first such line. JSON gives its own
     /// numbers a point, but a string may be a copy of the table's cell.
     pub doubtful: BTreeMap<String, u64>,
+    /// The columns that have a string such as `"12.5"`.
+    pointed: BTreeSet<String>,
     rows: usize,
     /// What the description states.
     stated: Notation,
@@ -66,7 +68,7 @@ impl Feed {
 
     fn of<'a>(table: &Description, lines: impl Iterator<Item = &'a [u8]>) -> Result<Self, Problem> {
         let (mut columns, mut rows) = (BTreeMap::<String, Column>::new(), 0);
-        let mut doubtful = BTreeMap::new();
+        let (mut doubtful, mut pointed) = (BTreeMap::new(), BTreeSet::new());
         for line in lines {
             let row = rows as u64 + 1;
             let mut json = serde_json::Deserializer::from_slice(line);
@@ -79,6 +81,9 @@ impl Feed {
                             serde_json::from_str(quoted).map_err(|_| Problem::NotJson { row })?;
                         if !doubtful.contains_key(&name) && has_two_meanings(text.as_bytes()) {
                             doubtful.insert(name.clone(), row);
+                        }
+                        if !pointed.contains(&name) && shows_point(&text) {
+                            pointed.insert(name.clone());
                         }
                         text
                     }
@@ -101,7 +106,8 @@ impl Feed {
         }
         let finish = |(name, mut column): (_, Column)| (name, column.pad_to(rows).finish());
         let (columns, stated) = (columns.into_iter().map(finish).collect(), table.csv.notation());
-        Self { columns, partial: BTreeMap::new(), doubtful, rows, stated }.without_partial_columns(table)
+        Self { columns, partial: BTreeMap::new(), doubtful, pointed, rows, stated }
+            .without_partial_columns(table)
     }
 
     fn without_partial_columns(mut self, table: &Description) -> Result<Self, Problem> {
@@ -128,10 +134,11 @@ impl Feed {
     }
 
     pub(super) fn reader(&self, columns: Vec<usize>) -> impl Reader {
-        let notation = |name| Notation {
-            order: self.stated.order,
-            is_presumed: self.doubtful.contains_key(name) && self.stated.mark != Some(DecimalMark::Point),
-            ..Notation::POINT
+        let notation = |name: &String| {
+            let is_presumed =
+                self.doubtful.contains_key(name) && self.stated.mark != Some(DecimalMark::Point);
+            let cannot_be_shown = is_presumed && !self.pointed.contains(name);
+            Notation { order: self.stated.order, is_presumed, cannot_be_shown, ..Notation::POINT }
         };
         let all = Vec::from_iter(self.columns.iter().map(|(name, cells)| (cells, notation(name))));
         Batches((0..self.rows).step_by(BATCH_ROWS).map(move |start| {
@@ -141,6 +148,12 @@ impl Feed {
             columns.iter().map(|at| Cells::Text(cells(at), all[*at].1)).collect()
         }))
     }
+}
+
+fn shows_point(text: &str) -> bool {
+    text.contains('.')
+        && !has_two_meanings(text.as_bytes())
+        && matches!({ Notation::POINT }.read(text.as_bytes()), Value::Number(_))
 }
 
 /// Reads an object as a list. A map would hide a name that comes twice.

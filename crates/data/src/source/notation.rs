@@ -45,6 +45,9 @@ pub(crate) struct Notation {
     /// Whether the mark is a point only because that is usual in such a file. See [`super::Points`].
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_presumed: bool,
+    /// Whether the only cells that could show a presumed point are JSON's numbers, which say nothing of its strings.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub cannot_be_shown: bool,
     /// In a stored update, whether the column was acknowledged as one of dates.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_of_dates: bool,
@@ -76,6 +79,7 @@ impl Notation {
         order: None,
         delimiter: None,
         is_presumed: false,
+        cannot_be_shown: false,
         is_of_dates: false,
     };
     pub const PRESUMED_POINT: Self = Self { is_presumed: true, ..Self::POINT };

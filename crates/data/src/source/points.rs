@@ -41,6 +41,9 @@ impl Points {
             let (cell, row) = (text.value(at), Some(first_row + at as u64));
             let (has_point, is_doubtful) = (cell.contains(&b'.'), has_two_meanings(cell));
             if has_point && !is_doubtful {
+                if cells.notation().cannot_be_shown {
+                    continue;
+                }
                 self.is_shown = true;
                 return;
             }

@@ -33,7 +33,15 @@ impl Source {
     pub fn kept_shape(&self) -> Shape {
         let table = self.description.clone();
         let table = if self.has_other_customer_id() { table.beside_other_customer_id() } else { table };
-        Shape { csv: table.dialect(), id: table.id, id_form: table.id_form, ignore: table.ignore }
+        let mut csv = table.dialect();
+        // A stated mark goes with the table's delimiter, and must not be put on plain rows.
+        if csv.decimal.is_some()
+            && let Ok(Format::Csv(layout)) = self.part(0).map(|part| part.format)
+            && layout.delimiter != b','
+        {
+            csv.delimiter = Some(layout.delimiter.into());
+        }
+        Shape { csv, id: table.id, id_form: table.id_form, ignore: table.ignore }
     }
 
     /// Whether the table has a `customer_id` that is not the column of its IDs, and so must never be taken for that.
@@ -67,7 +75,10 @@ impl Shape {
                 }
                 table.open_rows(path, rows?)
             }
-            _ => Source::open(table, storage, None),
+            _ => {
+                let open = |like| Source::open(like, storage.clone(), None);
+                open(table.clone()).or_else(|error| table.open_plain(table.csv, open).ok_or(error))
+            }
         };
         source.map(Some)
     }
@@ -101,16 +112,19 @@ impl Description {
                 Problem::Foreign(what, "write its numbers with no `.`, or send it as Parquet").at(name)
             );
         }
-        described.or_else(|error| {
-            let plain = Self { csv: Dialect { delimiter: None, decimal: None, ..csv }, ..self.clone() };
-            // Rows that were meant to have the table's ID may have a `customer_id` that is something else.
-            let is_plain = |rows: &Source| {
-                let mut others = rows.columns.values().filter(|it| *it != ID_COLUMN);
-                !self.ignores(ID_COLUMN) && !others.any(|it| it.trim().eq_ignore_ascii_case(self.id()))
-            };
-            let by_default_id = || open(Self { id: None, ..plain.clone() }).ok().filter(is_plain);
-            open(plain.clone()).ok().or_else(by_default_id).ok_or(error)
-        })
+        described.or_else(|error| self.open_plain(csv, open).ok_or(error))
+    }
+
+    /// Opens rows that are not shaped like this table, if they are plain.
+    fn open_plain(&self, csv: Dialect, open: impl Fn(Self) -> Result<Source, DataError>) -> Option<Source> {
+        let plain = Self { csv: Dialect { delimiter: None, decimal: None, ..csv }, ..self.clone() };
+        // Rows that were meant to have the table's ID may have a `customer_id` that is something else.
+        let is_plain = |rows: &Source| {
+            let mut others = rows.columns.values().filter(|it| *it != ID_COLUMN);
+            !self.ignores(ID_COLUMN) && !others.any(|it| it.trim().eq_ignore_ascii_case(self.id()))
+        };
+        let by_default_id = || open(Self { id: None, ..plain.clone() }).ok().filter(is_plain);
+        open(plain.clone()).ok().or_else(by_default_id)
     }
 
     /// The same, for a table that is known to have [another `customer_id`](Source::has_other_customer_id).

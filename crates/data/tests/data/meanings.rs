@@ -377,3 +377,68 @@ fn deleted_rows_are_left_out_of_a_table() {
     // In an update, nothing says which of the two came last.
     assert_refused(update(&clean, csv(&[(7, "", true), (7, "prepaid", false)])), &["row 2", "duplicate"]);
 }
+
+#[test]
+fn a_few_amounts_with_three_decimals_let_a_table_in_cents_take_its_own_rows() {
+    // Most of the long table's rows are not sampled, and no edge of a bin lies beside these.
+    for rows in [6000, 200_000] {
+        let pro_rata = ["151.667", "433.125", "12.375"];
+        let cents = |id: u64| format!("{:.2}", (id * 7919 % 90_000) as f64 / 100.0);
+        let cell = |id: u64| pro_rata.get(id as usize).map_or_else(|| cents(id), ToString::to_string);
+        let table = Export::csv(text(',', rows, cell));
+        let bins = table.fit().unwrap();
+        // The edges alone do not show it.
+        let json = serde_json::to_string(&bins).unwrap().replace(",\"has_rare_thousandths\":true", "");
+        let unnoted: Preprocessing = serde_json::from_str(&json).unwrap();
+        for cell in pro_rata {
+            let read = update_under(&table, bins.clone(), format!("customer_id,x\n7,{cell}\n8,950")).unwrap();
+            assert_eq!(read.0, [cell.parse().unwrap(), 950.0].map(|it| bins.bin_numbers(&[it])[0]));
+            assert_refused(
+                update_under(&table, unnoted.clone(), format!("customer_id,x\n7,{cell}")),
+                &["row 1"],
+            );
+        }
+        // Its owner writes thousands with a point.
+        let german = Export::csv(text(';', rows, |id| cell(id).replace('.', ",")));
+        assert_refused(update(&german, "customer_id,x\n7,1.253"), &["`x`, row 1"]);
+    }
+}
+
+#[test]
+fn a_number_in_ndjson_does_not_show_the_mark_of_a_string() {
+    let plain = table(|id| (30 * id).to_string());
+    let feed = |first: &str| {
+        format!("{{\"customer_id\": 7, \"x\": {first}}}\n{{\"customer_id\": 8, \"x\": \"8.000\"}}")
+    };
+    for number in ["950", "950.0", "12.5"] {
+        assert_refused(update(&plain, feed(number)), &["`x`, row 2"]);
+    }
+    let expected = [12.5, 8.0].map(|it| plain.fit().unwrap().bin_numbers(&[it])[0]);
+    assert_eq!(update(&plain, feed("\"12.5\"")).unwrap().0, expected);
+}
+
+#[test]
+fn a_kept_shape_takes_plain_rows_as_a_file_or_a_folder() {
+    let rows = text(';', ROWS, |id| format!("{id},5"));
+    let party = rows.replace("customer_id", "party");
+    for table in [described("csv.decimal = ','", &rows), described("csv.decimal = ','\nid = 'party'", party)]
+    {
+        let (shape, bins) = (table.source().unwrap().kept_shape(), table.fit().unwrap());
+        let typed = parquet_bytes(vec![ids([7]), column("x", Float64Array::from(vec![12.5]))], 64);
+        for (name, contents) in [
+            ("0.csv", &b"customer_id,x\n7,12.5\n"[..]),
+            ("0.tsv", b"customer_id\tx\n7\t12.5\n"),
+            ("0.parquet", &typed),
+        ] {
+            let folder = Export::of(name, contents);
+            for path in [folder.0.path().join(name), folder.0.path().into()] {
+                let source = shape.open(&path).unwrap().unwrap();
+                let binner = RowBinner::new(bins.clone());
+                let rows = source.whole_rows(false, &binner, 10).unwrap();
+                assert_eq!(binner.bin(&rows[0]), bins.bin_numbers(&[12.5]), "{path:?}");
+            }
+        }
+        let own = shape.open(&table.0.path().join("bank.csv")).unwrap().unwrap();
+        assert!(Preprocessing::fit(&own, true).unwrap() == bins);
+    }
+}
