@@ -1,20 +1,37 @@
 //! Checking the log's objects for a backup, which cannot tell from their names whether they are whole.
 
 use bytes::Bytes;
+use serde::de::IgnoredAny;
 
 use crate::{
-    pack::Pack,
-    shelf::{LOG, PACKS},
+    pack::{Pack, decode},
+    shelf::{DEAD, INDEX, LOG, MISSED, PACKS, WAITS},
 };
 
-/// `None` unless the name is that of a batch or a pack.
+/// `None` unless the name is that of a batch or a pack, or the object is one of the log's notes and is damaged.
 pub fn is_intact(name: &str, bytes: &Bytes) -> Option<bool> {
     let (folder, leaf) = name.rsplit_once('/')?;
+    let is_note = [INDEX, WAITS].contains(&name)
+        || [DEAD, MISSED].iter().any(|it| folder.starts_with(it))
+        || folder == LOG && leaf.contains("-summary-");
+    if is_note {
+        // Most are rewritten, so a whole one may still be too old to stay.
+        return decode::<IgnoredAny>(bytes).is_err().then_some(false);
+    }
     // Release 4 kept another format in these folders, under names of other shapes.
     let is_ours = match (folder, &Vec::from_iter(leaf.split('-'))[..]) {
-        (LOG, [_, stream, _]) => *stream != "summary",
+        (LOG, [_, _, _]) => true,
         (PACKS, [_, digest]) => digest.parse::<charter::Digest>().is_ok(),
         _ => false,
     };
     is_ours.then(|| Pack::from_bytes(bytes).is_ok())
+}
+
+#[test]
+fn a_note_is_damaged_unless_its_frame_is_whole() {
+    let whole = crate::pack::encode(&crate::BatchSet::default());
+    for name in [INDEX, WAITS, "updates/dead/1/a", "updates/missed/a/b", "updates/log/1-summary-a"] {
+        assert_eq!(is_intact(name, &whole), None, "{name}");
+        assert!((0..whole.len()).all(|end| is_intact(name, &whole.slice(..end)) == Some(false)), "{name}");
+    }
 }

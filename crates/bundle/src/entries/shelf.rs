@@ -312,19 +312,13 @@ impl Shelf {
     /// The entries in a pack, or none if it is lost or damaged.
     pub(super) async fn pack(&self, span: &Span) -> Result<Vec<Stored>, StoreError> {
         let bytes = self.0.get(&pack_name(span)).await?.unwrap_or_default();
-        let parse = || wire::Pack::decode(bytes).ok()?.entries.into_iter().map(Stored::parse).collect();
-        let entries: Vec<Stored> = blocking::<Option<_>>(parse).await.unwrap_or_default();
-        let is_whole = entries.iter().map(|entry| entry.head.revision.0).eq(span.clone());
-        Ok(if is_whole { entries } else { Vec::new() })
+        let span = span.clone();
+        Ok(blocking(|| parse_pack(bytes, span)).await.unwrap_or_default())
     }
 
     /// Oldest first. They overlap if two coordinators have packed at once.
     pub(super) async fn packs(&self) -> Result<Vec<Span>, StoreError> {
-        let span = |name: &String| {
-            let (first, last) = name.rsplit('/').next()?.split_once('-')?;
-            Some(first.parse().ok()?..=last.parse().ok()?)
-        };
-        Ok(self.0.list(PACKS).await?.iter().filter_map(span).collect())
+        Ok(self.0.list(PACKS).await?.iter().filter_map(|name| span_of(name)).collect())
     }
 
     /// Packs the older loose entries, and deletes those that no kept version needs. `head` may be out of date.
@@ -374,10 +368,36 @@ impl Shelf {
     }
 }
 
+/// Whether this is an entry or a pack that no node could read. One that can be read may still have a wrong byte.
+pub fn is_unreadable(name: &str, bytes: &Bytes) -> bool {
+    match name.rsplit_once('/') {
+        Some((LOOSE, leaf)) => {
+            let number = leaf.split('.').next().and_then(|it| it.parse().ok());
+            number.is_some_and(|number| parse_loose(bytes.clone(), number).is_none())
+        }
+        Some((PACKS, _)) => span_of(name).is_some_and(|span| parse_pack(bytes.clone(), span).is_none()),
+        _ => false,
+    }
+}
+
 async fn parse(bytes: Option<Bytes>, number: u64) -> Option<Stored> {
     let bytes = bytes?;
-    let entry = blocking(|| Stored::parse(wire::StoredEntry::decode(bytes).ok()?)).await;
-    entry.filter(|entry| entry.head.revision.0 == number)
+    blocking(move || parse_loose(bytes, number)).await
+}
+
+fn parse_loose(bytes: Bytes, number: u64) -> Option<Stored> {
+    Stored::parse(wire::StoredEntry::decode(bytes).ok()?).filter(|entry| entry.head.revision.0 == number)
+}
+
+fn parse_pack(bytes: Bytes, span: Span) -> Option<Vec<Stored>> {
+    let entries = wire::Pack::decode(bytes).ok()?.entries.into_iter().map(Stored::parse);
+    let entries: Vec<_> = entries.collect::<Option<_>>()?;
+    entries.iter().map(|entry| entry.head.revision.0).eq(span).then_some(entries)
+}
+
+fn span_of(name: &str) -> Option<Span> {
+    let (first, last) = name.rsplit('/').next()?.split_once('-')?;
+    Some(first.parse().ok()?..=last.parse().ok()?)
 }
 
 fn pack_name(span: &Span) -> String {

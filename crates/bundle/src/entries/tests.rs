@@ -52,6 +52,20 @@ async fn read(reader: &mut Reader, head: &Head) -> Result<Vec<u64>, ReadError> {
 }
 
 #[tokio::test]
+async fn a_pack_or_an_entry_that_is_cut_short_is_told_from_a_whole_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(&StoreConfig::folder(folder.path())).unwrap();
+    let (shelf, mut head) = (Shelf(store.clone()), Head::default());
+    extend(&shelf, &mut head, 300, &[(1, 1)]).await;
+    shelf.tidy(&head).await.unwrap();
+    for name in store.list("overlay").await.unwrap() {
+        let bytes = store.get(&name).await.unwrap().unwrap();
+        assert!(!is_unreadable(&name, &bytes), "{name}");
+        assert_eq!(is_unreadable(&name, &bytes.slice(..bytes.len() / 2)), !bytes.is_empty(), "{name}");
+    }
+}
+
+#[tokio::test]
 async fn packing_changes_nothing_that_is_read_and_entries_go_with_their_version() {
     let folder = tempfile::tempdir().unwrap();
     let store = Store::open(&StoreConfig::folder(folder.path())).unwrap();

@@ -290,6 +290,20 @@ async fn an_unchecked_snapshot_of_damage_gives_way_to_the_store_and_to_an_earlie
 }
 
 #[tokio::test]
+async fn of_two_unchecked_copies_of_what_is_written_once_the_later_does_not_replace_the_earlier() {
+    for name in ["overlay/packs/1-256", "handed-peaks/1.a-64", "updates/log/7", "updates/packs/1-7-9"] {
+        let [dir, out] = [(); 2].map(|()| TempDir::new().unwrap());
+        add_unchecked_snapshot(out.path(), 1, &[(name, "sound")]);
+        add_unchecked_snapshot(out.path(), 2, &[(name, "sou")]);
+        let store = folder(dir.path());
+        for snapshot in [1, 2] {
+            restore(&store, out.path(), Some(snapshot)).await.unwrap();
+            assert_eq!(store.get(name).await.unwrap().unwrap(), "sound", "{name}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_later_snapshot_replaces_the_notes_that_an_earlier_one_has_just_restored() {
     let [dir, out, lost] = [(); 3].map(|()| TempDir::new().unwrap());
     let (store, lost) = (folder(dir.path()), folder(lost.path()));

@@ -80,7 +80,7 @@ impl Backup {
         let backup = backup::Backup::begin(&store, self.of.owner(&charter), &folder).await?;
         let bar = progress_bar().with_message("copying");
         bar.set_length(backup.bytes());
-        let copied = backup.checking(updates::is_intact).finish(move |bytes| bar.inc(bytes)).await?;
+        let copied = backup.checking(OWN_CHECK).finish(move |bytes| bar.inc(bytes)).await?;
         if let Some(gaps) = gaps {
             gaps.accept_gaps().await?;
         }
@@ -95,10 +95,15 @@ impl Restore {
         let restore = backup::Restore::begin(&store, self.to.owner(&charter), &folder, self.snapshot).await?;
         let bar = progress_bar().with_message("copying");
         bar.set_length(restore.bytes());
-        let copied = restore.checking(updates::is_intact).finish(move |bytes| bar.inc(bytes)).await?;
+        let copied = restore.checking(OWN_CHECK).finish(move |bytes| bar.inc(bytes)).await?;
         self.to.print("Restored", &copied)
     }
 }
+
+/// The formats that the store itself does not know.
+const OWN_CHECK: backup::OwnCheck = |name, bytes| {
+    updates::is_intact(name, bytes).or_else(|| bundle::entries::is_unreadable(name, bytes).then_some(false))
+};
 
 impl MembersStore {
     /// Opens it as the member's nodes do, which moves to the folder of their configuration.

@@ -146,6 +146,22 @@ async fn a_damaged_batch_or_shard_is_not_backed_up_as_sound_nor_restored_over_a_
 }
 
 #[tokio::test]
+async fn a_backup_reports_damaged_entries_and_a_damaged_index_of_updates() {
+    let mut it = Consortium::without_standbys().await;
+    it.train().await;
+    it.cluster.down().unwrap();
+    for name in ["overlay/packs/000000000001-000000000002", "overlay/entries/000000000900", "updates/index"] {
+        let (out, file) = (tempfile::tempdir().unwrap(), it.cluster.store("bank").join(name));
+        fs::create_dir_all(file.parent().unwrap()).unwrap();
+        fs::write(&file, "").unwrap();
+        let back_up = || it.command(&["backup", "--member", "bank", "--out", text(out.path())]);
+        assert_fails_naming(back_up().await, &["damaged", name]);
+        fs::remove_file(file).unwrap();
+        success(back_up().await);
+    }
+}
+
+#[tokio::test]
 async fn nothing_that_a_former_release_stored_is_taken_for_damage() {
     for release in ["1.0.0", "4.0.0", "5.0.0"] {
         let folder = tempfile::tempdir().unwrap();
@@ -168,6 +184,10 @@ async fn nothing_that_a_former_release_stored_is_taken_for_damage() {
                     .unwrap();
             restore.checking(updates::is_intact).finish(|_| ()).await.unwrap();
             assert_eq!(restored.list("").await.unwrap(), store.list("").await.unwrap());
+            for name in store.list("overlay").await.unwrap() {
+                let bytes = store.get(&name).await.unwrap().unwrap();
+                assert!(!bundle::entries::is_unreadable(&name, &bytes), "{release}: {name}");
+            }
         }
     }
 }

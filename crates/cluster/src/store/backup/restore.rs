@@ -129,7 +129,7 @@ impl Restore {
         let mut best = copy(saved.digest).await?;
         if best.as_ref().is_some_and(|it| it.0 == Soundness::Damaged) {
             for digest in former() {
-                best = copy(digest).await?.filter(|it| it.0 == Soundness::Proven).or(best);
+                best = copy(digest).await?.filter(|it| it.0 > Soundness::Damaged).or(best);
             }
         }
         let stays = held.is_some_and(|(held, its)| {

@@ -15,7 +15,7 @@ use crate::{
     store::{Store, unless_lost},
 };
 
-/// Whether an object passes the checks of its own format, or `None` if it is not of that format.
+/// Whether an object's own format proves it to be sound or damaged, or `None` if that proves neither.
 pub type OwnCheck = fn(&str, &Bytes) -> Option<bool>;
 
 /// From worst to best.
@@ -141,7 +141,13 @@ fn is_named_by_digest(name: &str) -> bool {
     is_of_the_kind && leaf.split(['-', '.']).any(|word| word.parse::<Digest>().is_ok())
 }
 
-/// Objects that nothing here can check, and that no node rewrites.
+/// Objects that nothing here may be able to prove sound, and that no node rewrites.
 pub fn is_written_once(name: &str) -> bool {
-    matches!(parts(name)[..], ["overlay", "entries", _] | ["sealed", _, "strangers", _])
+    matches!(
+        parts(name)[..],
+        ["overlay", "entries" | "packs", _]
+            | ["updates", "log" | "packs", _]
+            | ["sealed", _, "strangers" | "table", _]
+            | ["handed-peaks", _]
+    )
 }
