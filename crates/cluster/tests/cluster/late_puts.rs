@@ -226,7 +226,8 @@ async fn a_batch_that_lands_after_its_writer_has_given_up_overwrites_none_and_is
         let id = Digest::of(customer.as_bytes());
         [Submission::of_erasures(id, id, vec![CustomerKey::of(customer)], sign)]
     });
-    *server.stall_after.lock() = Some(0);
+    // The first put claims the submission's ID, and the second is the batch.
+    *server.stall_after.lock() = Some(1);
     tokio::select! {
         _ = log.append(&first) => unreachable!(),
         () = server.stalled.notified() => {}
