@@ -1,8 +1,11 @@
 //! Telling S3's replies from a page that a proxy sends in their place, with the status 200.
 //!
-//! The S3 client would take such a page for an empty listing, for an object's bytes, or for a deletion.
+//! The S3 client would take such a page for an empty listing, for an object's bytes, or for a put or a deletion.
 
-use http::{Method, StatusCode, header::CONTENT_TYPE};
+use http::{
+    Method, StatusCode,
+    header::{AUTHORIZATION, CONTENT_TYPE},
+};
 use object_store::{
     Attribute, ClientOptions, GetResult,
     client::{
@@ -42,21 +45,30 @@ struct Checked(HttpClient);
 impl HttpService for Checked {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_listing = request.uri().query().is_some_and(|it| it.split('&').any(|it| it == "list-type=2"));
-        let is_deletion = request.method() == Method::DELETE;
+        let method = request.method().clone();
+        // The client also gets its credentials through this, with a put that is not S3's.
+        let is_signed = request.headers().contains_key(AUTHORIZATION);
         let (head, mut body) = self.0.execute(request).await?.into_parts();
-        let mut is_sound = true;
-        if head.status == StatusCode::OK && is_listing {
-            let bytes = body.bytes().await?;
-            is_sound = String::from_utf8_lossy(&bytes).contains("ListBucket");
-            body = bytes.into();
-        } else if head.status == StatusCode::OK && is_deletion {
-            is_sound = !head.headers.get(CONTENT_TYPE).is_some_and(|it| is_html(it.as_bytes()));
-        }
-        match is_sound {
-            true => Ok(HttpResponse::from_parts(head, body)),
-            false => {
-                Err(HttpError::new(HttpErrorKind::Decode, NotS3(if is_listing { "list" } else { "delete" })))
+        let false_reply = match method {
+            _ if head.status != StatusCode::OK => None,
+            _ if is_listing => {
+                let bytes = body.bytes().await?;
+                body = bytes.clone().into();
+                (!String::from_utf8_lossy(&bytes).contains("ListBucket")).then_some("list")
             }
+            Method::PUT if is_signed => {
+                let bytes = body.bytes().await?;
+                body = bytes.clone().into();
+                (!bytes.trim_ascii().is_empty()).then_some("put")
+            }
+            Method::DELETE => {
+                head.headers.get(CONTENT_TYPE).is_some_and(|it| is_html(it.as_bytes())).then_some("delete")
+            }
+            _ => None,
+        };
+        match false_reply {
+            None => Ok(HttpResponse::from_parts(head, body)),
+            Some(verb) => Err(HttpError::new(HttpErrorKind::Decode, NotS3(verb))),
         }
     }
 }

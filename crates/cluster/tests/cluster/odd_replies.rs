@@ -227,3 +227,23 @@ async fn a_server_that_is_far_slower_is_passed_over_unless_it_alone_has_an_answe
     }
     assert_eq!(store.get("rare").await.unwrap().unwrap(), "slow");
 }
+
+#[tokio::test]
+async fn a_page_with_the_status_200_and_a_tag_is_no_put() {
+    let dir = with_a_key();
+    let put = async |server: SocketAddr| {
+        let config = StoreConfig {
+            url: "s3://bucket".into(),
+            endpoints: vec![format!("http://{server}")],
+            credentials: Some(dir.path().join("key.toml")),
+            ..StoreConfig::default()
+        };
+        Store::open_each_server(&config).unwrap()[0].put("a", "bytes".into()).await
+    };
+    fn reply(uri: &Uri, to_a_put: &str) -> (StatusCode, String) {
+        (StatusCode::OK, uri.query().map_or(to_a_put, |_| "<ListBucketResult></ListBucketResult>").into())
+    }
+    put(serve(|uri| reply(uri, ""))).await.unwrap();
+    let error = put(serve(|uri| reply(uri, "Back soon"))).await.unwrap_err();
+    assert!(error.to_string().contains("a proxy's page"), "{error}");
+}
