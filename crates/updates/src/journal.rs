@@ -6,7 +6,11 @@
 //!
 //! A file's age is the time for which its embedder has run since, by a clock that is never set.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::Result;
 use bytes::{Buf, BufMut, Bytes};
@@ -34,6 +38,8 @@ pub(crate) struct Journal {
     /// For how long this disk's embedder had run before this process.
     earlier_uptime: Duration,
     files: BTreeMap<u64, JournalFile>,
+    /// The other files on the disk, once it has been listed. Only a file that has been read may be deleted.
+    unread: Option<BTreeSet<u64>>,
     last_file: u64,
     /// If the last file may be added to: when it was begun, and when it got its last [`Note`].
     filling: Option<(Duration, Duration)>,
@@ -65,17 +71,16 @@ struct Note {
 }
 
 impl Journal {
-    /// A journal that cannot be read counts as empty, like a new disk.
+    /// What cannot be read yet is left alone, and [`Self::tend`] tries it again.
     pub async fn open(disk: Arc<dyn Disk>, clock: Arc<dyn Clock>, kept_for: Duration) -> Self {
-        let mut numbers = disk.files().await.unwrap_or_default();
-        numbers.sort_unstable();
         let mut journal = Self {
             disk,
             clock,
             kept_for,
             earlier_uptime: Duration::ZERO,
             files: BTreeMap::new(),
-            last_file: numbers.last().copied().unwrap_or(0),
+            unread: None,
+            last_file: 0,
             filling: None,
             named: LogCursor::EMPTY,
             missed: BTreeMap::new(),
@@ -83,26 +88,45 @@ impl Journal {
             batches: BatchSet::default(),
             is_failing: false,
         };
-        for number in numbers {
-            let mut file = JournalFile::default();
-            for record in journal.records(number).await {
-                file.bytes += record.len();
-                if let Ok((label, _)) = Layout::read(&record).and_then(|layout| layout.label(&record)) {
-                    file.batches.add(&label.batches);
-                    file.filled = journal.earlier_uptime;
-                } else if let Ok(Note { uptime, named, expired, missed }) = decode(&record) {
-                    journal.earlier_uptime = journal.earlier_uptime.max(uptime);
-                    journal.named = journal.named.union(&named);
-                    journal.expired.add(&expired);
-                    journal.missed.extend(missed);
-                }
-            }
-            journal.files.insert(number, file);
-        }
-        journal.recount();
+        journal.read_unread().await.ok();
         // So that the first submission is refused before it is stored, if the disk takes nothing.
         journal.append(Vec::new()).await.ok();
         journal
+    }
+
+    /// Fails only if the files cannot be listed.
+    async fn read_unread(&mut self) -> Result<()> {
+        let mut unread = match &self.unread {
+            Some(unread) => unread.clone(),
+            None => self.disk.files().await?.into_iter().collect(),
+        };
+        // A file that is read late may have this process's own notes.
+        let run_for = if self.unread.is_some() { self.clock.uptime() } else { Duration::ZERO };
+        for number in unread.clone() {
+            self.last_file = self.last_file.max(number);
+            let Some(records) = self.records(number).await else { continue };
+            let mut file = JournalFile::default();
+            for record in records {
+                file.bytes += record.len();
+                if let Ok((label, _)) = Layout::read(&record).and_then(|layout| layout.label(&record)) {
+                    file.batches.add(&label.batches);
+                    file.filled = self.earlier_uptime + run_for;
+                } else if let Ok(Note { uptime, named, expired, missed }) = decode(&record) {
+                    self.earlier_uptime = self.earlier_uptime.max(uptime.saturating_sub(run_for));
+                    self.named = self.named.union(&named);
+                    self.expired.add(&expired);
+                    for (key, batches) in missed {
+                        let known = self.missed.entry(key).or_default();
+                        *known = known.union(&batches);
+                    }
+                }
+            }
+            self.files.insert(number, file);
+            unread.remove(&number);
+        }
+        self.unread = Some(unread);
+        self.recount();
+        Ok(())
     }
 
     pub fn batches(&self) -> &BatchSet {
@@ -130,6 +154,19 @@ impl Journal {
 
     /// When this returns, the objects are durable. With none, it writes a [`Note`].
     pub async fn append(&mut self, objects: Vec<Arc<Encoded>>) -> Result<()> {
+        let written = self.write(objects).await;
+        let was_failing = std::mem::replace(&mut self.is_failing, written.is_err());
+        if let (Err(error), false) = (&written, was_failing) {
+            tracing::warn!("cannot copy the log of updates to the journal: {error:#}");
+        }
+        written
+    }
+
+    async fn write(&mut self, objects: Vec<Arc<Encoded>>) -> Result<()> {
+        // No number is known to be free until the files have been listed.
+        if self.unread.is_none() {
+            self.read_unread().await?;
+        }
         let now = self.uptime();
         let has_room = self.files.get(&self.last_file).is_some_and(|file| file.bytes < FILE_BYTES);
         let is_young = |&(begun, _): &(Duration, _)| now < begun + FILE_AGE.min(self.kept_for);
@@ -151,15 +188,11 @@ impl Journal {
 
         let length = bytes.len();
         if let Err(error) = self.disk.append(self.last_file, bytes).await {
-            if !std::mem::replace(&mut self.is_failing, true) {
-                tracing::warn!("cannot copy the log of updates to the journal: {error:#}");
-            }
             if filling.is_none() {
                 self.disk.delete(self.last_file).await.ok();
             }
             return Err(error);
         }
-        self.is_failing = false;
         self.filling = Some((filling.map_or(now, |(begun, _)| begun), noted.unwrap_or(now)));
         let file = self.files.entry(self.last_file).or_default();
         file.bytes += length;
@@ -176,10 +209,16 @@ impl Journal {
     pub async fn read_some(&mut self, wanted: &BatchSet) -> Option<Vec<Arc<Encoded>>> {
         let (&number, _) = self.files.iter().find(|(_, file)| file.batches.overlaps(wanted))?;
         let mut objects = Vec::new();
-        for record in self.records(number).await {
-            objects.extend(Encoded::read(record).await);
+        if let Some(records) = self.records(number).await {
+            for record in records {
+                objects.extend(Encoded::read(record).await);
+            }
+            self.files.get_mut(&number)?.batches = objects.iter().map(|it| &it.pack.label.batches).collect();
+        } else {
+            self.files.remove(&number);
+            self.unread.get_or_insert_default().insert(number);
+            self.filling = None;
         }
-        self.files.get_mut(&number)?.batches = objects.iter().map(|it| &it.pack.label.batches).collect();
         self.recount();
         let mut found = Vec::new();
         for object in objects.into_iter().filter(|it| wanted.overlaps(&it.pack.label.batches)) {
@@ -190,6 +229,7 @@ impl Journal {
 
     /// Deletes the files that are too old or too many, and finds out whether a disk that failed works again.
     pub async fn tend(&mut self) -> Result<()> {
+        self.read_unread().await?;
         let now = self.uptime();
         let mut bytes: usize = self.files.values().map(|file| file.bytes).sum();
         let mut doomed = Vec::new();
@@ -221,14 +261,13 @@ impl Journal {
         self.named = self.named.union(&self.batches.cursor());
     }
 
-    async fn records(&self, file: u64) -> Vec<Bytes> {
-        let bytes = self.disk.read(file).await.inspect_err(|error| tracing::warn!("{error:#}"));
-        let bytes = bytes.unwrap_or_default();
+    async fn records(&self, file: u64) -> Option<Vec<Bytes>> {
+        let bytes = self.disk.read(file).await.inspect_err(|error| tracing::warn!("{error:#}")).ok()?;
         let (records, is_whole) = work(bytes.len(), move || unframe(bytes)).await;
         if !is_whole {
             tracing::warn!("passing over a damaged part of file {file} in the journal of updates");
         }
-        records
+        Some(records)
     }
 }
 

@@ -50,15 +50,24 @@ impl Objects for PretendStore {
 pub struct PretendDisk {
     pub files: Mutex<BTreeMap<u64, Vec<u8>>>,
     pub is_full: Mutex<bool>,
+    pub fails_listings: Mutex<bool>,
+    pub fails_reads: Mutex<bool>,
+}
+
+fn unless<'a, T: Send + 'a>(fails: &Mutex<bool>, call: BoxFuture<'a, Result<T>>) -> BoxFuture<'a, Result<T>> {
+    if *fails.lock() { lazy(|_| Err(anyhow!("too many open files"))).boxed() } else { call }
 }
 
 impl Disk for PretendDisk {
     fn files(&self) -> BoxFuture<'_, Result<Vec<u64>>> {
-        done(|| self.files.lock().keys().copied().collect())
+        unless(&self.fails_listings, done(|| self.files.lock().keys().copied().collect()))
     }
 
     fn read(&self, file: u64) -> BoxFuture<'_, Result<Bytes>> {
-        done(move || self.files.lock().get(&file).cloned().unwrap_or_default().into())
+        unless(
+            &self.fails_reads,
+            done(move || self.files.lock().get(&file).cloned().unwrap_or_default().into()),
+        )
     }
 
     fn append(&self, file: u64, bytes: Bytes) -> BoxFuture<'_, Result<()>> {

@@ -4,6 +4,7 @@ mod commits;
 mod cursors;
 mod ids;
 mod joining;
+mod journals;
 mod restores;
 mod tally;
 mod thinning;
