@@ -69,6 +69,10 @@ impl Series {
         self.store.delete(&self.name(number, digest)).await
     }
 
+    pub async fn delete_even_if_held(&self, number: u64, digest: Digest) -> Result<(), StoreError> {
+        self.store.delete_even_if_held(&self.name(number, digest)).await
+    }
+
     pub async fn delete_below(&self, floor: u64) -> Result<(), StoreError> {
         for (number, digest) in self.list().await?.into_iter().take_while(|&(number, _)| number < floor) {
             self.delete(number, digest).await?;

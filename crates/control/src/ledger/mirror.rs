@@ -42,7 +42,7 @@ pub async fn drop_abandoned_heads(store: &Store, kept: &Record, copies: &[Record
         let has_it = |record: &Record| record.chain.extends(Link { height, digest }).is_ok();
         let is_passed = |copy: &Record| Some(copy.numbered) < kept.serving.version();
         if !has_it(kept) && copies.iter().any(|copy| is_passed(copy) && has_it(copy)) {
-            heads.delete(height, digest).await?;
+            heads.delete_even_if_held(height, digest).await?;
         }
     }
     Ok(())

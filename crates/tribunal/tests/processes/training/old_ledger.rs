@@ -283,7 +283,12 @@ async fn r57_a_backup_of_an_abandoned_history_does_not_lower_the_version() {
     abandoned.copy_in("chain");
     trial.revive(&["ledger"]).await;
     trial.record().await;
+    // As a backup or a restore that was killed leaves it.
+    let store = banks_store(&trial);
+    let (hold, heads) = (store.hold().await.unwrap(), store.list("chain").await.unwrap());
     assert!(success(trial.command(&["repair", "restore-ledger"]).await).contains("at version 4"));
+    assert_ne!(store.list("chain").await.unwrap(), heads, "the abandoned head has stayed");
+    hold.release().await.unwrap();
     trial.revive(&["coordinator", "bank-trainer"]).await;
     eventually("version 4 is served", async || versions(&trial).await == [4; 10]).await;
     assert_eq!(train_and_stop(&trial).await, Version(5));
