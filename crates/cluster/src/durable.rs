@@ -9,8 +9,11 @@ use std::{
 /// Also syncs the folders above it, since the node's `data_dir` may be as new as it is.
 pub fn make_folder(folder: &Path) -> io::Result<()> {
     fs::create_dir_all(folder)?;
-    // One that we cannot open was there before.
-    let sync = |parent| File::open(parent).map_or(Ok(()), |parent| parent.sync_all());
+    let sync = |parent| match sync_names(parent) {
+        // One that we may not open was there before.
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+        synced => synced,
+    };
     absolute(folder)?.ancestors().skip(1).take(3).try_for_each(sync)
 }
 
