@@ -220,8 +220,9 @@ impl Bucket {
 
     pub(super) async fn list(&self, prefix: &str) -> Result<BTreeMap<String, Listed>, Failure> {
         let mut objects = self.objects(prefix).await?;
-        objects
-            .retain(|(_, object)| !object.location.filename().is_some_and(|it| it.starts_with(FOLDER_MAKER)));
+        let is_maker =
+            |it: &ObjectMeta| it.location.filename().is_some_and(|it| it.starts_with(FOLDER_MAKER));
+        objects.retain(|(name, object)| super::is_name(name) && !is_maker(object));
         let listed = |object: ObjectMeta| Listed {
             bytes: object.size,
             written: object.last_modified.into(),

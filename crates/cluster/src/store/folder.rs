@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 use tokio::sync::Semaphore;
 
-use super::Listed;
+use super::{Listed, is_name};
 
 /// Where a file is written before it takes its name. No object's name begins with a dot.
 const DRAFTS: &str = ".drafts";
@@ -150,7 +150,7 @@ impl Folder {
                 let entry = entry?;
                 let name = directory.join(entry.file_name());
                 match unless_absent(entry.file_type())? {
-                    _ if entry.file_name().as_encoded_bytes().starts_with(b".") => {}
+                    _ if !entry.file_name().to_str().is_some_and(is_name) => {}
                     Some(kind) if kind.is_dir() => unread.push(name),
                     Some(_) => names.extend(name.to_str().map(str::to_owned)),
                     None => {}

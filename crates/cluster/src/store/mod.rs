@@ -414,9 +414,13 @@ fn top_folder(name: &str) -> &str {
 
 /// Names may come from the network, so none may lead out of a folder or need escaping in a URL.
 fn check(name: &str) -> Result<(), StoreError> {
+    if is_name(name) { Ok(()) } else { Err(StoreError::Name(name.to_owned())) }
+}
+
+/// A listing passes over anything else, such as `lost+found`, since no node can have put it there.
+fn is_name(name: &str) -> bool {
     let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.=".contains(&byte);
-    let valid = |part: &str| !part.is_empty() && !part.starts_with('.') && part.bytes().all(plain);
-    if name.split('/').all(valid) { Ok(()) } else { Err(StoreError::Name(name.to_owned())) }
+    name.split('/').all(|part| !part.is_empty() && !part.starts_with('.') && part.bytes().all(plain))
 }
 
 /// S3 has no one way to say so. These are HTTP's status, MinIO's codes and Ceph's.

@@ -336,3 +336,16 @@ async fn what_nodes_have_written_under_a_bare_mount_point_is_no_snapshot() {
     bare.put(&named_by_digest("signed/2-", "{}"), "{}".into()).await.unwrap();
     assert_eq!(back_up(&bare, out.path()).await.unwrap().snapshot, 3);
 }
+
+#[tokio::test]
+async fn files_that_cannot_be_objects_stop_no_backup() {
+    let [dir, out] = [(); 2].map(|()| TempDir::new().unwrap());
+    let store = store_with(dir.path(), &["a/b", "c"]).await;
+    let objects = contents(&store).await;
+    fs::create_dir(dir.path().join("lost+found")).unwrap();
+    for stray in ["lost+found/1234", "a/b (copy)", "c~"] {
+        fs::write(dir.path().join(stray), "stray").unwrap();
+    }
+    back_up(&store, out.path()).await.unwrap();
+    assert_eq!(restored(out.path(), None).await, objects);
+}
