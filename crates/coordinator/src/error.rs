@@ -43,6 +43,11 @@ pub enum RunError {
     NoSuchVersion,
     #[error("{0}; restore it, or train afresh")]
     Irreplaceable(StoreError),
+    #[error(
+        "{member}'s table cannot be checked, since the served version's counts are damaged. Restore the bank's store \
+         or, if the table is sound, run the command once with `--accept-data-change {member}`: {damage}"
+    )]
+    NoBaseline { member: String, damage: StoreError },
     #[error("every `default` in {bank}'s file is null, so there is nothing to learn")]
     NoLabels { bank: String },
     #[error(

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use charter::{Digest, RunId};
+use charter::{Contents, Digest, RunId};
+use cluster::store::{StoreError, unless_lost};
 use cluster::{folders, wire};
 use commit::{Job, Record, Run};
 use data::{DataError, Fall, FieldProfile};
@@ -63,6 +64,20 @@ impl Counts {
     }
 }
 
+/// What a table is compared with. Without it a broken one would pass, so damage halts a run that does not accept changes.
+pub fn baseline<T>(
+    read: Result<Option<T>, StoreError>,
+    member: &str,
+    is_accepted: bool,
+) -> Result<Option<T>, RunError> {
+    match read {
+        Err(error) if error.is_lost() && !is_accepted => {
+            Err(RunError::NoBaseline { damage: error, member: member.into() })
+        }
+        read => Ok(unless_lost(read)?.flatten()),
+    }
+}
+
 /// Files the counts for later runs, and compares them with the served version's. Returns the warnings,
 /// or halts the run on a collapse that it does not accept. This must come before any noisy label is
 /// drawn, since a draw made from a broken file would be kept.
@@ -74,17 +89,18 @@ pub async fn check(
     mut fields: BTreeMap<String, FieldProfile>,
 ) -> Result<Vec<String>, RunError> {
     let (charter, active) = (hub.charter(), record.serving.active.as_ref().map(|it| &it.manifest.contents));
-    let mut served: Option<Counts> = match active {
-        Some(active) => hub.store().get_json(&Counts::name(active.run, active.roster)).await?,
+    let counts_of = async |contents: &Contents| {
+        let read = hub.store().read_json::<Counts>(&Counts::name(contents.run, contents.roster)).await;
+        baseline(read, &charter.label_holder, run.accepted_changes.contains(charter.bank()))
+    };
+    let mut served = match active {
+        Some(active) => counts_of(active).await?,
         None => None,
     };
     if let Some((served, adopted)) =
         served.as_mut().zip(record.adopted().and_then(|it| it.candidate.as_ref()))
     {
-        let contents = &adopted.manifest.contents;
-        let counts: Option<Counts> =
-            hub.store().get_json(&Counts::name(contents.run, contents.roster)).await?;
-        served.fields = counts.map(|it| it.fields).unwrap_or_default();
+        served.fields = counts_of(&adopted.manifest.contents).await?.map(|it| it.fields).unwrap_or_default();
     }
     // A refresh keeps the heads, so it also keeps the fields that the next heads are held to.
     if let Some(served) = served.as_ref().filter(|it| run.job == Job::Refresh && !it.fields.is_empty()) {

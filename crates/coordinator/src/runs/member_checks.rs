@@ -45,10 +45,14 @@ impl Attempt<'_> {
         // It retries by itself, so that the bank's own trouble is not put down to the member.
         let before = self.leader.with_store(|| async {
             store.put(&own, wire::json(&(records, roster))).await?;
-            if let Some(served) = &served { store.get_json(served).await } else { Ok(None) }
+            let Some(served) = &served else { return Ok(Ok(None)) };
+            match store.read_json(served).await {
+                Err(error) if !error.is_lost() => Err(error),
+                read => Ok(read),
+            }
         });
-        let before: Option<(u64, u64)> = before.await;
         let is_accepted = self.pinned(|run| run.accepted_changes.contains(member));
+        let before: Option<(u64, u64)> = super::label_checks::baseline(before.await, name, is_accepted)?;
         if records == 0 && !is_accepted {
             return Err(RunError::NoRecords(subject));
         }

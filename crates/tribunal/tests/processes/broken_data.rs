@@ -3,6 +3,7 @@
 use std::{fs, process::Output};
 
 use charter::Version;
+use cluster::store::{Store, StoreConfig};
 use control::operator::{Published, State};
 
 use crate::support::*;
@@ -302,4 +303,30 @@ async fn a_unit_that_changes_for_more_loans_each_night_stops_a_refit() {
     assert_warns(consortium.command(&["refresh", "--refit"]).await, &["bank", "`amount`", "unit"]);
     convert(2);
     assert_stops(consortium.command(&["refresh", "--refit"]).await, &["bank", "`amount`", "unit"]);
+}
+
+#[tokio::test]
+async fn a_damaged_count_lets_no_broken_table_through() {
+    let consortium = consortium(&[]).await;
+    let data = &consortium.settings.data;
+    consortium.train().await;
+    let store = Store::open(&StoreConfig::folder(&consortium.cluster.store("bank"))).unwrap();
+    let damage = async |kind: &str| {
+        for name in store.list("sealed").await.unwrap().iter().filter(|name| name.contains(kind)) {
+            store.put(name, "[30".into()).await.unwrap();
+        }
+    };
+
+    damage("label-counts").await;
+    write(data, "bank", "debt,default", CUSTOMERS, |it| {
+        if it < 500 { bank(it) } else { format!("{},", it * 37 % 101) }
+    });
+    assert_stops(consortium.command(&["train"]).await, &["damaged", "--accept-data-change bank"]);
+    write_sound_files(data);
+    success(consortium.command(&["refresh", "--accept-data-change", "bank"]).await);
+
+    damage("coverage/telecom").await;
+    assert_stops(consortium.command(&["refresh"]).await, &["damaged", "--accept-data-change telecom"]);
+    success(consortium.command(&["refresh", "--accept-data-change", "telecom"]).await);
+    success(consortium.command(&["refresh"]).await);
 }
