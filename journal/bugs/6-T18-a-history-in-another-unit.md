@@ -11,3 +11,5 @@
 **Test.** `training/units.rs`.
 
 **Cost.** A column that a year moves wholly, such as a date of last login, halts the first run with a history until it is accepted. A first history whose unit is within a small factor of today's only warns.
+
+**A regression.** A developer (a model) found that a table which repeats eight of its history's rows halted the first run. Its values lay in eight scattered bins, which together had under a tenth of the history's. They must now lie in one range, which may wrap round from the highest bin to the lowest. Where a table has under 32 distinct rows and most of its columns agree with the history, a column's commonest value is also no longer left out. The test is `a_few_of_the_historys_rows_many_times_over_are_in_no_other_unit`.

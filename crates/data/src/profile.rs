@@ -20,6 +20,8 @@ use crate::{
 
 /// Fewer values than this could lie apart from another sample's by chance.
 const MIN_SAMPLE: usize = 200;
+/// So could the rarer values among fewer distinct rows than this.
+const FEW_ROWS: usize = 32;
 
 /// Counts of what a member's file holds, and a sample of its cells. They stay in the member's store.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -184,33 +186,28 @@ impl Profile {
         changes.into_iter().filter_map(column).collect()
     }
 
-    /// The columns of numbers in which nine tenths of this file's values lie where under `percent` of the other's do.
-    /// The same bins must have made both profiles, but the files need have no customer in common.
+    /// The columns of numbers in which nine tenths of this file's values lie in a range that has under `percent` of the
+    /// other's. The same bins must have made both profiles, but the files need have no customer in common.
     pub fn columns_apart_from(&self, other: &Self, percent: usize) -> BTreeSet<String> {
-        let total = |counts: &[usize; 256]| counts.iter().sum::<usize>();
-        let are_apart = |at: usize| {
-            let mut counts = [self, other].map(|it| it.sample_counts(at));
-            // A change of unit leaves zeros alone, so the commonest value is left out if enough others remain.
-            let commonest = (0..256).max_by_key(|&cell| counts[1][cell]).unwrap_or_default();
-            if counts.iter().all(|it| total(it) - it[commonest] >= MIN_SAMPLE) {
-                counts.iter_mut().for_each(|it| it[commonest] = 0);
-            }
-            let [ours, theirs] = &counts;
-            let mut cells = Vec::from_iter((0..256).filter(|&cell| ours[cell] > 0));
-            cells.sort_by(|&a, &b| (theirs[a] * ours[b]).cmp(&(theirs[b] * ours[a])));
-            let (mut covered, mut shared) = (0, 0);
-            for cell in cells {
-                if 10 * covered < 9 * total(ours) {
-                    (covered, shared) = (covered + ours[cell], shared + theirs[cell]);
+        let numbers = || self.columns.iter().enumerate().filter(|(_, it)| it.kind == Kind::Numbers);
+        let apart = |omits_commonest: bool| {
+            let are_apart = |at: usize| {
+                let mut counts = [self, other].map(|it| it.sample_counts(at));
+                let commonest = (0..256).max_by_key(|&cell| counts[1][cell]).unwrap_or_default();
+                if omits_commonest && counts.iter().all(|it| total(it) - it[commonest] >= MIN_SAMPLE) {
+                    counts.iter_mut().for_each(|it| it[commonest] = 0);
                 }
-            }
-            counts.iter().all(|it| total(it) >= MIN_SAMPLE) && 100 * shared < percent * total(theirs)
+                let [ours, theirs] = &counts;
+                counts.iter().all(|it| total(it) >= MIN_SAMPLE)
+                    && 100 * least_overlap(ours, theirs) < percent * total(theirs)
+            };
+            BTreeSet::from_iter(numbers().filter(|&(at, _)| are_apart(at)).map(|(_, it)| it.name.clone()))
         };
-        let columns = self.columns.iter().enumerate();
-        columns
-            .filter(|&(at, it)| it.kind == Kind::Numbers && are_apart(at))
-            .map(|it| it.1.name.clone())
-            .collect()
+        // A change of unit leaves zeros alone, so it may show only in the other values.
+        let columns = apart(true);
+        // In copies of a few rows, those may be just one or two. But rows also fall together if most units change.
+        let rows = BTreeSet::from_iter(self.cohort.rows().map(|(_, row)| row));
+        if rows.len() < FEW_ROWS && 2 * columns.len() < numbers().count() { apart(false) } else { columns }
     }
 
     /// How many of the sample's customers have each value in this column.
@@ -292,6 +289,26 @@ pub(crate) fn count(cells: &[u8], byte: u8) -> u64 {
     let in_piece =
         |piece: &[u8]| piece.iter().fold(0u8, |sum, &cell| sum.wrapping_add(u8::from(cell == byte)));
     cells.chunks(128).map(|piece| u64::from(in_piece(piece))).sum()
+}
+
+fn total(counts: &[usize; 256]) -> usize {
+    counts.iter().sum()
+}
+
+/// The fewest of `theirs` in any range of bins that has nine tenths of `ours`. A range may wrap round, since a larger
+/// unit sends numbers of either sign to both ends.
+fn least_overlap(ours: &[usize; 256], theirs: &[usize; 256]) -> usize {
+    let all = total(ours);
+    let from = |first: usize| {
+        let (mut covered, mut shared) = (0, 0);
+        for cell in (first..256).chain(0..first) {
+            if 10 * covered < 9 * all {
+                (covered, shared) = (covered + ours[cell], shared + theirs[cell]);
+            }
+        }
+        shared
+    };
+    (0..256).filter(|&cell| ours[cell] > 0).map(from).min().unwrap_or(0)
 }
 
 #[cfg(test)]

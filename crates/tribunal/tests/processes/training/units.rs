@@ -58,3 +58,22 @@ async fn so_does_a_first_history_in_another_unit_but_not_one_that_a_year_has_mov
     write(&history, 0, 0.6);
     it.train().await;
 }
+
+#[tokio::test]
+async fn a_few_of_the_historys_rows_many_times_over_are_in_no_other_unit() {
+    let it = consortium(true).await;
+    let write = |folder: &Path, kinds: u64, unit: u64| {
+        let row = |id: u64| {
+            let like = id % kinds * 131;
+            let overdue = if like.is_multiple_of(3) { unit * (CUSTOMERS - id % kinds) } else { 0 };
+            format!("{id},{},{},{overdue}\n", like % 997, like * 7 % 991)
+        };
+        let rows: String = (0..CUSTOMERS).map(row).collect();
+        fs::write(folder.join("telecom.csv"), format!("customer_id,minutes,texts,overdue\n{rows}")).unwrap();
+    };
+    write(&it.settings.data.join("history"), CUSTOMERS, 1);
+    write(&it.settings.data, CUSTOMERS, 100);
+    assert_fails_naming(it.command(&["train"]).await, &["telecom", "`overdue`", "history", "unit"]);
+    write(&it.settings.data, 8, 1);
+    it.train().await;
+}
