@@ -11,3 +11,5 @@
 **Test.** `a_gateway_that_is_ready_but_gives_no_full_answer_is_left_until_it_does`, and Python's `test_a_gateway_that_gives_no_full_answer_is_left_until_it_does`.
 
 **Cost.** The first eight replies, and those then in flight, still fall short. A check that falls short is decided twice.
+
+**A regression.** A tester (a model) of the clients found that, with a member away and three silent gateways at the other site, Python tried all three and gave up without asking the near one, whose answers were degraded. A call that has met silence no longer shuns an ailing gateway. One call in 5 s still waits for each silent one. The test is `test_a_gateway_that_degrades_is_preferred_to_a_second_silent_one`.

@@ -217,3 +217,21 @@ def test_a_member_that_every_gateway_lacks_has_no_call_made_twice(monkeypatch: p
         assert len(sites.asked) == 600 and sites.asked.count(FAR) < 60
         sites.sick.remove(FAR)
         assert sites.full_answers(scorer, 400) >= 400 - 40
+
+
+def test_a_gateway_that_degrades_is_preferred_to_a_second_silent_one(monkeypatch):
+    sites, far = Sites("degraded", monkeypatch), [f"http://127.0.0.1:{port}" for port in (2, 3, 4)]
+
+    def post(gateway, path, headers, body, timeout_s):
+        reply = sites.reply(gateway.url, body)
+        if gateway.url in far:
+            raise Unavailable("no reply")
+        return reply
+
+    monkeypatch.setattr(gateways.Gateway, "post", post)
+    with Client([NEAR], "token", other_site=far, batch_timeout_s=3600) as scorer:
+        for _ in range(200):
+            before = len(sites.asked)
+            assert scorer.score_many(["1"])[0].status == "degraded"
+            assert len(sites.asked) - before <= 2
+    assert set(far) <= set(sites.asked)

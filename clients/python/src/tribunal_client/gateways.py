@@ -219,13 +219,15 @@ class Balancer:
     def _best(self, tried: Collection[Gateway]) -> Gateway | None:
         now = monotonic()
         untried = [gateway for gateway in self.gateways if gateway not in tried] or self.gateways
+        # A call that has met silence has no time to look for a better answer than an ailing gateway's.
+        has_met_silence = any(gateway.is_unfit for gateway in tried)
 
         def rank(gateway: Gateway) -> tuple[bool, bool, bool, bool, bool, int]:
             rests = (gateway.rests_until or 0) > now
             is_full = gateway.in_flight >= gateway.connections
             last = gateway.last_asked
             was_just_checked = last is not None and (now < last[0] + CHECK_S or self._calls < last[1] + CALLS_PER_CHECK)
-            is_shunned = gateway.is_ailing and (bool(tried) or was_just_checked)
+            is_shunned = gateway.is_ailing and not has_met_silence and (bool(tried) or was_just_checked)
             return rests, rests and gateway.is_unfit, is_full, is_shunned, gateway in self._far, gateway.in_flight
 
         best = min(untried, key=rank)
