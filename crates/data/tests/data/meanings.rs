@@ -431,7 +431,9 @@ fn a_kept_shape_takes_plain_rows_as_a_file_or_a_folder() {
             ("0.parquet", &typed),
         ] {
             let folder = Export::of(name, contents);
-            for path in [folder.0.path().join(name), folder.0.path().into()] {
+            // A folder's parts are never named `.tsv`.
+            let as_a_part = (name != "0.tsv").then(|| folder.0.path().into());
+            for path in [folder.0.path().join(name)].into_iter().chain(as_a_part) {
                 let source = shape.open(&path).unwrap().unwrap();
                 let binner = RowBinner::new(bins.clone());
                 let rows = source.whole_rows(false, &binner, 10).unwrap();
