@@ -14,4 +14,6 @@ Nothing can tell a disk that is lost from one that is switched off. So a lasting
 
 **Cost.** A backup of the bank takes a second or so longer. It fails while a gateway is cut off from the ledger or the store, and needs a configuration that reaches the ledger while gateways run.
 
-**What a tester (a model) of the fix found.** After one `--accept-gaps` with no ledger in reach, later such backups waited for nothing, and lacked the last 100 decisions. An accepted gap now counts only while the ledger answers. `a_gap_that_was_accepted_is_not_awaited_again_unless_its_stream_is_open` checks that.
+**What a tester (a model) of the fix found.** After one `--accept-gaps` with no ledger in reach, later such backups waited for nothing, and lacked the last 100 decisions. An accepted gap now counts only while the ledger answers. `a_gap_that_was_accepted_is_not_awaited_again` checks that.
+
+**A hole in the fix.** A tester (a model) of the operator's tools ran `--accept-gaps` once while the ledger was away. A later plain backup then lacked 100 of 100 answers of a frozen gateway, and succeeded. The note had excused a live stream for good. Nothing is now noted without the ledger, a note covers only the answers that were known of then, and it excuses a missing end only until a backup sees the stream open. A gap in an open stream, which was not noted at all and so failed every later backup, is noted in the same way. The test is `accepting_a_gap_excuses_none_of_the_streams_later_answers`.

@@ -11,3 +11,5 @@
 **Test.** `a_later_snapshot_replaces_the_notes_that_an_earlier_one_has_just_restored`.
 
 **Cost.** A restore that meets such a note reads every earlier snapshot's list. A note that was copied back by other means, from a moment that no snapshot has, still goes by its date.
+
+**In two folders.** A tester (a model) of the operator's tools found the same with backups in two folders, which share no snapshots. A store whose highest version is below the snapshot's is now taken for an older copy, whatever its notes' dates. The test is `so_does_one_of_a_later_version_in_another_folder`. Two folders with the same version still go by the dates.

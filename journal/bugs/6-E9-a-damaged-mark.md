@@ -12,3 +12,5 @@
 **Test.** `a_damaged_mark_still_bars_an_older_table_and_is_written_again`, and `a_damaged_note_is_not_taken_for_a_plain_table_and_the_next_run_mends_it`.
 
 **Cost.** While a mark is damaged, a table must state its position, even if it was compared before. While a note of the description is, the member takes no updates that depend on it, until the next run or a restore.
+
+**Elsewhere.** A tester (a model) of the operator's tools flipped one bit in the list of tables that were read. The next refresh took an unchanged table to contain later updates, and 41 of 59 customers got their replaced rows. Each reading now has a digest, and a table whose reading fails it is compared with the log again. The test is `a_reading_with_a_wrong_digit_is_not_believed`. Readings by earlier releases have none.

@@ -106,8 +106,8 @@ pub enum RunError {
     )]
     OtherStore(Version),
     #[error(
-        "its trainer's store lacks version {0}; check that it is mounted. If it is lost, start one of the member's \
-         embedders, to confirm that"
+        "its trainer's store lacks version {0}; check that it is mounted. If it is lost, all of the member's \
+         trainers and embedders must confirm that, so start them, or `repair forget` those that are gone"
     )]
     StoreInDoubt(Version),
     #[error("it now names other data than this run has pinned")]

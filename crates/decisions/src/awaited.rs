@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use bytes::Bytes;
 use chrono::{NaiveDate, TimeDelta};
-use cluster::store::Store;
+use cluster::{store::Store, wire};
 use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Witnessed,
@@ -16,7 +16,7 @@ use crate::{
     stream::Stream,
 };
 
-/// Has an empty object for each stream whose gap an operator has accepted.
+/// For each stream whose gap an operator has accepted, what was [`Due`] then.
 const ACCEPTED: &str = "decision-gaps";
 const PARALLEL_STREAMS: usize = 16;
 /// A log that spans more may be losing its oldest day to retention, a file at a time.
@@ -25,10 +25,15 @@ const SHORTEST_RETENTION: TimeDelta = TimeDelta::days(7);
 pub struct Awaited {
     store: Store,
     due: BTreeMap<Stream, Due>,
+    /// Only the ledger can say that a stream with a gap is not still being written.
+    has_heard: bool,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Due {
+    /// A gap among so many of its first answers has been accepted.
+    #[serde(skip)]
+    excused: u64,
     /// It has given at least so many answers.
     logged: u64,
     /// Its gateway has counted them since the wait began. Otherwise only its closing records can say that there are no more.
@@ -41,20 +46,28 @@ impl Awaited {
     pub async fn up_to_now(store: &Store, ask: impl AsyncFnOnce() -> Witnessed) -> Result<Self> {
         // The index is read first, so that it has no stream that began after the gateways counted.
         let (indexed, Witnessed { mut begun, open, logged, .. }) = (index::list(store).await?, ask().await);
-        // Only the ledger can say that a stream with an accepted gap is not still being written.
-        let accepted = if begun.is_empty() { Vec::new() } else { store.list(ACCEPTED).await? };
+        let has_heard = !begun.is_empty();
         let latest =
             BTreeMap::from_iter(indexed.union(&begun).map(|it| (it.gateway().to_owned(), it.clone())));
         begun.extend(latest.into_values());
-        begun.retain(|it| {
-            open.contains_key(it) || accepted.binary_search(&format!("{ACCEPTED}/{it}")).is_err()
-        });
-        let due = |it: &Stream| Due {
-            logged: logged.get(it).copied().unwrap_or(0),
-            is_open: open.contains_key(it),
-        };
-        let mut awaited =
-            Self { store: store.clone(), due: begun.iter().map(|it| (it.clone(), due(it))).collect() };
+        let accepted = if has_heard { store.list(ACCEPTED).await? } else { Vec::new() };
+        let mut awaited = Self { store: store.clone(), due: BTreeMap::new(), has_heard };
+        for stream in begun {
+            let (logged, is_open) = (logged.get(&stream).copied().unwrap_or(0), open.contains_key(&stream));
+            let (name, mut excused) = (acceptance(&stream), 0);
+            if accepted.binary_search(&name).is_ok()
+                && let Some(then) = store.get_json::<Due>(&name).await?
+            {
+                match (then.is_open, is_open) {
+                    (false, false) if logged <= then.logged => continue,
+                    // Its gateway was only silent, so its end is still due.
+                    (false, true) => store.put(&name, wire::json(&Due { is_open, ..then })).await?,
+                    _ => {}
+                }
+                excused = then.logged;
+            }
+            awaited.due.insert(stream, Due { excused, logged, is_open });
+        }
         awaited.look().await?;
         if awaited.has_uncounted() {
             let kept_since = first_day_kept(store).await?;
@@ -75,7 +88,7 @@ impl Awaited {
 
     pub fn hear(&mut self, Witnessed { open, logged, .. }: &Witnessed) {
         for (stream, due) in self.due.iter_mut().filter(|(it, due)| !due.is_open && open.contains_key(it)) {
-            *due = Due { logged: logged.get(stream).copied().unwrap_or(0), is_open: true };
+            *due = Due { logged: logged.get(stream).copied().unwrap_or(0), is_open: true, ..*due };
         }
     }
 
@@ -83,26 +96,31 @@ impl Awaited {
     pub async fn look(&mut self) -> Result<()> {
         let lacking = async |(stream, due): (Stream, Due)| {
             let names = arrived_files(&self.store, &stream, due.logged, due.is_open).await?;
+            let is_excused = due.is_open && due.logged <= due.excused;
             let is_whole = names.is_some_and(|names| {
                 let held = Vec::from_iter(names.iter().filter_map(|name| file::held_numbers(name)));
                 let end =
                     if due.is_open { due.logged } else { held.iter().map(|it| it.end).max().unwrap_or(0) };
-                file::holes(0..end, held).is_empty()
+                file::holes(0..end, held).iter().all(|hole| hole.end <= due.excused)
             });
-            anyhow::Ok((!is_whole).then_some((stream, due)))
+            anyhow::Ok((!is_whole && !is_excused).then_some((stream, due)))
         };
         let looks = stream::iter(self.due.clone()).map(lacking).buffered(PARALLEL_STREAMS);
         self.due = looks.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
         Ok(())
     }
 
-    /// No later wait is for these streams, unless their gateways are still writing them.
+    /// No later wait is for what these streams lack now.
     pub async fn accept_gaps(self) -> Result<()> {
-        for (stream, _) in self.due.iter().filter(|(_, due)| !due.is_open) {
-            self.store.put(&format!("{ACCEPTED}/{stream}"), Bytes::new()).await?;
+        for (stream, due) in self.due.iter().filter(|_| self.has_heard) {
+            self.store.put(&acceptance(stream), wire::json(due)).await?;
         }
         Ok(())
     }
+}
+
+fn acceptance(stream: &Stream) -> String {
+    format!("{ACCEPTED}/{stream}")
 }
 
 /// Retention deletes the oldest days first. `None` if the store has no decisions.

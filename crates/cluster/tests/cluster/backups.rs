@@ -318,6 +318,21 @@ async fn a_later_snapshot_replaces_the_notes_that_an_earlier_one_has_just_restor
 }
 
 #[tokio::test]
+async fn so_does_one_of_a_later_version_in_another_folder() {
+    let [dir, january, february, lost] = [(); 4].map(|()| TempDir::new().unwrap());
+    let (store, lost) = (folder(dir.path()), folder(lost.path()));
+    for (note, out) in [("1", &january), ("2", &february)] {
+        store.put("described/run", note.into()).await.unwrap();
+        store.put(&named_by_digest(&format!("signed/{note}-"), "{}"), "{}".into()).await.unwrap();
+        back_up(&store, out.path()).await.unwrap();
+    }
+    for (from, note) in [(&january, "1"), (&february, "2"), (&january, "2")] {
+        restore(&lost, from.path(), None).await.unwrap();
+        assert_eq!(lost.get("described/run").await.unwrap().unwrap(), note);
+    }
+}
+
+#[tokio::test]
 async fn what_nodes_have_written_under_a_bare_mount_point_is_no_snapshot() {
     let [dir, out, bare] = [(); 3].map(|()| TempDir::new().unwrap());
     let (store, bare) = (folder(dir.path()), store_with(bare.path(), &["conduct/today"]).await);

@@ -32,10 +32,9 @@ pub async fn require(leader: &Leader, member: MemberId, signed: Version) -> Resu
     if trainers.iter().chain(&embedders).flatten().any(|&other| other > signed) {
         return Err(RunError::OtherStore(served));
     }
-    // One of the trainers is the one in question.
-    let has_others = trainers.len() > 1 || !embedders.is_empty();
-    let is_confirmed = trainers.iter().flatten().count() > 1 || embedders.iter().any(Option::is_some);
-    if has_others && !is_confirmed { Err(RunError::StoreInDoubt(served)) } else { Ok(()) }
+    // Nodes on one machine share its mount, so any one that is silent may be the only one to see the store.
+    let is_confirmed = trainers.iter().chain(&embedders).all(Option::is_some);
+    if is_confirmed { Ok(()) } else { Err(RunError::StoreInDoubt(served)) }
 }
 
 /// The highest version in the store of each of the member's nodes of this role, if it answers.

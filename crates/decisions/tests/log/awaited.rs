@@ -61,16 +61,31 @@ async fn a_gateway_that_does_not_count_is_awaited_until_it_does_or_its_stream_is
 }
 
 #[tokio::test]
-async fn a_gap_that_was_accepted_is_not_awaited_again_unless_its_stream_is_open() {
+async fn a_gap_that_was_accepted_is_not_awaited_again() {
     let site = Site::new();
     let (_log, stream) = site.start_indexed(&[0..2, 2..4]).await;
     let awaits = async |is_open| !site.awaited(counted(&stream, 4, is_open)).await.streams().is_empty();
     site.awaited(counted(&stream, 4, true)).await.accept_gaps().await.unwrap();
-    assert!(awaits(false).await);
+    assert_eq!((awaits(true).await, awaits(false).await), (false, true), "only its end is due");
     site.awaited(counted(&stream, 4, false)).await.accept_gaps().await.unwrap();
-    assert_eq!((awaits(false).await, awaits(true).await), (false, true));
+    assert!(!awaits(false).await);
+    assert!(!site.awaited(counted(&stream, 5, true)).await.streams().is_empty(), "it has gone on");
     let unheard = site.awaited(Witnessed::default()).await;
     assert_eq!(unheard.streams(), [stream].into(), "without the ledger, it may be open");
+}
+
+#[tokio::test]
+async fn accepting_a_gap_excuses_none_of_the_streams_later_answers() {
+    let site = Site::new();
+    let (_log, stream) = site.start_indexed(&[0..2, 2..4]).await;
+    let accept = async |witnessed| site.awaited(witnessed).await.accept_gaps().await.unwrap();
+    let awaits = async |logged| !site.awaited(counted(&stream, logged, false)).await.streams().is_empty();
+    accept(Witnessed::default()).await;
+    assert!(awaits(0).await, "without the ledger, nobody could ask whether it had ended");
+    accept(counted(&stream, 4, false)).await;
+    assert_eq!((awaits(4).await, awaits(5).await), (false, true));
+    site.awaited(counted(&stream, 4, true)).await;
+    assert!(awaits(4).await, "it has been seen open since");
 }
 
 #[tokio::test]

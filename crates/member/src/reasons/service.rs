@@ -65,6 +65,8 @@ struct Recent {
     answers: HashMap<Digest, (u64, Released)>,
     /// By day. A damaged note may have had a whole piece.
     counts: BTreeMap<u64, usize>,
+    /// The highest limit under which anything was released on each day.
+    limits: BTreeMap<u64, usize>,
 }
 
 impl Releaser {
@@ -138,13 +140,16 @@ impl Desk {
             Vec::from_iter(asked.iter().copied().filter(|it| recent.answer(question(it), limit).is_none()));
         fresh.sort_unstable();
         fresh.dedup();
-        let (mut rows, mut scales) = (HashMap::new(), None);
+        let (mut rows, mut scales, mut refusal) = (HashMap::new(), None, LIMIT_REACHED);
         if !fresh.is_empty() && recent.today() < limit {
             let snapshot = Snapshot::load(self.store.clone(), &slopes.member, slopes.signed_as).await?;
-            self.raw_columns.allow(&snapshot.preprocessing).await?;
-            let (found, peers) = snapshot.rows_at(&fresh, &slopes).await?;
-            rows.extend(fresh.into_iter().zip(found));
-            scales = Some(Arc::new(Scales::new(snapshot, slopes, peers).await?));
+            if let Err(error) = self.raw_columns.allow(&snapshot.preprocessing).await {
+                refusal = logged(&error.into());
+            } else {
+                let (found, peers) = snapshot.rows_at(&fresh, &slopes).await?;
+                rows.extend(fresh.into_iter().zip(found));
+                scales = Some(Arc::new(Scales::new(snapshot, slopes, peers).await?));
+            }
         }
 
         for piece in asked.chunks(PIECE) {
@@ -170,7 +175,7 @@ impl Desk {
             }
             let answer = |asked: &Asked| -> Answered {
                 let release = recent.answer(question(asked), limit).cloned();
-                release.ok_or_else(|| refusals.get(asked).copied().unwrap_or(LIMIT_REACHED).into())
+                release.ok_or_else(|| refusals.get(asked).copied().unwrap_or(refusal).into())
             };
             let answers_json = wire::json(&Vec::from_iter(piece.iter().map(answer)));
             replies
@@ -207,6 +212,8 @@ impl Recent {
             let day = seconds / DAY_SECONDS;
             let count =
                 note.as_ref().map_or(PIECE, |it| it.iter().filter(|it| it.question.is_some()).count());
+            let limit = self.limits.entry(day).or_default();
+            *limit = note.iter().flatten().map(|it| it.limit).fold(*limit, usize::max);
             self.answers.extend(note.into_iter().flatten().filter_map(|it| Some((it.question?, (day, it)))));
             *self.counts.entry(day).or_default() += count;
             self.seen.insert((seconds, digest));
@@ -214,11 +221,11 @@ impl Recent {
         Ok(())
     }
 
-    /// What was noted on a day that went past both the limit of that time and today's may never have been sent, so it is
+    /// What was noted on a day that went past both its own limit and today's may never have been sent, so it is
     /// not sent now.
     fn answer(&self, question: Digest, limit: usize) -> Option<&Release> {
         let (day, noted) = self.answers.get(&question)?;
-        (self.counts[day] <= noted.limit.max(limit)).then_some(&noted.release)
+        (self.counts[day] <= self.limits[day].max(limit)).then_some(&noted.release)
     }
 
     /// The day is UTC's. A note from the future counts too, so that a clock which goes back frees nothing.

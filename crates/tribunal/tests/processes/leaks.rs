@@ -119,6 +119,53 @@ async fn lowering_the_daily_limit_takes_back_no_code_that_was_released() {
 }
 
 #[tokio::test]
+async fn nor_does_a_refused_question_or_a_limit_that_was_raised_for_a_while() {
+    let world = synth::Settings { members: 3, features: 18, ..small_world() };
+    let mut consortium = Consortium::under(world, &TERMS).await;
+    consortium.consent_to_codes("telecom").await;
+    consortium.train().await;
+    let write = ["notice", "write", "--day", &consortium.day_of_applications().await];
+    let mut reasons_under = async |limit, consent| {
+        consortium
+            .restart_trainer("telecom", |it| {
+                it.reason_codes.as_mut().unwrap().daily_limit = limit;
+                it.consent = Some(consent);
+            })
+            .await;
+        let written: Value = consortium.json(&write).await;
+        Vec::from_iter(written["notices"].as_array().unwrap().iter().map(|it| it["reasons"].clone()))
+    };
+    let few = reasons_under(2, Consent::FULL).await;
+    assert!(reasons_under(1000, Consent::default()).await == few, "a refusal took codes back");
+    let all = reasons_under(1000, Consent::FULL).await;
+    assert!(all != few && reasons_under(2, Consent::FULL).await == all, "the former limit took codes back");
+}
+
+#[tokio::test]
+async fn a_trainer_without_its_store_withholds_no_code_that_its_standby_can_give() {
+    let world = synth::Settings { members: 3, features: 18, ..small_world() };
+    let mut consortium = Consortium::up_with(world, |it| it.amendments.extend(TERMS.map(String::from))).await;
+    consortium.consent_to_codes("telecom").await;
+    consortium.train().await;
+    let write = ["notice", "write", "--day", &consortium.day_of_applications().await];
+    let written: Value = consortium.json(&write).await;
+    assert!(!consortium.released_by("telecom").await.is_empty());
+    let (bare, store) = (consortium.cluster.dir.join("bare"), consortium.cluster.store("telecom"));
+    for folders in [[&bare, &store], [&store, &bare]] {
+        consortium.kill("telecom-trainer").await;
+        for (node, folder) in consortium.nodes("telecom-trainer").iter().zip(folders) {
+            edit_config(node, |config| {
+                let cluster::config::RoleConfig::Trainer(trainer) = &mut config.role else { unreachable!() };
+                trainer.store = cluster::store::StoreConfig::folder(folder);
+            });
+        }
+        consortium.start("telecom-trainer");
+        consortium.ready("telecom-trainer").await;
+        assert!(consortium.json::<Value>(&write).await == written);
+    }
+}
+
+#[tokio::test]
 async fn a_slip_in_a_members_files_shows_the_bank_no_secret_and_no_cell() {
     const PRIVATE: &str = "in-debt-collection";
     let world = synth::Settings { members: 3, customers: 1000, features: 9, ..small_world() };

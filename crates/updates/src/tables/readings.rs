@@ -24,12 +24,20 @@ pub struct Reading {
     position: u64,
     #[serde(default)]
     compared: LogCursor,
+    /// A digest of the rest. Releases before 6.0.0 kept none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    check: Option<Digest>,
 }
 
 impl Reading {
     pub fn of(table: &Table, contains: &Contains) -> Self {
         let Contains { stated: position, compared } = contains.clone();
-        Self { digest: table.digest, position, compared }
+        let reading = Self { digest: table.digest, position, compared, check: None };
+        Self { check: Some(reading.due_check()), ..reading }
+    }
+
+    fn due_check(&self) -> Digest {
+        Digest::of_json(&(self.digest, self.position, &self.compared))
     }
 
     pub fn contains(&self) -> Contains {
@@ -51,7 +59,10 @@ impl Reading {
                 break (number, Some(list));
             }
         };
-        Ok((list.and_then(|json| wire::document(&json).ok()).unwrap_or_default(), number))
+        // A table whose reading is damaged is compared with the log again.
+        let mut read: Vec<Self> = list.and_then(|json| wire::document(&json).ok()).unwrap_or_default();
+        read.retain(|it| it.check.is_none_or(|check| check == it.due_check()));
+        Ok((read, number))
     }
 
     /// A put that failed earlier may have taken the next number after all. This then follows that one.

@@ -385,6 +385,19 @@ async fn a_late_put_does_not_make_a_member_forget_that_its_exports_have_gone_bac
     assert_eq!(member.position("1,1 2,5").await, None, "a table without the update was taken to have it");
 }
 
+#[tokio::test]
+async fn a_reading_with_a_wrong_digit_is_not_believed() {
+    let member = Member::new();
+    member.state("1,1 2,2", 0).await.unwrap();
+    member.state("1,1 2,3", 0).await.unwrap();
+    let sound = Reading::all(&member.store).await.unwrap();
+    for name in member.store.list("tables/read").await.unwrap() {
+        let list = String::from_utf8(member.store.get(&name).await.unwrap().unwrap().into()).unwrap();
+        member.store.put(&name, list.replacen(r#""position":0"#, r#""position":8"#, 1).into()).await.unwrap();
+    }
+    assert!(sound.len() == 2 && Reading::all(&member.store).await.unwrap() == sound[1..]);
+}
+
 /// S18.
 #[tokio::test]
 async fn a_list_that_is_listed_and_not_found_hides_no_earlier_one() {

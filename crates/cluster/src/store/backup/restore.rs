@@ -27,6 +27,8 @@ pub struct Restore {
     objects: BTreeMap<String, Saved>,
     /// What the store had when the restore began.
     live: BTreeMap<String, Listed>,
+    /// The store is a copy from before the snapshot's version, so its notes are too, whatever dates the copying gave them.
+    is_older_copy: bool,
     own_check: OwnCheck,
     hold: Hold,
 }
@@ -51,12 +53,15 @@ impl Restore {
             }
         }
         // The store may have gone on from an older state, and its nodes would then dispute the backup's history.
-        if highest_signed(&store.list(folders::SIGNED).await?) > highest_signed(objects.keys()) {
+        let (signed, saved) =
+            (highest_signed(&store.list(folders::SIGNED).await?), highest_signed(objects.keys()));
+        if signed > saved {
             objects.retain(|name, _| !is_of_the_ledger(name));
         }
         let live = store.survey("").await?;
         let (hold, store) = (store.hold().await?, store.clone());
-        Ok(Self { store, shelf, owner, number, objects, live, own_check: |_, _| None, hold })
+        let is_older_copy = signed.is_some() && signed < saved;
+        Ok(Self { store, shelf, owner, number, objects, live, is_older_copy, own_check: |_, _| None, hold })
     }
 
     /// The same restore, which also checks objects of a format that this crate does not know.
@@ -157,7 +162,7 @@ impl Restore {
     }
 
     fn is_dated_later(&self, name: &str, saved: &Saved) -> bool {
-        self.live.get(name).is_some_and(|live| live.written > saved.written)
+        !self.is_older_copy && self.live.get(name).is_some_and(|live| live.written > saved.written)
     }
 
     /// This reads every earlier snapshot, so it waits until some object is in doubt. One that cannot be read is

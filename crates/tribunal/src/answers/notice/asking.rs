@@ -44,20 +44,28 @@ impl Asker {
 
     /// Tries each of the member's trainers until every question has an answer, which may be why there are no codes.
     pub async fn ask(&self, name: &str, questions: &mut Questions, bar: &ProgressBar) {
-        let mut why = "it has no trainer".to_owned();
+        let (mut why, mut refusals) = ("it has no trainer".to_owned(), BTreeMap::new());
         if let Some(member) = self.operator.charter.member(name) {
             for address in &self.trainers[member.index()] {
-                match self.ask_trainer((Peer { member, role: Role::Trainer }, address), questions, bar).await
+                match self
+                    .ask_trainer(
+                        (Peer { member, role: Role::Trainer }, address),
+                        questions,
+                        &mut refusals,
+                        bar,
+                    )
+                    .await
                 {
-                    Ok(true) => return,
+                    Ok(true) if questions.values().all(Option::is_some) => return,
+                    Ok(true) => {}
                     Ok(false) if why != "it has no trainer" => {}
                     Ok(false) => why = NO_CONSENT.into(),
                     Err(error) => why = cluster::quote(cluster::explain(&*error)),
                 }
             }
         }
-        for answer in questions.values_mut().filter(|it| it.is_none()) {
-            *answer = Some(Err(why.clone()));
+        for ((version, _), answer) in questions.iter_mut().filter(|(_, answer)| answer.is_none()) {
+            *answer = Some(Err(refusals.get(version).unwrap_or(&why).clone()));
             bar.inc(1);
         }
     }
@@ -67,6 +75,7 @@ impl Asker {
         &self,
         (peer, address): (Peer, &str),
         questions: &mut Questions,
+        refusals: &mut BTreeMap<Version, String>,
         bar: &ProgressBar,
     ) -> Result<bool> {
         let mut trainer = ReasonsClient::new(net::channel(&self.identity, address, peer)?);
@@ -99,12 +108,9 @@ impl Asker {
                 Ok(())
             };
             match timeout(ANSWER_PATIENCE, exchange).await.ok().context("its trainer takes too long")? {
-                // It may well be able to explain the next version.
+                // It may well be able to explain the next version, and its standby this one.
                 Err(error) if let Some(refusal) = refusal(&error) => {
-                    for (_, answer) in request.iter_mut().filter(|(_, answer)| answer.is_none()) {
-                        **answer = Some(Err(refusal.clone()));
-                        bar.inc(1);
-                    }
+                    refusals.insert(request[0].0.0, refusal);
                 }
                 done => done?,
             }

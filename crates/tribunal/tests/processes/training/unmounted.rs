@@ -60,6 +60,27 @@ async fn a_trainer_on_an_empty_folder_gives_way_to_its_standby() {
 }
 
 #[tokio::test]
+async fn two_nodes_on_one_empty_folder_do_not_vouch_for_each_other_while_others_are_away() {
+    let mut it = three_members(2).await;
+    it.train().await;
+    let (bare, store) = (it.cluster.dir.join("bare"), it.cluster.store("telecom"));
+    it.kill("telecom-embedder").await;
+    for trainer in ["telecom-trainer-0", "telecom-trainer-1"] {
+        restart_on(&mut it, trainer, &bare).await;
+    }
+    let train = tokio::spawn(it.train());
+    eventually("the run says why it waits", async || {
+        assert!(!train.is_finished(), "the run has ended");
+        serde_json::to_string(&it.status().await).unwrap().contains("mounted")
+    })
+    .await;
+    restart_on(&mut it, "telecom-trainer-1", &store).await;
+    it.start("telecom-embedder");
+    assert_eq!(train.await.unwrap().version, Version(2));
+    assert!(!bare.join("signed").exists());
+}
+
+#[tokio::test]
 async fn with_no_standby_the_run_waits_until_the_store_is_mounted() {
     let mut it = three_members(1).await;
     it.train().await;
