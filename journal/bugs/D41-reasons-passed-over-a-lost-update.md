@@ -13,3 +13,5 @@ Found by an independent tester of the operator's tools.
 **Cost.** The member gives no reasons for any decision that was made on the lost updates, unless it has a later row for that customer. It cannot know whom those updates were for.
 
 **Attacked.** An independent tester got past the refusal through a late journal, which is U58.
+
+**Heirs.** `the_tables_row_is_not_cited_in_place_of_an_update_that_the_member_has_lost` loses the log and the journals on real processes, and asks for reasons before and after the repair.

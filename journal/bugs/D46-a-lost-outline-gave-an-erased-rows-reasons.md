@@ -18,3 +18,5 @@ Slopes for a position alone are still given, with a warning, since they are righ
 
 **Versions that 2.0.0 dropped.** That release filed no outlines, and deleted a version's entries when it dropped the version. Nothing else said whom the version had added, or when a customer had returned, so no later release can work that out.
 Such a version is treated as one whose outline is lost, which the test above covers, and `reasons` does not know its added customers, as under 2.0.0 itself. The README lists this among the limits.
+
+**Heirs.** `r62_no_erased_row_is_cited_whatever_the_bank_has_lost_of_a_versions_updates` loses the outline of a version that is no longer kept, with a return in it.

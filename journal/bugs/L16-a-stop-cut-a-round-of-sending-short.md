@@ -11,3 +11,5 @@ Found by a developer, who ran the tests of the decision log many times under loa
 **Test.** That same test, unchanged. It passed all 92 runs with the fix. No test forces the race.
 
 **Cost.** A store that hangs can delay a stop by one more attempt.
+
+**Heirs.** The same test is now `files_wait_for_the_store_and_a_damaged_or_unreadable_one_holds_up_no_other`. It still does not force the race.

@@ -12,3 +12,5 @@ That held for a run's roster, for an embedder that started, and for one that had
 **Tests.** `no_reader_that_a_sweep_overtakes_sees_an_erasure_without_the_return` and `an_embedder_that_sleeps_through_a_return_and_its_sweep_forgets_the_erasure`, in `updates`.
 
 **Cost.** One more listing for each reading, and another reading if the log was compacted meanwhile. After eight of those it fails, and says so.
+
+**Heirs.** `no_reader_that_a_thinning_overtakes_sees_an_erasure_without_the_return` has both the reader that stands still and the embedder that sleeps.

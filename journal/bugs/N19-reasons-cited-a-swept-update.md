@@ -12,3 +12,5 @@ Payroll's reasons under that version quoted the erased row.
 **Test.** `sweeping_levels_the_log_off_and_the_archive_explains_the_past_until_it_expires`, in `updates`, has a further check.
 
 **Cost.** None.
+
+**Heirs.** `an_erased_update_is_not_cited_under_a_later_version_that_scores_the_tables_row` is this history, on real processes.

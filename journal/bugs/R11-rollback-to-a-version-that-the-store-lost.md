@@ -12,3 +12,5 @@ coordinator that a version which stands before it can never catch up. A rollback
 The test is `a_version_whose_rows_a_sweep_has_dropped_does_without_the_member` in `intake/journals.rs`. It writes the note itself, and does not go through the restore and the sweep.
 
 **Cost.** Such a rollback gives `degraded` answers. Each reply for a version that is catching up takes one more listing of the store.
+
+**Heirs.** The same test is now `a_version_whose_rows_the_log_has_dropped_does_without_the_member`.

@@ -16,3 +16,5 @@ The embedder acknowledged an update, its peer lost payroll's store, and gateways
 **Cost.** One digest for each listed embedder at each call.
 
 **Since 5.0.0,** [one list of embedders](../one-list-of-embedders.md) has replaced this mechanism. Its tests are in `commit/tests/stories/stays.rs` and `edge/security.rs`.
+
+**Heirs.** `a_leave_in_a_restored_ledger_does_not_take_a_later_stay_from_the_banks_store` has a leave and a return during an outage of the store, though it puts the ledger back where this lost it. `no_old_or_late_copy_hides_an_acknowledged_batch` loses each copy too.

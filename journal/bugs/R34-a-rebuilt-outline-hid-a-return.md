@@ -18,3 +18,5 @@ If the log has lost or dropped entries since that table, everyone is in doubt. `
 Reading such an outline reads the indexes of the bank's log. If the store has lost the version's roster, the list cannot be cut down to it, so the slopes may hold the hash of an erased ID that the member had not been told of.
 
 **Attacked.** It held in an independent tester's random walks. They found one more cost: an outline that 3.0.0 filed after a loss does not say who is in doubt, and may hide a return, so every decision from before that loss is now refused.
+
+**Heirs.** `entries_that_are_collected_anew_change_no_decisions_reasons` erases a returned customer once more, and loses the entries.

@@ -13,3 +13,5 @@ With the decision's `--position`, everyone on the roster who is not in doubt is 
 **Tests.** `intake::memory::entries_that_cannot_be_read_end_the_reasons_only_of_the_customers_in_doubt`, seen to fail before. The unit test of `models::reconcile` covers the coordinator's copy.
 
 **Cost.** The customers whom such a version added or erased cannot be explained. Nothing changes for a version that 1.0.0 had already dropped ([D46](D46-a-lost-outline-gave-an-erased-rows-reasons.md)), since the log may have been swept of its erasures.
+
+**Heirs.** A decision now names its rows, so its reasons need no entry. `r62_no_erased_row_is_cited_whatever_the_bank_has_lost_of_a_versions_updates` loses them all, and still writes the notice.

@@ -15,3 +15,5 @@ The test is `two_embedders_never_acknowledge_one_position_after_a_restore` in `u
 **Attacked.** An independent review ran random histories of two embedders with journals, under updates, erasures, retries, packs, restarts and repeated restores, and the witness with seed 7341 on `bank-store,member-store`, which was clean. Two embedders still give one position to two submissions if the second has heard of the first from nobody. The journal then appends the first again, and the faults in that are under [R7](R7-restore-loses-updates.md).
 
 **Cost.** That of U1, and one more put when an append finds a loss.
+
+**Heirs.** No name is used twice now, so even two equal positions overwrite nothing. `what_two_embedders_acknowledge_on_either_side_of_a_restore_is_all_served` is this history.

@@ -19,3 +19,5 @@ A coordinator that starts cannot tell this history from R23's, since both record
 **Checked.** A reviewer found that two tests of late leaves in `copyist.rs` would now pass even if such a leave ended the next stay, since a coordinator that served none keeps the last stay anyway. They now assert that the stay has not ended, and compare the copy as the coordinator that served the leave.
 
 **Since 5.0.0,** [one list of embedders](../one-list-of-embedders.md) has replaced this mechanism. Its tests are in `commit/tests/stories/stays.rs` and `edge/security.rs`.
+
+**Heirs.** `a_leave_in_a_restored_ledger_does_not_take_a_later_stay_from_the_banks_store` is this history, up to the copy in the store.

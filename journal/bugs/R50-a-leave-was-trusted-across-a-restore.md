@@ -16,3 +16,5 @@ A coordinator that first serves a leave *after* the restore, because it was paus
 **Cost.** If the ledger restarts between a leave and the next comparison of the copy, the two hours of [R23](R23-a-retired-embedder-stays-in-the-copy.md) apply. That comparison comes within a second, unless the bank's store is down.
 
 **Since 5.0.0,** [one list of embedders](../one-list-of-embedders.md) has replaced this mechanism. Its tests are in `commit/tests/stories/stays.rs` and `edge/security.rs`.
+
+**Heirs.** `a_leave_in_a_restored_ledger_does_not_take_a_later_stay_from_the_banks_store` restores the ledger under the coordinator that served the leave. `no_old_or_late_copy_hides_an_acknowledged_batch` delivers any old leave to any copy, which covers a return that this coordinator never saw.

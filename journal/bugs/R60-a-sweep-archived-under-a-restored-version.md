@@ -13,3 +13,5 @@ Found by an independent tester on real processes.
 **Test.** `a_sweep_under_a_restored_ledger_keeps_the_rows_that_later_versions_were_served_on`, in `serving/floors.rs`, was seen to fail without the fix.
 
 **Cost.** Each sweep lists two more folders. Rows that an earlier build has archived under too low a number stay there.
+
+**Heirs.** The same test is now `a_member_under_a_restored_ledger_keeps_the_rows_that_later_versions_were_served_on`.

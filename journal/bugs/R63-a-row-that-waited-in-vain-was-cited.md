@@ -13,3 +13,5 @@ An independent tester showed this lead of [R35](R35-a-later-answer-passed-for-th
 **Test.** `r63_a_row_that_waited_in_vain_is_not_cited_for_a_customer_who_was_added_later`, in `member/src/archive/tests.rs`, was seen to fail without the fix.
 
 **Cost.** Such a row is refused even if it was served, and was replaced or erased only after 30 days under one version. Some names in the archive have a suffix, which earlier builds ignore. Rows that those builds dropped are not guarded.
+
+**Heirs.** A decision now names its row, or says that there was none, so nothing is searched for. `only_the_row_that_a_decision_names_is_cited` has rows that waited and were not scored.

@@ -11,3 +11,5 @@ Found by an independent tester on real processes, near a lead of [R36](R36-an-un
 **Test.** `a_blank_outline_gives_way_once_the_entries_are_back`, in `intake/memory.rs`, was seen to fail without the fix.
 
 **Cost.** Each run reads what it can of the entries of a kept version whose outline is blank. If they are still away when the version is dropped, the outline stays blank.
+
+**Heirs.** No blank outline is filed any more. `entries_that_were_away_for_a_while_explain_an_added_customer_once_they_are_back` starts from the state that such a run leaves.

@@ -36,3 +36,5 @@ with more restores and stops than before all held. With retries, 2 of 1,000 fail
 **Cost.** Raw rows stay on the embedders' disks for up to 15 days. The log has two new kinds of mark, and a longer name for a pack with a loss in it. An earlier release reports those as damaged or lost,
 so upgrade all of a member's nodes before its store is restored. A pack in which an earlier release marked a loss is not mended.
 An entry of a repair has a new field, which an earlier release reports as damage too. A recovery reads the log's indexes once more. [U39](U39-clocks-ordered-a-journals-entries.md) says how entries are ranked now.
+
+**Heirs.** `a_journal_puts_back_what_was_lost_under_the_same_names_positions_and_ids` has one journal, and `every_order_of_late_journals_gives_every_table_the_same_erasures_and_returns` has several that each hold a part, before and after a repair. `the_invariants_hold_in_every_schedule` has taken the place of the random histories.

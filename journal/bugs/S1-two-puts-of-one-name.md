@@ -55,3 +55,5 @@ journals, and come from one run of 8 s each. Each embedder makes one more listin
 folders `updates/log-ballots` and `overlay/entries-ballots`, which are nearly always empty.
 
 **Since 5.0.0** a writer [claims once](../a-slow-store.md), and there are no ballots.
+
+**Heirs.** `a_put_that_lands_late_does_not_overwrite_an_acknowledged_one` stalls each put for the bank's entries, and `a_batch_that_lands_after_its_writer_has_given_up_overwrites_none_and_is_no_loss` one in the log. The log has no votes now, so none can be abandoned or backed up.

@@ -12,3 +12,5 @@ and a customer who had been added again could be explained by the wrong row.
 **Test.** `a_late_put_does_not_hide_a_later_loss_of_entries`, in `control`, was seen to fail without the fix.
 
 **Cost.** One name in the store for each loss.
+
+**Heirs.** This fault can no longer be made, since nothing notes from which revision entries are known again. A decision names its rows instead, which `entries_that_are_collected_anew_change_no_decisions_reasons` holds it to.

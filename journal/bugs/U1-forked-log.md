@@ -19,3 +19,5 @@ The test is `an_embedder_whose_head_lies_within_a_loss_does_not_write_where_nobo
 **Cost.** Each append reads the object before it, which is one more call to the store. So does each thorough look at an idle log, every 2 s, or less often if that object is slow to read.
 
 **The case.** It waits for a line in one embedder's log, though either may write it, and so it often tests nothing. An independent check made a copy that accepts either log. That fails on release 1.0.0, and held in three runs of three with the fix.
+
+**Heirs.** `a_repair_at_an_embedder_that_had_read_only_part_of_the_loss_is_served` is this history.

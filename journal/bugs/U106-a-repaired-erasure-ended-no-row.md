@@ -14,3 +14,5 @@ The member counts as missing for that customer if they return, `export new-custo
 **What it does not cover.** If no gateway is up during the repair and the bank's store has lost its entries too, the positions may be too low. `--returned` hands in no erasure, and so gives none.
 
 **Cost.** The positions have one more flag. A member that sent a row between the lost erasure and the repair must send it again. A repair's erasures wait for a ping, as others do.
+
+**Heirs.** The same test is now `an_erasure_that_the_bank_has_lost_and_repaired_still_ends_the_rows_before_it`. The members hand the erasure back with its positions, so the row is ended, and no longer in doubt.

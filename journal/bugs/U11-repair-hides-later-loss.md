@@ -14,3 +14,5 @@ The test is `a_repair_excuses_only_the_positions_that_it_names` in `updates`.
 **Attacked.** An independent review read the fix and found nothing. The tests in `intake::old_stores` and the step of `worst_moments` that now take away the journals assert all that they did, and are as strict.
 
 **Cost.** The log has a new kind of mark, which an earlier release reports as damage.
+
+**Heirs.** `a_repair_does_not_excuse_the_later_loss_of_an_older_pack` is this history.

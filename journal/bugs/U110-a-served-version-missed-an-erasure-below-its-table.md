@@ -12,3 +12,5 @@ Until the next version all 20 kept the members' rows from before the erasure, an
 **Test.** `an_erasure_that_is_put_back_below_a_table_renews_the_place_of_a_customer_who_has_returned`, in `updates`, was seen to fail without the fix.
 
 **Cost.** The mark takes a position, so in that case the journal waits for a gateway's word before it puts anything back.
+
+**Heirs.** `a_late_journal_gives_a_returned_customer_a_new_place_only_where_the_table_lacks_the_return` has the late journal, though the members hand the erasure back before it. Whenever an erasure arrives, it now changes the customer's life, and so unseals them: `an_erasure_that_a_late_journal_puts_back_below_the_table_is_served`.

@@ -21,3 +21,5 @@ but only if the runs are closer together than the dates are early. With nightly 
 If the date is wrongly early, a journal that comes back after a fork outranks the table.
 
 **What is left.** An older export that is copied into place after such an update, and so gets a later date, still passes for a newer one. That is among the README's limits, and stating the position avoids it.
+
+**Heirs.** `a_row_that_turns_up_later_outranks_a_compared_table_but_not_one_that_states_a_later_position` is this history. No date counts any more.

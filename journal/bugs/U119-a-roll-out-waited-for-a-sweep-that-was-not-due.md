@@ -11,3 +11,5 @@ Found by an independent tester of the fix of [U105](U105-an-erased-row-outranked
 **Test.** `a_roll_out_has_an_erased_row_swept_that_a_repair_has_brought_back`, in `intake/returns.rs`, was seen to fail without the fix.
 
 **Cost.** Such a roll-out has one more sweep. If sweeps fail, they are tried every 2 s until the wait runs out.
+
+**Heirs.** The same test is now `the_next_version_takes_no_erased_row_that_a_repair_has_brought_back`. No roll-out waits for a sweep.

@@ -18,3 +18,5 @@ The test is `a_member_stays_behind_until_it_has_sent_the_whole_of_a_repair` in `
 A member other than the bank that is behind by its own word now holds back nobody, as `a_member_that_raises_its_own_floor_holds_back_nobody` in `sequencer.rs` shows. The copy of the case that wipes the journals differs in nothing else but `--give-up`, and is as strict.
 
 **Cost.** A gateway that had the lost rows may count the member as missing until the repair is collected. The reply to the coordinator has one more field.
+
+**Heirs.** `no_cursor_passes_a_loss_before_it_has_the_repair` collects a repair step by step, and `the_reply_that_passes_a_loss_brings_the_rows_that_replace_it` asks a real embedder. A member can no longer raise its own floor for a repair.

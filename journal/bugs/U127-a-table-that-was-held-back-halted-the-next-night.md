@@ -14,3 +14,5 @@ But another independent tester then copied in an export from before an acknowled
 The second tester's export passes again, as it always did after a table that was dated later than its updates. It has the very bytes of one whose rows have honestly gone back, which is among the README's limits.
 
 **Test.** `u127_a_later_table_may_move_on_from_updates_that_the_last_one_had_before_they_were_sent`, in `tables` of `updates`.
+
+**Heirs.** `u127_a_table_that_is_dated_before_its_updates_does_not_halt_the_next_night` keeps the early date. A later table that differs from the update [now halts the run on purpose](6-E3-a-stale-export-discarded-updates.md), unless it states its position.

@@ -25,3 +25,5 @@ The history could be prevented only by holding each acknowledgement until a seco
 `a_retry_between_two_restores_undoes_nothing`, in `updates`. The last has the seed that first showed the bug, and six that failed on the way. The histories now mark a retry as a submission that may have been sent before, as the intake does.
 
 **Cost.** That of U10, and two more calls to the store for each append. One of them reads the log's last object.
+
+**Heirs.** `what_may_have_a_lost_id_is_refused_until_the_lost_batch_turns_up` has an embedder that knows of the loss, and `a_retry_that_was_taken_while_the_journal_was_away_undoes_nothing_once_that_is_back` one that does not. `the_invariants_hold_in_every_schedule` retries between several restores.

@@ -18,3 +18,5 @@ a second, and the embedder that it asks may not yet have seen its peer's erasure
 **Test.** `intake::worst_moments::a_row_that_is_collected_together_with_an_earlier_erasure_waits_for_its_customer`.
 
 **Cost.** The acknowledgement of an erasure waits for a ping, which takes up to 0.1 s, and for 1 s if no gateway pings. The ping, the bank's reply to the coordinator and the log's entries each have a new field.
+
+**Heirs.** `a_row_that_is_sent_after_an_erasure_waits_for_its_customer`. If the member had not yet heard of the erasure, [the row is now withheld](6-K15-a-fast-clock-passed-an-erased-row.md), as `a_row_whose_member_had_not_heard_of_an_earlier_erasure_is_withheld_until_it_is_sent_again` shows.

@@ -16,3 +16,5 @@ make tens of thousands of them. It was not built.
 **Test.** `a_backup_that_a_sweep_overtakes_has_all_that_was_acknowledged_before_it`, in `updates`, reads the order of the folders from the runbook, and puts a sweep at each step of the copy.
 
 **Cost.** A backup takes four more short passes. One that is made in a single pass can still be torn. The loss is then reported, and begins before the backup did.
+
+**Heirs.** The runbook now allows only `tribunal backup`, which holds off deletions. `a_backup_of_a_folder_has_all_that_was_acknowledged_before_it` moves objects under it, and `joining_waits_while_a_backup_holds_the_store` is the log's side.

@@ -25,3 +25,5 @@ A stray without proof is kept, and its positions stay lost. After the repair it 
 An entry has one more field. If embedders start on new disks before a backup has been copied in, its last group commit may be reported as lost, and then needs a repair by hand.
 
 **Attacked.** It held in an independent tester's four runs, of which one reached the new path.
+
+**Heirs.** `a_backup_that_is_copied_into_an_emptied_store_under_a_running_embedder_is_used` has been written again for the log of batches. A late write now has a name of its own, and cannot pass for a lost one: `a_write_that_is_held_up_across_a_restore_hides_no_loss`.

@@ -15,3 +15,5 @@ The tests are `a_submission_that_the_store_has_lost_is_stored_when_it_comes_agai
 **Attacked.** An independent review ran random histories of two embedders with journals, under updates, erasures, retries, packs, restarts and repeated restores, and the witness with seed 7341 on `bank-store,member-store`, which was clean. No retry was acknowledged without being stored.
 
 **Cost.** A repeated submission takes two or three calls to the store, and fails while the store is down. Each embedder makes three more listings every 2 s.
+
+**Heirs.** `an_erasure_that_the_store_has_lost_is_stored_when_it_comes_again` is this history, and `a_pack_that_is_lost_or_damaged_is_put_back_or_reported` takes a pack from under a running embedder.

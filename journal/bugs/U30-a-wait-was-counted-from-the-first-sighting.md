@@ -12,3 +12,5 @@ The other cannot read the store for a while. When it can again, it stands by the
 **Attacked.** An independent tester found the same after a restore, which is [U33](U33-an-update-that-was-put-back-waited-again.md).
 
 **Cost.** After a long outage of its store, an embedder takes an update that another has just accepted for overdue. That matters only if the other stops before the update is served.
+
+**Heirs.** `a_change_has_waited_for_as_long_as_it_may_have_gone_unseen` has a peer that does not read the store for two days.

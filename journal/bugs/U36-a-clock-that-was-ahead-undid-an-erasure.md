@@ -18,3 +18,5 @@ The fix of [U39](U39-clocks-ordered-a-journals-entries.md) has since replaced th
 The rule itself left clocks to decide once a journal had moved an entry. In random histories with many restores and leaps, it took the failures from 14 of 500 to 3 when gateways had seen every position. Those became U39.
 
 **Cost.** None.
+
+**Heirs.** `no_row_from_another_branch_undoes_an_erasure_whatever_the_clocks_say` is this history, with one restore and with two.

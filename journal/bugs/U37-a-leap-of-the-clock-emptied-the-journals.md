@@ -13,3 +13,5 @@ keep rows for ever. An entry that arrived within the last hour is copied whateve
 `a_journal_expires_although_its_embedder_never_runs_for_long` guards the other side.
 
 **Cost.** The time for which an embedder is down does not count towards the days that its journal keeps rows. A record has one more field.
+
+**Heirs.** `a_journal_keeps_a_batch_for_a_week_of_uptime_and_its_name_for_good` sets the date far ahead and restarts four times a day. `a_journal_copies_a_peers_batch_although_the_dates_call_it_old` is the other half.

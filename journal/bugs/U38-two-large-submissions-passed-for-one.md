@@ -13,3 +13,5 @@ The other entries of the two submissions then had the same stamps.
 **Test.** `clocks::two_large_submissions_are_told_apart_although_they_have_one_time` in `updates`.
 
 **Cost.** None.
+
+**Heirs.** Nothing is told apart by its time now. `what_two_embedders_acknowledge_on_either_side_of_a_restore_is_all_served` has two large submissions and a clock that stands still.

@@ -25,3 +25,5 @@ With three or more embedders, or a lost disk, one that hears from no gateway can
 Of 2,000 such histories none failed, nor did 2,000 with true clocks and a gateway that seldom hears. A later search found one that does ([U44](U44-a-mark-takes-a-position-that-was-heard.md)).
 
 **Cost.** An entry grows by about 12 bytes for each of the last 16 processes that have appended. Entries from before this change are still read, and are ranked by their times.
+
+**Heirs.** `no_row_from_another_branch_undoes_an_erasure_whatever_the_clocks_say` is this history, and `the_invariants_hold_in_every_schedule` sets clocks wrong at random. Two rows that knew nothing of each other are [K15](6-K15-a-fast-clock-passed-an-erased-row.md).

@@ -20,3 +20,5 @@ For the third, `a_journal_that_outlasts_the_archive_erases_only_those_who_have_n
 
 **Cost.** One row stays in the bank's log for each such customer, until they are erased. An embedder whose journal brings an erasure back after a repair reads all that has been archived since, and takes no update meanwhile.
 After a loss that no journal has filled, the bank's log keeps the hash of the ID of each customer who is updated from then on. That is 32 bytes, once for each customer and loss, for good. The other members' logs keep none.
+
+**Heirs.** `a_late_journal_does_not_erase_a_customer_who_has_returned_since_the_repair`, which showed that [this bug had come back](6-U40-a-late-journal-erased-a-return-again.md).

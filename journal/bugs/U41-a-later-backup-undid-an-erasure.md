@@ -20,3 +20,5 @@ So if the lost entry is a row, the store's stands, which is right after one rest
 `a_lost_entry_from_a_clock_that_was_ahead_undoes_nothing_that_a_fork_has_taken` guards the old rule.
 
 **Cost.** In the first of those two histories, if B's entry is an erasure and A's adds that customer again, they now stay erased until the bank adds them once more.
+
+**Heirs.** `no_row_from_another_branch_undoes_an_erasure_whatever_the_clocks_say` also goes back to the backup that has the row. `the_invariants_hold_in_every_schedule` restores any backup, in any order.

@@ -12,3 +12,5 @@ The journal came back and put the erasure in its old place, below that version's
 **Test.** `returns::an_erasure_that_is_put_back_below_a_table_is_news_to_its_version`, in `updates`, holds the two rules. No test in the repository runs this history through an embedder.
 
 **Cost.** If the customer's return is in the part that stays lost, the served version now erases them too, as the next one would. The bank must add them again.
+
+**Heirs.** `an_erasure_that_a_late_journal_puts_back_below_the_table_is_served` is this history, on real processes.

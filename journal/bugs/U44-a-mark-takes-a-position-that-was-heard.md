@@ -14,3 +14,5 @@ That rests on what the version vectors already assume: no submission gets a posi
 **Tests.** In `clocks` in `updates`, `no_clock_matters_although_a_journal_recovers_before_a_gateway_has_told_it_anything` and `no_clock_matters_although_a_moved_entry_takes_a_position_that_a_gateway_has_heard_of`.
 
 **Cost.** None beyond that of U47.
+
+**Heirs.** `a_journal_that_recovers_before_it_has_heard_of_a_later_row_hides_neither_its_loss_nor_its_order` is this history.

@@ -11,3 +11,5 @@ Found by an independent tester who attacked the fixes of U40 and U51.
 **Test.** `returns::a_journal_that_comes_back_after_a_sweep_ends_an_erasure_that_still_stands`, in `updates`.
 
 **Cost.** The customer is scored on the journal's row, like anyone whom the bank adds, until the next table or update.
+
+**Heirs.** `every_order_of_late_journals_gives_every_table_the_same_erasures_and_returns`, in the story `e|r`, where the loss is given up and the log thinned first.

@@ -12,3 +12,5 @@ each entry that is put back says so itself, and a peer sees from the packs that 
 **Tests.** In `restores` in `updates`, `a_journal_that_lacks_the_last_lost_entry_does_not_hide_that_loss`. `an_embedder_notices_what_a_peer_has_put_back_and_never_marked` guards what the mark used to ensure.
 
 **Cost.** An entry has one more field. While a loss is open, an idle embedder reads one more object every two seconds. If an embedder stops before it has heard from a gateway, `/v1/lost` does not say what it had put back.
+
+**Heirs.** `a_journal_that_recovers_before_it_has_heard_of_a_later_row_hides_neither_its_loss_nor_its_order`, and `no_note_submission_or_repair_hides_a_loss_that_the_embedder_has_yet_to_hear_of`.

@@ -11,3 +11,5 @@ Found by a developer who was fixing [U46](U46-two-late-journals-left-a-customer-
 **Test.** `returns::a_return_whose_row_every_table_has_outranks_the_erasure_of_a_journal_that_comes_later_still`, in `updates`.
 
 **Cost.** None.
+
+**Heirs.** `every_order_of_late_journals_gives_every_table_the_same_erasures_and_returns`, in the story `|er`, where the return comes back first.

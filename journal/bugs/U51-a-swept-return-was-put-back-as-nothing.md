@@ -12,3 +12,5 @@ When the store was put back, that journal closed the loss, and every later run l
 **Test.** `returns::a_journal_that_has_only_the_swept_log_puts_a_return_back`, in `updates`.
 
 **Cost.** An entry has one more field, and the bank's log keeps the hash of the ID for each return for good.
+
+**Heirs.** `a_journal_that_has_only_the_thinned_log_puts_a_return_back` is this history.

@@ -12,3 +12,5 @@ The customer got a new place, and was scored in full on the members' nulls until
 **Test.** `returns::a_store_that_lacks_a_return_does_not_say_that_the_customer_is_erased`, in `updates`.
 
 **Cost.** Collecting the updates anew may wait the two seconds or so in which an embedder notices a restore. The bank's trainer waits likewise.
+
+**Heirs.** `a_store_that_lacks_a_return_does_not_say_that_the_customer_is_erased` has been written again, for a run. An embedder no longer asks the store, since a version lists its returns. `a_customer_whose_return_the_store_has_lost_is_not_erased_again` restores the store under a served version.

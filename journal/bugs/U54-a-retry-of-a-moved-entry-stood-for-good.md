@@ -12,3 +12,5 @@ When the journal came back, the retry's old row went on standing.
 **Test.** `restores::a_retry_of_what_a_journal_has_moved_undoes_nothing`, in `updates`, replays both histories.
 
 **Cost.** Such a recovery reads the log's indexes once more.
+
+**Heirs.** No entry is moved now. `a_retry_of_what_a_journal_has_put_back_and_the_store_has_lost_again_undoes_nothing` is this history.

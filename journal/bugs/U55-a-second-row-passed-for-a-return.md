@@ -12,3 +12,5 @@ so a run would have put the customer on its roster, with the members' rows from 
 **Test.** `returns::only_the_first_of_two_rows_in_one_group_is_the_return`, in `updates`.
 
 **Cost.** None.
+
+**Heirs.** `a_replaced_row_in_the_batch_of_a_return_passes_for_no_return_that_an_older_table_contains` is this history.

@@ -13,3 +13,5 @@ Found by an independent tester of the clients, who froze an S3 server.
 **Cost.** The time that a put takes now counts towards the update's wait.
 
 **Attacked.** An independent tester ran the first script again, and it held.
+
+**Heirs.** `a_change_has_waited_since_its_put_began_however_late_that_is_answered`, which showed that [this bug had come back](6-U56-a-late-put-made-an-update-fresh-again.md).

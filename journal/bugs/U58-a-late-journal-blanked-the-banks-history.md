@@ -11,3 +11,5 @@ Found by an independent tester of the fix of [U46](U46-two-late-journals-left-a-
 **Tests.** `returns::a_late_journal_with_a_return_below_a_table_leaves_older_versions_their_history` and `returns::a_row_that_a_journal_has_moved_beyond_a_decision_is_not_taken_for_no_row`, in `updates`.
 
 **Cost.** That refusal covers every customer without a later row, since the moved entries no longer show whose rows they had. No format has changed.
+
+**Heirs.** No entry is moved now. `every_order_of_late_journals_gives_every_table_the_same_erasures_and_returns` holds every older table to its erasures, and `after_two_late_journals_a_rollback_scores_nobody_on_rows_from_before_their_erasure` rolls back on real processes.

@@ -10,3 +10,5 @@ The other places hold. A walk and a fresh reading date what they find from the l
 **Test.** `an_entry_that_is_packed_between_two_polls_is_not_dated_from_a_later_one`, in `updates`.
 
 **Cost.** An idle embedder makes about five more calls a second to its store.
+
+**Heirs.** `a_change_has_waited_for_as_long_as_it_may_have_gone_unseen` packs the batch between two looks.

@@ -10,3 +10,5 @@ Later the store was put back to a backup, and the other embedder's disk was lost
 **Test.** `u71_a_journal_copies_what_it_had_marked_as_lost_once_a_restart_finds_it_in_the_store`, in `crates/updates/src/tests/restores.rs`. Nobody else has yet tried to break this fix.
 
 **Cost.** After such a restart, the journal holds the entries that follow the gap twice. If the gap's entries are too old to be copied, that recurs at each start until the journal's record of the gap expires.
+
+**Heirs.** `a_journal_copies_what_it_took_for_lost_in_an_empty_folder_once_it_has_its_store_again` is this history.

@@ -12,3 +12,5 @@ Both write before they look, so at least one finds it. An embedder looks again w
 **Test.** `returns::two_journals_that_come_back_at_once_leave_no_returned_customer_erased`, in `updates`.
 
 **Cost.** If the log has a moved entry, an embedder reads its indexes once more when it starts or recovers. The older entry may be served for the moment before the copy.
+
+**Heirs.** `journals_that_come_back_at_once_leave_no_returned_customer_erased` interleaves their calls to the store.

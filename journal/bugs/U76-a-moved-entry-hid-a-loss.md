@@ -15,3 +15,5 @@ If no gateway can speak, `repair lost-updates` ends the wait, with `POST /v1/los
 
 **Attacked.** At first `GET /v1/lost` ended the wait too, so a monitor that polled it undid the fix. The test is `intake::journals::a_journal_waits_for_a_word_from_the_bank_whoever_asks_what_is_lost`.
 An independent tester also showed that no test held a journal to putting entries back before a gateway has spoken. `restores::a_journal_puts_entries_back_in_their_places_before_any_gateway_has_spoken` now does.
+
+**Heirs.** No entry is appended again now, and no later position hides a loss. `a_journal_that_recovers_before_it_has_heard_of_a_later_row_hides_neither_its_loss_nor_its_order` and `no_note_submission_or_repair_hides_a_loss_that_the_embedder_has_yet_to_hear_of` write all that a log still can before a gateway has spoken.

@@ -11,3 +11,5 @@ Found by the random histories of [U73](U73-a-second-late-journal-drops-erasures.
 **Test.** Seed 855 of `late::every_kept_version_comes_to_what_was_acknowledged_once_the_journals_are_back`, in `updates`.
 
 **Cost.** Such a row stays in the log for a few versions more.
+
+**Heirs.** `a_row_that_was_taken_while_a_return_was_lost_passes_for_no_return_that_an_older_table_contains` is this history.

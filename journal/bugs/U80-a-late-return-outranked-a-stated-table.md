@@ -13,3 +13,5 @@ So the customers stood erased for that table, were taken off its roster, and wer
 **Test.** `returns::a_table_that_states_its_position_contains_a_return_that_a_late_journal_appends_again`, in `updates`, was seen to fail without the fix.
 
 **Cost.** None is known.
+
+**Heirs.** `a_late_journal_adds_no_customer_on_a_row_that_the_banks_table_outranks` is this history, on real processes.

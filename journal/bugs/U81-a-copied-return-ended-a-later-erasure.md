@@ -12,3 +12,5 @@ A version whose table was from before that update kept the customer in their old
 **Test.** `late::the_copy_of_an_earlier_return_does_not_end_an_erasure_that_is_put_back_below_it`, in `updates`, was seen to fail without the fix.
 
 **What is left.** A copy whose row has been swept still counts as a return, since the true return may have been swept with it and have left no trace. Nobody has shown a history in which that matters.
+
+**Heirs.** No return is copied now. `every_order_of_late_journals_gives_every_table_the_same_erasures_and_returns` has the story `|erer`, in which the second erasure may come back last.

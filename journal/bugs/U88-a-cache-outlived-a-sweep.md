@@ -12,3 +12,5 @@ Its index of customers now only says where to look, and an added customer whose 
 **Tests.** `u88_a_standby_reads_no_row_that_its_peer_has_swept`, in `updates/src/tests/archive.rs`, was seen to fail without the fix. The tester's script for U93 holds with this fix alone, when that of U91 is switched off.
 
 **Cost.** A reply lists the packs if its version is behind another, or if an added customer has a row in the log. Loading a pack takes one more listing. An added customer's row is read from the log even if the table has a newer one.
+
+**Heirs.** `a_standby_serves_no_row_from_its_cache_that_its_peer_has_dropped_for_waiting_in_vain`, and for an erased row `a_standby_replays_no_row_that_its_peer_has_swept`.

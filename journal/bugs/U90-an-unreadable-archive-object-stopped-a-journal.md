@@ -13,3 +13,5 @@ An independent tester read this from the fix of [U74](U74-swept-entries-come-bac
 **Cost.** That journal does not try the object again. If a restore then loses it, `reasons` refuses where its rows may have stood.
 
 **In the log of batches** the fault was back, and the journal stayed locked during the read, so submissions waited too. It is now unlocked meanwhile. An object that fails is named in a warning, and passed over for a minute. The test is marked U90, in `updates/src/tests/commits.rs`.
+
+**Heirs.** `a_pack_that_hangs_and_then_fails_holds_up_no_submission_and_no_later_copy`.

@@ -13,3 +13,5 @@ Found by an independent tester, on real processes.
 
 **Cost.** That count moves only at sweeps, which may be a day apart, and it loses the time since the last one whenever another process takes them over. So a new disk may copy rows that are about two days older than before, or more after restarts.
 Copying an entry that looks old, or that has been swept, takes one more read of the store.
+
+**Heirs.** `a_journal_copies_a_peers_batch_although_the_dates_call_it_old` starts an embedder with its date eight days ahead.

@@ -9,3 +9,5 @@
 **Test.** `onboarding::tutorial::five_organisations_follow_the_tutorial_to_a_first_answer`, unchanged.
 
 **Cost.** Until a member has a trainer, a draw is forgotten if the ledger, the bank's store and every coordinator's disk are all put back.
+
+**Heirs.** The same test is now `five_organisations_follow_the_tutorial_to_answers_updates_and_erasures`. The tutorial still exports labels before it starts the members' nodes.

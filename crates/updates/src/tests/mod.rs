@@ -1,12 +1,16 @@
 //! One member's embedders, on a store, disks and a clock that the tests control.
 
 mod commits;
+mod copying;
 mod cursors;
+mod forks;
 mod ids;
 mod joining;
+mod late_journals;
 mod restores;
 mod tally;
 mod thinning;
+mod waiting;
 
 use std::{
     collections::{BTreeMap, HashSet},

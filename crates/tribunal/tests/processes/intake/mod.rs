@@ -3,6 +3,7 @@
 mod absences;
 mod backlogs;
 mod candidates;
+mod cited_rows;
 mod cut_short;
 mod far_positions;
 mod faults;
@@ -11,6 +12,7 @@ mod headroom;
 mod hidden_losses;
 mod journals;
 mod late_journals;
+mod lost_erasures;
 mod memory;
 mod newcomers;
 mod nights;

@@ -1,0 +1,93 @@
+//! From when a change counts as waiting, and when a row has waited in vain.
+
+use super::{thinning::needs, *};
+
+/// U56. Once the batch is in the store, a peer may acknowledge a retry.
+#[tokio::test]
+#[should_panic(expected = "open bug U56")]
+async fn a_change_has_waited_since_its_put_began_however_late_that_is_answered() {
+    let member = Member::default();
+    let store = Arc::new(LateReplies { objects: PretendStore::default(), clock: member.clock.clone() });
+    let surroundings =
+        Surroundings { store, disk: Arc::<PretendDisk>::default(), clock: member.clock.clone() };
+    let settings = Settings { bank_key: None, own_key: None, is_bank: false, journal_kept_for: 7 * DAY };
+    let log = UpdateLog::open(surroundings, settings).await;
+    send(&log, rows("ann,1")).await;
+    assert_eq!(log.waited(&LogCursor::EMPTY), Some(PAUSE), "open bug U56: an overdue change is fresh again");
+}
+
+const PAUSE: Duration = Duration::from_secs(25);
+
+/// A batch lands at once, and its writer hears so only after a [`PAUSE`].
+struct LateReplies {
+    objects: PretendStore,
+    clock: Arc<PretendClock>,
+}
+
+impl Objects for LateReplies {
+    fn put<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, Result<()>> {
+        let pause = if name.starts_with(shelf::LOG) { PAUSE } else { Duration::ZERO };
+        self.objects.put(name, bytes).inspect(move |_| *self.clock.uptime.lock() += pause).boxed()
+    }
+
+    fn get<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<Option<Bytes>>> {
+        self.objects.get(name)
+    }
+
+    fn get_part<'a>(&'a self, name: &'a str, range: Range<u64>) -> BoxFuture<'a, Result<Option<Bytes>>> {
+        self.objects.get_part(name, range)
+    }
+
+    fn list<'a>(&'a self, folder: &'a str) -> BoxFuture<'a, Result<Vec<String>>> {
+        self.objects.list(folder)
+    }
+
+    fn delete<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<()>> {
+        self.objects.delete(name)
+    }
+
+    fn lists_in_order(&self) -> bool {
+        true
+    }
+}
+
+/// U20. While the bank's updates are collected anew, the served version seems to have added nobody.
+#[tokio::test]
+async fn a_row_that_has_waited_long_outlasts_a_tidying_that_has_not_heard_of_its_customers_addition() {
+    let member = Member::default();
+    let log = member.embedder().await;
+    let position = send(&log, rows("added,1 stranger,1")).await;
+    for _ in 0..=31 {
+        log.tidy(Needs { added: Some([].into()), ..needs(&log, 1, [member.table(&log, 0)]) }).await.unwrap();
+        member.wait(DAY);
+    }
+    assert_eq!(served(&member.embedder().await, "added").await, Some(position));
+
+    member.copy_in(&[(shelf::EXPIRED.into(), "2".into())].into());
+    log.tidy(needs(&log, 2, [member.table(&log, 0)])).await.unwrap();
+    let fresh = member.embedder().await;
+    assert_eq!([served(&fresh, "added").await, served(&fresh, "stranger").await], [Some(position), None]);
+}
+
+/// U88.
+#[tokio::test]
+async fn a_standby_serves_no_row_from_its_cache_that_its_peer_has_dropped_for_waiting_in_vain() {
+    for is_packed in [false, true] {
+        let member = Member::default();
+        let log = member.embedder().await;
+        let position = send(&log, rows("ann,1 stranger,1")).await;
+        if is_packed {
+            log.join().await.unwrap();
+        }
+        let standby = member.embedder().await;
+        assert_eq!(served(&standby, "stranger").await, Some(position));
+        for day in 0..=31 {
+            member.copy_in(&[(shelf::EXPIRED.into(), day.to_string().into())].into());
+            log.tidy(needs(&log, day, [member.table(&log, 0)])).await.unwrap();
+            member.wait(DAY);
+        }
+        assert_eq!(member.stored("stranger").await, []);
+        let served = [served(&standby, "ann").await, served(&standby, "stranger").await];
+        assert_eq!(served, [Some(position), None], "packed: {is_packed}");
+    }
+}
