@@ -13,4 +13,4 @@ Its index of customers now only says where to look, and an added customer whose 
 
 **Cost.** A reply lists the packs if its version is behind another, or if an added customer has a row in the log. Loading a pack takes one more listing. An added customer's row is read from the log even if the table has a newer one.
 
-**Heirs.** `a_standby_serves_no_row_from_its_cache_that_its_peer_has_dropped_for_waiting_in_vain`, and for an erased row `a_standby_replays_no_row_that_its_peer_has_swept`.
+**Heirs.** `a_standby_replays_no_row_that_its_peer_has_swept` has an erased row, on real processes. `a_standby_serves_no_row_from_its_cache_that_its_peer_has_dropped` has a stranger's, and showed that [this part had come back](6-U88-a-cache-outlived-a-thinning.md).
