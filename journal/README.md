@@ -9,6 +9,7 @@ early model in PyTorch, whose figures are marked as such.
 - [What the fixes of 6.0.0 cost](costs-of-release-6.md), and every run that checked them.
 - [Figures by release](figures-by-release.md): the summaries that earlier manuals gave.
 - [The manual](the-manual.md): what we cut and where it went, and installing as a new user.
+- [Where the documents disagreed](where-the-documents-disagreed.md): which line is true, and which no system could keep.
 
 ## The model
 - [Ten panels](ten-panels.md): the top layer, and the ones it beat.
