@@ -17,6 +17,7 @@ mod quota;
 #[cfg(test)]
 mod races;
 mod scorer;
+mod stranded_switch;
 pub mod strict_json;
 mod view;
 
@@ -108,6 +109,12 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
     let mut meter = Meter::new(metrics.totals(&node.charter));
     let news = || news(&node, &views, &log, meter.rates(metrics.totals(&node.charter)));
     let seniority = Seniority::new(&node, ledger.clone());
+    let finisher = stranded_switch::Finisher {
+        charter: &node.charter,
+        ledger: ledger.clone().patient(limits::LEDGER_TIMEOUT),
+        store: &store,
+        seniority: &seniority,
+    };
     let drained = CancellationToken::new();
     let drain = async {
         node.stopping.cancelled().await;
@@ -120,6 +127,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         () = drain => {}
         never = views.keep() => match never {},
         never = seniority.keep() => match never {},
+        never = finisher.keep() => match never {},
         never = log.keep_announcing(&ledger) => match never {},
         ended = &mut mirroring => match ended? {},
         never = tokens.watch() => match never {},

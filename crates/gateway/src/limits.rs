@@ -107,6 +107,8 @@ pub const HEALTH_CHECKS: Rate = Rate::per_second(2).with_burst(4);
 pub const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
 /// A key that is watched is read again after this long in any case.
 pub const LEDGER_REREAD: Duration = Duration::from_secs(1);
+/// A decided switch that has stood for this long is finished by a gateway. A standby coordinator takes over sooner.
+pub const SWITCH_STRANDED_AFTER: Duration = Duration::from_secs(5);
 /// Between reads of the leader's pulse, while requests are refused for want of a new one.
 pub const PULSE_POLL: Duration = Duration::from_millis(25);
 

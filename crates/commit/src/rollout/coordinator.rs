@@ -152,7 +152,7 @@ impl Rollout {
     }
 
     /// How much longer a gateway that the ledger has forgotten could still serve an earlier version.
-    fn forgotten_leases(&self, record: &Record, now: Moment) -> Option<Duration> {
+    pub fn forgotten_leases(&self, record: &Record, now: Moment) -> Option<Duration> {
         let is_first = record.serving.wanted().map(|it| it.version).eq([Version(1)]);
         self.unlisted_leases(record, now).filter(|_| !is_first)
     }

@@ -43,7 +43,7 @@ pub enum Disbelief {
     NeedsCopy,
     #[error("the ledger is behind the copy in the bank's store")]
     BehindCopy,
-    #[error("the next version may already have been served, and no coordinator has activated it yet")]
+    #[error("the next version may already have been served, and the switch to it has yet to be finished")]
     InDoubt,
 }
 

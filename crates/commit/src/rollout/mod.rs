@@ -5,7 +5,8 @@
 //! gateways have loaded it, and marks the record as switching. A gateway that reads that yields
 //! its lease, and checks the ledger before each answer. When every gateway has yielded or let its
 //! lease run out, the coordinator activates the version. If one falls silent meanwhile, the switch
-//! is postponed, so that the others have their leases back while its own runs out.
+//! is postponed, so that the others have their leases back while its own runs out. If the leader dies between its decision and
+//! the activation, and no other takes over, a gateway activates the version.
 //!
 //! A ledger that is restored from a backup forgets writes, and may show no sign of it. So neither side
 //! takes the ledger's word for what happened before its own connection to it was made. The coordinator

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
 use charter::Version;
 use cluster::{Node, ledger::Ledger, wire};
-use commit::Moment;
+use commit::{Moment, rollout::Rollout};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -63,6 +63,13 @@ impl Seniority {
     pub fn over(&self, connection: Moment) -> Unbroken {
         let known = self.known.borrow().filter(|&(over, _)| over == connection);
         known.map_or(Unbroken { since: connection, is_since_founding: false }, |(_, known)| known)
+    }
+
+    /// The same, for a roll-out that must wait out the leases from before then.
+    pub fn tell(&self, rollout: &mut Rollout, connection: Moment) {
+        let known = self.over(connection);
+        rollout.founded = known.is_since_founding.then_some(connection);
+        rollout.vouched_since = Some(known.since);
     }
 
     pub async fn keep(&self) -> Infallible {

@@ -219,9 +219,7 @@ impl Gateways {
         };
         let entries = ledger.list(GATEWAYS).await?;
         let unbroken_since = ledger.unbroken_since();
-        let known = leader.hub.seniority.over(unbroken_since);
-        rollout.founded = known.is_since_founding.then_some(unbroken_since);
-        rollout.vouched_since = Some(known.since);
+        leader.hub.seniority.tell(&mut rollout, unbroken_since);
         rollout.write_time = *leader.write_time.lock();
         let sightings = entries.iter().map(sighting).collect();
         for expired in rollout.observe(sightings, unbroken_since, clock::now()) {

@@ -130,25 +130,71 @@ async fn a_leader_that_inherits_a_decision_from_a_restarted_ledger_stops_a_forgo
     assert_eq!(scene.sample(&[2]).await.versions(), [0; 0]);
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "open bug K8")]
-async fn a_gateway_that_restarts_after_every_coordinator_died_in_a_switch_answers() {
-    let mut scene = Scene::up().await;
-    let (ledger, StalledSwitch { copies, .. }) = (scene.ledger(), stall_a_switch(&scene, &["refresh"]).await);
+/// Leaves the ledger as a leader does that dies just after its decision, with or without the copy in the bank's store.
+async fn decide_and_die(scene: &Scene, is_copied: bool) {
+    let (ledger, StalledSwitch { copies, .. }) = (scene.ledger(), stall_a_switch(scene, &["refresh"]).await);
     scene.kill("coordinator").await;
     copies.end().unwrap();
     let (mut record, revision) = keys::record(&ledger).await.unwrap();
     record.enter(Phase::Decided);
     record.sequence += 1;
     ledger.put(RECORD, cluster::wire::json(&record), &[(RECORD, revision)]).await.unwrap().unwrap();
-    let store = cluster::store::Store::open(&scene.cluster.operator_config().unwrap().store).unwrap();
-    control::ledger::mirror::write(&store, &record).await.unwrap();
+    if is_copied {
+        let store = cluster::store::Store::open(&scene.cluster.operator_config().unwrap().store).unwrap();
+        control::ledger::mirror::write(&store, &record).await.unwrap();
+    }
+}
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_that_restarts_after_every_coordinator_died_in_a_switch_answers() {
+    let mut scene = Scene::with_the_longest_leases().await;
+    decide_and_die(&scene, true).await;
+    let watch = scene.watch(BOTH);
     scene.kill("gateway-0").await;
-    let gateway = scene.nodes("gateway-0").remove(0);
-    let at_the_kill = gateway.log().len();
     scene.start("gateway-0");
-    let has_given_up = || gateway.log()[at_the_kill..].contains("no coordinator has activated it yet");
-    eventually("it answers or objects", async || has_given_up() || gateway.is_ready().await).await;
-    assert!(!has_given_up(), "open bug K8: the gateway waits for a coordinator");
+    scene.settle(&[0]).await;
+    assert_eq!(scene.sample(BOTH).await.versions(), [2]);
+
+    scene.start("coordinator");
+    assert_eq!(scene.publish(&["rollback"]).await.version.0, 3);
+    scene.heard(watch).await;
+    scene.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_that_finishes_a_switch_first_waits_out_a_lease_that_the_ledger_may_have_forgotten() {
+    let mut scene = Scene::with_short_leases().await;
+    decide_and_die(&scene, false).await;
+    // No gateway can finish the switch before the ledger has restarted.
+    let copies =
+        lab::campaign::disk::StoreOutage::begin(&scene.cluster.store("bank").join("ledger")).unwrap();
+    scene.kill("gateway").await;
+    scene.kill("ledger").await;
+    copies.end().unwrap();
+    let restarted = std::time::Instant::now();
+    ["ledger", "gateway"].into_iter().for_each(|part| scene.start(part));
+    eventually("it is finished", async || scene.operator.record().await.is_ok_and(|it| !it.is_switching()))
+        .await;
+    assert!(restarted.elapsed() > scene.operator.charter.serving.lease());
+    scene.settle(BOTH).await;
+    assert_eq!(scene.sample(BOTH).await.versions(), [2]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "open bug K31")]
+async fn a_crash_of_the_ledger_in_a_switch_costs_no_lease_while_one_of_the_banks_embedders_is_down() {
+    let mut scene = Scene::with_the_longest_leases().await;
+    decide_and_die(&scene, true).await;
+    scene.kill("ledger").await;
+    scene.kill("bank-embedder-1").await;
+    ["ledger", "coordinator"].into_iter().for_each(|part| scene.start(part));
+    let ledger = scene.ledger();
+    eventually("a gateway answers", async || {
+        let pulse = keys::read::<keys::Pulse>(&ledger, keys::PULSE).await.ok().and_then(|(it, _)| it?.pause);
+        let answers = scene.ask(0, scene.world.customer(0)).await.is_some_and(|it| it.status.is_full());
+        let waits = pulse.is_some_and(|it| it.reason.contains("may have forgotten a gateway's lease"));
+        assert!(answers || !waits, "open bug K31: the gateways refuse for a lease");
+        answers
+    })
+    .await;
 }
