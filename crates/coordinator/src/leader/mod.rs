@@ -245,6 +245,23 @@ impl Leader {
         self.mirror(record).await;
     }
 
+    /// Returns once the record's sequence number is at least this one, under which some leader has made an entry of updates.
+    ///
+    /// If that was a successor, the write deposes this leader. Otherwise a restore has taken that record back, and nothing
+    /// else need ever bring the number so far again.
+    pub async fn reach_sequence(self: &Arc<Self>, sequence: u64) {
+        if self.settled().await.sequence < sequence {
+            // The higher number would hide a ledger that is behind the store's copy. The next leader says so.
+            let copy = self.with_store(|| mirror::newest(self.hub.store())).await;
+            if self.settled().await.is_behind(&copy) {
+                self.deposed.cancel();
+            }
+            self.update(move |record| record.sequence = record.sequence.max(sequence.saturating_add(1)))
+                .await;
+            tracing::warn!("the newest updates were collected under a record that a restore has taken back");
+        }
+    }
+
     /// For a small read or write of the bank's store, which is a pause if it takes long.
     pub async fn promptly<T>(&self, call: impl Future<Output = T>) -> T {
         self.within(timers::SLOW, call).await

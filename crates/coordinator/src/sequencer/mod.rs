@@ -136,6 +136,7 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
             replica.clear();
         }
         drop(waiting.take());
+        leader.reach_sequence(head.summary.record).await;
         let sequencer = Sequencer::new(head, announced, is_lost || is_outdated);
         let state = leader.sequencing.begin(State {
             sequencer,

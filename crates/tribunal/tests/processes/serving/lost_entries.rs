@@ -94,3 +94,38 @@ async fn check_recomputes_the_answers_around_a_loss_and_faults_none_of_those_in_
     std::fs::write(&before, forged).unwrap();
     assert_fails_naming(scene.command(&["check", &before]).await, &["a promise was broken"]);
 }
+
+/// R65. A leader that outlives the restore may store one more entry before it finds itself deposed.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn updates_go_on_after_an_entry_that_was_made_under_a_record_which_the_bank_has_lost() {
+    let mut scene = Scene::with_short_leases().await;
+    let known = local::Records::read(&scene.file("payroll")).unwrap().customers().unwrap();
+    update(&scene, "payroll", &[(known[0], known[1])]).await;
+    let ledger = scene.back_up_the_bank();
+    // This run halts at once. So the record moves on, and the members remember nothing of that.
+    let (table, aside) = (scene.file("bank"), scene.cluster.dir.join("aside"));
+    std::fs::rename(&table, &aside).unwrap();
+    assert_fails_naming(scene.command(&["refresh"]).await, &["holds neither"]);
+    std::fs::rename(aside, table).unwrap();
+    update(&scene, "payroll", &[(known[0], known[2])]).await;
+    update(&scene, "payroll", &[(known[0], known[3])]).await;
+    let risk = scene.client().score(known[0], false).await.unwrap().risk;
+
+    scene.kill("coordinator").await;
+    let last = scene.operator.head().await.unwrap().revision;
+    scene.kill("bank-").await;
+    scene.put_the_bank_back(ledger);
+    let store = scene.cluster.store("bank");
+    for entry in std::fs::read_dir(store.with_extension("broken").join("overlay/entries")).unwrap() {
+        let (path, name) = entry.map(|it| (it.path(), it.file_name())).unwrap();
+        if name.to_string_lossy().starts_with(&format!("{:012}.", last.0)) {
+            std::fs::copy(path, store.join("overlay/entries").join(name)).unwrap();
+        }
+    }
+    scene.start("bank-");
+    let is_collected = async || scene.operator.head().await.is_ok_and(|it| it.revision > last);
+    eventually("the updates are collected anew", is_collected).await;
+    scene.settle(BOTH).await;
+    assert_eq!(scene.client().score(known[0], false).await.unwrap().risk, risk);
+    update(&scene, "payroll", &[(known[0], known[4])]).await;
+}
