@@ -27,7 +27,7 @@ use tokio::{
 };
 
 use self::lull::Lull;
-use crate::{hub::Hub, leader::Leader, sequencer, timers};
+use crate::{leader::Leader, sequencer, timers};
 
 type Listing = Vec<(String, GatewayStatus)>;
 
@@ -182,7 +182,7 @@ impl Gateways {
                 }
                 Some(Decision::Wait(_)) if is_loading => (progressed, hold) = (clock::now(), None),
                 Some(Decision::Wait(delay)) if clock::now().since(progressed) > timers::USUAL_ROLLOUT => {
-                    let (members, cause) = blame(&leader.hub, delay).await;
+                    let (members, cause) = blame(leader, delay).await;
                     let reason = format!("version {version} waits for {cause}");
                     leader.progress.keep_holding(&mut hold, members, reason);
                 }
@@ -292,15 +292,16 @@ async fn heed_updates(
 }
 
 /// Whom a roll-out is paused for, and what it waits for.
-async fn blame(hub: &Hub, delay: Delay) -> (MemberSet, String) {
+async fn blame(leader: &Leader, delay: Delay) -> (MemberSet, String) {
     const LOADING: &str =
         "gateways to load it and hear from every member, or for the leases of silent ones to run out";
+    let hub = &leader.hub;
     let cause = match (lacking_everywhere(&hub.ledger, hub.charter()).await, delay) {
         (_, Delay::Updates(late)) if !late.is_empty() => {
             let members = late.iter().filter_map(|name| hub.charter().member(name)).collect();
             return (members, "their updates to catch up with it".into());
         }
-        (_, Delay::Updates(_)) => "the coordinator to read the updates in the bank's store".into(),
+        (_, Delay::Updates(_)) => sequencer::awaited(leader).into(),
         (Some(members), _) => return (members, "one of their embedders to stand by it".into()),
         (None, Delay::Gateways(gateways)) if gateways.is_empty() => format!("{LOADING}: none is running"),
         (None, Delay::Gateways(gateways)) => format!("{LOADING}: {}", gateways.join(", ")),

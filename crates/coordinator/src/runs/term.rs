@@ -282,7 +282,7 @@ impl Attempt<'_> {
         self.leader.with_store(|| self.keep_blanks(&publication)).await;
         self.leader.hub.model_kept.notify_one();
         self.leader.with_store(|| last_served::file_past(self.leader)).await;
-        self.leader.promptly(crate::sequencer::until_another_version_is_allowed(self.leader)).await;
+        crate::sequencer::until_another_version_is_allowed(self.leader).await;
         let announce = move |record: &mut Record| {
             record.run_mut().reach(Stage::Rollout, clock::unix_ms());
             record.announce(publication);

@@ -13,7 +13,7 @@ use std::{
 };
 
 use bundle::entries::ReadError;
-use charter::Version;
+use charter::{MemberSet, Version};
 use commit::{
     Outcome, Phase, PresentKeys,
     overlay::{Head, Origin, Sequencer, Wanted},
@@ -58,8 +58,27 @@ pub fn allow_phase(leader: &Leader, version: Version, phase: Phase) -> Result<()
 /// See [`Sequencer::allows_another_version`].
 pub async fn until_another_version_is_allowed(leader: &Leader) {
     let allows = |session: Session| session.consult(|sequencer| sequencer.allows_another_version());
+    let (bank, began, mut hold) = (MemberSet::only(leader.hub.charter().bank()), Instant::now(), None);
     while !Session::of(leader).is_some_and(allows) {
+        if began.elapsed() > timers::SLOW {
+            leader.progress.keep_holding(
+                &mut hold,
+                bank,
+                format!("the next version waits for {}", awaited(leader)),
+            );
+        }
         sleep(timers::BEAT / 4).await;
+    }
+}
+
+/// What an entry that is due waits for.
+pub fn awaited(leader: &Leader) -> &'static str {
+    match leader.sequencing.state().map(|state| state.borrow().may_write) {
+        None => "the coordinator to read the updates in the bank's store",
+        Some(false) => {
+            "the embedders of all members but one to tell the coordinator which updates were served"
+        }
+        Some(true) => "the coordinator to write the updates to the bank's store",
     }
 }
 
