@@ -12,6 +12,6 @@
 
 **Test.** `a_trainer_without_its_table_gives_way_and_the_run_halts_only_if_none_has_it`.
 
-**Still open.** A leading coordinator without its table halts the run too. It would have to give up the lead, and the coordinators would have to agree on when all have tried. `a_leading_coordinator_without_its_table_gives_way` shows it.
+**The leading coordinator** halted the run in the same way. It now adds its name to a list in the run's record, and pauses while a coordinator that is not listed has a changing heartbeat (`runs/absent_table.rs`). Such a standby takes the lead at once, unless it reaches less of the rest. The usual wait doubles with each unseating, and would have made a table that is missing everywhere take minutes to report. The test is `a_leading_coordinator_without_its_table_gives_way_and_the_run_halts_only_if_none_has_it`.
 
-**Cost.** A table that is missing everywhere halts the run a moment later.
+**Cost.** A table that is missing everywhere halts the run a moment later, and the bank's about 4 s later, with a change of leader.

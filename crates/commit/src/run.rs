@@ -89,6 +89,9 @@ pub struct Run {
     /// Random, and kept from the members. It blinds the digest of the run's heads.
     pub nonce: Digest,
     pub inputs: Option<Inputs>,
+    /// The names of the coordinators that have found the bank's table absent or unreadable, since one last read it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lacking_the_table: Vec<String>,
     /// By member.
     pub ingested: Vec<Option<Ingested>>,
     /// How many of the roster's customers each member has a record of.
@@ -228,6 +231,7 @@ impl Run {
             charter: order.charter.unwrap_or(charter),
             nonce: Digest::default(),
             inputs: None,
+            lacking_the_table: Vec::new(),
             ingested: vec![None; members],
             records: BTreeMap::new(),
             commits: Vec::new(),

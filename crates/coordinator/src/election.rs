@@ -87,6 +87,10 @@ impl Watch {
         let outreached = its_reach.is_some() && its_reach < own_reach;
         // That has lasted a while already, and no member can bring it about.
         let is_hung = its_reach.is_some_and(|it| !it.disk) && own_reach.is_some_and(|it| it.disk);
+        // Nor that, and it happens once to each coordinator in a run.
+        let gives_way = outreached
+            && leader.as_ref().is_some_and(|it| lacks_the_table(hub, &it.value))
+            && !lacks_the_table(hub, hub.node.name.as_bytes());
         let [leader, pulse] =
             [leader, pulse].map(|entry| entry.map_or(LedgerRevision::ABSENT, |entry| entry.revision));
 
@@ -94,7 +98,7 @@ impl Watch {
         let silent = self.pulse.observe((leader, pulse), now) >= timers::TAKE_OVER_AFTER;
         let has_waited = self.outreached.observe((leader, outreached), now) >= unseatings.next(now).wait();
         let unfit = outreached && (has_waited || is_hung);
-        let unchanged: &[_] = if vacant || unfit {
+        let unchanged: &[_] = if vacant || unfit || gives_way {
             &[(LEADER, leader)]
         } else if silent {
             &[(LEADER, leader), (PULSE, pulse)]
@@ -107,6 +111,12 @@ impl Watch {
         }
         Ok(seat)
     }
+}
+
+fn lacks_the_table(hub: &Hub, coordinator: &[u8]) -> bool {
+    let record = hub.record.borrow();
+    let run = record.as_ref().and_then(|record| record.active_run());
+    run.is_some_and(|run| run.lacking_the_table.iter().any(|name| name.as_bytes() == coordinator))
 }
 
 async fn lead(hub: &Arc<Hub>, seat: LedgerRevision) {

@@ -176,6 +176,11 @@ impl RunError {
         }
     }
 
+    /// The same, of this coordinator's.
+    pub fn is_of_own_machine(&self) -> bool {
+        matches!(self, Self::Data(error) if error.is_of_this_machine())
+    }
+
     /// For an object that this run cannot make again.
     pub fn irreplaceable(error: StoreError) -> Self {
         if error.is_lost() { Self::Irreplaceable(error) } else { Self::Store(error) }

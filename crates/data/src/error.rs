@@ -45,6 +45,17 @@ impl DataError {
         }
     }
 
+    /// Whether the table is absent or unreadable here, as after a failed mount, so that a standby may do better.
+    pub fn is_of_this_machine(&self) -> bool {
+        fn is_away(problem: &Problem) -> bool {
+            match problem {
+                Problem::Within { problem, .. } => is_away(problem),
+                _ => matches!(problem, Problem::NoFile(_) | Problem::NoParts | Problem::Unreadable(_)),
+            }
+        }
+        matches!(self, Self::File { problem, .. } if is_away(problem))
+    }
+
     /// Whether the file has no rows. That is a fault in a table, but a feed may have had nothing to say.
     pub fn is_empty(&self) -> bool {
         matches!(self, Self::File { problem: Problem::Empty, .. })

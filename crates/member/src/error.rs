@@ -3,7 +3,7 @@
 use charter::Version;
 use cluster::{config::Consent, explain, quote, store::StoreError, wire};
 use commit::{ChainError, training::Breach};
-use data::{DataError, Problem};
+use data::DataError;
 use model::WeightsError;
 use tokio::task::JoinError;
 use tonic::{Code, Status};
@@ -101,14 +101,8 @@ impl TrainerError {
 
     /// Whether its table is absent or unreadable here, as after a failed mount, so that a standby may do better.
     fn is_of_this_machine(&self) -> bool {
-        fn is_away(problem: &Problem) -> bool {
-            match problem {
-                Problem::Within { problem, .. } => is_away(problem),
-                _ => matches!(problem, Problem::NoFile(_) | Problem::NoParts | Problem::Unreadable(_)),
-            }
-        }
         match self {
-            Self::Data(DataError::File { problem, .. }) => is_away(problem),
+            Self::Data(error) => error.is_of_this_machine(),
             Self::Call(status) => status.code() == Code::NotFound,
             _ => false,
         }

@@ -268,7 +268,9 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
         leader.progress.hold(MemberSet::only(hub.charter().bank()), reason)
     });
     let read = blocking(read).await;
-    hub.table.note(run.id, matches!(&read, Err(RunError::Data(error)) if !error.is_bad_input()));
+    let has_failed =
+        matches!(&read, Err(RunError::Data(it)) if !it.is_bad_input() || it.is_of_this_machine());
+    hub.table.note(run.id, has_failed);
     drop(pause);
     let (file, profiles, copies) = read?;
     if file.current.is_none() && run.job != Job::Refresh && hub.charter().require_history == Some(true) {

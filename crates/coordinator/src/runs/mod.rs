@@ -1,5 +1,6 @@
 //! From an order to its outcome, through as many terms as it takes.
 
+mod absent_table;
 mod alert_history;
 mod assess;
 mod attempt;
@@ -346,7 +347,8 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
         };
         leader.progress.set_working(MemberSet::EMPTY);
         let (member, reason) = error.blame(charter);
-        if !error.is_retryable() && !excusal.covers_refusal(leader, member) {
+        let is_passed_on = error.is_of_own_machine() && absent_table::pass_on(leader).await;
+        if !error.is_retryable() && !is_passed_on && !excusal.covers_refusal(leader, member) {
             if let Some(member) = error.vetoer(charter) {
                 note_veto(leader, member, VetoKind::Halt, Some(&reason)).await;
             }

@@ -25,6 +25,7 @@ use model::{Applications, Heads, Layout, Lesson, Outcomes, Plan};
 use tracing::Instrument;
 
 use super::{
+    absent_table,
     attempt::Attempt,
     label_checks,
     labels::{self, Pinned},
@@ -170,10 +171,12 @@ async fn pin_labels(
         queues.prepare(leader, request).await;
         std::future::pending().await
     };
-    tokio::select! {
-        pinned = labels::pin(leader, run) => pinned,
+    let pinned = tokio::select! {
+        pinned = labels::pin(leader, run) => pinned?,
         never = prepare, if run.inputs.is_none() => never,
-    }
+    };
+    absent_table::note_found(leader).await;
+    Ok(pinned)
 }
 
 enum Task {

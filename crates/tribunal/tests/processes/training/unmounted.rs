@@ -121,24 +121,26 @@ async fn a_trainer_without_its_table_gives_way_and_the_run_halts_only_if_none_ha
 }
 
 #[tokio::test]
-#[should_panic(expected = "open bug W2")]
-async fn a_leading_coordinator_without_its_table_gives_way() {
+async fn a_leading_coordinator_without_its_table_gives_way_and_the_run_halts_only_if_none_has_it() {
     let mut it = three_members(2).await;
     let bare = it.cluster.dir.join("bare");
     fs::create_dir(&bare).unwrap();
     it.kill("coordinator-1").await;
     let edit = |role: &mut RoleConfig| {
         let RoleConfig::Coordinator(coordinator) = role else { unreachable!() };
-        coordinator.data = bare;
+        coordinator.data = bare.clone();
     };
     restart(&mut it, "coordinator-0", edit).await;
     it.leader().await;
+    // A standby that is down is not waited for.
+    assert_fails_naming(it.command(&["train"]).await, &["holds neither"]);
+
     it.start("coordinator-1");
     it.ready("coordinator").await;
-    let trained = it.command(&["train"]).await;
-    let halted = String::from_utf8_lossy(&trained.stderr).contains("holds neither");
-    assert!(!halted, "open bug W2: the run halts, though the standby can read the table");
-    success(trained);
+    success(it.command(&["train"]).await);
+
+    restart(&mut it, "coordinator-1", edit).await;
+    assert_fails_naming(it.command(&["train"]).await, &["holds neither"]);
 }
 
 #[tokio::test]
