@@ -65,15 +65,30 @@ async fn write_and_delete(hub: &Hub, name: &str) -> Result<(), StoreError> {
 
 /// Whether any trainer of this member says that its disk syncs within this time.
 pub async fn has_a_prompt_disk(hub: &Hub, member: MemberId, prompt: Duration) -> bool {
+    has_trainers(hub, member, 1, |reply| Duration::from_millis(reply.disk_ms) < prompt).await
+}
+
+/// Whether another of this member's trainers answers than the one that is seated.
+pub async fn has_two_trainers(hub: &Hub, member: MemberId) -> bool {
+    has_trainers(hub, member, 2, |_| true).await
+}
+
+/// Whether this many of the member's trainers answer a ping in such a way.
+async fn has_trainers(
+    hub: &Hub,
+    member: MemberId,
+    count: usize,
+    is_fit: impl Fn(&wire::PingReply) -> bool,
+) -> bool {
     let Ok(addresses) = hub.directory.addresses(Role::Trainer).await else { return false };
-    let disk = async |address: &String| {
+    let answers = async |address: &String| {
+        let Ok(mut client) = trainer(hub, member, address) else { return false };
         let request = wire::PingRequest { chain_json: wire::json(&Chain::default()) };
-        let reply = trainer(hub, member, address).ok()?.ping(request).await.ok()?;
-        Some(Duration::from_millis(reply.get_ref().disk_ms))
+        client.ping(request).await.is_ok_and(|reply| is_fit(reply.get_ref()))
     };
-    let disks = FuturesUnordered::from_iter(addresses[member.index()].iter().map(disk));
-    let found = disks.any(|disk| std::future::ready(disk.is_some_and(|it| it < prompt)));
-    timeout(timers::PROBE_TIMEOUT, found).await.unwrap_or(false)
+    let pings = FuturesUnordered::from_iter(addresses[member.index()].iter().map(answers));
+    let found = pings.filter_map(|is_fit| std::future::ready(is_fit.then_some(()))).take(count).count();
+    timeout(timers::PROBE_TIMEOUT, found).await == Ok(count)
 }
 
 /// The members that have a trainer which answers, given each one's addresses.

@@ -37,6 +37,8 @@ struct State {
     round_trips: BTreeMap<MemberId, Duration>,
     /// The members that are being sent a large input, which their pings queue behind.
     supplied: BTreeSet<MemberId>,
+    /// How many of each member's trainers have lost their seat in this run for making no headway.
+    idlers: BTreeMap<MemberId, u32>,
     refusal: Option<String>,
 }
 
@@ -70,6 +72,15 @@ impl Progress {
         let mut state = self.state.lock();
         (state.step, state.working, state.resuming) = (Step(0), MemberSet::EMPTY, false);
         state.lapses.clear();
+        state.idlers.clear();
+    }
+
+    pub fn idlers_unseated(&self, member: MemberId) -> u32 {
+        self.state.lock().idlers.get(&member).copied().unwrap_or_default()
+    }
+
+    pub fn count_unseated_idler(&self, member: MemberId) {
+        *self.state.lock().idlers.entry(member).or_default() += 1;
     }
 
     /// An answer to `call` shows that the member was there when it was made, and no later.

@@ -22,6 +22,9 @@ const LONGEST_OVERRUN: Duration = Duration::from_secs(1);
 const SLOWER_CALL: u32 = 10;
 const CALL_SLACK: Duration = Duration::from_secs(60);
 
+/// A trainer that holds a run up for this long with no headway gives up its seat, if it has a standby.
+const IDLE_TRAINER: Duration = Duration::from_mins(2);
+
 const RETRY: Duration = Duration::from_millis(500);
 /// A term that lasts this long is at work, though it may have nothing new for the ledger yet.
 pub const RELAPSE: Duration = Duration::from_secs(10);
@@ -38,6 +41,12 @@ pub fn backoff(fruitless_terms: u32, wasted: Duration) -> Duration {
 /// How much longer the last member may take over a call that took the others this long.
 pub fn call_allowance(others: Duration) -> Duration {
     CALL_SLACK + SLOWER_CALL * others
+}
+
+/// How long a trainer may be idle, once this many of its member's have been unseated for that. The first standby must have
+/// time left before the stage's deadline.
+pub fn idle_allowance(deadline: Duration, unseated: u32) -> Duration {
+    IDLE_TRAINER.min(deadline / 4).saturating_mul(2_u32.saturating_pow(unseated))
 }
 
 /// The waiting in one step of training.
@@ -97,6 +106,13 @@ mod tests {
         });
         assert!(terms.count() as u32 * term < night / 9);
         assert_eq!(backoff(FREE_RETRIES, night), RETRY);
+    }
+
+    #[test]
+    fn trainers_that_are_only_slow_lose_less_than_twice_the_time_that_they_need() {
+        let (deadline, needed) = (Duration::from_hours(6), Duration::from_hours(1));
+        let tries = (0..).map(|unseated| idle_allowance(deadline, unseated));
+        assert!(tries.take_while(|&it| it < needed).sum::<Duration>() < 2 * needed);
     }
 
     #[test]

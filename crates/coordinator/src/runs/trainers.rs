@@ -349,7 +349,33 @@ impl<'a> Trainers<'a> {
             () = until_a_standby_has_a_better_disk(self.leader, member, disk.subscribe()) => {
                 Status::unavailable("its trainer's disk hangs")
             }
+            () = self.until_idle_beside_a_standby(member) => {
+                Status::unavailable("its trainer answers pings, but makes no headway")
+            }
         })
+    }
+
+    /// Such a trainer may only be slow, and its standby no quicker. So the wait doubles each time, and any work ends at last.
+    async fn until_idle_beside_a_standby(&self, member: MemberId) {
+        let Leader { hub, progress, .. } = self.leader;
+        let deadline = Duration::from_secs(hub.charter().stage_deadline_seconds.into());
+        let patience = pace::idle_allowance(deadline, progress.idlers_unseated(member));
+        let is_idle = || {
+            [progress.held_for(), progress.working()].iter().all(|it| it.contains(member))
+                && !self.busy.borrow().contains(member)
+        };
+        let mut idle_for = Duration::ZERO;
+        loop {
+            sleep(timers::RUN_POLL).await;
+            // Counted in looks, so that a pause of this process is not laid on the trainer.
+            idle_for = if is_idle() { idle_for + timers::RUN_POLL } else { Duration::ZERO };
+            if idle_for > patience {
+                if probes::has_two_trainers(hub, member).await && is_idle() {
+                    return progress.count_unseated_idler(member);
+                }
+                sleep(timers::SLOW).await;
+            }
+        }
     }
 
     fn iter(&self) -> impl Iterator<Item = (MemberId, Client)> {

@@ -14,6 +14,7 @@ mod labels;
 mod lessons;
 mod liars;
 mod long_run;
+mod mute_trainers;
 mod nights;
 mod old_ledger;
 mod orders;
