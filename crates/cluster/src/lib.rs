@@ -32,7 +32,7 @@ use std::error::Error;
 
 pub use floor_file::FloorFile;
 pub use node::Node;
-pub use remembered::{LastRun, LastVersion, Remembered, RememberedStays};
+pub use remembered::{LastCharter, LastRun, LastVersion, Remembered, RememberedStays};
 pub use stored_stays::StoredStays;
 pub use threads::{Ahead, blocking, give_way, in_background, on_own_thread, vital};
 

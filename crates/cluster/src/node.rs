@@ -18,6 +18,7 @@ use tokio::{net::TcpListener, runtime::Handle, sync::Semaphore};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
+    LastCharter,
     cache::Cache,
     config::{HttpsConfig, NodeConfig, RoleConfig},
     identity::{CharterFile, Identity, Key, Peer},
@@ -59,6 +60,7 @@ impl Node {
         let file = CharterFile::read(&config.identity.charter)?;
         let signed_charter = file.with_signatures();
         let (charter, identity) = config.identity.load_under(file)?;
+        LastCharter::admit(config, &charter)?;
         let (Peer { member, role }, wanted) = (identity.peer(), config.role.role());
         let certificate = config.identity.certificate.display();
         anyhow::ensure!(role == wanted, "{certificate} is for the role {role}, not {wanted}");

@@ -2,12 +2,12 @@
 
 use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
-use charter::{RunId, Version};
+use charter::{Charter, Digest, RunId, Version};
 use commit::presence::Stays;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::watch;
 
-use crate::{FloorFile, Node, retry};
+use crate::{FloorFile, Node, config::NodeConfig, retry};
 
 const RETRY: Duration = Duration::from_secs(5);
 
@@ -65,6 +65,34 @@ impl LastVersion {
 impl<T: Copy + Default + Ord + Serialize + DeserializeOwned> Remembered<T> {
     pub fn raise_to(&self, number: T) {
         self.modify(|highest| *highest = number.max(*highest));
+    }
+}
+
+/// The digest of the charter under which a node last ran. Signatures never expire, so nothing else shows that a charter has
+/// been replaced, along with the keys and the members that it admits.
+pub type LastCharter = Remembered<Option<Digest>>;
+
+impl LastCharter {
+    const FILE: &str = "last-charter.json";
+
+    /// Fails unless this is the same charter, or follows it by amendments.
+    pub(crate) fn admit(config: &NodeConfig, charter: &Charter) -> anyhow::Result<()> {
+        let path = config.data_dir.join(Self::FILE);
+        match FloorFile::<Option<Digest>>::at(path.clone(), charter).read() {
+            Some(last) if !charter.descends_from(last) => anyhow::bail!(
+                "this node has run under the charter {last:.32}, and {} is neither that nor an amendment of it. Install the \
+                 newest charter. To undo an amendment, amend it again. Only if every member has agreed to abandon it, delete {}",
+                config.identity.charter.display(),
+                path.display(),
+            ),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn of(node: &Node) -> Self {
+        let last = Self::in_file(node, Self::FILE);
+        last.modify(|digest| *digest = Some(node.charter.digest()));
+        last
     }
 }
 

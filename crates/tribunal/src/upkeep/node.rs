@@ -89,6 +89,8 @@ async fn serve(config: NodeConfig) -> anyhow::Result<()> {
     std::fs::create_dir_all(data_dir).with_context(|| format!("cannot make {}", data_dir.display()))?;
     data::Scratch::keep_in(data_dir.clone());
     let listener = net::listen(config.listen)?;
+    let last_charter = cluster::LastCharter::of(&node);
+    tokio::spawn(cluster::vital(async move { last_charter.keep().await }));
     tokio::spawn(cluster::vital(node.clone().serve_metrics(net::listen(config.metrics)?)));
     tokio::spawn(cluster::vital(node.clone().renew_certificates(config.clone())));
     tokio::spawn(cluster::delays::watch_processor());

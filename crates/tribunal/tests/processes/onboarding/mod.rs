@@ -4,6 +4,7 @@ mod diagnoses;
 mod former_release;
 mod interrupted;
 mod membership;
+mod old_charters;
 pub mod rotation;
 mod signing;
 mod tutorial;
