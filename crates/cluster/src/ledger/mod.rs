@@ -16,7 +16,10 @@ pub mod etcd {
 use std::{
     fmt,
     path::PathBuf,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -33,7 +36,7 @@ use life::Life;
 use parking_lot::Mutex;
 pub use records::Records;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tonic::{Response, Status};
 
 use crate::{
@@ -49,7 +52,8 @@ use crate::{
 
 /// How long one server gets to answer one call, unless the caller is [more patient](Ledger::patient).
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
-const LONE_WRITE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same while the ledger is slow, and for every write to a lone server.
+const SLOW_CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// How soon a call that has failed is tried again.
 pub const RETRY: Duration = Duration::from_millis(100);
 /// A read that takes longer is put to the next server too. While versions switch, applications wait for reads.
@@ -100,6 +104,9 @@ pub struct Ledger {
     servers: Arc<FailoverList<Server>>,
     prefix: Arc<str>,
     patience: Duration,
+    /// A call has taken all of [`CALL_TIMEOUT`], and no write has been quick since. One silent server is best left soon,
+    /// but a slow leader of etcd slows them all, and calls that are given up then never end.
+    is_slow: Arc<AtomicBool>,
     continuity: Arc<Mutex<Continuity>>,
     /// It starts when it is first needed.
     follower: Arc<OnceLock<Follower>>,
@@ -128,6 +135,7 @@ impl Ledger {
             servers: Arc::new(servers),
             prefix: config.key_prefix().into(),
             patience: CALL_TIMEOUT,
+            is_slow: Arc::default(),
             continuity: Arc::default(),
             follower: Arc::default(),
         })
@@ -255,9 +263,13 @@ impl Ledger {
             self.get("").await.ok();
         }
         // With no other server to turn to, giving up on a slow write would only leave it in doubt.
-        let patience = if self.servers.all().len() == 1 { LONE_WRITE_TIMEOUT } else { Duration::ZERO };
+        let patience = if self.servers.all().len() == 1 { SLOW_CALL_TIMEOUT } else { Duration::ZERO };
         let _timer = Timer::start(Cause::Ledger);
+        let began = Instant::now();
         let reply = self.clone().patient(patience.max(self.patience)).ask(1, call).await?;
+        if began.elapsed() < CALL_TIMEOUT / 2 {
+            self.is_slow.store(false, Relaxed);
+        }
         Ok(reply.succeeded.then_some(LedgerRevision(reply.header.unwrap_or_default().revision)))
     }
 
@@ -269,10 +281,13 @@ impl Ledger {
     {
         let (mut attempts, mut calls) = (self.servers.attempts(0).take(most), FuturesUnordered::new());
         let (asked, mut failures) = (clock::now(), Vec::new());
+        let began = Instant::now();
+        let patience =
+            if self.is_slow.load(Relaxed) { self.patience.max(SLOW_CALL_TIMEOUT) } else { self.patience };
         loop {
             if let Some(attempt) = attempts.next() {
                 let reply = call(attempt.server.client.clone());
-                calls.push(hear(attempt, self.patience, reply));
+                calls.push(hear(attempt, patience, reply));
             }
             match timeout(HEDGE_AFTER, calls.next()).await {
                 Ok(Some(Ok((server, reply)))) => {
@@ -284,6 +299,7 @@ impl Ledger {
                 Ok(None) => break,
             }
         }
+        self.is_slow.fetch_or(began.elapsed() >= CALL_TIMEOUT, Relaxed);
         ERRORS.ledger.inc();
         Err(LedgerError::Unanswered(failures.join("; ")))
     }
@@ -319,7 +335,7 @@ async fn hear<T: Send + 'static>(
 mod tests {
     use std::cell::RefCell;
 
-    use tokio::time::{Instant, sleep};
+    use tokio::time::sleep;
     use tonic::transport::Endpoint;
 
     use super::*;
@@ -337,6 +353,7 @@ mod tests {
             servers: Arc::new(servers),
             prefix: "/".into(),
             patience: CALL_TIMEOUT,
+            is_slow: Arc::default(),
             continuity: Arc::default(),
             follower: Arc::default(),
         }
