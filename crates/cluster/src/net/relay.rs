@@ -3,8 +3,9 @@
 //! The kernel keeps a frozen process's connections open. Garage goes on asking such a peer first for over a minute, and
 //! waits out its timeout on every read. A closed connection it passes over at once. See `journal/a-frozen-s3-server.md`.
 
-use std::{convert::Infallible, io, net::SocketAddr, time::Duration};
+use std::{convert::Infallible, io, net::SocketAddr, sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{
@@ -12,7 +13,7 @@ use tokio::{
         tcp::{ReadHalf, WriteHalf},
     },
     sync::watch,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::ACCEPT_PAUSE;
@@ -21,7 +22,17 @@ use super::ACCEPT_PAUSE;
 const KNOCK_AFTER: Duration = Duration::from_millis(500);
 /// It has frozen if it then ignores that for this long.
 const KNOCK_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A server that answers a knock within this long was only slow, as on a saturated disk.
+const SLOWEST_ANSWER: Duration = Duration::from_secs(10);
+/// For this long after such an answer, it gets twice the time that it took.
+const SLOWNESS_COUNTS_FOR: Duration = Duration::from_mins(2);
 const BUFFER_BYTES: usize = 256 << 10;
+
+struct Server {
+    address: SocketAddr,
+    /// When it gave each of its recent late answers to a knock, and how long that had taken.
+    late_answers: Mutex<Vec<(Instant, Duration)>>,
+}
 
 #[derive(Clone, Copy, PartialEq)]
 enum Turn {
@@ -33,15 +44,17 @@ enum Turn {
 }
 
 pub async fn relay(listener: TcpListener, server: SocketAddr) -> Infallible {
+    let server = Arc::new(Server { address: server, late_answers: Mutex::default() });
     loop {
         match listener.accept().await {
-            Ok((client, _)) => drop(tokio::spawn(pass_on(client, server))),
+            Ok((client, _)) => drop(tokio::spawn(pass_on(client, server.clone()))),
             Err(_) => sleep(ACCEPT_PAUSE).await,
         }
     }
 }
 
-async fn pass_on(mut client: TcpStream, address: SocketAddr) -> io::Result<()> {
+async fn pass_on(mut client: TcpStream, behind: Arc<Server>) -> io::Result<()> {
+    let address = behind.address;
     let (peer, mut server) = (client.peer_addr()?, TcpStream::connect(address).await?);
     client.set_nodelay(true).and(server.set_nodelay(true))?;
     let ((from_client, to_client), (from_server, to_server)) = (client.split(), server.split());
@@ -55,7 +68,7 @@ async fn pass_on(mut client: TcpStream, address: SocketAddr) -> io::Result<()> {
     tokio::select! {
         biased;
         ended = futures::future::try_join(requests, replies) => ended.map(drop),
-        () = until_frozen(address, turn.subscribe()) => {
+        () = until_frozen(&behind, turn.subscribe()) => {
             tracing::warn!("{address} has frozen, so its connection from {peer} is closed");
             Ok(())
         }
@@ -72,10 +85,10 @@ async fn copy(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, heard: impl Fn()) -
     to.shutdown().await
 }
 
-async fn until_frozen(server: SocketAddr, mut turn: watch::Receiver<Turn>) {
+async fn until_frozen(server: &Arc<Server>, mut turn: watch::Receiver<Turn>) {
     let ignores_a_knock = async || loop {
         sleep(KNOCK_AFTER).await;
-        if is_deaf(server).await {
+        if server.is_deaf().await {
             break;
         }
     };
@@ -89,12 +102,32 @@ async fn until_frozen(server: SocketAddr, mut turn: watch::Receiver<Turn>) {
     }
 }
 
-/// Silence may only mean a long call. But a server that runs at all closes a connection whose client has left.
-async fn is_deaf(server: SocketAddr) -> bool {
-    // Each step has its own timeout, so that a pause of this process is not laid on the server.
-    let Ok(Ok(mut knock)) = timeout(KNOCK_TIMEOUT, TcpStream::connect(server)).await else { return true };
-    knock.shutdown().await.ok();
-    timeout(KNOCK_TIMEOUT, knock.read(&mut [0])).await.is_err()
+impl Server {
+    /// Silence may only mean a long call. But a server that runs at all closes a connection whose client has left.
+    async fn is_deaf(self: &Arc<Self>) -> bool {
+        let (server, patience) = (self.clone(), self.patience());
+        // Each step has its own timeout, so that a pause of this process is not laid on the server.
+        let Ok(Ok(mut knock)) = timeout(patience, TcpStream::connect(self.address)).await else {
+            return true;
+        };
+        knock.shutdown().await.ok();
+        // It outlives the verdict, since only a later answer can show that the alarm was false.
+        let answer = tokio::spawn(async move {
+            let began = Instant::now();
+            let has_answered = timeout(patience.max(SLOWEST_ANSWER), knock.read(&mut [0])).await.is_ok();
+            if (KNOCK_TIMEOUT / 2..SLOWEST_ANSWER).contains(&began.elapsed()) {
+                server.late_answers.lock().push((Instant::now(), began.elapsed()));
+            }
+            has_answered
+        });
+        !matches!(timeout(patience, answer).await, Ok(Ok(true)))
+    }
+
+    fn patience(&self) -> Duration {
+        let mut late = self.late_answers.lock();
+        late.retain(|(at, _)| at.elapsed() < SLOWNESS_COUNTS_FOR);
+        late.iter().map(|&(_, took)| 2 * took).fold(KNOCK_TIMEOUT, Duration::max)
+    }
 }
 
 #[cfg(test)]
@@ -128,5 +161,32 @@ mod tests {
         old.0.write_u8(1).await.unwrap();
         old.0.read_u8().await.unwrap_err();
         exchange(&mut new.0, &mut new.1).await;
+    }
+
+    #[tokio::test]
+    async fn after_a_false_alarm_a_server_gets_longer_and_is_still_cut_off_once_it_freezes() {
+        let listen = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (front, server) = (listen().await, listen().await);
+        let address = front.local_addr().unwrap();
+        tokio::spawn(relay(front, server.local_addr().unwrap()));
+        let connect = async || (TcpStream::connect(address).await.unwrap(), server.accept().await.unwrap().0);
+        let (mut first, mut second) = (connect().await, connect().await);
+        exchange(&mut first.0, &mut first.1).await;
+        exchange(&mut second.0, &mut second.1).await;
+
+        first.0.write_u8(1).await.unwrap();
+        let knock = server.accept().await.unwrap();
+        first.0.read_u8().await.unwrap_err();
+        sleep(2 * KNOCK_TIMEOUT).await;
+        drop(knock);
+
+        second.0.write_u8(1).await.unwrap();
+        let knock = server.accept().await.unwrap();
+        sleep(KNOCK_TIMEOUT + KNOCK_AFTER).await;
+        drop(knock);
+        exchange(&mut second.0, &mut second.1).await;
+
+        second.0.write_u8(1).await.unwrap();
+        second.0.read_u8().await.unwrap_err();
     }
 }
