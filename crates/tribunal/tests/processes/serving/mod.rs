@@ -4,6 +4,7 @@ mod campaign;
 mod checker;
 mod floors;
 mod heard;
+mod hung_stores;
 mod leaves;
 mod lost_entries;
 mod members;
