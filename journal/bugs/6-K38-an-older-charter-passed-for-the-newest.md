@@ -10,6 +10,6 @@
 
 **Test.** `a_node_does_not_start_on_an_older_charter_than_it_has_run_under`.
 
-**Cost.** Putting the former file back no longer undoes an amendment. That takes another amendment.
+**Cost.** Putting the former file back no longer undoes an amendment. That takes another amendment. A coordinator that must file an earlier amendment again needs an empty `data_dir` for that, as `a_member_that_signed_anothers_new_key_can_be_expelled_before_the_next_version` showed by hanging.
 
 **What no node can know.** One on an empty or old disk, or that has never been given the amendment, takes the former charter. There is no list of revoked certificates.

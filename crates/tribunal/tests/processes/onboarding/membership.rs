@@ -189,13 +189,14 @@ async fn a_member_that_signed_anothers_new_key_can_be_expelled_before_the_next_v
     consortium.start("coordinator");
     eventually("the first step is filed again from the coordinator's disk", async || filed.exists()).await;
 
-    // Once that disk has lost it too, a coordinator has to run under the first step again.
+    // Once that disk has lost it too, a coordinator has to run under the first step again, which it does only on an empty one.
     consortium.stop("coordinator").await;
     [&filed, &kept].iter().for_each(|file| fs::remove_file(file).unwrap());
     let coordinator = consortium.nodes("coordinator").remove(0);
-    for charter in [first, config_of(&coordinator).identity.charter] {
+    let (own, empty) = (config_of(&coordinator), consortium.cluster.dir.join("empty"));
+    for charter_and_disk in [(first, empty), (own.identity.charter, own.data_dir)] {
         consortium.stop("coordinator").await;
-        edit_config(&coordinator, |config| config.identity.charter = charter);
+        edit_config(&coordinator, |config| (config.identity.charter, config.data_dir) = charter_and_disk);
         consortium.start("coordinator");
         eventually("the first step is filed once more", async || filed.exists()).await;
     }
