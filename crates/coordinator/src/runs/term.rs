@@ -25,6 +25,7 @@ use model::{Applications, Heads, Layout, Lesson, Outcomes, Plan};
 use tracing::Instrument;
 
 use super::{
+    absent_table,
     attempt::Attempt,
     label_checks,
     labels::{self, Pinned},
@@ -170,10 +171,12 @@ async fn pin_labels(
         queues.prepare(leader, request).await;
         std::future::pending().await
     };
-    tokio::select! {
-        pinned = labels::pin(leader, run) => pinned,
+    let pinned = tokio::select! {
+        pinned = labels::pin(leader, run) => pinned?,
         never = prepare, if run.inputs.is_none() => never,
-    }
+    };
+    absent_table::note_found(leader).await;
+    Ok(pinned)
 }
 
 enum Task {
@@ -282,7 +285,7 @@ impl Attempt<'_> {
         self.leader.with_store(|| self.keep_blanks(&publication)).await;
         self.leader.hub.model_kept.notify_one();
         self.leader.with_store(|| last_served::file_past(self.leader)).await;
-        self.leader.promptly(crate::sequencer::until_another_version_is_allowed(self.leader)).await;
+        crate::sequencer::until_another_version_is_allowed(self.leader).await;
         let announce = move |record: &mut Record| {
             record.run_mut().reach(Stage::Rollout, clock::unix_ms());
             record.announce(publication);
