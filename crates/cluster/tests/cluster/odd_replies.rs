@@ -186,7 +186,8 @@ async fn a_put_has_the_checksum_that_object_lock_requires() {
             request.headers().get("x-amz-checksum-crc64nvme").is_some_and(|it| it == "rosUhgp5mIg=");
         let status =
             if is_right || request.method() != "PUT" { StatusCode::OK } else { StatusCode::BAD_REQUEST };
-        (status, [("etag", "\"0\"")], page("folder/digits", "").1)
+        let body = if request.method() == "PUT" { String::new() } else { page("folder/digits", "").1 };
+        (status, [("etag", "\"0\"")], body)
     };
     tokio::spawn(axum::serve(listener, Router::new().fallback(answer)).into_future());
     let dir = with_a_key();

@@ -150,10 +150,17 @@ async fn a_batch_that_one_gateway_refuses_whole_goes_to_another_and_never_loses_
     for _ in 0..20 {
         assert_eq!(ask(&nginx.address).await, Some((200, false)));
     }
-    let nginx = without_tls([bad.clone(), bad], "http2");
+    let nginx = without_tls([bad.clone(), bad.clone()], "http2");
     for _ in 0..5 {
         assert_eq!(ask(&nginx.address).await, Some((200, true)));
     }
+    let silent = net::listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let config = plain_config([silent.local_addr().unwrap().to_string(), bad], "");
+    let nginx = Nginx::start(&config.replace("proxy_read_timeout 15s", "proxy_read_timeout 4s")).unwrap();
+    let framing =
+        format!("authorization: Bearer {}\r\ncontent-length: {}", well.gateways().token, body.len());
+    let reply = exchange(&nginx, "/v1/score/batch", &framing, str::from_utf8(body.as_ref()).unwrap()).await;
+    assert!(reply.starts_with("HTTP/1.1 200") && reply.contains("refused"), "{reply}");
 }
 
 /// Stands in for a gateway that gives this reply to any JSON object that has no other within it.
