@@ -80,7 +80,7 @@ impl LocalCluster {
             &founding.charter,
             (settings.replicas, settings.workers),
             settings.ledger.is_none() && !settings.two_sites,
-            if settings.two_sites { sites::SERVER_PORTS } else { 0 },
+            settings.two_sites,
             former.as_ref(),
         )?;
         if settings.two_sites {

@@ -10,7 +10,7 @@ use charter::{Charter, Role};
 use cluster::store::StoreConfig;
 use serde::Deserialize;
 
-use crate::{LocalCluster, ports::Ports};
+use crate::{LocalCluster, ports::Ports, sites};
 
 const MEMBER_ROLES: [Role; 2] = [Role::Trainer, Role::Embedder];
 const FIRST_PORT_ON_MACHINES: u16 = 7000;
@@ -66,17 +66,22 @@ pub fn on_loopback(
     charter: &Charter,
     (replicas, workers): (usize, usize),
     embeds_ledger: bool,
-    reserved: u16,
+    has_two_sites: bool,
     former: Option<&LocalCluster>,
 ) -> anyhow::Result<(Vec<Post>, Ports)> {
     let mut hub = this_machine(&charter.label_holder, [Role::Coordinator, Role::Gateway], replicas);
     hub.roles.splice(..0, embeds_ledger.then_some(Role::Ledger));
-    let members = charter.members.iter().map(|member| of_member(&member.name, replicas, workers));
+    let members = charter.members.iter().map(|member| {
+        let mut machine = of_member(&member.name, replicas, workers);
+        let has_third_site = has_two_sites && member.name == charter.label_holder;
+        machine.roles.extend(has_third_site.then_some(Role::Embedder));
+        machine
+    });
     let former = former.and_then(|former| former.nodes.first()?.address.parse::<SocketAddr>().ok());
     on_free_ports(
         dir,
         [hub].into_iter().chain(members).collect(),
-        reserved,
+        if has_two_sites { sites::SERVER_PORTS } else { 0 },
         former.map(|address| address.port()),
     )
 }

@@ -1,5 +1,6 @@
 //! A trial of a bank on two sites. Each site has a loopback address, half of the bank's nodes, an etcd server and a
-//! server of the bank's store. A third has only those two servers, so any two sites are a majority.
+//! server of the bank's store. A third has those two servers, so any two sites are a majority, and an embedder, so
+//! a gateway has a mirror off its site whichever other site is lost.
 
 mod etcd;
 mod garage;
@@ -12,6 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use charter::Role;
 use rustix::process::{Pid, Signal};
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -122,11 +124,13 @@ impl LocalServer {
     }
 }
 
-/// Deals each of the bank's roles out to the two sites in turn.
+/// Deals each of the bank's roles out to the two sites in turn, but for its last embedder, which goes to the third.
 pub fn place(posts: &mut [Post], bank: &str) {
+    let last_embedder = posts.iter().rposition(|post| post.member == bank && post.role == Role::Embedder);
     let mut placed = Vec::new();
-    for post in posts.iter_mut().filter(|post| post.member == bank) {
-        let (site, ip) = SITES[placed.iter().filter(|&&role| role == post.role).count() % 2];
+    for (index, post) in posts.iter_mut().enumerate().filter(|(_, post)| post.member == bank) {
+        let turn = placed.iter().filter(|&&role| role == post.role).count() % 2;
+        let (site, ip) = SITES[if Some(index) == last_embedder { 2 } else { turn }];
         placed.push(post.role);
         (post.site, post.host) = (Some(site.into()), ip.to_string());
         let sockets = [&mut post.listen, &mut post.metrics].into_iter().chain(&mut post.intake);
