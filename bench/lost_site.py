@@ -10,6 +10,8 @@ It needs `etcd` and `garage` on PATH.
 import argparse
 import json
 import os
+import signal
+import statistics
 import subprocess
 import tempfile
 import time
@@ -18,12 +20,22 @@ from pathlib import Path
 from sites import CONTROL_S, HOSTS, Trial, background, misses, shell
 
 
+def waits(history: Path, began_unix: float) -> dict[str, float]:
+    """How long the answers took that were asked for after the loss."""
+    with history.open() as lines:
+        since = (it for it in map(json.loads, lines) if it["started_unix"] + it["due"] > began_unix)
+        times = [1000 * (it["received"] - it["sent"]) for it in since if it.get("http_status") == 200]
+    percentiles = statistics.quantiles(times, n=100)
+    return {"median, ms": round(percentiles[49], 1), "p99, ms": round(percentiles[98], 1)}
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("program", type=os.path.abspath)
     parser.add_argument("--site", choices=HOSTS, default="south")
     parser.add_argument("--rate", type=int, default=30000)
     parser.add_argument("--hold", type=int, default=24, help="how long the load goes on after the loss, in seconds")
+    parser.add_argument("--no-third-mirror", action="store_true", help="have the store stand in for the lost site")
     options = parser.parse_args()
 
     if subprocess.check_output(["ip", "route"]):
@@ -35,6 +47,8 @@ def main() -> None:
         try:
             trial.must("train")
             trial.spread()
+            if options.no_third_mirror:
+                os.kill(int((trial.dir / "nodes/bank-embedder-2.pid").read_text()), signal.SIGTERM)
             trial.run(*load, "5")
             loading = background(trial.must, *load, str(CONTROL_S + options.hold), "--history", str(history))
             time.sleep(CONTROL_S)
@@ -43,7 +57,8 @@ def main() -> None:
             loading.join()
         finally:
             trial.run("down")
-        print(f"{options.site} lost at {options.rate} a second:", json.dumps(misses(history, began_unix)))
+        figures = misses(history, began_unix) | waits(history, began_unix)
+        print(f"{options.site} lost at {options.rate} a second:", json.dumps(figures))
 
 
 if __name__ == "__main__":

@@ -69,9 +69,12 @@ etcd:
 sites:
   # The name of this one.
   own: ""
+  # Install it at the third site too, with this set and both others' `coordinators`. It then runs only embedders,
+  # which take the second copy of each decision while one of the two sites is away.
+  third: false
   # For `tribunal doctor`, the site of each of `etcd.urls` and `store.endpoints`, as in {"etcd://10.0.1.9:2379": north}.
   servers: {}
-  # And the other site's nodes, each as {name: ..., role: gateway, metrics: "http://HOST:9700/metrics"}.
+  # And the other sites' nodes, each as {name: ..., role: gateway, metrics: "http://HOST:9700/metrics"}.
   otherNodes: []
 
 # Your own systems hand changed rows to your embedders on port 7006, as in docs/updates.md.

@@ -66,6 +66,12 @@ fn judge(nodes: &[Placed], config: &OperatorConfig) -> Vec<Finding> {
         let outlasts = |node: &Placed| node.site.as_ref().is_some_and(|its| its != site);
         let is_left = |role: &Role| nodes.iter().any(|node| node.role == *role && outlasts(node));
         let mut losses = Vec::from_iter(ROLES.iter().filter(|it| !is_left(it)).map(|it| format!("no {it}")));
+        let left = |role| nodes.iter().filter(move |node| node.role == role && outlasts(node));
+        // Its answers would wait for the store, which is too slow for their deadline.
+        let is_alone = |gateway: &Placed| left(Role::Embedder).all(|mirror| mirror.site == gateway.site);
+        if is_left(&Role::Embedder) && left(Role::Gateway).any(is_alone) {
+            losses.push("a gateway with no embedder on another site".into());
+        }
         for (servers, whose) in [(ledger, "ledger"), (store, "store")] {
             let there = servers.iter().filter(|url| config.sites.get(*url) == Some(site)).count();
             losses.extend(
@@ -74,8 +80,8 @@ fn judge(nodes: &[Placed], config: &OperatorConfig) -> Vec<Finding> {
             );
         }
         let subject = Check::Sites.of(site);
-        let fix = "run each of the bank's roles on both sites, and list them under `nodes` in operator.toml. \
-                   The ledger and the store need a server on each of three";
+        let fix = "run each of the bank's roles on both sites and an embedder on the third, and list them under `nodes` \
+                   in operator.toml. The ledger and the store need a server on each of three";
         findings.push(match &losses[..] {
             [] => subject.ok("the bank would go on without it"),
             _ => subject.failed(format!("its loss would leave {}", losses.join(", ")), fix),
@@ -105,6 +111,7 @@ mod tests {
             ROLES.map(|role| Placed { name: format!("{site}-{role}"), role, site: Some(site.into()) })
         };
         let mut nodes = Vec::from_iter(on("north").into_iter().chain(on("south")));
+        nodes.extend(on("third").into_iter().filter(|node| node.role == Role::Embedder));
         edit(&mut nodes, &mut config);
         let failed = judge(&nodes, &config).into_iter().filter(|it| it.severity == Severity::Failed);
         failed.map(|it| format!("{}: {}", it.subject, it.detail)).collect()
@@ -120,7 +127,12 @@ mod tests {
         });
         assert!(without_sites.is_empty());
 
-        assert_eq!(failures(|nodes, _| _ = nodes.remove(1)), ["south: its loss would leave no embedder"]);
+        let alone = |site| format!("{site}: its loss would leave a gateway with no embedder on another site");
+        assert_eq!(failures(|nodes, _| _ = nodes.pop()), ["north", "south"].map(alone));
+        assert_eq!(
+            failures(|nodes, _| _ = (nodes.pop(), nodes.remove(1))),
+            [&alone("north"), "south: its loss would leave no embedder", &alone("third")]
+        );
         assert_eq!(
             failures(|nodes, _| nodes[0].site = None),
             ["north-gateway: it names no site, though others do", "south: its loss would leave no gateway"]

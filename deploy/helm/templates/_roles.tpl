@@ -7,10 +7,12 @@ The roles that this member runs, as YAML. Each has its own values, and also:
 */}}
 {{- define "tribunal.roles" -}}
 {{- $_ := required "set `member` to your name in the charter" .Values.member }}
-{{- if not .Values.data }}{{ fail "set `data` to the volume that holds your table" }}{{ end }}
+{{- $isThird := .Values.sites.third }}
+{{- if and $isThird (not (and .Values.labelHolder .Values.sites.own)) }}{{ fail "with `sites.third`, set `labelHolder` and `sites.own`" }}{{ end }}
+{{- if and (not .Values.data) (or (not $isThird) .Values.updates.secret) }}{{ fail "set `data` to the volume that holds your table" }}{{ end }}
 {{- if eq (empty .Values.store.url) (empty .Values.store.volume) }}{{ fail "set either `store.url` or `store.volume`" }}{{ end }}
 {{- if not (or .Values.labelHolder .Values.coordinators) }}{{ fail "list the bank's `coordinators`, or set `labelHolder` if you are the bank" }}{{ end }}
-{{- if and .Values.sites.own (not (and .Values.etcd.urls .Values.store.url .Values.coordinators .Values.trainer.hosts .Values.embedder.hosts)) }}
+{{- if and .Values.sites.own (not (and .Values.etcd.urls .Values.store.url .Values.coordinators (or $isThird .Values.trainer.hosts) .Values.embedder.hosts)) }}
 {{- fail "with `sites.own`, set `etcd.urls`, `store.url`, the other site's `coordinators`, `trainer.hosts` and `embedder.hosts`" }}
 {{- end }}
 {{- if gt (len .Release.Name) 38 }}{{ fail "the release's name may have 38 characters at most, since the pods' names begin with it" }}{{ end }}
@@ -21,6 +23,7 @@ The roles that this member runs, as YAML. Each has its own values, and also:
   {{- $_ := merge $ports (dict "coordinator" 7003 "gateway" 7004) }}
   {{- if not .Values.etcd.urls }}{{ $_ := set $ports "ledger" 7005 }}{{ end }}
 {{- end }}
+{{- if $isThird }}{{ $ports = pick $ports "embedder" }}{{ end }}
 {{- $roles := dict }}
 {{- range $role, $port := $ports }}
   {{- $it := deepCopy (get $.Values $role) }}

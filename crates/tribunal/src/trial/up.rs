@@ -21,7 +21,7 @@ pub struct Up {
     /// Workers for each member, which share the work of its trainer
     #[arg(long, value_name = "W", default_value_t = 0)]
     workers: usize,
-    /// With 2, spread the bank over two sites, on etcd and S3 servers that have a third
+    /// With 2, spread the bank over two sites, with an embedder and etcd and S3 servers on a third
     #[arg(long, value_name = "S", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=2))]
     sites: u8,
     /// Decline above this probability of default [default: 0.12]

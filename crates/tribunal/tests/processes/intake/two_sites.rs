@@ -106,14 +106,6 @@ impl Told {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn each_site_is_lost_in_turn_and_returns_with_old_or_empty_disks_and_nothing_is_lost() {
     let mut consortium = Consortium::up_with(world(), |settings| settings.two_sites = true).await;
-    // No power is cut here. Garage syncs each write by itself, and falls behind on a disk that other tests keep busy.
-    consortium.cluster.down().unwrap();
-    for server in consortium.cluster.servers.iter().filter(|it| it.kind == ServerKind::S3) {
-        let file = server.data_dir.with_extension("toml");
-        fs::write(&file, fs::read_to_string(&file).unwrap().replace("fsync = true", "fsync = false"))
-            .unwrap();
-    }
-    consortium.cluster.start_all("127.0.0.1", Lifetime::Tethered).await.unwrap();
     let mut told = Told { version: consortium.train().await.version.0, ..Told::default() };
     let diagnosis = async |consortium: &Consortium, words: &str| {
         let says =
@@ -149,4 +141,24 @@ async fn each_site_is_lost_in_turn_and_returns_with_old_or_empty_disks_and_nothi
         consortium.cluster.start_all(&host, Lifetime::Tethered).await.unwrap();
     }
     consortium.passes_the_checker().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn answers_do_not_wait_for_the_store_while_either_site_is_silent() {
+    let consortium = Consortium::up_with(world(), |settings| settings.two_sites = true).await;
+    consortium.train().await;
+    let body = serde_json::json!({"customer_id": consortium.customers()[0]}).to_string();
+    let stores = Vec::from_iter(consortium.cluster.servers.iter().filter(|it| it.kind == ServerKind::S3));
+    stores.iter().for_each(|it| it.signal(Signal::STOP));
+    for (gateway, silent) in [(0, "south"), (1, "north")] {
+        let nodes = Site::of(&consortium, silent).nodes;
+        nodes.iter().for_each(|it| it.signal(Signal::STOP));
+        eventually("the other site answers", async || {
+            let reply = consortium.client().post(gateway, "/v1/score", body.clone().into()).await;
+            reply.is_ok_and(|(status, _)| status == 200)
+        })
+        .await;
+        nodes.iter().for_each(|it| it.signal(Signal::CONT));
+    }
+    stores.iter().for_each(|it| it.signal(Signal::CONT));
 }

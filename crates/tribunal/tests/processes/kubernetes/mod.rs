@@ -223,6 +223,21 @@ async fn the_chart_for_one_of_two_sites_names_it_and_knows_the_other() {
     }
 }
 
+#[tokio::test]
+async fn the_chart_for_the_third_site_runs_only_embedders() {
+    let mut values = values_of("bank");
+    (values["sites"], values["data"]) = (json!({"own": "third", "third": true}), json!({}));
+    (values["coordinators"], values["updates"]) = (json!(["north:7003", "south:7003"]), json!({}));
+    (values["etcd"], values["store"]) = (json!({"urls": ["etcd://a:1"]}), json!({"url": "s3://bank"}));
+    values["embedder"] = json!({"replicas": 1, "hosts": ["embedder.third"]});
+    let objects = render("bank", &values).await;
+    assert_eq!(objects.iter().filter(|it| it["kind"] == "StatefulSet").count(), 1);
+    let file = objects.iter().find_map(|it| it["data"]["tribunal-embedder-0.toml"].as_str()).unwrap();
+    let embedder: NodeConfig = toml::from_str(file).unwrap();
+    assert_eq!(embedder.site.as_deref(), Some("third"));
+    assert_eq!(embedder.role.enlist().unwrap().coordinators, ["north:7003", "south:7003"]);
+}
+
 #[test]
 fn every_part_of_a_release_has_the_same_number() {
     for (file, before) in [
