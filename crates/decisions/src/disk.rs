@@ -66,6 +66,14 @@ impl Disk {
         Ok(u64::from_le_bytes(*digest.0.first_chunk().expect("a digest is longer")))
     }
 
+    /// The bytes that the log may yet take. A disk that cannot say is left to fail its writes.
+    pub fn room(&self) -> u64 {
+        let usable = |(free, all): (u64, u64)| {
+            free.saturating_sub(if self.keeps_a_reserve { reserve(all) } else { 0 })
+        };
+        room(&self.root).ok().filter(|&(_, all)| all > 0).map_or(u64::MAX, usable)
+    }
+
     pub fn is_crowded(&self) -> bool {
         bytes_in(&self.root) > CROWDED_BYTES
     }
@@ -91,9 +99,13 @@ pub fn room(folder: &Path) -> io::Result<(u64, u64)> {
     Ok((disk.f_bavail.saturating_mul(disk.f_frsize), disk.f_blocks.saturating_mul(disk.f_frsize)))
 }
 
+fn reserve(disk_bytes: u64) -> u64 {
+    RESERVED_BYTES.min(disk_bytes / 20)
+}
+
 pub fn check_room(folder: &Path) -> io::Result<()> {
     let (free, all) = room(folder)?;
-    if free < RESERVED_BYTES.min(all / 20) {
+    if free < reserve(all) {
         return Err(io::Error::other("the disk is nearly full, so make room on it or in the bank's store"));
     }
     Ok(())

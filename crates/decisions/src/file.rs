@@ -40,6 +40,7 @@ struct SignedClosing {
     proof: Option<Proof>,
 }
 
+#[derive(Clone)]
 pub struct File {
     pub name: String,
     pub digest: Digest,

@@ -10,7 +10,7 @@
 //!    `table` and `pages` write it, and its IDs go into an `id_index`.
 //!    The stream's own key signs it (`signing`). The first copy does that, and the others only if it fails to.
 //! 4. `outbox`: the file waits on the disk until the bank's store takes it. It is then kept among the `sent`, from
-//!    which the `mender` replaces it if the store loses or damages it.
+//!    which the `mender` replaces it if the store loses or damages it. The `backlog` says whose decisions wait.
 //! 5. `joiner`: the mirrors replace the store's small files with `joined` ones, so that it does not run out of names.
 //!
 //! Decisions are numbered within a [`Stream`], and the [`index`] names every stream. A [`Search`] reads them back,
@@ -18,6 +18,7 @@
 
 mod appender;
 mod awaited;
+mod backlog;
 mod closing;
 mod columns;
 mod converter;

@@ -140,11 +140,11 @@ impl Lines {
             false => sequencer.add_line(line, world.place_of(&first.site), first.disk, world),
         });
         let listen = async {
-            while let Some(Synced { number, leaving, .. }) = replies.next().await.transpose()? {
-                self.run(|sequencer, world| match leaving {
-                    true => sequencer.let_go(line, world),
-                    false => sequencer.synced(line, number, world),
-                });
+            while let Some(Synced { number, leaving, room, .. }) = replies.next().await.transpose()? {
+                match leaving {
+                    true => self.run(|sequencer, world| sequencer.let_go(line, world)),
+                    false => self.synced(line, number, room),
+                }
             }
             Ok(())
         };
@@ -181,6 +181,18 @@ impl Lines {
     pub fn are_enough(&self) -> bool {
         let sequencer = &self.0.lock().sequencer;
         sequencer.is_serving() && !sequencer.is_cut_off()
+    }
+
+    /// Whether enough of the open stream's disks have so many bytes free. Without a stream, room is not what is lacking.
+    pub(crate) fn have_room(&self, bytes: u64) -> bool {
+        self.0.lock().sequencer.has_room(bytes)
+    }
+
+    pub(crate) fn synced(&self, line: LineId, number: u64, room: u64) {
+        self.run(|sequencer, world| {
+            sequencer.note_room(line, room);
+            sequencer.synced(line, number, world);
+        });
     }
 
     /// `None` once the log has been closed.

@@ -14,6 +14,7 @@ use std::{
 
 use chrono::{DateTime, Utc};
 use cluster::{retry::Backoff, store::Store};
+use futures::{FutureExt, future::pending};
 use tokio::{
     sync::{Notify, watch},
     time::timeout,
@@ -116,6 +117,12 @@ impl DecisionLog {
         ticket
     }
 
+    /// Whether this token is within its share of the disks, on which decisions [wait](crate::backlog) for the store.
+    pub fn has_room_for(&self, token: &str) -> bool {
+        let due = self.converter.outbox.backlog.room_due_from(token);
+        due == 0 || self.own.lines.have_room(due)
+    }
+
     pub fn counts(&self) -> &Counts {
         &self.converter.outbox.counts
     }
@@ -162,7 +169,11 @@ impl DecisionLog {
                 }
             }
         };
-        self.converter.outbox.send_during(converting).await;
+        let outbox = &self.converter.outbox;
+        tokio::select! {
+            () = outbox.send_during(converting) => {}
+            () = outbox.weigh_leftovers().then(|()| pending()) => {}
+        }
     }
 
     /// Ends the stream after the groups that are being synced. Later decisions get an error.
@@ -215,7 +226,7 @@ impl OwnDisk {
                 return Err(error);
             }
             if let Some(number) = last {
-                self.lines.run(|sequencer, world| sequencer.synced(line, number, world));
+                self.lines.synced(line, number, writer.room());
             }
         }
     }

@@ -171,7 +171,7 @@ impl Call {
         for entries in arrivals {
             let last = entries.last().map_or(0, |last| last.number);
             writer.append(entries.into_iter().flat_map(|entry| entry.steps))?;
-            report(Synced { number: last, ..Synced::default() });
+            report(Synced { number: last, room: writer.room(), ..Synced::default() });
         }
         Ok(())
     }

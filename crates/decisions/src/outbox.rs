@@ -15,6 +15,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
+    backlog::Backlog,
     file::{self, FOLDER, File, Kind, Name},
     mender,
     sent::Sent,
@@ -43,6 +44,7 @@ pub struct Outbox {
     pub sent: Sent,
     pub store: Store,
     pub counts: Counts,
+    pub backlog: Backlog,
     posted: Notify,
     /// Files that need no sending but could not be deleted, as on a disk that has turned read-only.
     undeleted: Mutex<BTreeSet<String>>,
@@ -62,6 +64,7 @@ impl Outbox {
             sent: Sent::open(dir.with_file_name("sent"))?,
             store,
             counts,
+            backlog: Backlog::of(left),
             posted: Notify::new(),
             undeleted: Mutex::default(),
             stored: Mutex::default(),
@@ -72,7 +75,9 @@ impl Outbox {
     pub async fn post(&self, file: File) {
         let rows = file::rows(&file.name);
         let post = || async {
+            self.backlog.add(file.clone()).await;
             if let Err(error) = self.disk.put(&file.name, file.bytes.clone()).await {
+                self.backlog.remove(&file.name);
                 tracing::warn!(%error, "cannot put decisions in this node's outbox");
                 let complain =
                     |error: &_| tracing::error!(%error, "neither the outbox nor the store takes files");
@@ -83,6 +88,17 @@ impl Outbox {
             Ok(())
         };
         cluster::retry::until_ok(RETRY, post).await;
+    }
+
+    /// Finds out whose decisions an earlier process has left.
+    pub async fn weigh_leftovers(&self) {
+        for name in self.backlog.names() {
+            if let Some(Name { digest, .. }) = Name::parse(&name)
+                && let Ok(Some(bytes)) = self.disk.get(&name).await
+            {
+                self.backlog.weigh(File { name, digest, bytes }).await;
+            }
+        }
     }
 
     /// Sends files as they are posted, and once `posting` has ended, offers the store what is left.
@@ -141,6 +157,7 @@ impl Outbox {
                 undeleted.insert(name.clone());
             }
             self.counts.waiting.dec_by(rows.into());
+            self.backlog.remove(&name);
             if is_damaged {
                 tracing::error!(
                     name,

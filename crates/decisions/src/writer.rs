@@ -3,7 +3,14 @@
 //! Whatever may be synced at the same time is. A new segment costs the answers two syncs' wait more: one for its
 //! header, and one for its name.
 
-use std::{collections::BTreeMap, io, mem, path::PathBuf, sync::Arc, thread};
+use std::{
+    collections::BTreeMap,
+    io, mem,
+    path::PathBuf,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
 
 use charter::Secret;
 use cluster::wire::mirror::{Begin, Group, Step, step::Kind};
@@ -18,6 +25,7 @@ use crate::{
 
 /// One that serves, and one that is to follow it.
 const MAX_OPEN_STREAMS: usize = 2;
+const MEASURE_ROOM_EVERY: Duration = Duration::from_millis(100);
 
 /// After an error it must be dropped, which ends its copies. The system may have thrown away the pages that it could
 /// not write, so that a second sync would prove nothing.
@@ -28,6 +36,8 @@ pub struct Writer {
     /// The segments that are finished once they have been synced.
     finishing: Vec<Segment>,
     has_new_names: bool,
+    /// The disk's room, and when that was measured.
+    room: (u64, Instant),
     segment_finished: Arc<Notify>,
 }
 
@@ -48,6 +58,7 @@ impl Writer {
     pub fn new(disk: Disk, folder: PathBuf, segment_finished: Arc<Notify>) -> io::Result<Self> {
         disk.try_out(&folder)?;
         Ok(Self {
+            room: (disk.room(), Instant::now()),
             disk,
             folder,
             open: BTreeMap::new(),
@@ -64,6 +75,14 @@ impl Writer {
         }
         self.sync(&mut [])?;
         self.open.values().try_for_each(|open| open.segment.check_in_place())
+    }
+
+    /// See [`Disk::room`].
+    pub fn room(&mut self) -> u64 {
+        if self.room.1.elapsed() >= MEASURE_ROOM_EVERY {
+            self.room = (self.disk.room(), Instant::now());
+        }
+        self.room.0
     }
 
     fn write(&mut self, id: u64, step: Kind) -> io::Result<()> {

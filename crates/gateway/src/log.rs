@@ -69,6 +69,10 @@ impl Log {
         self.log.counts().waiting.get()
     }
 
+    pub fn has_room_for(&self, token: &str) -> bool {
+        self.log.has_room_for(token)
+    }
+
     /// What the log lacks, although it goes on.
     pub fn warning(&self) -> Option<String> {
         let lines = self.log.lines();

@@ -207,6 +207,8 @@ pub enum Resource {
     /// The decisions that a token adds to the log.
     Decisions,
     LogBytes,
+    /// A token's share of the disks on which decisions wait for the store.
+    LogRoom,
     Receipts,
     Reports,
     BufferBytes,
@@ -215,12 +217,13 @@ pub enum Resource {
 }
 
 impl Resource {
-    const OF_TOKENS: [Self; 9] = [
+    const OF_TOKENS: [Self; 10] = [
         Self::Connections,
         Self::BytesPerSecond,
         Self::Applications,
         Self::Decisions,
         Self::LogBytes,
+        Self::LogRoom,
         Self::Receipts,
         Self::Reports,
         Self::BufferBytes,

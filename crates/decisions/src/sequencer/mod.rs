@@ -113,6 +113,8 @@ struct Line {
     id: LineId,
     place: Place,
     disk: DiskName,
+    /// The bytes that the log may yet take of that, as of its last sync.
+    room: u64,
     is_leaving: bool,
     /// The number, time and bytes of each step that it has yet to sync.
     owed: VecDeque<(u64, Duration, u64)>,
@@ -211,6 +213,18 @@ impl<S, G> Sequencer<S, G> {
         self.streams.front().is_some_and(Stream::is_cut_off)
     }
 
+    /// Whether the lines with this much room could release answers by themselves, or no stream serves.
+    pub fn has_room(&self, bytes: u64) -> bool {
+        self.serving().is_none_or(|stream| {
+            let needs_the_store = stream.copies.need_the_store(self.lines.staying(stream));
+            stream.copies.suffice(self.lines.seats_where(stream, |line| line.room >= bytes), needs_the_store)
+        })
+    }
+
+    pub fn note_room(&mut self, id: LineId, room: u64) {
+        self.lines.all.iter_mut().filter(|line| line.id == id).for_each(|line| line.room = room);
+    }
+
     pub fn append(&mut self, group: G, rows: u32, bytes: u64, effects: &mut impl Effects<S, G>) {
         if self.waiting.bytes >= MAX_WAITING_BYTES || self.is_cut_off() {
             return effects.settle(group, None);
@@ -228,6 +242,7 @@ impl<S, G> Sequencer<S, G> {
             id,
             place,
             disk,
+            room: u64::MAX,
             is_leaving: false,
             owed: VecDeque::new(),
             owed_bytes: 0,

@@ -1,6 +1,7 @@
 //! The log from `record` to a search, with crashes, and with harm done to the disk and the store.
 
 mod awaited;
+mod backlogs;
 mod files;
 mod joining;
 mod lists;
@@ -8,6 +9,7 @@ mod look_ups;
 mod mending;
 mod mirrors;
 mod sites;
+mod verdicts;
 
 use std::{
     fs,

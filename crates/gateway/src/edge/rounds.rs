@@ -17,6 +17,7 @@ use crate::{
     answer::{Answer, Refusal},
     application::{Applications, Details},
     limits::{EXPLANATION_WEIGHT, ROUND_APPLICATIONS, SMALL_CALL_APPLICATIONS},
+    log::Log,
     quota::Account,
     scorer::Judged,
     view::View,
@@ -211,7 +212,7 @@ impl Edge {
 
     async fn decide(self: Arc<Self>, mut round: Round, is_large: bool, drafter: Option<Drafter>) {
         let account = round.account;
-        if pay_for(round.applications.len(), account, self.log.waiting()).is_err() {
+        if pay_for(round.applications.len(), account, &self.log).is_err() {
             return self.reply(
                 Judged::refused(round.applications, Refusal::Overload),
                 round.calls,
@@ -290,7 +291,10 @@ fn account_for(
 }
 
 /// The log's bytes are charged once they are known, so here it is enough that they are not in debt.
-fn pay_for(applications: usize, account: &Account, waiting: i64) -> Result<(), Exceeded> {
+fn pay_for(applications: usize, account: &Account, log: &Log) -> Result<(), Exceeded> {
+    if !log.has_room_for(&account.name) {
+        return Err(account.owner.breaches.record(Resource::LogRoom));
+    }
     account.spend(Resource::LogBytes, 0)?;
-    account.spend_applications(applications, waiting)
+    account.spend_applications(applications, log.waiting())
 }

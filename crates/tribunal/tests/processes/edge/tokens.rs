@@ -128,45 +128,51 @@ async fn a_token_that_floods_is_refused_and_named_and_another_is_answered() {
     );
 }
 
-/// Once the file `SMALL` exists, the disk has room for 8 MiB more.
-const SMALL_DISK: &str = r#"
-#define _GNU_SOURCE
-#include <errno.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-static _Atomic size_t used;
-ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t at) {
-    if (!access(SMALL, F_OK) && (used += count) > 8 << 20) return errno = ENOSPC, -1;
-    return syscall(SYS_pwrite64, file, bytes, count, at);
-}"#;
+/// Becomes a node whose folder, which comes first, is an empty disk of 32 MiB.
+const ON_A_SMALL_DISK: &str = r#"mount -t tmpfs -o size=32m none "$0" && exec "$@""#;
 
 #[tokio::test]
-#[should_panic(expected = "open bug K39")]
 async fn a_token_cannot_take_the_room_that_another_needs_in_the_log() {
-    let mut consortium = serving(|limits| limits.log_timeout_ms = 2000).await;
+    let mut consortium = serving(|limits| limits.log_every_ms = 100).await;
+    consortium.flooder = Some("greedy");
     add_tokens(&consortium, [Token { quota_factor: None, ..token("room") }]);
-    let small = consortium.cluster.dir.join("small");
-    let preload = consortium.preload("small-disk", &format!("#define SMALL {:?}{SMALL_DISK}", text(&small)));
+    let disk = consortium.nodes("gateway")[0].data_dir.clone();
     consortium.kill("gateway").await;
-    consortium.run_under("gateway", &["env", &preload]);
+    let wrapper = ["unshare", "--map-root-user", "--mount", "sh", "-c", ON_A_SMALL_DISK, text(&disk)];
+    consortium.run_under("gateway", &wrapper);
     consortium.start("gateway");
     consortium.ready("gateway").await;
 
-    let (honest, customer) = (consortium.client(), consortium.customers()[0]);
+    let (honest, customer, gateway) =
+        (consortium.client(), consortium.customers()[0], &consortium.nodes("gateway")[0]);
     let greedy = Client::new(Gateways { token: token("room").token, ..consortium.gateways() }).unwrap();
     let ask = async || honest.post(0, "/v1/score", single(customer, false)).await.unwrap();
     eventually("the honest token is answered", async || ask().await.0 == 200).await;
     // The store takes nothing, so nothing leaves the disk.
-    let _outage = StoreOutage::begin(&consortium.cluster.store("bank")).unwrap();
-    fs::write(&small, "").unwrap();
-    eventually("it still is", async || ask().await.0 == 200).await;
-    let unknown = json!({"customer_ids": vec!["x".repeat(128); 1000]}).to_string();
-    eventually("the greedy token is refused", async || {
-        let (status, reply) = greedy.post(0, "/v1/score/batch", unknown.clone().into()).await.unwrap();
-        let is_full = String::from_utf8_lossy(&reply).contains("cannot write its decision log");
-        status == 429 || is_full && !consortium.nodes("gateway")[0].is_ready().await
-    })
-    .await;
+    let outage = StoreOutage::begin(&consortium.cluster.store("bank")).unwrap();
+    let breaches = r#"tribunal_quota_breaches_total{token="room greedy",resource="log_room"}"#;
+    let mut logged = 0u32;
+    while gateway.metric(breaches).await <= Some(0.0) {
+        let random_id =
+            |number| [0, 1].map(|half| charter::Digest::of_json(&(number, half)).to_string()).concat();
+        let unknown = json!({"customer_ids": Vec::from_iter((logged..logged + 1000).map(random_id))});
+        let (status, reply) = greedy.post(0, "/v1/score/batch", unknown.to_string().into()).await.unwrap();
+        assert!(
+            !String::from_utf8_lossy(&reply).contains("cannot write its decision log"),
+            "the disk is full"
+        );
+        logged += if status == 200 { 1000 } else { 0 };
+        // A real disk has room for the segments that have yet to be converted.
+        if logged.is_multiple_of(10_000) {
+            let are_converted =
+                async || gateway.metric("tribunal_decisions_waiting").await >= Some(logged.into());
+            eventually("the outbox has taken them", are_converted).await;
+        }
+    }
+    assert!(logged > 100_000, "a token may use most of the disk, and was refused after {logged}");
     let (status, reply) = ask().await;
-    assert!(status == 200, "open bug K39: another token gets {}", String::from_utf8_lossy(&reply));
+    assert!(status == 200, "another token gets {}", String::from_utf8_lossy(&reply));
+    outage.end().unwrap();
+    let is_answered = async || greedy.post(0, "/v1/score", single(customer, false)).await.unwrap().0 == 200;
+    eventually("the store has made room for the greedy token", is_answered).await;
 }
