@@ -157,11 +157,10 @@ async fn a_token_cannot_take_the_room_that_another_needs_in_the_log() {
             |number| [0, 1].map(|half| charter::Digest::of_json(&(number, half)).to_string()).concat();
         let unknown = json!({"customer_ids": Vec::from_iter((logged..logged + 1000).map(random_id))});
         let (status, reply) = greedy.post(0, "/v1/score/batch", unknown.to_string().into()).await.unwrap();
-        assert!(
-            !String::from_utf8_lossy(&reply).contains("cannot write its decision log"),
-            "the disk is full"
-        );
-        logged += if status == 200 { 1000 } else { 0 };
+        let says = |words| String::from_utf8_lossy(&reply).contains(words);
+        assert!(!says("cannot write its decision log"), "the disk is full");
+        // A batch that is refused gets 200 too.
+        logged += if status == 200 && says("unknown customer") { 1000 } else { 0 };
         // A real disk has room for the segments that have yet to be converted.
         if logged.is_multiple_of(10_000) {
             let are_converted =
