@@ -9,7 +9,7 @@ Only the last was built, so the others have no figures.
 
 | option | outcome |
 |---|---|
-| A mirror at the third site | It works with no new code, and is the quickest. But every bank would need a new node before it could outlast a site again. It is offered as a choice. |
+| A mirror at the third site | It works with no new code, and is the quickest. But every bank would need a new node before it could outlast a site again. It was offered as a choice, and [is now the default](bugs/6-K1b-a-lost-site-made-answers-late.md), since the store proved too slow. |
 | The ledger | It spans three sites, but 30,000 decisions a second are about 6 MB, which would fill etcd in minutes. Scoring is also promised to outlast the ledger. |
 | Finish a segment for every group, and wait for its usual file | A rotation, a conversion, the outbox and a put, one after another, for each answer. |
 | The store as a seat, with segments in it | A segment has the stream's secret, which no reader of the store may see. |
@@ -39,7 +39,7 @@ One run of a test build on three Garage servers, with their syncs on, and eight 
 | south back, 25 s | 8,998 | 0 | 7 | 69 |
 
 The far mirror was then paused for 1.2 s and killed, and north was lost. None of 14,232 answers was lost or logged twice, and `--check` passed.
-The figures for a lost site at 30,000 and 100,000 a second were measured before this change, and have not been measured again.
+The figure for a lost site at 100,000 a second was measured before this change, and has not been measured again.
 
 ## What is left
 
