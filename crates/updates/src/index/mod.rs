@@ -380,6 +380,10 @@ impl Index {
         }
     }
 
+    pub(crate) fn batch_set(&self, ids: &BTreeSet<BatchId>) -> BatchSet {
+        ids.iter().filter_map(|id| Some(self.heads.get(id)?.head.span())).collect()
+    }
+
     fn ids_among(&self, batches: &BatchSet) -> Vec<BatchId> {
         batches.spans().flat_map(|span| self.heads.range(span.ids())).map(|(&id, _)| id).collect()
     }

@@ -108,9 +108,13 @@ impl UpdateLog {
     async fn put_back(&self, writer: &mut Writer) -> Result<()> {
         let mut wanted = self.index().to_put_back().clone();
         if let Some(Loss { first, last }) = wanted.positions() {
+            let acknowledged = match wanted.among(&writer.acknowledged).positions() {
+                Some(Loss { first, last }) => format!("those of its own from {first} to {last}"),
+                None => "none of them, though another embedder or an earlier process may have".into(),
+            };
             tracing::warn!(
                 "the store has lost the updates at positions {first} to {last}, as after a restore or a write that was \
-                 cut short, and this embedder's journal puts them back"
+                 cut short, and this embedder's journal puts them back. This process had acknowledged {acknowledged}"
             );
         }
         while let Some(mut objects) = self.read_journal(&wanted).await {

@@ -103,6 +103,8 @@ struct Writer {
     notes: Option<StreamEnd>,
     /// See [`Start::given`].
     given: u64,
+    /// The batches for whose submissions this process has returned a position.
+    acknowledged: BatchSet,
     /// The notes for what was put back while the store seemed not to be mounted, by their names in the store.
     owed: BTreeMap<String, Vec<Content>>,
     has_read_owed: bool,
@@ -291,7 +293,9 @@ impl UpdateLog {
             }
             outcomes.extend(appended);
         }
+        let batches = self.index().batch_set(&acknowledged);
         futures::join!(self.copy_news_and(acknowledged), self.release(&claims)).0?;
+        writer.acknowledged.add(&batches);
         *self.last_appended.lock() = Some(self.clock.uptime());
         Ok(outcomes)
     }

@@ -207,3 +207,24 @@ async fn a_pack_that_hangs_and_then_fails_holds_up_no_submission_and_no_later_co
     member.restore(&backup);
     assert_eq!(served(&member.on(&disk).await, "bob").await, Some(position));
 }
+
+#[tokio::test]
+#[should_panic(expected = "open bug K24")]
+async fn a_batch_whose_put_never_ended_is_not_served_and_then_gone() {
+    let member = Member::default();
+    let half_written = member.cut_short(&member.embedder().await, rows("ann,1")).await;
+    let other_servers = member.backup();
+    assert_eq!(served(&member.embedder().await, "ann").await, None);
+
+    // One server has the batch, and a peer asks that one. Whatever the peer puts is kept for the others.
+    member.copy_in(&half_written);
+    *member.store.writes_left.lock() = Some(0);
+    let before = served(&member.embedder().await, "ann").await;
+    *member.store.writes_left.lock() = None;
+
+    // That server is lost, and so is the peer's journal.
+    member.restore(&other_servers);
+    member.copy_in(&member.store.late.lock());
+    let after = served(&member.embedder().await, "ann").await;
+    assert!(before.is_none() || after == before, "open bug K24: a row that was served has vanished");
+}
