@@ -96,7 +96,14 @@ impl Intake {
         let mut furthest = self.home.gateways().furthest.subscribe();
         let is_pinged = timeout(timers::PING_AWAITED_FOR, furthest.changed()).await.is_ok();
         let (shelf, keys) = (Shelf(self.home.store.clone()), std::slice::from_ref(&self.home.key));
-        let stored = shelf.later_than(Head::default(), keys).await.unwrap_or_default().summary;
+        let stored = match shelf.later_than(Head::default(), keys).await {
+            Ok(head) => head.summary,
+            // An erasure must not wait for a lost entry. A bound that is too low withholds a row that it would have ended.
+            Err(error) => {
+                tracing::warn!(%error, "cannot read what has been served, so this erasure goes by the pings alone");
+                Default::default()
+            }
+        };
         let pinged = furthest.borrow();
         let bounds = |member: &String| {
             let ends = pinged.of(member).position().max(stored.floor(member).position());

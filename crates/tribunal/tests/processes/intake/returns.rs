@@ -450,7 +450,10 @@ async fn a_row_from_before_an_expulsion_is_withheld_if_its_customer_was_erased_d
     consortium.update_with("payroll", later, risky).await;
     consortium.update_with("bank", in_doubt, in_doubt).await;
     consortium.add_again(later).await;
-    assert!(consortium.is_withheld_by("payroll", in_doubt).await, "an erased row is back");
+    let is_withheld = consortium.is_withheld_by("payroll", in_doubt).await;
+    let held = consortium.held_from("payroll").await;
+    assert_ne!(held.get(&in_doubt.key()), Some(&held[&risky.key()]), "an erased row is served");
+    assert!(is_withheld, "the row was ended, though the erasure cannot have known that it came first");
     assert_eq!(consortium.payrolls_part(later).await, consortium.payrolls_part(risky).await);
     consortium.update_with("payroll", in_doubt, risky).await;
     assert!(consortium.lacks(in_doubt, &[], true).await);
