@@ -23,7 +23,7 @@ use updates::{
     Loss,
     rule::Contains,
     tables::MembersLog,
-    version_table::{KeptRow, RosterLives, VersionTable, WithheldReturns},
+    version_table::{KeptRow, LeftOut, RosterLives, VersionTable, WithheldReturns},
 };
 
 use crate::archive::TableId;
@@ -57,6 +57,8 @@ pub struct Waiting {
     /// In order, so that the same table gives the same bytes.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     withheld: BTreeMap<CustomerKey, Option<CustomerId>>,
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    left_out: LeftOut,
     /// Only in an earlier format: the updates that were lost when the table was read, whose customers were not kept.
     #[serde(skip_serializing)]
     lost: Vec<Loss>,
@@ -93,7 +95,7 @@ pub async fn table_with_bank(
     let columns = wire::document::<Preprocessing>(&preprocessing)?.columns().len();
     let former = formerly_contained(contents, member);
     // Earlier releases stored nothing for the bank, or for a table that contained no update.
-    let Waiting { contains, kept, strangers, keeps_strangers, withheld, lost } = match &former {
+    let Waiting { contains, kept, strangers, keeps_strangers, withheld, left_out, lost } = match &former {
         Some(contains) if is_banks || *contains == Contains::NOTHING => Waiting::default(),
         _ => Waiting::load(store, table, columns).await?,
     };
@@ -114,6 +116,7 @@ pub async fn table_with_bank(
         lives,
         kept,
         withheld: withheld.into_iter().collect(),
+        left_out,
         strangers,
         keeps_strangers,
         is_banks,
@@ -122,12 +125,21 @@ pub async fn table_with_bank(
 
 /// What the member's table in a version contains, unless the store has lost that.
 pub async fn contains(store: &Store, contents: &Contents, member: &str) -> Result<Option<Contains>> {
+    Ok(contains_and_left_out(store, contents, member).await?.map(|(contains, _)| contains))
+}
+
+pub async fn contains_and_left_out(
+    store: &Store,
+    contents: &Contents,
+    member: &str,
+) -> Result<Option<(Contains, LeftOut)>> {
     if let Some(contains) = formerly_contained(contents, member) {
-        return Ok(Some(contains));
+        return Ok(Some((contains, LeftOut::new())));
     }
     let Some(object) = find(store, TableId::of(contents, member), FORMAT).await? else { return Ok(None) };
     let mut line = serde_json::Deserializer::from_reader(BufReader::new(zstd::Decoder::new(&object[..])?));
-    Ok(Some(Waiting::deserialize(&mut line)?.contains))
+    let Waiting { contains, left_out, .. } = Waiting::deserialize(&mut line)?;
+    Ok(Some((contains, left_out)))
 }
 
 /// Before 5.0.0, the manifest's position said all.
@@ -157,8 +169,8 @@ impl Waiting {
         })
     }
 
-    pub fn with(self, withheld: WithheldReturns) -> Self {
-        Self { withheld: withheld.into_iter().collect(), ..self }
+    pub fn with(self, withheld: WithheldReturns, left_out: LeftOut) -> Self {
+        Self { withheld: withheld.into_iter().collect(), left_out, ..self }
     }
 
     /// One line of JSON comes first. Each customer then has a key, a life, a byte that says whether cells follow, and those.

@@ -62,6 +62,7 @@ pub(crate) fn dead_rows(index: &Index, needs: &Needs, waits: &Waits, customer: &
     // Elsewhere than at the bank, a run keeps a customer who is off the roster only because the log has their row.
     let is_settled = needs.tables.iter().all(|table| {
         table.hold(customer, register) == Hold::Speaks
+            && !table.left_out.contains(customer)
             && (is_bank || table.sealed_row(customer, register).is_some())
             && candidates.iter().all(|row| history.is_in(&table.contains.by_statement(), row))
     });

@@ -1,6 +1,6 @@
 //! What a version records of one member's table, which is the table's side of [the rule](crate::rule).
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use charter::{CustomerId, CustomerKey, Life, Lives, Register, Row};
 use data::Roster;
@@ -17,6 +17,7 @@ pub struct VersionTable {
     /// What the table says of some customers who are not sealed.
     pub kept: HashMap<CustomerKey, KeptRow>,
     pub withheld: WithheldReturns,
+    pub left_out: LeftOut,
     /// The [`hint`]s of the table's customers who are not on the roster, in rising order. `None` stands for anyone.
     pub strangers: Option<Vec<u32>>,
     /// The store has the rows of all of those who did not stand erased. Runs before 5.0.0 kept none, and the bank has none.
@@ -27,6 +28,10 @@ pub struct VersionTable {
 /// The returned customers for whom the rule withheld the table when the run read it. Each has their ID if the table has
 /// a row for them. The roster has no IDs, and their erasure took theirs from the log.
 pub type WithheldReturns = HashMap<CustomerKey, Option<CustomerId>>;
+
+/// Those for whom the table has no row, although it is said to contain their latest update, and no table has had one since
+/// that update.
+pub type LeftOut = BTreeSet<CustomerKey>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct KeptRow {
@@ -127,11 +132,13 @@ impl VersionTable {
             Some(kept) => kept.cells.as_deref().map(Given::Kept),
             None => self.may_keep_a_row(customer).then_some(Given::Stranger),
         };
-        let is_ended =
-            || history.winner(&self.contains).is_some_and(|it| history.judge(it) == Verdict::Ended);
+        let last_is = |verdict| history.winner(&self.contains).is_some_and(|it| history.judge(it) == verdict);
         match value {
+            Value::Table if self.left_out.contains(customer) && last_is(Verdict::Good) => Given::Withheld,
             // A table with no row gives no record, whether it is older than the ended row or newer.
-            Value::Withheld if self.withheld.get(customer) == Some(&None) && is_ended() => Given::NoRecord,
+            Value::Withheld if self.withheld.get(customer) == Some(&None) && last_is(Verdict::Ended) => {
+                Given::NoRecord
+            }
             Value::Table => self
                 .sealed_row(customer, register)
                 .map(Given::Sealed)

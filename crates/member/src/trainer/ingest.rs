@@ -249,7 +249,8 @@ impl Session {
             Wanted { run: self.run, history: order.history.is_some(), preprocessing: order.preprocessing };
         let save = async |kind, bytes| self.store().save(&folders::sealed(self.run, kind), bytes).await;
         let files = self.seek_former_rows(self.home.read(wanted).await?, order).await?;
-        let Files { preprocessing, current, history, sources, contains, warning, mut withheld } = files;
+        let Files { preprocessing, current, history, sources, contains, warning, mut withheld, left_out } =
+            files;
         let source = current.digest;
         // A table that is pinned already is compared with its pin instead.
         if order.pinned.is_none() && order.sources.is_some_and(|read| Some(read) != sources) {
@@ -261,7 +262,8 @@ impl Session {
         let lives = self.keep_lives(order).await?;
         let roster = self.roster(order.roster).await?;
         withheld.retain(|it, _| !lives.of(it).is_empty() && roster.row_of_key(it).is_some());
-        let missing = self.warn_of_returns(withheld.values().flatten().count());
+        let returns = self.warn_of_returns(withheld.values().flatten().count());
+        let missing = returns.into_iter().chain(self.warn_of_left_out(left_out.len()));
         let erased = self.keeps_strangers().then(|| (log.clone(), lives.clone()));
         let erased = blocking(move || erased.map(|(log, lives)| log.standing_erased(&lives))).await;
         let (hints, volumes) =
@@ -288,7 +290,7 @@ impl Session {
         if self.keeps_strangers() {
             volumes.file_under(self.store(), id).await?;
         }
-        waiting.with(withheld).save(self.store(), id).await?;
+        waiting.with(withheld, left_out).save(self.store(), id).await?;
         self.store().save(&self.listing_folder(), listing).await?;
         let doubts = warning.into_iter().chain(missing).chain(doubts.iter().map(Doubt::to_string)).collect();
         Ok((Ingested { preprocessing, table, position }, doubts))
@@ -301,6 +303,17 @@ impl Session {
                 "it is missing for {withheld} of the customers who were erased and added again, since nothing shows \
                  that its table is as new as its last updates for them; state the table's `contains_updates`, or send \
                  rows for those whom `export new-customers --member {member}` lists"
+            )
+        })
+    }
+
+    fn warn_of_left_out(&self, customers: usize) -> Option<String> {
+        let member = self.charter().name(self.member());
+        (customers > 0).then(|| {
+            format!(
+                "its table has no row for {customers} of those whose updates it is said to contain, so it is missing for \
+                 any of them who are customers; export them too, or send rows or withdrawals for those whom \
+                 `export new-customers --member {member}` lists"
             )
         })
     }

@@ -13,7 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 use updates::{
     rule::Contains,
     tables::{self, Found, MembersLog, Table},
-    version_table::WithheldReturns,
+    version_table::{LeftOut, WithheldReturns},
 };
 
 use super::{
@@ -44,6 +44,7 @@ pub struct Files {
     pub warning: Option<String>,
     /// It also has those who have not returned, since the roster is not known yet.
     pub withheld: WithheldReturns,
+    pub left_out: LeftOut,
 }
 
 #[derive(Default)]
@@ -162,16 +163,17 @@ impl Home {
         let preprocessing = table.preprocessing.clone();
         let find = async move {
             let _turn = turn;
-            let found = tables::find(&log, table.clone(), signed.as_ref()).await?;
+            let found = tables::find(&log, table.clone(), signed.as_ref().map(|(it, _)| it)).await?;
+            if is_label_holder {
+                return Ok((found, WithheldReturns::new(), LeftOut::new()));
+            }
             let contains = found.contains.clone();
-            let withheld = match is_label_holder {
-                true => WithheldReturns::new(),
-                false => blocking(move || log.withheld_returns(&table.source, &contains)).await?,
-            };
-            Ok::<_, TrainerError>((found, withheld))
+            let left_out = log.left_out(&table, &contains, signed).await?;
+            let withheld = blocking(move || log.withheld_returns(&table.source, &contains)).await?;
+            Ok::<_, TrainerError>((found, withheld, left_out))
         };
-        let (Found { contains, warning }, withheld) = tokio::spawn(find).await??;
-        Ok(Files { preprocessing, current, history, sources, contains, warning, withheld })
+        let (Found { contains, warning }, withheld, left_out) = tokio::spawn(find).await??;
+        Ok(Files { preprocessing, current, history, sources, contains, warning, withheld, left_out })
     }
 
     pub async fn convert_log(&self) -> anyhow::Result<()> {
@@ -198,10 +200,12 @@ impl Home {
     }
 
     /// What the last table contains that this member has signed for. A rollback signs for an earlier one again.
-    async fn last_signed(&self) -> anyhow::Result<Option<Contains>> {
+    async fn last_signed(&self) -> anyhow::Result<Option<(Contains, LeftOut)>> {
         let manifests = signed::manifests(self.cache.store()).await?;
         match manifests.iter().map(|manifest| &manifest.contents).max_by_key(|contents| contents.run) {
-            Some(newest) => waiting::contains(self.cache.store(), newest, self.node.identity.name()).await,
+            Some(newest) => {
+                waiting::contains_and_left_out(self.cache.store(), newest, self.node.identity.name()).await
+            }
             None => Ok(None),
         }
     }

@@ -85,6 +85,7 @@ fn shipped(
         lives: RosterLives::Listed(lives),
         kept: kept.iter().map(|it: (&Customer, &Life)| row(it)).collect(),
         withheld: Default::default(),
+        left_out: Default::default(),
         strangers: None,
         keeps_strangers: false,
         is_banks: party == BANK,

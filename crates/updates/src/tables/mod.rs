@@ -17,6 +17,7 @@
 
 mod dropped;
 mod error;
+mod left_out;
 mod pending;
 mod readings;
 mod roster;

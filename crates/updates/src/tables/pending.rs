@@ -173,11 +173,26 @@ impl MembersLog {
     async fn fold_pending<T: Send + 'static>(
         &self,
         table: &Contains,
-        mut state: T,
+        state: T,
         visit: fn(&mut T, &Rows),
     ) -> Result<T> {
         let (log, table) = (self.clone(), table.clone());
-        for some in blocking(move || log.pending(&table)).await.chunks(FETCHED_ROWS) {
+        self.fold_rows(blocking(move || log.pending(&table)).await, state, visit).await
+    }
+
+    /// Gives `visit` the cells of these rows. It may block.
+    pub(super) async fn fold_rows<T: Send + 'static>(
+        &self,
+        mut rows: Vec<LoggedRow>,
+        mut state: T,
+        visit: fn(&mut T, &Rows),
+    ) -> Result<T> {
+        // This keeps each pack's rows together.
+        let sorted = blocking(move || {
+            rows.sort_unstable_by_key(|row| (row.position, row.batch, row.row));
+            rows
+        });
+        for some in sorted.await.chunks(FETCHED_ROWS) {
             let fetched = self.view.rows(some).await?;
             state = blocking(move || {
                 fetched.iter().for_each(|it| visit(&mut state, &it.rows));
@@ -188,7 +203,6 @@ impl MembersLog {
         Ok(state)
     }
 
-    /// In order of position, which keeps each pack's rows together.
     fn pending(&self, table: &Contains) -> Vec<LoggedRow> {
         let mut rows = Vec::<LoggedRow>::new();
         self.each_history(&self.view.index(), |_, history| {
@@ -196,7 +210,6 @@ impl MembersLog {
                 |row: &&LoggedRow| !history.is_in(table, row) && history.judge(row) != Verdict::Ended;
             rows.extend(history.winner(table).filter(counts));
         });
-        rows.sort_unstable_by_key(|row| (row.position, row.batch, row.row));
         rows
     }
 }

@@ -17,6 +17,7 @@ impl Member {
             lives: RosterLives::Listed(lives.into_iter().collect()),
             kept: Default::default(),
             withheld: Default::default(),
+            left_out: Default::default(),
             strangers: Default::default(),
             keeps_strangers: false,
             is_banks: self.is_bank,

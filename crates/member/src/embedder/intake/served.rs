@@ -193,7 +193,7 @@ impl Intake {
             let withheld = blocking(move || home.withheld_winners(&table)).await;
             return Ok(json!({ "customer_ids": self.ids_of(&withheld, None).await.map_err(unavailable)? }));
         }
-        let returned = self.withheld_returns(table.clone()).await.map_err(unavailable)?;
+        let returned = self.withheld_on_the_roster(table.clone()).await.map_err(unavailable)?;
         let told = home.told.clone().lock_owned().await;
         let doubtful = blocking(move || {
             let changes =
@@ -231,9 +231,9 @@ impl Intake {
     }
 
     /// Each sealed customer's ID comes from the table, or else from a row that crossed their erasure.
-    async fn withheld_returns(&self, table: Arc<VersionTable>) -> Result<Vec<CustomerId>> {
+    async fn withheld_on_the_roster(&self, table: Arc<VersionTable>) -> Result<Vec<CustomerId>> {
         let home = self.home.clone();
-        let (mut ids, crossed) = blocking(move || {
+        let (mut ids, logged) = blocking(move || {
             let is_missing = |index: &Index, customer: &CustomerKey| {
                 let contribution = || home.contribution(index, &table, customer, &index.history(customer));
                 table.sealed_row(customer, index.register()).is_some()
@@ -241,13 +241,15 @@ impl Intake {
             };
             let named =
                 home.with_index(&table.withheld, |index, (key, id)| id.filter(|_| is_missing(index, key)));
-            let crossed = home.with_index(home.withheld_winners(&table), |index, row| {
+            let mut rows = home.withheld_winners(&table);
+            rows.extend(home.with_index(&table.left_out, |index, customer| index.history(customer).pop()));
+            let logged = home.with_index(rows, |index, row| {
                 (!row.is_thinned && is_missing(index, &row.customer)).then_some(row)
             });
-            (Vec::from_iter(named), Vec::from_iter(crossed))
+            (Vec::from_iter(named), Vec::from_iter(logged))
         })
         .await;
-        ids.extend(self.ids_of(&crossed, None).await?);
+        ids.extend(self.ids_of(&logged, None).await?);
         ids.sort_unstable_by(|a, b| a.as_str().cmp(b.as_str()));
         ids.dedup();
         Ok(ids)

@@ -233,7 +233,8 @@ async fn an_added_customer_gets_the_row_of_the_table_that_contains_their_update(
         consortium.update_with("payroll", safe, safe).await;
         let held = consortium.held_from("payroll").await;
         assert_eq!(held[&replaced.key()], held[&risky.key()], "after {order}");
-        assert_eq!(held[&unexported.key()], held[&unheard_of.key()], "after {order}");
+        assert!(consortium.lacks(unexported, &["payroll"], true).await, "after {order}");
+        assert!(consortium.lacks(unheard_of, &[], true).await, "after {order}");
 
         let reasons = async |customer: CustomerId| {
             let told: Value = consortium.json(&["reasons", customer.as_str()]).await;

@@ -110,16 +110,70 @@ async fn a_file_that_the_backup_has_does_not_outrank_the_table_that_followed_it(
 }
 
 #[tokio::test]
-#[should_panic(expected = "open bug K23")]
 async fn the_first_table_that_is_said_to_contain_an_added_customers_update_must_have_them() {
     let consortium = Consortium::for_returns().await;
-    let ([safe, risky], added) = (consortium.opposites().await, "added".parse().unwrap());
-    consortium.update_with("bank", added, safe).await;
-    consortium.update_with("payroll", added, risky).await;
+    let [safe, risky] = consortium.opposites().await;
+    let newcomers @ [added, sealed] = ["added", "sealed"].map(|id| id.parse().unwrap());
+    for newcomer in newcomers {
+        consortium.update_with("bank", newcomer, safe).await;
+        consortium.update_with("payroll", newcomer, risky).await;
+    }
+    consortium.export("bank", &[(sealed, safe)]);
+    consortium.state_position("bank", 0);
     consortium.export("payroll", &[(safe, safe)]);
+    let without_them = fs::read(consortium.file("payroll")).unwrap();
     consortium.state_all_updates("payroll").await;
-    consortium.command(&["refresh"]).await;
-    let is_safe = consortium.is_withheld_by("payroll", added).await
-        || consortium.payrolls_part(added).await == consortium.payrolls_part(risky).await;
-    assert!(is_safe, "open bug K23: an acknowledged update counts as no record");
+    // By then every kept table states the position, so the log would let go of the rows.
+    for doomed in consortium.customers().into_iter().filter(|it| ![safe, risky].contains(it)).take(6) {
+        consortium.refresh_and_sweep(doomed).await;
+        for newcomer in newcomers {
+            assert!(
+                consortium.lacks(newcomer, &["payroll"], true).await,
+                "{newcomer}'s update counts as no record"
+            );
+        }
+    }
+    let refresh = async || success(consortium.command(&["refresh", "--json"]).await);
+    assert!(refresh().await.contains("no row for 2 of those"));
+    let listed = success(consortium.command(&["export", "new-customers", "--member", "payroll"]).await);
+    assert!(listed.contains("added") && listed.contains("sealed"), "{listed}");
+
+    consortium.export("payroll", &[(added, risky), (sealed, risky)]);
+    assert!(!refresh().await.contains("no row for"));
+    for newcomer in newcomers {
+        assert_eq!(consortium.payrolls_part(newcomer).await, consortium.payrolls_part(risky).await);
+    }
+    // A table has had them, so this one has deleted them.
+    fs::write(consortium.file("payroll"), without_them).unwrap();
+    assert!(!refresh().await.contains("no row for"));
+    for newcomer in newcomers {
+        assert!(consortium.lacks(newcomer, &[], true).await);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "open bug K13")]
+async fn a_repair_that_is_given_everything_brings_back_a_customers_return() {
+    let mut consortium = Consortium::for_returns().await;
+    let [returned, other] = consortium.customers().as_chunks().0[0];
+    let is_known = async |consortium: &Consortium| {
+        consortium.ask_each(returned).await.iter().all(|it| it.reason.as_deref() != Some("unknown customer"))
+    };
+    consortium.update_with("bank", other, other).await;
+    consortium.kill("bank-embedder").await;
+    disk::snapshot(&consortium.cluster.store("bank").join("updates")).unwrap();
+    consortium.start("bank-embedder");
+    success(consortium.command(&["erase", returned.as_str()]).await);
+    let position = consortium.send_row("bank", returned, returned).await.to_string();
+    eventually("they have returned", async || consortium.lacks(returned, &[], true).await).await;
+    consortium.put_back("bank", false).await;
+    consortium.noticed_loss("bank").await;
+
+    let file = consortium.lend("bank", &[(returned, returned)]);
+    let repair = ["repair", "lost-updates", "--member", "bank", "--give-up", "--erase", returned.as_str()];
+    let out = consortium.command(&[&repair[..], &[text(&file), "--first-at", &position]].concat()).await;
+    success(out);
+    // This returns once the repair is served too.
+    consortium.update_with("bank", other, other).await;
+    assert!(is_known(&consortium).await, "open bug K13: the customer who had returned is unknown");
 }
