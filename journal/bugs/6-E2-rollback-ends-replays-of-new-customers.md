@@ -12,4 +12,4 @@
 
 **Cost.** After a rollback, updates wait for one pass over the replaced version. A coordinator that starts while a rollback's version is served first reads the replaced ones, for at most 300 s, and so does the next run. Before, that was so only while a member was behind.
 
-**A regression, still open (E13).** A tester (a model) of the fixes to updates found that a `replay` which only a broken table had raised comes back in the first run after a rollback, if the member has ever updated that customer. `Scope::OnUpdates` takes any sealed alert on such a row for an update's, and this fix owes them all to the next run. Leaving out those that the seals alone would raise is not enough: a real leap whose updates the tables contain looks the same, and would end if the rollback's version lacks the customer. So the alert stays, and the bank can clear it. `a_rollback_forgets_what_only_seals_raised_on_a_customer_who_was_once_updated` is expected to fail.
+**A regression** is [E13](6-E13-a-stray-replay-returns-after-a-rollback.md).

@@ -13,3 +13,5 @@ Clocks still order two changes that a restore has hidden from each other. `no_cl
 **Test.** `a_fast_clock_passes_no_row_that_was_acknowledged_before_an_erasure`, and the planted flaw `AfterByClock`.
 
 **Cost.** A row for an erased customer is withheld, and must be sent again, if its member had yet to hear of the erasure. That takes a member that is cut off or has just started, or no coordinator, or a row that is sent before `erase` returns. So is a repaired row, if the member's copy of the erasure was lost with it.
+
+**Tried for the rest, and undone.** We withheld the last row if it and another had not seen each other, and a journal had first put one back without the other. The test above then passed. But 49 of 2,000 schedules failed, and the 30 that were printed had withheld a row for no reason that they know. In many the two rows had merely overlapped, and a later restore fell between them: `send M1 381; send M0 681; finish M1 84; old_store M1 467`. At the bank that makes a customer unknown. `a_retry_that_was_taken_while_the_journal_was_away_undoes_nothing_once_that_is_back` failed too. A fix must tell a row that was written while the other was lost from one that overlapped it, or accept that cost and list those customers.

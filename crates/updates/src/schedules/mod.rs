@@ -152,3 +152,11 @@ fn a_row_that_follows_a_return_counts_only_once_its_member_has_heard_of_the_eras
     let told = tell(&format!("{comeback}; collect M0 0; send M0 0; finish M0 1"));
     assert!(matches!(told, (Some(Answer::Row(_)), Some(Answer::Row(_)), false)), "{told:?}");
 }
+
+#[test]
+#[should_panic(expected = "open bug E14: no false loss")]
+fn seed_11308_reports_no_false_loss() {
+    if let Err(broken) = run(&Schedule::of(11308), None) {
+        panic!("open bug E14: {}: {}", broken.invariant, explain(11308, None, &broken));
+    }
+}
