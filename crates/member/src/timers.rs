@@ -23,6 +23,8 @@ pub const REPEAT_AFTER: Duration = Duration::from_millis(500);
 
 // An embedder and its store.
 
+/// How soon an embedder learns that a trainer has withdrawn the consent to raw columns.
+pub const READ_CONSENT_EVERY: Duration = Duration::from_secs(3);
 /// How soon an embedder that is starting asks its store again.
 pub const START_RETRY: Duration = Duration::from_secs(1);
 /// How often the member's memory of the ledger is read from its store. It is longer than a gateway

@@ -32,7 +32,7 @@ use cluster::{
     wire::{self, PresenceReply, PresenceRequest, embedder_server},
 };
 use commit::{Declaration, Floor, Link};
-use futures::future::{try_join, try_join3};
+use futures::future::try_join3;
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::{net::TcpListener, sync::watch, time::sleep};
@@ -41,7 +41,7 @@ use tonic::{Request, Response, Status, service::Routes};
 use updates::{Index, UpdateLog};
 
 use self::{changes::Told, gateways::Gateways, lack::StoreCheck, sealed::Versions, stay::StayState};
-use crate::{enlist::Enlistment, timers, witness};
+use crate::{consent_note::ConsentNote, enlist::Enlistment, raw_columns::is_raw, timers, witness};
 
 /// Pings need the log's index too, so longer work lets go of it after this many customers.
 const CUSTOMERS_PER_LOCK: usize = 512;
@@ -70,13 +70,15 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     }
     floor.take_if_later(declared);
     let lack = StoreCheck::default();
+    let consent = ConsentNote::default();
     let read = retry::until_ok_warning(AWAITING_THE_STORE, timers::START_RETRY, || {
-        try_join(
+        try_join3(
             lack.look(cache.store(), floor.version),
+            consent.read(cache.store()),
             StoredStays::read(cache.store(), node.identity.name()),
         )
     });
-    let Some((_, listed)) = node.stopping.run_until_cancelled(read).await else { return Ok(()) };
+    let Some((_, _, listed)) = node.stopping.run_until_cancelled(read).await else { return Ok(()) };
     let stay = StayState::begin(&config.enlist.advertise, listed.stays)?;
     let gateways = Gateways::new(floor);
     let _sharing = AbortOnDropHandle::new(tokio::spawn(cluster::vital(
@@ -96,6 +98,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         store: cache.store().clone(),
         log,
         lack,
+        consent,
         stay: stay.into(),
         versions: Versions::new(cache, node.identity.name()),
         gateways: gateways.into(),
@@ -108,6 +111,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         node: node.clone(),
     });
     let _following = AbortOnDropHandle::new(tokio::spawn(cluster::vital(home.clone().follow_log())));
+    let _heeding = AbortOnDropHandle::new(tokio::spawn(cluster::vital(home.clone().follow_consent())));
     let _loading = AbortOnDropHandle::new(tokio::spawn(cluster::vital(
         home.clone().load_ahead(config.intake.is_some()),
     )));
@@ -183,6 +187,7 @@ struct Home {
     store: Store,
     log: UpdateLog,
     lack: StoreCheck,
+    consent: ConsentNote,
     stay: Mutex<StayState>,
     versions: Versions,
     gateways: Mutex<Gateways>,
@@ -242,6 +247,18 @@ impl Home {
             Some(Vec::from_iter(items.by_ref().take(CUSTOMERS_PER_LOCK).filter_map(|it| work(&index, it))))
         };
         std::iter::from_fn(turn).flatten()
+    }
+
+    async fn follow_consent(self: Arc<Self>) {
+        loop {
+            sleep(timers::READ_CONSENT_EVERY).await;
+            self.consent.read(&self.store).await.ok();
+        }
+    }
+
+    /// Whether the member still lets a value reach this version's towers.
+    fn may_embed(&self, sealed: &sealed::Sealed) -> bool {
+        !(self.consent.is_withdrawn() && is_raw(&sealed.binner.preprocessing))
     }
 
     /// Just longer than an update may wait.

@@ -1,6 +1,6 @@
 //! Holding a run to what its member allows of its [raw columns](crate::raw_columns).
 
-use std::sync::Arc;
+use std::{convert::Infallible, sync::Arc};
 
 use cluster::blocking;
 use data::Preprocessing;
@@ -8,9 +8,10 @@ use tokio::time::{sleep, timeout};
 
 use super::{Home, session::Session};
 use crate::{
+    consent_note::ConsentNote,
     error::TrainerError,
     raw_columns::{RawColumns, is_raw},
-    timers,
+    signed, timers,
 };
 
 impl Session {
@@ -52,6 +53,22 @@ impl Session {
 }
 
 impl Home {
+    /// For the member's embedders.
+    pub async fn keep_stating_consent(&self) -> Infallible {
+        let (store, note) = (self.cache.store(), ConsentNote::default());
+        // A store that has signed nothing may be a bare mount point, and has no tower to keep a row from.
+        let state = async || match signed::highest(store).await?.0 {
+            0 => Ok(()),
+            _ => note.state(store, self.consent.raw_columns).await,
+        };
+        loop {
+            if let Err(error) = state().await {
+                tracing::debug!("cannot state this trainer's consent in the store yet: {error}");
+            }
+            sleep(timers::LEVEL_NOTES_EVERY).await;
+        }
+    }
+
     pub(super) fn raw_columns(&self) -> RawColumns {
         RawColumns {
             consent: self.consent,

@@ -14,6 +14,7 @@ use super::{
     reach::Reach,
     values::{Contribution, Decision},
 };
+use crate::consent_note::WITHDRAWN;
 
 /// For each customer whose row was fetched: their ID, and the row's cells unless the version cannot read them.
 type Found = HashMap<CustomerKey, (CustomerId, Option<Vec<u8>>)>;
@@ -24,6 +25,18 @@ struct Line {
     position: Option<u64>,
 }
 
+/// A row of nulls shows no column, so the member can still say that it has no record.
+fn withhold_values(lines: &mut BTreeMap<Row, Line>) {
+    let mut withheld = 0;
+    for line in lines.values_mut().filter(|line| line.cells.as_deref().is_some_and(data::has_record)) {
+        *line = Line { cells: None, position: None };
+        withheld += 1;
+    }
+    if withheld > 0 {
+        tracing::warn!("this member counts as missing for {withheld} customers, since {WITHDRAWN}");
+    }
+}
+
 impl Draft<'_> {
     /// Gives nothing if the cursor has not moved.
     pub async fn sign(&mut self, reach: &Reach, decisions: Vec<Decision>) -> Result<Option<wire::Changes>> {
@@ -32,23 +45,36 @@ impl Draft<'_> {
             .roster_changes
             .additions(self.followed.since.roster_changes as usize..reach.answered);
         let noted = self.sealed.newcomers.note_added(added.map(|it| it.key).collect());
-        let (decisions, ()) = tokio::try_join!(self.look_up_strangers(decisions), noted)?;
+        let may_embed = self.home.may_embed(self.sealed);
+        let (decisions, ()) = tokio::try_join!(self.look_up_strangers(decisions, may_embed), noted)?;
         let found = self.fetch(&decisions).await?;
         let held = self.followed.roster_changes.len();
-        let signed = self.apply(decisions, found).and_then(|(made, lines)| self.embed(reach, made, &lines));
+        let signed = self.apply(decisions, found).and_then(|(made, mut lines)| {
+            if !may_embed {
+                withhold_values(&mut lines);
+            }
+            self.embed(reach, made, &lines)
+        });
         // The bank's new roster changes may never be committed. If they are, the coordinator relays them back.
         self.followed.roster_changes.truncate(held);
         signed
     }
 
     /// Replaces each [`Contribution::Stranger`] by what the table says, unless the store has lost that.
-    async fn look_up_strangers(&self, mut decisions: Vec<Decision>) -> Result<Vec<Decision>> {
+    async fn look_up_strangers(
+        &self,
+        mut decisions: Vec<Decision>,
+        may_embed: bool,
+    ) -> Result<Vec<Decision>> {
         let stranger = |decision: &Decision| match *decision {
             Decision::Give(row, Contribution::Stranger(customer)) => Some((row, customer)),
             _ => None,
         };
         let wanted = Vec::from_iter(decisions.iter().filter_map(stranger).map(|(_, customer)| customer));
-        let mut found = self.sealed.newcomers.give(&wanted).await?;
+        let mut found = match may_embed {
+            true => self.sealed.newcomers.give(&wanted).await?,
+            false => self.sealed.newcomers.find(&wanted).await?,
+        };
         for decision in &mut decisions {
             let Some((row, customer)) = stranger(decision) else { continue };
             let Some(cells) = found.remove(&customer) else { continue };
