@@ -7,7 +7,7 @@ use local::Lifetime;
 
 use crate::support::*;
 
-async fn restart_with(consortium: &mut Consortium, trainers: &str, consent: Option<Consent>) {
+pub async fn restart_with(consortium: &mut Consortium, trainers: &str, consent: Option<Consent>) {
     consortium.stop(trainers).await;
     for node in consortium.nodes(trainers) {
         edit_config(&node, |config| match &mut config.role {

@@ -80,6 +80,7 @@ impl Intake {
         let (looked, description) =
             tokio::try_join!(self.prepare_to_write(false), self.description()).ok()?;
         let (sealed, is_bank) = (self.home.versions.get(&version).await.ok()?, self.home.is_bank);
+        self.home.may_embed(&sealed).then_some(())?;
         self.home.log.number_above(sealed.highest_position);
         let read = move |rows: &[&LoneRow]| description.lone_rows(rows, is_bank, &sealed.binner);
         Some((blocking(move || read_together(group, read)).await, looked))

@@ -11,10 +11,10 @@ use updates::{PART_ROWS, Submission};
 
 use super::{
     Intake,
-    request::{Posted, Refusal, malformed, unavailable},
+    request::{Posted, Refusal, conflict, malformed, unavailable},
     served::Outcome,
 };
-use crate::{signed, timers};
+use crate::{consent_note::WITHDRAWN, signed, timers};
 
 const EXPORT_AFRESH: &str =
     "if the store has lost the served version, export the table afresh, repair with no files, and train";
@@ -72,6 +72,8 @@ impl Intake {
         let (description, body, is_bank) =
             (self.description().await?, posted.body.clone(), self.home.is_bank);
         let is_repair = posted.repair_after.is_some();
+        // A repair only puts back what was taken before, and the member is missing for everyone until it has.
+        let takes_values = is_repair || self.home.may_embed(&sealed);
         let parser = self.parsers.clone().acquire_owned().await;
         blocking(move || {
             let (_parser, digest) = (parser, Digest::of(&body));
@@ -85,6 +87,9 @@ impl Intake {
                 }
                 pieces => pieces.map_err(malformed)?,
             };
+            if !takes_values && pieces.iter().any(|rows| data::has_record(&sealed.binner.bin_each(rows).0)) {
+                return Err(conflict(WITHDRAWN));
+            }
             let warnings = sealed.binner.doubts(&pieces).iter().map(Doubt::with_advice).collect();
             Ok((digest, pieces, warnings))
         })

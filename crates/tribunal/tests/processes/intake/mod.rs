@@ -3,6 +3,7 @@
 mod absences;
 mod backlogs;
 mod candidates;
+mod consent;
 mod cut_short;
 mod far_positions;
 mod faults;

@@ -1,0 +1,42 @@
+//! A member withdraws its consent to raw columns, while a version that reads them is served.
+
+use cluster::config::Consent;
+
+use super::*;
+use crate::consent::restart_with;
+
+#[tokio::test]
+async fn no_raw_row_is_taken_or_embedded_while_the_consent_is_withdrawn() {
+    let mut it = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
+    let [ann, bob] = it.customers().as_chunks().0[0];
+    let [in_table, in_log]: [CustomerId; 2] = ["in the table", "in the log"].map(|id| id.parse().unwrap());
+    let rows = Vec::from_iter(it.customers().into_iter().map(|it| (it, it)).chain([(in_table, ann)]));
+    fs::rename(it.lend("telecom", &rows), it.file("telecom")).unwrap();
+    it.train().await;
+    it.update_with("telecom", in_log, ann).await;
+
+    restart_with(&mut it, "telecom-trainer", Some(Consent::default())).await;
+    let file = it.lend("telecom", &[(ann, bob)]);
+    let update = ["update", "--member", "telecom", text(&file)];
+    eventually("the update is refused", async || !it.command(&update).await.status.success()).await;
+    // With no trainer left to say it again.
+    it.kill("telecom-").await;
+    it.start("telecom-embedder");
+    it.ready("telecom-embedder").await;
+    assert_fails_naming(it.command(&update).await, &["`consent.raw_columns`"]);
+    for added in [in_table, in_log] {
+        it.update_with("bank", added, ann).await;
+    }
+    // A record can still be withdrawn. Once that is served, so is the answer for those two.
+    let deletion = it.cluster.dir.join("deletion.ndjson");
+    fs::write(&deletion, json!({"customer_id": bob, "__deleted": true}).to_string()).unwrap();
+    success(it.command(&["update", "--member", "telecom", text(&deletion)]).await);
+    for added in [in_table, in_log] {
+        assert!(it.ask_each(added).await.iter().all(|answer| answer.missing.contains(&"telecom".into())));
+    }
+
+    it.start("telecom-trainer");
+    it.ready("telecom-trainer").await;
+    restart_with(&mut it, "telecom-trainer", Some(Consent::FULL)).await;
+    eventually("the update is taken", async || it.command(&update).await.status.success()).await;
+}

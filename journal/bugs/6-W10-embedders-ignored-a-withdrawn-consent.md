@@ -1,0 +1,13 @@
+# Embedders went on embedding raw rows after the consent was withdrawn (W10)
+
+**Found by** a tester (a model) of training, by reading. A developer (a model) then showed it on real processes.
+
+**How it showed.** The telecom set `raw_columns = false` and restarted its trainer. `refresh` halted, but an update of 100 raw rows changed 78 answers, and all 50 customers whom the bank then added got the telecom's embedding.
+
+**Cause.** The consent is in the trainers' configuration, and no embedder knew of it.
+
+**Fix.** Trainers state it in the member's store (`consent_note.rs`). Embedders read that before they start, and every 3 s. Under a raw version they then withhold every row that has a value, at the one place where rows are embedded, and the intake refuses such rows. A second setting for embedders was rejected, since a member could forget it.
+
+**Test.** `no_raw_row_is_taken_or_embedded_while_the_consent_is_withdrawn`, and `a_withdrawal_outlasts_a_standby_a_restore_and_damage_and_ends_with_a_new_consent`.
+
+**Cost.** One small read every 3 s. One trainer that lacks the consent stops its member's raw updates. Rows that were withheld stay so until they are sent again or a run seals them. If the store is put back to before the withdrawal and an embedder restarts too, it embeds until a trainer has written the note again, which a running one does within 10 s.
