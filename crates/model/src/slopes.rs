@@ -5,7 +5,7 @@
 //! The refitted heads would give true labels away: a member could set one value for one customer alone,
 //! and read that customer's label from the sign of its slope.
 
-use charter::{MemberId, Panel, TopLayer};
+use charter::{Anchor, Charter, MemberId, Panel, TopLayer};
 use rayon::prelude::*;
 
 use crate::{
@@ -78,6 +78,15 @@ pub(crate) fn typical(layout: &Layout, member: MemberId, embeddings: &[u8]) -> V
     // A mean of exactly 0 would be read as that mark.
     let unmarked = |mean| if mean == 0.0 && levels.marks_no_record() { f32::MIN_POSITIVE } else { mean };
     sums.into_iter().map(|sum| unmarked((sum / rows as f64) as f32)).collect()
+}
+
+/// How much of a push the top layer lets through, at most.
+pub fn passed_on(charter: &Charter, member: MemberId, push: f32) -> f32 {
+    if charter.top_layer != TopLayer::Anchored || member == charter.bank() {
+        return push;
+    }
+    let Anchor { weight, max_fall, max_rise, .. } = charter.anchor.unwrap_or_default();
+    (weight * f64::from(push)).clamp(-max_fall - max_rise, max_fall + max_rise) as f32
 }
 
 /// How far some embeddings push the log-odds on average, beside typical ones.

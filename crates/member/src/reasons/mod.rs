@@ -139,6 +139,7 @@ struct Scales {
     /// Columns are weighed on towers that do not round, since rounding could hide one column's small effect.
     unrounded: Towers,
     slopes: Slopes,
+    charter: Charter,
     peers: Arc<Peers>,
 }
 
@@ -159,6 +160,7 @@ impl Scales {
                 unrounded: towers.clone().unrounded(),
                 towers,
                 slopes,
+                charter: signed,
                 peers: <_>::default(),
             };
             scales.peers = Peers::new(peers, precision, |rows| scales.push(&scales.unrounded, rows));
@@ -175,13 +177,16 @@ impl Scales {
             |&(at, _): &(usize, &str)| record.map_or(MISSING, |record| record.cells[at]) != cells[at];
         let changed: Vec<_> =
             preprocessing.columns().enumerate().filter(differs).map(|(_, name)| name).collect();
+        // Columns are chosen and ranked before this, since a cap would hide them all where they count most.
+        let passed_on = |push| model::slopes::passed_on(&self.charter, self.snapshot.member, push);
+        let reason = |it: Reason| Reason { log_odds: passed_on(it.log_odds), ..it };
         Notice {
             customer_id: customer.to_string(),
             version: self.slopes.version,
             member: self.slopes.member.clone(),
             row: Cited::default(),
-            log_odds: self.push(&self.towers, &[cells.to_vec()])[0],
-            reasons: effects.reasons(),
+            log_odds: passed_on(self.push(&self.towers, &[cells.to_vec()])[0]),
+            reasons: effects.reasons().into_iter().map(reason).collect(),
             no_record: effects.is_empty(),
             effects,
             changed: (!changed.is_empty()).then(|| match record {

@@ -373,7 +373,6 @@ async fn a_consortium_changes_its_layer_rolls_back_and_expels_a_member() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "open bug F15")]
 async fn no_reason_is_said_to_move_the_risk_further_than_its_member_can() {
     let world = synth::Settings { customers: 12_000, features: 15, ..small_world() };
     let caps = ["anchor.max_fall = 0.1", "anchor.max_rise = 0.1"];
@@ -385,7 +384,7 @@ async fn no_reason_is_said_to_move_the_risk_further_than_its_member_can() {
     let of_others = given["notices"].as_array().unwrap().iter().filter(|it| it["member"] != "bank");
     let reasons = of_others.flat_map(|it| it["reasons"].as_array().unwrap());
     let largest = reasons.map(|it| it["log_odds"].as_f64().unwrap()).max_by(f64::total_cmp).unwrap();
-    assert!(largest < 0.2001, "open bug F15: a column is said to add {largest}, where the caps allow 0.2");
+    assert!(largest < 0.2001, "a column is said to add {largest}, where the caps allow 0.2");
 }
 
 #[tokio::test]

@@ -106,6 +106,20 @@ async fn no_code_is_released_for_raw_columns_once_their_member_grades_or_withdra
 }
 
 #[tokio::test]
+async fn a_customer_who_is_declined_with_nothing_against_them_is_told_of_the_cutoff() {
+    let world = synth::Settings { members: 3, features: 18, ..small_world() };
+    let consortium = Consortium::under(world, &[TERMS[0], "cutoff = 0.005"]).await;
+    consortium.train().await;
+    let written: Value =
+        consortium.json(&["notice", "write", "--day", &consortium.day_of_applications().await]).await;
+    let first = Vec::from_iter(
+        written["notices"].as_array().unwrap().iter().map(|it| it["reasons"][0]["text"].as_str()),
+    );
+    assert!(!first.contains(&None), "a notice has no reason");
+    assert!(first.iter().flatten().any(|text| text.contains("above the lender's limit")));
+}
+
+#[tokio::test]
 async fn lowering_the_daily_limit_takes_back_no_code_that_was_released() {
     let world = synth::Settings { members: 3, features: 18, ..small_world() };
     let mut consortium = Consortium::under(world, &TERMS).await;

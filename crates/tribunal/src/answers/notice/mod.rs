@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, ensure};
 use charter::CustomerId;
 use clap::{Args, Subcommand};
-use client::{Action, Answer};
+use client::{Action, Answer, Prediction};
 use cluster::store::Store;
 use member::reasons::{self, Code, Codebook, Release};
 use serde::Serialize;
@@ -146,7 +146,11 @@ struct Notice {
 impl Notice {
     fn of(decision: &Decision, releases: &[Release], most: usize) -> Self {
         let Decision { answer, application_id, time, holders, .. } = decision;
-        let reasons = Vec::from_iter(rank(answer, releases, holders).into_iter().take(most));
+        let mut reasons = rank(answer, releases, holders);
+        if reasons.is_empty() {
+            reasons.extend(rule_behind(answer));
+        }
+        reasons.truncate(most);
         let lacks = reasons.iter().filter_map(|reason| reason.member.clone());
         Self {
             customer_id: answer.customer_id.clone(),
@@ -164,7 +168,7 @@ impl Notice {
 
 #[derive(Serialize)]
 struct Reason {
-    /// None for a term of the loan.
+    /// None for a term of the loan, or a rule of the lender's.
     member: Option<String>,
     /// None unless the member released one.
     code: Option<String>,
@@ -257,6 +261,22 @@ fn rank(answer: &Answer, releases: &[Release], holders: &BTreeSet<String>) -> Ve
     weighed.retain(|&(weight, _)| weight > 0.0);
     weighed.sort_by(|a, b| b.0.total_cmp(&a.0));
     weighed.into_iter().map(|(_, reason)| reason).collect()
+}
+
+/// Why a customer against whom nothing counts was still not approved in full.
+fn rule_behind(answer: &Answer) -> Option<Reason> {
+    let text = match answer.action {
+        Action::Approve => return None,
+        Action::Refer if !answer.alerts.is_empty() => "Some information has to be checked",
+        Action::Refer if !answer.missing.is_empty() && !answer.within_grace => {
+            "Some information was not available"
+        }
+        Action::Decline | Action::ApproveLimited if answer.prediction == Some(Prediction::Decline) => {
+            "The estimated risk is above the lender's limit for this loan, though not above a typical customer's"
+        }
+        _ => "The estimate of risk is not certain enough for the lender's policy",
+    };
+    Some(Reason { member: None, code: None, text: text.into(), no_record: false })
 }
 
 /// A member's words, which can neither break their line nor turn the name after them round.
