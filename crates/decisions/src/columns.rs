@@ -157,6 +157,8 @@ pub struct Logged<'a> {
     /// The risk and the action that a search's challenger gives the same application.
     #[serde(borrow)]
     pub challenger: Option<(f64, &'a str)>,
+    /// Its [`Marks`](crate::Marks) as JSON, if the search reads them.
+    pub marks: &'a str,
 }
 
 /// The columns that [`read`] needs.
@@ -183,6 +185,7 @@ pub fn read(table: &RecordBatch) -> Option<impl Iterator<Item = Logged<'_>>> {
         action: actions.value(row),
         risk: risks.is_valid(row).then(|| risks.value(row)),
         challenger: None,
+        marks: "",
     }))
 }
 

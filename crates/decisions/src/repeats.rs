@@ -123,6 +123,7 @@ mod tests {
         action: "refer",
         risk: Some(0.1),
         challenger: None,
+        marks: "",
     };
     const SECOND: Logged = Logged { action: "approve", ..FIRST };
 

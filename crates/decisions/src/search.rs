@@ -26,7 +26,7 @@ use crate::{
     export::{Export, Share},
     file::{self, FOLDER, File, Kind, Name},
     gaps::{Chain, Coverage, Gap, Loss},
-    index,
+    index, marks,
     opened::Opened,
     plan::{Clue, Part, Plan, Step},
     recent::{Application, TERMS},
@@ -56,6 +56,8 @@ pub struct Search {
     pub witnessed: Witnessed,
     /// For [`Self::for_each_application`].
     pub challenger: Option<Challenger>,
+    /// Whether that fills in [`Logged::marks`].
+    pub reads_marks: bool,
 }
 
 /// Gives an application another risk and action, if it can.
@@ -216,11 +218,18 @@ impl Search {
         let mut sort = |table: &RecordBatch| {
             let answers = columns::read(table).context("a file of the log lacks a column")?;
             let mut challenges = self.challenge(table).into_iter();
-            let mut answers = answers.map(|it| Logged { challenger: challenges.next().flatten(), ..it });
+            let marks = marks::of_rows(table).unwrap_or_default();
+            let mut marks = marks.iter().map(String::as_str);
+            let mut answers = answers.map(|it| Logged {
+                challenger: challenges.next().flatten(),
+                marks: marks.next().unwrap_or_default(),
+                ..it
+            });
             answers.try_for_each(|it| if it.application_id.is_some() { repeats.add(&it) } else { take(it) })
         };
         let applications: Make<_> = match self.challenger {
             Some(_) => |file, _| columns::applications(file, &TERMS),
+            None if self.reads_marks => |file, _| columns::applications(file, &marks::COLUMNS),
             None => |file, _| columns::applications(file, &[]),
         };
         let coverage = self.each(store, applications, |tables| tables.iter().try_for_each(&mut sort)).await?;
@@ -410,12 +419,6 @@ pub async fn arrived_files(
     let (end, closings) = (end(&names), closings(store, &names).await?);
     let is_closed = Closing::proven(&closings, logged, end).is_some_and(|it| it.decisions == end);
     Ok((end >= logged && (open || is_closed)).then_some(names))
-}
-
-/// How many decisions this day has had, by the names of its files alone.
-pub async fn count(store: &Store, day: NaiveDate) -> Result<u64> {
-    let names = store.list(&file::folder(day)).await?;
-    Ok(names.chunk_by(|a, b| file::folder_of(a) == file::folder_of(b)).map(end).fold(0, u64::saturating_add))
 }
 
 fn json_lines(tables: &[RecordBatch]) -> Result<Vec<u8>> {

@@ -124,7 +124,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         ended = &mut mirroring => match ended? {},
         never = tokens.watch() => match never {},
         never = heartbeat::keep(&node, &ledger, news) => match never {},
-        never = control::conduct::keep(&node, &store, || metrics.conduct(&node.charter)) => match never {},
+        never = control::conduct::keep(&node, &store, Default::default) => match never {},
         never = console.keep(sources) => match never {},
     }
     tokio::join!(views.leave(), log.close(shipping, &ledger));

@@ -5,10 +5,7 @@ use std::{sync::atomic::AtomicU64, time::Duration};
 use bundle::Snapshot;
 use charter::{Charter, MAX_MEMBERS, MemberId, Revision};
 use cluster::Node;
-use control::{
-    conduct::Sheet,
-    traffic::{Latencies, Traffic},
-};
+use control::traffic::{Latencies, Traffic};
 use model::offer::Action;
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge, histogram::Histogram};
 
@@ -146,15 +143,6 @@ impl Metrics {
             marks: marks.collect(),
             latencies: self.latencies.counts(),
         }
-    }
-
-    pub fn conduct(&self, charter: &Charter) -> Sheet {
-        let mut sheet = Sheet { answers: self.answers.iter().map(Counter::get).sum(), ..Sheet::default() };
-        for (member, its) in charter.members.iter().zip(&self.members) {
-            sheet.of(&member.name).marks =
-                Mark::ALL.map(|mark| (mark.name().into(), its.tally[mark as usize].get())).into();
-        }
-        sheet
     }
 
     pub fn of(&self, member: MemberId) -> &MemberMetrics {

@@ -12,6 +12,7 @@ use crate::Report;
 /// What some of the bank's nodes have seen in some time. Members go by name, which outlasts a charter.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sheet {
+    /// One for each application. These and the marks come from the decision log.
     pub answers: u64,
     pub members: BTreeMap<String, Conduct>,
 }
@@ -104,9 +105,8 @@ pub struct Dossier {
     pub total: Sheet,
     pub days: BTreeMap<NaiveDate, Sheet>,
     pub damaged_sheets: usize,
-    /// How many more answers the decision log has on these days. A gateway that restarts loses the counts that it had
-    /// yet to store.
-    pub uncounted_answers: u64,
+    /// What the store has lost, and so is not counted.
+    pub gaps: Vec<String>,
     /// Oldest first. They come from true labels, so only the bank's own copy has them.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub valuations: Option<Vec<Valuation>>,
@@ -127,9 +127,15 @@ impl Dossier {
     pub fn new(
         members: &[String],
         (mut days, damaged_sheets): (BTreeMap<NaiveDate, Sheet>, usize),
-        logged_answers: u64,
+        (logged, gaps): (BTreeMap<NaiveDate, Sheet>, Vec<String>),
         reports: Option<&[Report]>,
     ) -> Self {
+        for (day, sheet) in &mut days {
+            // Gateways used to count these, repeats and all.
+            sheet.answers = 0;
+            sheet.members.values_mut().for_each(|its| its.marks.clear());
+            logged.get(day).inspect(|logged| sheet.add(logged));
+        }
         if reports.is_none() {
             let conducts = days.values_mut().flat_map(|sheet| sheet.members.values_mut());
             conducts.flat_map(|its| &mut its.vetoes).for_each(|veto| veto.reason = None);
@@ -143,8 +149,7 @@ impl Dossier {
             valuations.sort_by_key(|valuation| valuation.run);
             valuations
         });
-        let uncounted_answers = logged_answers.saturating_sub(total.answers);
-        Self { total, days, damaged_sheets, uncounted_answers, valuations }
+        Self { total, days, damaged_sheets, gaps, valuations }
     }
 }
 

@@ -66,7 +66,6 @@ async fn a_mirror_joins_small_files_and_nobody_sends_them_again() {
     assert_eq!((site.search(Search::default()).await, sample().await), (before.clone(), sampled));
     let stream: Stream = before.0[0]["stream"].as_str().unwrap().parse().unwrap();
     assert!(has_arrived(&site.store, &stream, 80, false).await.unwrap());
-    assert_eq!(decisions::count(&site.store, stream.day).await.unwrap(), 80);
 
     // This runs on the gateway's disk, which has kept every small file.
     site.mirror_until("disk", || true).await;

@@ -3,7 +3,7 @@
 pub mod json;
 mod schema;
 
-use charter::{Charter, MemberId, MemberSet, Revision, TopLayer, Version};
+use charter::{Charter, MemberId, MemberSet, Revision, Version};
 use decisions::DecisionId;
 pub use decisions::Status;
 use model::{
@@ -167,11 +167,8 @@ impl<'a> Answer<'a> {
             (Mark::NoRecord, _) => self.alerts().withdrawn,
             (Mark::Alerted, _) => self.alerts().named(),
             (Mark::CouldFlip, _) => self.could_flip(),
-            (Mark::Dissent, Some(Terms { charter, .. }))
-                if charter.top_layer == TopLayer::Panels
-                    && self.could_flip().len() + 1 == charter.members.len() =>
-            {
-                self.could_flip().iter().fold(charter.everyone(), MemberSet::without)
+            (Mark::Dissent, Some(Terms { charter, .. })) => {
+                model::verdict::dissenter(charter, self.could_flip())
             }
             (Mark::Dissent, _) => MemberSet::EMPTY,
         }

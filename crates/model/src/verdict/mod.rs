@@ -7,7 +7,7 @@ use charter::{MemberSet, Panel};
 
 pub use self::{
     anchored::{Anchored, AnchoredRule},
-    panels::{Certified, PanelRule},
+    panels::{Certified, PanelRule, dissenter},
 };
 use crate::{Layer, alerts::Alerts};
 

@@ -1,7 +1,7 @@
 //! From the panels' probabilities to an answer that no single member can steer.
 
 use arrayvec::ArrayVec;
-use charter::{MAX_MEMBERS, MemberSet, Panel};
+use charter::{Charter, MAX_MEMBERS, MemberSet, Panel, TopLayer};
 
 use super::{PanelSet, Prediction, Risks, Standing, Verdict, greater, lesser};
 use crate::alerts::Alerts;
@@ -9,6 +9,15 @@ use crate::alerts::Alerts;
 /// Proof that no one member could have changed a prediction. Only [`PanelRule::full`] makes one.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Certified(());
+
+/// The one member without whom the panels agree, if every other could flip the prediction.
+#[inline]
+pub fn dissenter(charter: &Charter, could_flip: MemberSet) -> MemberSet {
+    match charter.top_layer == TopLayer::Panels && could_flip.len() + 1 == charter.members.len() {
+        true => could_flip.iter().fold(charter.everyone(), MemberSet::without),
+        false => MemberSet::EMPTY,
+    }
+}
 
 /// The verdict rule. Its methods take one risk for each panel, then the bench's.
 #[derive(Clone, Debug)]

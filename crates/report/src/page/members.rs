@@ -19,7 +19,7 @@ impl Dossier {
     pub fn page(&self) -> Result<String> {
         let body = html! {
             p.note {
-                "This is what the bank's nodes saw in " (self.total.answers) " answers, and in the runs, of the "
+                "This is what the bank's nodes saw in " (self.total.answers) " applications, and in the runs, of the "
                 (self.days.len()) " days up to " @if let Some(day) = self.days.keys().last() { (day) } ", in UTC. \
                 It is the bank's word, and proves no intent: a broken export or a cut line leaves the same traces as a lie."
             }
@@ -32,11 +32,8 @@ impl Dossier {
             @if self.damaged_sheets > 0 {
                 p.warning { "The figures are too low, as " (self.damaged_sheets) " files of them are damaged." }
             }
-            @if self.uncounted_answers > 0 {
-                p.warning {
-                    "The figures leave out at least " (self.uncounted_answers) " answers that the decision log has. "
-                    "A gateway stores its counts every two seconds, and loses those that it has not stored when it restarts."
-                }
+            @for gap in &self.gaps {
+                p.warning { "The figures may be too low: " (gap) "." }
             }
             (self.summary())
             (self.trends()?)
@@ -204,13 +201,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_page_says_how_many_logged_answers_it_has_not_counted() {
-        let page = |logged| {
-            let days = [(crate::day_of(0), Sheet { answers: 100, ..Sheet::default() })].into();
-            Dossier::new(&["telecom".into()], (days, 0), logged, None).page().unwrap()
-        };
-        assert!(page(340).contains("leave out at least 240 answers"));
-        assert!(!page(100).contains("leave out") && !page(90).contains("leave out"));
+    fn answers_are_counted_by_the_log_alone_and_its_gaps_are_stated() {
+        let days = |answers| [(crate::day_of(0), Sheet { answers, ..Sheet::default() })].into();
+        let page =
+            |gaps| Dossier::new(&["bank".into()], (days(100), 0), (days(340), gaps), None).page().unwrap();
+        assert!(page(vec!["a gap".into()]).contains("too low: a gap"));
+        assert!(page(Vec::new()).contains("340 applications") && !page(Vec::new()).contains("too low"));
     }
 
     #[test]
@@ -218,15 +214,9 @@ mod tests {
         let shown = |marks: &[(&str, u64)]| {
             let mut total = Sheet { answers: 100, ..Sheet::default() };
             total.of("telecom").marks = marks.iter().map(|&(mark, count)| (mark.into(), count)).collect();
-            Dossier {
-                total,
-                days: Default::default(),
-                damaged_sheets: 0,
-                uncounted_answers: 0,
-                valuations: None,
-            }
-            .summary()
-            .into_string()
+            Dossier { total, days: Default::default(), damaged_sheets: 0, gaps: Vec::new(), valuations: None }
+                .summary()
+                .into_string()
         };
         assert!(shown(&[("alerted", 71), ("replay", 70), ("anomaly", 69)]).contains("<td>71.00%"));
         assert!(shown(&[("replay", 70), ("anomaly", 69)]).contains("<td>70.00%"));
