@@ -66,6 +66,10 @@ pub enum Change {
         "column `{0}` has quite other values in its history than in today's table, as when a unit differs"
     )]
     Apart(String),
+    #[error(
+        "most values in column `{0}` have moved together since the last training, as when a unit changes by steps"
+    )]
+    Drifted(String),
     #[error("most customers' rows no longer resemble their last ones, as when IDs are shuffled")]
     Shuffled(Fall),
     #[error("some customers have others' former rows, as when part of a file is shuffled or shifted")]
@@ -108,7 +112,11 @@ impl Change {
             | Self::NewCategories(_, fall)
             | Self::Shifted(_, fall)
             | Self::Shuffled(fall) => *fall == Fall::Collapse,
-            Self::ColumnGone(_) | Self::Apart(_) | Self::OtherKind { .. } | Self::OthersRows => true,
+            Self::ColumnGone(_)
+            | Self::Apart(_)
+            | Self::Drifted(_)
+            | Self::OtherKind { .. }
+            | Self::OthersRows => true,
             Self::Constant(_) => false,
         }
     }
@@ -182,6 +190,14 @@ impl Profile {
         let column =
             |change| if let Change::Shifted(column, Fall::Collapse) = change { Some(column) } else { None };
         changes.into_iter().filter_map(column).collect()
+    }
+
+    /// Those of them that hold amounts, if the same bins made both profiles. Dates and categories move on with time.
+    pub fn amounts_shifted_since(&self, earlier: &Self, bins: &Preprocessing) -> BTreeSet<String> {
+        let mut shifted = self.columns_shifted_since(earlier, [bins; 2]);
+        let place = |name: &String| bins.columns().position(|it| it == name);
+        shifted.retain(|name| place(name).is_some_and(|at| bins.column(at).has_amounts()));
+        shifted
     }
 
     /// The columns of numbers in which nine tenths of this file's values lie where under `percent` of the other's do.

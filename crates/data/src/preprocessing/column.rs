@@ -153,6 +153,10 @@ impl Column {
         self.stray_numbers.is_some()
     }
 
+    pub fn has_amounts(&self) -> bool {
+        self.has_no_times && !self.has_dates()
+    }
+
     pub fn has_decimal_comma(&self) -> bool {
         self.notation.is_some_and(|it| it.mark == Some(DecimalMark::Comma))
     }

@@ -58,6 +58,8 @@ pub(crate) struct ColumnSample {
     /// Whether any cell that was read is a date or a time, and how many of the sampled ones are.
     pub(super) has_any_time: bool,
     times: usize,
+    /// The first few distinct ones among those.
+    distinct_times: Vec<f64>,
     /// The distinct sampled numbers that are no times, up to one more than can be strays.
     plain_numbers: Vec<f64>,
     /// The same for all the [bare](crate::source::Numbers::bare) numbers that were read.
@@ -129,7 +131,10 @@ impl ColumnSample {
 
     /// Text may have a stray date among its amounts, so there it goes by most of the cells.
     pub fn has_times(&self) -> bool {
-        let is_mostly_times = |numbers: &Vec<f64>| self.times > 0 && 2 * self.times >= numbers.len();
+        // Beside many different numbers, one or two dates are codes such as "never", however many cells have them.
+        let are_codes = self.distinct_times.len() <= 2 && self.plain_numbers.len() > MAX_STRAYS;
+        let is_mostly_times =
+            |numbers: &Vec<f64>| !are_codes && self.times > 0 && 2 * self.times >= numbers.len();
         self.numbers.as_ref().is_some_and(|numbers| self.has_typed_times || is_mostly_times(numbers))
     }
 
@@ -255,6 +260,7 @@ impl ColumnSample {
         kept.push(number);
         if is_time {
             self.times += 1;
+            note_distinct(&mut self.distinct_times, number);
         } else {
             note_distinct(&mut self.plain_numbers, number);
             // JSON has no infinities, and adding zero turns -0 into 0.

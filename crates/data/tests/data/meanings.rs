@@ -442,3 +442,26 @@ fn a_kept_shape_takes_plain_rows_as_a_file_or_a_folder() {
         assert!(Preprocessing::fit(&own, true).unwrap() == bins);
     }
 }
+
+#[test]
+fn amounts_are_not_read_as_dates_because_most_cells_say_never() {
+    let with_nevers = |tenths, other: &dyn Fn(u64) -> String| {
+        table(|id| if id % 10 < tenths { "9999-12-31".into() } else { other(id) })
+    };
+    for tenths in [3, 7] {
+        let amounts = with_nevers(tenths, &|id| format!("{}.50", 100 + 2 * id));
+        assert_refused(training(&amounts), &["`x`, row 1", "numbers has a date"]);
+    }
+    training(&with_nevers(7, &|id| date(id, "%Y-%m-%d"))).unwrap();
+    training(&with_nevers(7, &|id| (id % 2).to_string())).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "open bug T20")]
+fn a_feeds_date_in_days_is_not_taken_for_a_code() {
+    let dates = table(|id| date(id, "%Y-%m-%d"));
+    let binner = RowBinner::new(dates.fit().unwrap());
+    let takes = |cell: &str| take(&dates, &binner, format!(r#"{{"customer_id":7,"x":{cell}}}"#)).is_ok();
+    assert!(takes(r#""1991-11-27""#) && !takes("20000"));
+    assert!(!takes("8000"), "open bug T20: a day in 1991 is taken for a code");
+}

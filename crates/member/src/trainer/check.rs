@@ -27,6 +27,9 @@ struct Profiles {
     preprocessing: Preprocessing,
     current: Profile,
     history: Option<Profile>,
+    /// `current` as it was when the bins were fitted, or a change was last accepted, unless that is in this run.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    origin: Option<Profile>,
 }
 
 impl Profiles {
@@ -36,7 +39,17 @@ impl Profiles {
             preprocessing: material.preprocessing.clone(),
             current: material.current.profile.clone(),
             history,
+            origin: None,
         }
+    }
+
+    /// The amounts that have come, by small steps, as far as would halt a run in one.
+    fn drift(&self, earlier: Option<&Self>) -> Vec<(String, Change)> {
+        let Some((origin, earlier)) = self.origin.as_ref().zip(earlier) else { return Vec::new() };
+        let [in_all, tonight] =
+            [origin, &earlier.current].map(|it| self.current.amounts_shifted_since(it, &self.preprocessing));
+        let changes = in_all.difference(&tonight).cloned().map(Change::Drifted);
+        changes.map(|change| (change.to_string(), change)).collect()
     }
 
     /// Each change comes with its words. The bins may have been `refitted` in this run.
@@ -157,7 +170,12 @@ impl Session {
 
     /// Returns the warnings, or halts the run on a breaking change that the order does not accept.
     pub async fn check(&self, material: &Material, order: &Order) -> Result<Vec<String>, TrainerError> {
-        let now = Profiles::of(material);
+        let (earlier, doubt) = self.baseline(order.served_run).await?;
+        let mut now = Profiles::of(material);
+        if order.preprocessing.is_some() && !order.accept_change {
+            let earlier = earlier.as_ref().filter(|it| it.preprocessing == now.preprocessing);
+            now.origin = earlier.map(|it| it.origin.as_ref().unwrap_or(&it.current).clone());
+        }
         let (name, profiles) = (run_profile(self.run), wire::json(&now));
         // A later term finds it there already, and needs no room for it.
         if self.store().get(&name).await?.as_ref() != Some(&profiles) {
@@ -167,8 +185,8 @@ impl Session {
         if order.pinned.is_some() {
             return Ok(Vec::new());
         }
-        let (earlier, doubt) = self.baseline(order.served_run).await?;
         let mut changes = now.columns_apart(earlier.as_ref());
+        changes.extend(now.drift(earlier.as_ref()));
         changes.extend(now.changes_beside_history(earlier.as_ref()));
         changes.extend(
             earlier.iter().flat_map(|earlier| now.changes_since(earlier, order.preprocessing.is_none())),

@@ -6,6 +6,7 @@ mod bad_caches;
 mod crashes;
 mod damage;
 mod disks;
+mod drift;
 mod gates;
 mod hangs;
 mod hostages;

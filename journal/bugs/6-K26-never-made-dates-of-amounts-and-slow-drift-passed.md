@@ -1,0 +1,13 @@
+# Amounts became dates, and a slow change of unit passed (K26)
+
+**Found by** the project's own list of limits.
+
+**How it showed.** A column of small amounts with `9999-12-31` in 70% of its cells was read as dates. A column that grew by a quarter each night was served after a week, though the same table halts a run if it comes at once.
+
+**Cause.** A column's kind went by most of its cells. Each table was compared only with the last.
+
+**Fix.** One or two dates beside many different numbers no longer make a column of dates, so it is refused by its row, as it is with fewer of them. A profile carries the one from the last training or accepted change, and a `refresh` holds its amounts to that too. A swap of day and month that leaves valid dates has the bytes of a sound file, and cannot be told.
+
+**Test.** `amounts_are_not_read_as_dates_because_most_cells_say_never`, and `a_change_of_unit_that_halts_one_refresh_halts_one_when_it_is_spread_over_a_week`.
+
+**Cost.** An honest drift looks the same. If over a third of an amount's distribution moves between two trainings, nights halt until someone trains or accepts it. A stored profile is up to twice as large.
