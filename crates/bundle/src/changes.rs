@@ -61,6 +61,11 @@ pub struct Change<'a> {
 }
 
 impl Change<'_> {
+    /// Whether it says that the member no longer has a row. Changes from before there were positions cannot tell.
+    pub fn is_withdrawal(&self) -> bool {
+        self.position.is_none() && !is_withheld(self.embedding)
+    }
+
     /// Whether it takes back the member's earlier changes to the row, since its table has turned out to be newer.
     pub fn restores_the_seal(&self) -> bool {
         self.position == TABLE && is_withheld(self.embedding)

@@ -145,10 +145,7 @@ impl Snapshot {
     /// Such a customer keeps their place, since the other members' seals are for it, and the bank may send a row again.
     fn is_withdrawn_by_the_bank(&self, row: Row) -> bool {
         let bank = self.changes.bank;
-        let is_withdrawn = |_, value: &[u8]| {
-            let change = self.change_in((row, bank.0), value);
-            change.position.is_none() && !is_withheld(change.embedding)
-        };
+        let is_withdrawn = |_, value: &[u8]| self.change_in((row, bank.0), value).is_withdrawal();
         self.changed_rows[bank.index()] > 0
             && !self.lacks_positions
             && self.newest((row, bank.0), is_withdrawn) == Some(true)

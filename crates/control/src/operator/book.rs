@@ -33,6 +33,8 @@ pub struct Book {
     behind: MemberSet,
     /// Whom the served version knows, if this one is older.
     known_now: Option<Customers>,
+    /// The same, if this is a later candidate, which has yet to be told whom the bank has withdrawn.
+    known_before: Option<Customers>,
     /// The erasures that only other versions have been told of.
     erased_since: HashSet<CustomerKey>,
 }
@@ -61,7 +63,14 @@ impl Operator {
             "{choice} lacks some of the bank's updates, which may be erasures; see `tribunal status`"
         );
         let behind = if is_served { snapshot.behind } else { MemberSet::EMPTY };
-        let mut book = Book { choice, snapshot, behind, known_now: None, erased_since: HashSet::new() };
+        let mut book = Book {
+            choice,
+            snapshot,
+            behind,
+            known_now: None,
+            known_before: None,
+            erased_since: HashSet::new(),
+        };
         let sealed = book.snapshot.bundle.publication.manifest.contents.clone();
         let is_later = |other: &Publication| match choice {
             Choice::Version(version) => other.version > version,
@@ -75,7 +84,8 @@ impl Operator {
             // A version that is no later may have seen a customer erased and added again before the candidate was made.
             let is_news = |key: &&CustomerKey| is_later(other) || known.row(key).is_none();
             book.erased_since.extend(known.ever_erased.iter().filter(is_news));
-            book.known_now = is_later(other).then_some(known);
+            (book.known_now, book.known_before) =
+                if is_later(other) { (Some(known), None) } else { (None, Some(known)) };
         }
         // No version is told of the erasure of someone whom only the candidate knows.
         if choice == Choice::Candidate {
@@ -138,9 +148,11 @@ impl Book {
     pub fn row(&self, customer: CustomerId) -> Option<Row> {
         let is_gone = |key| {
             self.erased_since.contains(&key)
-                || self.known_now.as_ref().is_some_and(|it| it.row(&key).is_none())
+                || self.known_now.as_ref().is_some_and(|it| it.row(&key).is_none() || it.is_withdrawn(&key))
+                || self.known_before.as_ref().is_some_and(|it| it.is_withdrawn(&key))
         };
-        let has_news = self.known_now.is_some() || !self.erased_since.is_empty();
+        let has_news =
+            self.known_now.is_some() || self.known_before.is_some() || !self.erased_since.is_empty();
         self.snapshot.row(customer).filter(|_| !(has_news && is_gone(customer.key())))
     }
 

@@ -73,6 +73,8 @@ pub(super) struct Customers {
     pub added: Vec<CustomerId>,
     added_rows: HashMap<CustomerKey, Row>,
     erased: HashSet<Row>,
+    /// The bank has withdrawn its record of these, so they are unknown until it sends another.
+    withdrawn: HashSet<Row>,
     /// Also those who have been added again, and those whom the version never knew.
     pub ever_erased: Vec<CustomerKey>,
     /// Those among the added who had been erased at some time, under any version.
@@ -83,6 +85,10 @@ impl Customers {
     pub fn row(&self, key: &CustomerKey) -> Option<Row> {
         let row = self.added_rows.get(key).copied().or_else(|| self.roster.row_of_key(key));
         row.filter(|row| !self.erased.contains(row))
+    }
+
+    pub fn is_withdrawn(&self, key: &CustomerKey) -> bool {
+        !self.withdrawn.is_empty() && self.row(key).is_some_and(|row| self.withdrawn.contains(&row))
     }
 
     fn apply(&mut self, change: &RosterChange) {
@@ -158,16 +164,20 @@ impl Operator {
         show_some(&mut added.into_iter().map(Ok)).map(drop)
     }
 
-    /// The roster's rows that have been erased, in order, and the added customers who have not, if there is any change.
+    /// The roster's rows that have been erased or withdrawn, in order, and the added customers who have not, if there is any change.
     async fn changed_customers(
         &self,
         served: &Publication,
     ) -> anyhow::Result<Option<(Vec<usize>, Vec<CustomerId>)>> {
         let cursors = self.head().await?.summary.cursors.remove(&served.version).unwrap_or_default();
-        if cursors.iter().all(|cursor| cursor.roster_changes == 0) {
+        let bank = served.manifest.contents.place(&self.charter.label_holder);
+        let has_banks_rows =
+            bank.and_then(|it| cursors.get(it.index())).is_some_and(|it| it.log.position() > 0);
+        if !has_banks_rows && cursors.iter().all(|cursor| cursor.roster_changes == 0) {
             return Ok(None);
         }
-        let Customers { roster, added, erased, .. } = self.replay(served, |_, _| ()).await?;
+        let Customers { roster, added, mut erased, withdrawn, .. } = self.replay(served, |_, _| ()).await?;
+        erased.extend(withdrawn);
         let mut gone =
             Vec::from_iter(erased.iter().map(|row| row.0 as usize).filter(|&row| row < roster.len()));
         gone.sort_unstable();
@@ -227,15 +237,30 @@ impl Operator {
         let roster = self.roster_of(&publication.manifest.contents).await?;
         let charter = self.charter_of(publication).await?;
         let keys = bank_keys(&charter, &self.charter);
+        let bank = charter.bank();
         let base = Base::new(publication, charter, keys, roster.clone());
         let head = Shelf(self.store.clone()).later_than(self.head().await?, &base.bank_keys).await?;
-        let (added, added_rows, erased, ever_erased, returned) = Default::default();
-        let mut customers =
-            Customers { roster, revision: head.revision, added, added_rows, erased, ever_erased, returned };
+        let (added, added_rows, erased, withdrawn, ever_erased, returned) = Default::default();
+        let mut customers = Customers {
+            roster,
+            revision: head.revision,
+            added,
+            added_rows,
+            erased,
+            withdrawn,
+            ever_erased,
+            returned,
+        };
         let mut reader = Reader::new(&self.store, base.into());
         while let Some(entries) = reader.next(&head).await? {
             for (member, changes) in entries.iter().flat_map(|entry| &entry.changes) {
                 changes.roster_changes.iter().for_each(|change| customers.apply(change));
+                for change in changes.iter().filter(|_| *member == bank && !changes.lack_positions()) {
+                    match change.is_withdrawal() {
+                        true => customers.withdrawn.insert(change.row),
+                        false => customers.withdrawn.remove(&change.row),
+                    };
+                }
                 show(*member, changes);
             }
         }

@@ -118,3 +118,25 @@ async fn an_older_versions_contributions_have_nothing_from_before_an_erasure() {
         assert_eq!([before, since].map(|it| held.contains(&it)), expected, "version {version}");
     }
 }
+
+#[tokio::test]
+async fn a_customer_whom_the_bank_has_withdrawn_is_not_listed_until_it_sends_their_row_again() {
+    let consortium = Consortium::under(world(), &["gates.approval = true"]).await;
+    let (customer, file) = (consortium.customers()[0], consortium.cluster.dir.join("deletion.ndjson"));
+    publish(&consortium, "train").await;
+    let run = consortium.order("refresh").await;
+    let is_listed = async || {
+        let exported = success(consortium.command(&["export", "customers", "--count", "9999"]).await);
+        [
+            exported.lines().any(|it| it == customer.as_str()),
+            consortium.book_of("candidate").await.contains(&customer),
+        ]
+    };
+    fs::write(&file, json!({"customer_id": customer, "__deleted": true}).to_string()).unwrap();
+    success(consortium.command(&["update", "--member", "bank", text(&file)]).await);
+    assert_eq!(is_listed().await, [false; 2]);
+    consortium.update_with("bank", customer, customer).await;
+    assert_eq!(is_listed().await, [true; 2]);
+    success(consortium.command(&["cancel"]).await);
+    run.await.unwrap();
+}

@@ -1,0 +1,13 @@
+# A candidate's book and `export customers` listed a customer whom the bank had withdrawn (F18)
+
+**Found by** a tester (a model) of a lender's work.
+
+**How it showed.** After the bank's `__deleted`, gateways called the customer unknown, and both lists still had them.
+
+**Cause.** A withdrawal keeps the customer's place, and the operator's replay followed only changes of place.
+
+**Fix.** It follows the bank's withdrawals too, by the gateways' own test, `Change::is_withdrawal`.
+
+**Test.** `a_customer_whom_the_bank_has_withdrawn_is_not_listed_until_it_sends_their_row_again`.
+
+**Cost.** `export customers` reads the version's updates once the bank has sent any. A candidate's book still has a withdrawn customer whom no served version ever knew, since none is told of that.
