@@ -2,7 +2,7 @@
 
 **Found by** a tester (a model) of training, by reading. A developer (a model) then showed it on real processes.
 
-**How it showed.** The telecom set `raw_columns = false` and restarted its trainer. `refresh` halted, but an update of 100 raw rows changed 78 answers, and all 50 customers whom the bank then added got the telecom's embedding.
+**How it showed.** The telecom set `raw_columns = false` and restarted its trainer. `refresh` halted, but an update of 100 raw rows changed 78 answers, and customers whom the bank then added got embeddings of the telecom's rows.
 
 **Cause.** The consent is in the trainers' configuration, and no embedder knew of it.
 
