@@ -4,6 +4,7 @@ mod absences;
 mod backlogs;
 mod candidates;
 mod cited_rows;
+mod consent;
 mod cut_short;
 mod far_positions;
 mod faults;
