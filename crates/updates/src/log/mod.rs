@@ -437,8 +437,10 @@ impl UpdateLog {
         };
         *stream = None;
         let object = Encoded::of(Pack::of([batch])).await;
+        // A peer may acknowledge a retry as soon as the batch has landed, however late this put is answered.
+        let began = self.clock.uptime();
         let name = shelf::write(&*self.reader.store, &object).await?;
-        self.reader.add_loose(vec![(name, object.clone())], Some(self.clock.uptime())).await?;
+        self.reader.add_loose(vec![(name, object.clone())], Some(began)).await?;
         *stream = Some(end);
         self.changes.send_replace(());
         Ok(object)

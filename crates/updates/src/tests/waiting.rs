@@ -4,7 +4,6 @@ use super::{thinning::needs, *};
 
 /// U56. Once the batch is in the store, a peer may acknowledge a retry.
 #[tokio::test]
-#[should_panic(expected = "open bug U56")]
 async fn a_change_has_waited_since_its_put_began_however_late_that_is_answered() {
     let member = Member::default();
     let store = Arc::new(LateReplies { objects: PretendStore::default(), clock: member.clock.clone() });
@@ -13,7 +12,7 @@ async fn a_change_has_waited_since_its_put_began_however_late_that_is_answered()
     let settings = Settings { bank_key: None, own_key: None, is_bank: false, journal_kept_for: 7 * DAY };
     let log = UpdateLog::open(surroundings, settings).await;
     send(&log, rows("ann,1")).await;
-    assert_eq!(log.waited(&LogCursor::EMPTY), Some(PAUSE), "open bug U56: an overdue change is fresh again");
+    assert_eq!(log.waited(&LogCursor::EMPTY), Some(PAUSE), "an overdue change is fresh again");
 }
 
 const PAUSE: Duration = Duration::from_secs(25);
