@@ -11,3 +11,5 @@
 **Test.** `a_batch_that_one_gateway_refuses_whole_goes_to_another_and_never_loses_its_status`.
 
 **Cost.** A batch that every gateway refuses is sent four times, and refusals that name a version are logged as often. For a batch or a `/v2` call, nginx's own words replace a gateway's for 413 and 429.
+
+**A regression.** A tester (a model) of the clients found that such a batch got 503, and lost its rows, if the last gateway that nginx tried was silent. A timeout now leads to the last try too, and the same test checks that. If every gateway is silent, a batch waits twice as long for its 503.
