@@ -6,7 +6,7 @@ early model in PyTorch, whose figures are marked as such.
 - [The baseline](baseline.md): the first whole system, which later figures are measured against.
 - [Bugs](bugs/README.md): how each one showed, what caused it, how it was fixed, and what that cost.
 - [What the fixes of 4.0.0 cost](costs-of-release-4.md): in speed, availability and privacy.
-- [What the fixes of 6.0.0 cost](costs-of-release-6.md), and every run that checked them.
+- [What the fixes of 6.0.0 cost](costs-of-release-6.md): updates, scoring and the loss of a site.
 - [Figures by release](figures-by-release.md): the summaries that earlier manuals gave.
 - [The manual](the-manual.md): what we cut and where it went, and installing as a new user.
 - [Where the documents disagreed](where-the-documents-disagreed.md): which line is true, and which no system could keep.

@@ -1,7 +1,7 @@
 # Where the documents disagreed
 
 A review of 5.0.0 found 27 places where two pages disagreed, and 38 promises that some page had come to say less of. The rule is to make the stronger line true. It may be corrected instead only if no system could keep it, or if it misdescribes something harmless.
-These verdicts come from reading the pages, the code and this journal at `d2889382`. Nothing was run for them. *The brief* is what the users first asked for.
+These verdicts come from reading the pages, the code and this journal. Nothing was run for them. *The brief* is what the users first asked for.
 
 ## The disagreements
 
@@ -11,6 +11,8 @@ These verdicts come from reading the pages, the code and this journal at `d28893
 |---|---|---|---|
 | 4 | The same ID with other rows is refused. | Both could apply. | [K11](bugs/6-K11-two-bodies-under-one-id.md). |
 | 10 | The loss of a site loses no decision. | A late mirror ended in a gap, which might not show. | [K1](bugs/6-K1-a-lost-site-took-answered-decisions.md) and [K2](bugs/6-K2-that-loss-could-be-silent.md). |
+| 17 | Scoring outlasts the rest of the hub. | A gateway that restarts in a switch needs a coordinator. | K8. |
+| 25 | A token over its quota affects nobody else. | It can fill the disk, which stops every token. | K39. |
 | 27 | A decision has a receipt while its version is kept. | A leader's death could lose them. | [K3](bugs/6-K3-a-put-cut-short-is-no-loss.md) and [B6](bugs/6-B6-receipts-after-a-restore.md). They now go only if the store loses an entry that they rest on. The README no longer says that it knows of no loss. |
 
 ### It is still an open bug
@@ -21,9 +23,7 @@ These verdicts come from reading the pages, the code and this journal at `d28893
 | 3 | No restore undoes an erasure. | One under a former key is not taken back. | K21. For an erasure whose holders are all away, see below. |
 | 8 | A node with an old disk catches up before it answers. | An old etcd server rejoins, and can lose a write. | Tribunal's own nodes keep it. [Nothing tells an old etcd disk from a sound one](two-sites.md), but a trial replaces every server that joins two others. The manual leaves that to the operator. It has no test. |
 | 14 | Every gateway serves a change within seconds, and the wait is at most 64 s. | Rows took 44 s after a switch, and the wait was 70 to 85 s after the loss of a site. | K17. A silent gateway's lease must be waited out, but nothing shows that the rest must. It has no test. |
-| 17 | Scoring outlasts the rest of the hub. | A gateway that restarts in a switch needs a coordinator. | K8. |
 | 23 | `audit` lists all that a member has given, for good. | A restore can take its last 10 s. | [K25](bugs/6-K25-restore-takes-a-run-from-the-audit.md) mended runs and signatures. The hashes of added IDs can still be lost, which has no test. |
-| 25 | A token over its quota affects nobody else. | It can fill the disk, which stops every token. | K39. |
 
 ### No system could keep it
 
@@ -59,9 +59,9 @@ The numbers are those of the review's list, and each is followed by what some pa
 
 | verdict | promise |
 |---|---|
-| **Whole again** | P38, two bodies under one ID (K11). P44, a false loss after a leader's death (K3). P77, `check` faulting right answers (K9). P68, waived gates (F1, F2): they are now waived only with nothing to compare, or by a person. |
+| **Whole again** | P9, a trainer that answers only pings (K33). P84, a full disk (K39). P38, two bodies under one ID (K11). P44, a false loss after a leader's death (K3). P77, `check` faulting right answers (K9). P68, waived gates (F1, F2): they are now waived only with nothing to compare, or by a person. |
 | **To be said again**, since only the page says less | P34, "unless the ledger goes back too": the floor on the nodes' disks outlasts that. P92, programs that keep working. |
-| **Open** | P2, old servers (8 above). P9, a trainer that answers only pings (K33). P17, numbers used again (2). P27, a lost `replay` (K12). P32, slow changes (14). P35, a former key (3). P48, a switch (17, K31). P51, a stream that stays `unclosed` (K27). P59, a slow etcd leader (K31). P61, SeaweedFS's stall (K18). P84, a full disk (25). P90, requests lost to a link's fault (K30). |
+| **Open** | P2, old servers (8 above). P17, numbers used again (2). P27, a lost `replay` (K12). P32, slow changes (14). P35, a former key (3). P48, a switch (K31). P51, a stream that stays `unclosed` (K27). P59, a slow etcd leader (K31). P61, SeaweedFS's stall (K18). P90, requests lost to a link's fault (K30). |
 | **No system could keep it: every copy is gone** | P1, decisions older than `sent` ([L2](bugs/L2-a-restored-store-lost-decisions.md)). P33, updates older than every journal. P49, two disks. Each of those losses is stated. P82, the count of draws. |
 | **Nor this: two histories look alike** | P5, a run that is put back ([V28](bugs/V28-a-run-number-is-given-out-again.md)). P16, an older version (1). P46, a forgotten embedder, though its hour is a choice (R26). P51, an image (11). P54, 1.0.0's receipts (22). P59, a name without bytes ([S6](bugs/S6-a-name-without-its-bytes.md)). |
 | **Nor this: it lacks its input** | P55, reasons for a lost row. P88, rows that 4.0.0 did not keep, or that a store has lost. |
