@@ -7,8 +7,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+import pandas
 import pytest
-from tribunal_client import Client, Unavailable, client, gateways
+from tribunal_client import Client, Intake, Unavailable, client, gateways
 
 
 @pytest.fixture
@@ -235,3 +236,13 @@ def test_a_gateway_that_degrades_is_preferred_to_a_second_silent_one(monkeypatch
             assert scorer.score_many(["1"])[0].status == "degraded"
             assert len(sites.asked) - before <= 2
     assert set(far) <= set(sites.asked)
+
+
+def test_a_frames_column_names_are_not_erased_in_place_of_its_customers(monkeypatch):
+    bodies, frame = [], pandas.DataFrame({"customer_id": [7, 8]})
+    monkeypatch.setattr(Intake, "_submit", lambda self, path, body, *_: bodies.append(json.loads(body)))
+    intake = Intake([NEAR], "token")
+    with pytest.raises(TypeError, match="list of IDs"):
+        intake.erase(frame)
+    intake.erase(frame["customer_id"])
+    assert bodies == [{"customer_ids": ["7", "8"]}]

@@ -133,7 +133,8 @@ class Intake:
         wait: bool = True,
     ) -> Submission:
         """Only the bank may erase customers."""
-        if isinstance(customers, (str, bytes)):
+        # Going through a frame gives its columns, and not its rows.
+        if isinstance(customers, (str, bytes)) or hasattr(type(customers), "columns"):
             raise TypeError("give `erase` a list of IDs")
         body = json.dumps({"customer_ids": [_id_text(customer) for customer in customers]}).encode()
         return self._submit("/v1/erasures", body, id, made_after, wait)
