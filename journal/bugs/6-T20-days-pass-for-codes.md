@@ -1,11 +1,13 @@
-# Dates as days before 1997 pass for codes (T20, open)
+# T20. Dates as days before 1997 passed for codes
 
 **Found by** a tester (a model) of members' files.
 
-**How it showed.** An update in NDJSON with `8000` in a column of dates, as Debezium writes 27 November 1991, is served as a code for "never", with only a warning. `20000` is refused.
+**How it showed.** An update in NDJSON with `8000` in a column of dates, as Debezium writes 27 November 1991, was served as a code for "never", with only a warning.
 
 **Cause.** `Numbers::bare` takes every number under 10,000 that is no year for a code.
 
-**Not fixed.** No fix has been tried. `tables.md` promises that such codes are taken, and tests hold CSV to that. A fix would refuse, in NDJSON alone, a number outside the range of the codes that the table had.
+**Fix.** In NDJSON, such a number is refused unless it is 0, 1 or 9999, of either sign, or lies within the range of the table's own codes.
 
-**Test.** `a_feeds_date_in_days_is_not_taken_for_a_code` is expected to fail.
+**Test.** `a_feeds_date_in_days_is_not_taken_for_a_code`.
+
+**Cost.** A feed cannot bring in a new code until a training has seen it. Stored updates keep their meaning.

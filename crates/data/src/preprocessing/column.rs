@@ -218,7 +218,7 @@ impl Column {
         {
             return Err(Refusal::Date(at));
         }
-        self.refuse_numbers_for_dates(&numbers)?;
+        self.refuse_numbers_for_dates(cells, &numbers)?;
         self.refuse_another_scale(cells, &numbers)?;
         // In a flag that is 1 or empty, any value counts as a 1, so a 0 must be a null.
         if self.is_flag() && self.only == Some(1.0) {
@@ -237,10 +237,18 @@ impl Column {
     }
 
     /// Text may write a date as 20260131, or as ticks of any unit. So dates take only such numbers as their table had.
-    fn refuse_numbers_for_dates(&self, numbers: &Numbers) -> Result<(), Refusal> {
+    fn refuse_numbers_for_dates(&self, cells: &Cells, numbers: &Numbers) -> Result<(), Refusal> {
         let Some(strays) = &self.stray_numbers else { return Ok(()) };
+        // Debezium writes a date as its days since 1970. So a feed may have only the usual codes, and its table's.
+        let may_be_days = |&(at, number): &(usize, f64)| {
+            (2.0..9999.0).contains(&number.abs())
+                && !numbers.is_time(at)
+                && self.range.is_none_or(|[low, high]| !(low..=high).contains(&number))
+        };
+        let from_a_feed = numbers.values.iter().copied().take_while(|_| cells.notation().may_count_days);
         numbers
             .bare()
+            .chain(from_a_feed.enumerate().filter(may_be_days))
             .find(|(_, number)| !strays.iter().any(|[low, high]| (low..=high).contains(&number)))
             .map_or(Ok(()), |(at, _)| Err(Refusal::BareNumber(at)))
     }

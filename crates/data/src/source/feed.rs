@@ -138,7 +138,13 @@ impl Feed {
             let is_presumed =
                 self.doubtful.contains_key(name) && self.stated.mark != Some(DecimalMark::Point);
             let cannot_be_shown = is_presumed && !self.pointed.contains(name);
-            Notation { order: self.stated.order, is_presumed, cannot_be_shown, ..Notation::POINT }
+            Notation {
+                order: self.stated.order,
+                is_presumed,
+                cannot_be_shown,
+                may_count_days: true,
+                ..Notation::POINT
+            }
         };
         let all = Vec::from_iter(self.columns.iter().map(|(name, cells)| (cells, notation(name))));
         Batches((0..self.rows).step_by(BATCH_ROWS).map(move |start| {

@@ -48,6 +48,9 @@ pub(crate) struct Notation {
     /// Whether the only cells that could show a presumed point are JSON's numbers, which say nothing of its strings.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub cannot_be_shown: bool,
+    /// Whether a small number may be a date, as days since 1970. It counts only as a feed is taken.
+    #[serde(skip)]
+    pub may_count_days: bool,
     /// In a stored update, whether the column was acknowledged as one of dates.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_of_dates: bool,
@@ -80,6 +83,7 @@ impl Notation {
         delimiter: None,
         is_presumed: false,
         cannot_be_shown: false,
+        may_count_days: false,
         is_of_dates: false,
     };
     pub const PRESUMED_POINT: Self = Self { is_presumed: true, ..Self::POINT };

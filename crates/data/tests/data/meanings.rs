@@ -459,11 +459,13 @@ fn amounts_are_not_read_as_dates_because_most_cells_say_never() {
 }
 
 #[test]
-#[should_panic(expected = "open bug T20")]
 fn a_feeds_date_in_days_is_not_taken_for_a_code() {
     let dates = table(|id| date(id, "%Y-%m-%d"));
     let binner = RowBinner::new(dates.fit().unwrap());
     let takes = |cell: &str| take(&dates, &binner, format!(r#"{{"customer_id":7,"x":{cell}}}"#)).is_ok();
     assert!(takes(r#""1991-11-27""#) && !takes("20000"));
-    assert!(!takes("8000"), "open bug T20: a day in 1991 is taken for a code");
+    assert!(["0", "-1", "9999"].into_iter().all(takes));
+    let coded = table(|id| if id % 10 == 0 { "8000".into() } else { date(id, "%Y-%m-%d") });
+    take(&coded, &RowBinner::new(coded.fit().unwrap()), r#"{"customer_id":7,"x":8000}"#).unwrap();
+    assert!(!takes("8000"), "a day in 1991 is taken for a code");
 }
