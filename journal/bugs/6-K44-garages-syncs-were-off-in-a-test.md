@@ -8,6 +8,6 @@
 
 **Fix.** The test is as it was before that change. Nothing in the system changed.
 
-**Test.** `each_site_is_lost_in_turn_and_returns_with_old_or_empty_disks_and_nothing_is_lost`. It passed in under three minutes on a busy machine.
+**Test.** `each_site_is_lost_in_turn_and_returns_with_old_or_empty_disks_and_nothing_is_lost`. It passed in under three minutes on a busy machine. On two cores that it shared with other tests, it had not ended when it was stopped after four.
 
 **Cost.** None but the test's time.
