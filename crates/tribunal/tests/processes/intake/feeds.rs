@@ -86,9 +86,9 @@ async fn a_deleted_row_withdraws_a_record_and_never_adds_a_customer() {
     eventually("the customer is back", async || !is_unknown(7).await).await;
 }
 
-/// The table is the newer of the two by its owner's word, so the record has been deleted since the update.
+/// The record may have been deleted since the update, or the export may only have left it out.
 #[tokio::test]
-async fn an_added_customer_whom_a_later_table_lacks_has_no_record_and_is_listed_again() {
+async fn an_added_customer_whom_a_later_table_lacks_is_withheld_and_listed_again() {
     let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
     consortium.train().await;
     let [donor, other] = consortium.opposites().await;
@@ -109,13 +109,15 @@ async fn an_added_customer_whom_a_later_table_lacks_has_no_record_and_is_listed_
     for (stated, listed) in [(earlier, &[unsent][..]), (position, &[dropped, unsent])] {
         consortium.state_position("payroll", stated);
         success(consortium.command(&["refresh"]).await);
-        assert_eq!(has_no_record().await, stated == position);
+        let missing: &[_] = if stated == position { &["payroll"] } else { &[] };
+        assert!(consortium.lacks(dropped, missing, true).await);
+        assert!(stated == position || !has_no_record().await);
         let mut found = consortium.intake("payroll").new_customers().await.unwrap();
         found.sort_by_key(ToString::to_string);
         assert_eq!(found, listed);
     }
     consortium.update_with("payroll", dropped, donor).await;
-    assert!(!has_no_record().await);
+    assert!(!has_no_record().await && consortium.lacks(dropped, &[], true).await);
 }
 
 #[tokio::test]
