@@ -131,6 +131,7 @@ impl Reader {
                 && index.held().covers(&joined)
                 && index.absent().covers(&absent)
                 && !joined.overlaps(index.absent())
+                && !index.has_a_gap_that_was_put_back()
                 && !listing.summaries.iter().any(|name| stock.damaged.contains(name));
             (packed, is_plain)
         };

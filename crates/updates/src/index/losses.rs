@@ -182,6 +182,11 @@ impl Index {
         &self.losses.absent
     }
 
+    /// The note may be the only sign of a pack's return, if its summary was never lost.
+    pub(crate) fn has_a_gap_that_was_put_back(&self) -> bool {
+        self.losses.gaps.overlaps(&self.losses.put_back)
+    }
+
     pub(crate) fn lapsing(&self) -> &BatchSet {
         &self.losses.lapsing
     }

@@ -154,9 +154,10 @@ fn a_row_that_follows_a_return_counts_only_once_its_member_has_heard_of_the_eras
 }
 
 #[test]
-#[should_panic(expected = "open bug E14: no false loss")]
-fn seed_11308_reports_no_false_loss() {
-    if let Err(broken) = run(&Schedule::of(11308), None) {
-        panic!("open bug E14: {}: {}", broken.invariant, explain(11308, None, &broken));
+fn a_pack_that_a_peer_puts_back_under_an_old_summary_is_no_loss() {
+    let story = "send M1 885; finish M1 372; send M0 578; finish M0 358; join M0 678; back_up M1 854; \
+                 old_disk M0 935; old_disk M1 810; thin M1 778; hide M1 115";
+    for schedule in [Schedule::parse(story), Schedule::of(11308)] {
+        run(&schedule, None).unwrap();
     }
 }
