@@ -207,7 +207,8 @@ impl Rows {
                 && let Some(text) = Cells::Typed(columns[at].clone()).text()
             {
                 let is_of_dates = binner.preprocessing.column(column).has_dates();
-                let notation = Notation { is_presumed: false, is_of_dates, ..notation };
+                let notation =
+                    Notation { is_presumed: false, may_count_days: false, is_of_dates, ..notation };
                 let (field, cells) = stored(fields[at].name(), &Cells::Text(text, notation));
                 (fields[at], columns[at]) = (field.into(), cells);
             }

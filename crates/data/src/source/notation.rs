@@ -48,8 +48,8 @@ pub(crate) struct Notation {
     /// Whether the only cells that could show a presumed point are JSON's numbers, which say nothing of its strings.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub cannot_be_shown: bool,
-    /// Whether a small number may be a date, as days since 1970. It counts only as a feed is taken.
-    #[serde(skip)]
+    /// Whether a small number may be a date, as days since 1970. That ends once it is acknowledged as a code.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub may_count_days: bool,
     /// In a stored update, whether the column was acknowledged as one of dates.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
