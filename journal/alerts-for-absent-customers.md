@@ -16,6 +16,18 @@ A peak goes by member, customer and life. A version *owes* it until some row the
 | The alerts of versions that rollbacks have replaced | Worked out from those versions while they are kept, and on the coordinators' disks |
 | Alerts off the roster that were raised after the run had read the served version | The coordinators' disks |
 
+## What a rollback inherits
+
+A rollback takes the history back to its target's. Its version inherits the peak of every `replay` on an update under any version since, whether the replaced one still has that alert, keeps it for an absent customer, or has ended it.
+For that, each run also lists the alerts on updates that it takes in, with its own number, until no kept version is from an earlier run. The replaced version then knows them all, and one function gives them both during the rollout and after it.
+
+| option, weighed by reading | why not |
+|---|---|
+| Hand on the replaced history's peak for every row that is sent again | A broken table's peaks would give an alert to everyone who had an update, and that table is why the bank rolls back. |
+| Hand on the peaks that differ from those of the seals alone | A table with the true, risky row sets the same peak as the update did. |
+| Read the entries of the target and of every version since | A rollback is urgent, and would wait for a pass over each of those versions. |
+| List the alerts without their run | A rollback to a version that had cleared an alert would bring it back. |
+
 ## Options
 
 These were weighed by reading, and only the chosen ones were built.
@@ -32,7 +44,8 @@ A returning alert is marked as raised in the history. Otherwise ten customers wh
 
 ## What is left
 
-A peak that had raised no alert does not wait through a version that lacks the customer, who then counts as new.
+A peak that had raised no alert does not wait through a version that lacks the customer, who then counts as new. Nor does it outlast a rollback to before it, once a run has taken it in.
+A run of 5.0.0 or earlier listed nothing, so a rollback does not bring back an alert that such a run ended.
 
 If the bank's store loses entries and every coordinator loses its disk, the peaks of those entries are nowhere. `intake::memory::lost_entries_end_no_alert_even_if_every_coordinator_has_lost_its_disk` shows it. Two ways out were weighed, and neither was tried.
 An alert on every row that is collected anew would accuse honest members for a whole day's updates after any restore onto new machines, and the bank could only clear the real ones with them.

@@ -14,9 +14,9 @@ use cluster::{
 use futures::{StreamExt, TryStreamExt, stream};
 use model::alerts::{History, Watch, WatchBuilder, WatchPart};
 
-use crate::{attachments, overlay::absent::AbsentAlerts};
+use crate::{attachments, overlay::listed::ListedAlerts};
 
-/// The kind of attachment that holds the index of a version's history. Its header has the [`AbsentAlerts`].
+/// The kind of attachment that holds the index of a version's history. Its header has the [`ListedAlerts`].
 pub const KIND: &str = "alert-history";
 
 /// Where a version's history has its shards.
@@ -29,7 +29,7 @@ pub struct KeptHistory {
     folder: String,
     members: usize,
     files: Files,
-    pub absent: AbsentAlerts,
+    pub listed: ListedAlerts,
 }
 
 enum Files {
@@ -47,7 +47,7 @@ impl KeptHistory {
         let (members, rows) = (manifest.contents.members.len(), manifest.customers as usize);
         let index = Index::from_bytes(&file);
         let header = index.as_ref().map(|it| it.header.clone()).unwrap_or_default();
-        let Some(absent) = blocking(move || AbsentAlerts::from_bytes(&header)).await else { return Ok(None) };
+        let Some(listed) = blocking(move || ListedAlerts::from_bytes(&header)).await else { return Ok(None) };
         let files = match index {
             Some(index) => Some(Files::Sharded(index)),
             None => blocking(move || History::from_bytes(&file, members, rows))
@@ -57,7 +57,7 @@ impl KeptHistory {
                 .map(Files::Whole),
         };
         let folder = shards(manifest.contents.run);
-        Ok(files.map(|files| Self { store: store.clone(), folder, members, files, absent }))
+        Ok(files.map(|files| Self { store: store.clone(), folder, members, files, listed }))
     }
 
     /// The history of these `rows` of some roster. For each of them, `earlier` gives the same customer's row in this

@@ -4,7 +4,9 @@
 pub mod absent;
 pub mod erasures;
 mod handover;
+pub mod listed;
 pub mod peaks;
+mod raised;
 pub mod replaced;
 mod replica;
 mod sealed_lives;

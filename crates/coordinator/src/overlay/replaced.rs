@@ -1,12 +1,15 @@
 //! The peaks of the versions that rollbacks have replaced, until a run has taken them in.
 //!
-//! A peak crosses to a rollback's version with the row that its member sends. But that version may not know the customer,
-//! so every `replay` is owed to it. And a rollback may switch without one member. When that member returns it sends only
-//! its latest rows, so it is owed its other peaks too.
+//! A rollback takes the history back to its target's. Its version inherits the peak of every `replay` on an update under any
+//! version since, whether the replaced one still has that alert, keeps it for an absent customer, or has ended it. The rows
+//! are then judged anew. [`Track::owed_to_a_rollback`] gives those peaks, while it rolls out and afterwards alike.
+//!
+//! Other peaks cross with the row that their member sends. But a rollback may switch without one member. When that member
+//! returns it sends only its latest rows, so it is owed those peaks too.
 
 use std::{collections::BTreeMap, mem, path::Path, sync::Arc};
 
-use charter::{Charter, MAX_MEMBERS, MemberSet, Publication, Revision, Version};
+use charter::{Charter, MAX_MEMBERS, MemberSet, Publication, Revision, RunId, Version};
 use cluster::{blocking, cache::Cache, retry};
 use commit::{
     Job, Outcome, Record,
@@ -42,10 +45,11 @@ pub struct Legacy {
     pub alerts: Peaks,
 }
 
-/// By the version's `track` if that is at hand, and by this coordinator's disk.
+/// By the version's `track` if that is at hand, and by this coordinator's disk. The `target` run made the served version.
 pub async fn legacy_of(
     (cache, charter, folder): (&Cache, &Charter, &Path),
     (publication, head): (&Publication, &Head),
+    target: RunId,
     mut track: Option<Arc<Track>>,
 ) -> Result<Legacy, RunError> {
     let version = publication.version;
@@ -59,7 +63,7 @@ pub async fn legacy_of(
         return Ok(Legacy { alerts: peaks.clone(), peaks });
     };
     let read = move || {
-        let mut alerts = track.still_owed(&peaks);
+        let mut alerts = track.owed_to_a_rollback(target, &peaks);
         peaks::merge(&mut alerts, track.replays(Scope::OnUpdates));
         peaks::merge(&mut peaks, track.leapt_from());
         Legacy { peaks, alerts }
@@ -105,6 +109,7 @@ impl Replaced {
         let unanswered = summary.unanswered(&origin, summary.roster_changes(&origin));
         let unanswered = unanswered.iter().filter(|&member| is_new || self.owed.contains(member));
         self.owed = summary.behind(&origin).iter().chain(unanswered).collect();
+        let target = active.manifest.contents.run;
         for publication in replaced {
             self.versions.entry(publication.version).or_insert_with(|| {
                 let (cache, charter, folder) = (cache.clone(), charter.clone(), folder.to_owned());
@@ -112,8 +117,9 @@ impl Replaced {
                     (take_track(publication.version), publication.clone(), head.clone());
                 let read = async move {
                     let track = track.await;
-                    let read =
-                        || legacy_of((&cache, &charter, &folder), (&publication, &head), track.clone());
+                    let read = || {
+                        legacy_of((&cache, &charter, &folder), (&publication, &head), target, track.clone())
+                    };
                     retry::until_ok_warning(
                         "cannot read a replaced version's alerts yet",
                         timers::LOAD_RETRY,

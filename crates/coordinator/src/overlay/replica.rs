@@ -219,7 +219,12 @@ impl Replica {
     pub async fn examine(&mut self, draft: Draft<VerifiedChanges>, secret: Secret) -> Stored {
         let Draft { revision, previous, summary, offers } = draft;
         let (mut batches, mut earlier) = (Vec::new(), Vec::new());
+        // The active version, once the loop has come to a rollback that is rolling out.
+        let mut outgoing = None;
         for (version, following) in &mut self.loaded {
+            let first = summary.firsts.get(version).copied().unwrap_or(revision);
+            let (file, files_taken) = (self.peak_files[version].clone(), following.files_taken);
+            let on_disk = move || file.lost_before(first, files_taken);
             earlier.extend(self.lost.get(version).cloned());
             let offers = offers.iter().filter(|offer| offer.question.version == *version);
             let mut changes: Vec<_> =
@@ -227,31 +232,34 @@ impl Replica {
             changes.sort_by_key(|&(member, _)| member != following.track.base.origin.bank);
             if !changes.is_empty() || !following.late.is_empty() {
                 (following.applied, following.in_doubt) = (revision, true);
-                let first = summary.firsts.get(version).copied().unwrap_or(revision);
                 let file = self.peak_files[version].clone();
-                let owed = self.replaced.owed_to(*version, self.is_rollback);
-                let lost = (file, first, following.files_taken);
+                let owed =
+                    (self.replaced.owed_to(*version, self.is_rollback), on_disk.clone(), outgoing.clone());
                 let news = (changes, mem::take(&mut following.late));
-                batches.push((following.track.clone(), news, earlier.clone(), lost, owed));
+                batches.push((following.track.clone(), news, earlier.clone(), file, owed));
             }
             earlier.push(following.track.clone());
+            outgoing = self.is_rollback.then(|| (following.track.clone(), on_disk));
         }
         let (is_rollback, erasures) = (self.is_rollback, self.erasures.clone());
         blocking(move || {
-            let parts =
-                batches.iter().flat_map(|(track, (changes, late), earlier, (file, first, taken), owed)| {
-                    let mut lost = owed.clone();
-                    lost.push((file.lost_before(*first, *taken), MemberSet::all(track.signed.len())));
-                    let (parts, rises) = track.examine(
-                        revision,
-                        (changes, late),
-                        (earlier, &lost, is_rollback),
-                        &erasures,
-                        &secret,
-                    );
-                    file.note(revision, rises);
-                    parts
-                });
+            let parts = batches.iter().flat_map(|(track, (changes, late), earlier, file, owed)| {
+                let ((owed, on_disk, outgoing), everyone) = (owed, MemberSet::all(track.signed.len()));
+                let mut lost = owed.clone();
+                lost.push((on_disk(), everyone));
+                if let Some((outgoing, on_disk)) = outgoing {
+                    lost.push((outgoing.owed_to_a_rollback(track.run, &on_disk()).into(), everyone));
+                }
+                let (parts, rises) = track.examine(
+                    revision,
+                    (changes, late),
+                    (earlier, &lost, is_rollback),
+                    &erasures,
+                    &secret,
+                );
+                file.note(revision, rises);
+                parts
+            });
             Stored::sign((revision, previous), summary, parts.collect(), &secret)
         })
         .await

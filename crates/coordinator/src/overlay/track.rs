@@ -12,7 +12,7 @@ use bundle::{
 };
 use charter::{
     Charter, CustomerKey, Digest, Fingerprint, Life, MemberId, MemberSet, Publication, Revision,
-    RosterChange, Row, Secret, SignedVersion,
+    RosterChange, Row, RunId, Secret, SignedVersion,
 };
 use cluster::{blocking, cache::Cache, wire};
 use commit::overlay::Head;
@@ -24,6 +24,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use super::{
     erasures::Erasures,
     peaks::{self, LifeTag, Owner, Peaks, PeaksFor, Rise},
+    raised::RaisedAlerts,
     sealed_lives::SealedLives,
 };
 use crate::{
@@ -41,6 +42,9 @@ pub struct Track {
     pub customers: u64,
     /// Each member's signature on the version. It is `None` if the charter has since replaced that member's key.
     pub signed: Vec<Option<SignedVersion>>,
+    /// The run that made its history. A rollback's version has that of its target.
+    pub(super) run: RunId,
+    raised_before: RaisedAlerts,
     towers: Vec<Digest>,
     sealed_lives: SealedLives,
     tally: RwLock<Tally>,
@@ -80,12 +84,14 @@ impl Track {
             SealedLives::load(cache.store(), &publication.manifest.contents, charter).err_into(),
             KeptHistory::open(cache.store(), &publication.manifest).err_into(),
         )?;
-        let waiting = kept.as_ref().map(|it| it.absent.peaks()).unwrap_or_default();
+        let waiting = kept.as_ref().map(|it| it.listed.absent.peaks()).unwrap_or_default();
         let signed = publication.places_in(charter).into_iter().zip(publication.signed_versions());
         Ok(Self {
             base: Base::of(&bundle).into(),
             customers: publication.manifest.customers.into(),
             signed: signed.map(|(place, signed)| place.map(|_| signed)).collect(),
+            run: publication.manifest.contents.run,
+            raised_before: kept.as_ref().map(|it| it.listed.raised.clone()).unwrap_or_default(),
             towers: publication.manifest.contents.towers.clone(),
             sealed_lives,
             tally: Tally { waiting, ..Tally::default() }.into(),
@@ -164,7 +170,21 @@ impl Track {
         self.by_owner(|watch, member| watch.replays(member, scope).collect())
     }
 
-    /// Those that updates have raised under the version before, for customers whom this one's roster lacks. The bank cannot
+    /// See [`Watch::raised_on_updates`].
+    pub fn raised_on_updates(&self) -> Peaks {
+        self.by_owner(|watch, member| watch.raised_on_updates(member).collect())
+    }
+
+    /// What [a rollback inherits](super::replaced) from this version, if the `target` run made its history. That leaves only
+    /// the sealed alerts, which take a pass over the roster. `on_disk` is what the version's file says that it is owed.
+    pub(super) fn owed_to_a_rollback(&self, target: RunId, on_disk: &Peaks) -> Peaks {
+        let mut owed = self.raised_before.since(target);
+        peaks::merge(&mut owed, self.raised_on_updates());
+        peaks::merge(&mut owed, self.still_owed(on_disk));
+        owed
+    }
+
+    /// The alerts that updates have raised under the version before, for customers whom this one's roster lacks. The bank cannot
     /// have cleared them.
     pub(super) fn replays_off_the_roster(&self, earlier: &Self) -> Peaks {
         let reseat = |(owner, peak): Rise| {

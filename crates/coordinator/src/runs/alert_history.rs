@@ -30,6 +30,7 @@ use crate::{
     overlay::{
         SealedLives, Track,
         absent::{AbsentAlerts, Waiting},
+        listed::ListedAlerts,
         peaks::{self, LifeTag, Owner, Peaks},
         replaced::{self, Legacy},
     },
@@ -54,10 +55,10 @@ impl Attempt<'_> {
     }
 
     /// Stores the history to compare this run's seals with in [`carried`], and returns a digest for each shard of this
-    /// run's roster, and the alerts of those who are not on it. Its loss must not stop every later version, so an older one is used, or none, and the operator is warned.
-    pub async fn alert_history(&self, pinned: &Pinned) -> Result<(Vec<Digest>, AbsentAlerts), RunError> {
+    /// run's roster, and the alerts to list beside it. Its loss must not stop every later version, so an older one is used, or none, and the operator is warned.
+    pub async fn alert_history(&self, pinned: &Pinned) -> Result<(Vec<Digest>, ListedAlerts), RunError> {
         let serving = self.leader.record().serving.clone();
-        let (said, absent) = match &serving.active {
+        let (said, listed) = match &serving.active {
             Some(served) => self.updates(served, pinned).await?,
             None => Default::default(),
         };
@@ -92,7 +93,7 @@ impl Attempt<'_> {
         if let Some(clearance) = &since.clearance {
             self.warn_of_uncleared(clearance, &cleared.concat(), &pinned.roster).await;
         }
-        Ok((digests, absent))
+        Ok((digests, listed))
     }
 
     /// Returns each shard's digest, and its rows that were cleared. `None` if some of the `earlier` history is lost.
@@ -125,7 +126,7 @@ impl Attempt<'_> {
         &self,
         served: &Publication,
         pinned: &Pinned,
-    ) -> Result<(Vec<(Row, MemberId, Said)>, AbsentAlerts), RunError> {
+    ) -> Result<(Vec<(Row, MemberId, Said)>, ListedAlerts), RunError> {
         let hub = &self.leader.hub;
         let head = hub.announced().await;
         let revision = self.pinned(|run| run.examined_through).unwrap_or(head.revision);
@@ -149,8 +150,11 @@ impl Attempt<'_> {
         if track.is_none() && contents.roster != pinned.inputs.roster {
             track = Track::sealed(&hub.overlay.cache, self.charter(), served).await?;
         }
-        let listed =
-            KeptHistory::open(self.store(), &served.manifest).await?.map(|it| it.absent).unwrap_or_default();
+        let ListedAlerts { absent: listed, raised: raised_before } =
+            KeptHistory::open(self.store(), &served.manifest).await?.map(|it| it.listed).unwrap_or_default();
+        let kept =
+            Vec::from_iter(self.leader.record().serving.past.iter().map(|it| it.manifest.contents.run));
+        let (run, oldest) = (self.run, kept.into_iter().fold(contents.run, RunId::min));
         let (charter, roster, customers) =
             (hub.node.charter.clone(), pinned.roster.clone(), pinned.customers.clone());
         let (erasures, is_present_life) = (hub.overlay.erasures.clone(), self.is_present_life(pinned));
@@ -181,6 +185,12 @@ impl Attempt<'_> {
             }
             said.sort_by_key(|&(row, ..)| row);
 
+            // What has only waited for an absent customer may be from the seals alone.
+            let mut taken_in = owed.clone();
+            taken_in.retain(|owner, peak| listed.0.get(owner).is_none_or(|it| it.peak < *peak));
+            peaks::merge(&mut taken_in, track.iter().flat_map(|it| it.raised_on_updates()));
+            let for_rollbacks = raised_before.next(run, taken_in, oldest).filter_map(reseated);
+
             let lifetime = charter.policy.alert_versions;
             let raised =
                 raised.into_iter().map(|(owner, peak)| (owner, Waiting { peak, versions: lifetime }));
@@ -190,7 +200,8 @@ impl Attempt<'_> {
             // What is still owed is higher than any peak that the version has for the same customer, so it comes last.
             let absent = raised.chain(owed).filter(|(owner, _)| rows_of(owner).next().is_none());
             let absent = absent.filter_map(|(owner, it)| Some((reseated(owner)?, it)));
-            (said, AbsentAlerts(absent.collect()).without_the_erased(&erasures))
+            let listed = ListedAlerts { absent: AbsentAlerts(absent.collect()), raised: for_rollbacks };
+            (said, listed.without_the_erased(&erasures))
         })
         .await)
     }
@@ -211,9 +222,13 @@ impl Attempt<'_> {
         let behind: Option<MemberSet> = track.and_then(|it| it.tally().behind);
         let behind = behind.unwrap_or_else(|| head.summary.below_floors(&origin, &origin.cursors));
         for earlier in replaced::by_rollbacks(&record) {
-            let Legacy { peaks, alerts } =
-                replaced::legacy_of((&hub.overlay.cache, self.charter(), &folder), (earlier, head), None)
-                    .await?;
+            let Legacy { peaks, alerts } = replaced::legacy_of(
+                (&hub.overlay.cache, self.charter(), &folder),
+                (earlier, head),
+                served.manifest.contents.run,
+                None,
+            )
+            .await?;
             peaks::merge(
                 &mut owed.peaks,
                 peaks.into_iter().filter(|(owner, _)| behind.contains(owner.member)),

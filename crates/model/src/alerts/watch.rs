@@ -107,6 +107,8 @@ struct Past {
     /// The changed rows whose fall exceeds a threshold, each with the one that it first exceeded. It is judged by that
     /// until it is taken back, so a member that lifts its threshold ends no alert.
     fallen: HashMap<Row, Steps>,
+    /// The rows that have taken over the peak of a `replay`, which this version's towers or threshold may have ended.
+    came_raised: BTreeSet<Row>,
     threshold: Threshold,
     safest: Safest,
 }
@@ -164,6 +166,7 @@ impl WatchBuilder {
             peaked: Records::none(rows),
             outlying: Records::none(rows),
             fallen: HashMap::new(),
+            came_raised: BTreeSet::new(),
             threshold: Threshold::new(0, heads.own_head(member).scale, rows, count),
             safest: Safest::among(&Counts::default(), count),
         };
@@ -344,7 +347,16 @@ impl Watch {
         })
     }
 
-    /// Every row that may have such an alert.
+    /// The changed rows that have a `replay`, or came with one and are still below its peak, each with that peak.
+    pub fn raised_on_updates(&self, id: MemberId) -> impl Iterator<Item = (Row, Steps)> {
+        let came_raised = self.pasts[id.index()].came_raised.iter().filter_map(move |&row| {
+            let Marks { view, peak } = self.marks(id.index(), row);
+            (peak > view).then_some((row, peak))
+        });
+        self.replays(id, Scope::SinceSeal).chain(came_raised)
+    }
+
+    /// Every row that may have a `replay`.
     fn rows_in(&self, id: MemberId, scope: Scope) -> Box<dyn Iterator<Item = Row> + '_> {
         let Past { changed, ever_updated, fallen, .. } = &self.pasts[id.index()];
         let may_have = move |&at: &usize| {
@@ -401,6 +413,7 @@ impl Watch {
             past.ended.get(&row).is_some_and(|age| age.still_accepts(view, past.threshold.sealed));
         if outlasts_ending || !is_accepted {
             past.moved.insert(row, Marks { view, peak: peak.max(present) });
+            past.came_raised.extend(is_raised.then_some(row));
             self.judge_fall(id, row, is_raised);
         }
     }

@@ -280,6 +280,24 @@ fn lifting_a_threshold_ends_no_alert_that_an_update_has_raised_even_at_a_switch(
     }
 }
 
+/// A20. No run has seen these alerts, so only the rows that took their peaks over can tell a rollback of them.
+#[test]
+fn a_version_remembers_the_alerts_that_ended_as_it_took_them_over() {
+    let mut world = World::published().next().unwrap();
+    let (victims, honest) = (victims(10), world.opinions[LIAR.index()].clone());
+    let (mut active, mut next) = (world.watch(), world.watch());
+    for change in [4.0, 0.0] {
+        world.set(LIAR, &victims, |row| honest[row] + change);
+        world.send(&mut active, LIAR, &victims, true);
+    }
+    // Other towers see hardly any fall in the same rows.
+    world.set(LIAR, &victims, |row| honest[row] + 3.9);
+    world.send(&mut next, LIAR, &victims, true);
+    hand_over(&active, &mut next, &victims, TRAINING);
+    assert_eq!([&active, &next].map(|it| replayed(&watched(it), &victims)), [1.0, 0.0]);
+    assert_eq!(next.raised_on_updates(LIAR).count(), 10);
+}
+
 #[test]
 fn a_new_customer_has_no_record_until_a_majority_hold_one_and_all_but_one_have_answered() {
     let mut world = World::published().next().unwrap();

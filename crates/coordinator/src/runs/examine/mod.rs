@@ -73,7 +73,7 @@ impl Attempt<'_> {
             let sealed: Vec<_> = self.spread(shards.iter().map(bundling).collect()).try_collect().await?;
             Ok((sent, sealed))
         };
-        let ((sent, sealed), (histories, absent)) = tokio::try_join!(bundle, self.alert_history(pinned))?;
+        let ((sent, sealed), (histories, listed)) = tokio::try_join!(bundle, self.alert_history(pinned))?;
         let mut seals = Vec::new();
         for (at, member) in sent.iter().enumerate() {
             let (index, seal) = member.sealer.finish(sealed.iter().map(|shard| shard[at].clone()));
@@ -107,7 +107,7 @@ impl Attempt<'_> {
         let mut raised = pin!(self.spread(evidence.into_iter().map(raising).collect()));
         let (mut alerts, mut sealed) = (Spool::new(&self.leader.hub.cache), Vec::new());
         let (mut history, mut tally) =
-            (Index { header: absent.to_bytes(), shards: Vec::new() }, Tally::default());
+            (Index { header: listed.to_bytes(), shards: Vec::new() }, Tally::default());
         while let Some(shard) = raised.try_next().await? {
             alerts.push(&shard.alerts.0).await;
             sealed.push(shard.sealed);

@@ -235,3 +235,100 @@ async fn no_record_goes_on_naming_who_withdrew_an_added_customers_record() {
         assert_eq!(Vec::from_iter(named), [Some("payroll")], "after {command}");
     }
 }
+
+impl Scene {
+    /// One customer of the table and one who is added leap under version 2, from peaks that updates have set.
+    async fn with_two_leaps(terms: &[&str]) -> (Self, [CustomerId; 2]) {
+        let scene = Self::new(terms).await;
+        let leapers = [scene.absent, scene.listed[0]];
+        scene.add(scene.absent).await;
+        for customer in leapers {
+            scene.leap(customer).await;
+        }
+        (scene, leapers)
+    }
+
+    /// Payroll's table contains all its updates, and finds these customers risky.
+    async fn refresh_with_risky(&self, customers: &[CustomerId]) {
+        self.consortium.export("payroll", &Vec::from_iter(customers.iter().map(|&it| (it, self.risky))));
+        self.consortium.state_all_updates("payroll").await;
+        self.refresh_without(&[]).await;
+        for &customer in customers {
+            assert!(!self.has_a_replay(customer).await, "the table has not taken the leap back");
+        }
+    }
+
+    async fn roll_back_to(&self, version: &str) {
+        success(self.consortium.command(&["rollback", "--to", version]).await);
+    }
+
+    async fn replays(&self, customers: &[CustomerId]) -> Vec<bool> {
+        futures::future::join_all(customers.iter().map(|&it| self.has_a_replay(it))).await
+    }
+}
+
+/// A20. The bystander was updated too, but only the tables that are rolled back found them risky.
+#[tokio::test]
+async fn a_rollback_serves_an_update_with_the_replay_that_a_later_table_had_ended() {
+    let (scene, [added, listed]) = Scene::with_two_leaps(&[]).await;
+    let (bystander, all) = (scene.listed[1], [added, listed, scene.listed[1]]);
+    scene.consortium.update_with("payroll", bystander, bystander).await;
+    let table = fs::read(scene.consortium.file("payroll")).unwrap();
+    for _ in 0..2 {
+        scene.refresh_with_risky(&all).await;
+    }
+    scene.roll_back_to("2").await;
+    assert_eq!(scene.replays(&all).await, [true, true, false]);
+    fs::write(scene.consortium.file("payroll"), table).unwrap();
+    scene.refresh_without(&[]).await;
+    assert_eq!(scene.replays(&all).await, [true, true, false]);
+}
+
+/// A20. The leaps were under neither the rollback's target nor the version that it replaces.
+#[tokio::test]
+async fn so_does_a_longer_rollback_that_the_member_misses() {
+    let (mut scene, leapers) = Scene::with_two_leaps(&[]).await;
+    scene.refresh_with_risky(&leapers).await;
+    scene.consortium.kill("payroll-embedder").await;
+    scene.roll_back_to("1").await;
+    scene.consortium.start("payroll-embedder");
+    assert_eq!(scene.replays(&leapers).await, [true, true]);
+}
+
+/// A20.
+#[tokio::test]
+async fn a_rollback_undoes_only_a_clearing_that_came_after_its_target() {
+    let (scene, leapers) = Scene::with_two_leaps(&["keep_versions = 5"]).await;
+    scene.refresh_without(&[]).await;
+    success(scene.consortium.command(&["repair", "clear-alerts", "--member", "payroll", "--all"]).await);
+    scene.refresh_without(&[]).await;
+    scene.roll_back_to("4").await;
+    assert_eq!(scene.replays(&leapers).await, [false, false]);
+    scene.refresh_without(&[]).await;
+    assert_eq!(scene.replays(&leapers).await, [false, false]);
+    scene.roll_back_to("2").await;
+    assert_eq!(scene.replays(&leapers).await, [true, true]);
+}
+
+/// A21.
+#[tokio::test]
+async fn a_rollback_brings_customers_back_with_their_replays() {
+    let (scene, leapers) = Scene::with_two_leaps(&[]).await;
+    scene.refresh_without(&leapers).await;
+    scene.roll_back_to("2").await;
+    assert_eq!(scene.replays(&leapers).await, [true, true]);
+}
+
+/// A21. No run has listed this alert, so only the coordinator's disk has it.
+#[tokio::test]
+async fn so_it_does_if_the_leap_came_after_the_candidate_was_examined() {
+    let scene = Scene::new(&["gates.approval = true"]).await;
+    let leaper = scene.listed[0];
+    scene.export_without(&[leaper]).await;
+    let run = scene.consortium.order("refresh").await;
+    scene.leap(leaper).await;
+    success(scene.consortium.command(&["approve"]).await);
+    success(run.await.unwrap());
+    scene.roll_back_to("2").await;
+    assert!(scene.has_a_replay(leaper).await, "the alert has ended");
+}
