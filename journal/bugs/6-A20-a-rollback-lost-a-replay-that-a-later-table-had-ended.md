@@ -8,6 +8,6 @@
 
 **Fix.** Each run lists the alerts on updates that it takes in, and a rollback inherits those that were listed after its target was made. That includes an alert which came too late for a run, and ended at the switch. See [what a rollback inherits](../alerts-for-absent-customers.md#what-a-rollback-inherits).
 
-**Test.** In `intake::absences`: `a_rollback_serves_an_update_with_the_replay_that_a_later_table_had_ended`, `so_does_a_longer_rollback_that_the_member_misses` and `a_rollback_undoes_only_a_clearing_that_came_after_its_target`, all seen to fail without the fix. The first also has an updated customer whom only the discarded tables found risky, who gets no alert.
+**Test.** In `intake::absences`: `a_rollback_serves_an_update_with_the_replay_that_a_later_table_had_ended`, `so_does_a_longer_rollback_that_the_member_misses` and `a_rollback_undoes_only_a_clearing_that_came_after_its_target`, all seen to fail without the fix. The first also has an updated customer whom only the discarded tables found risky, who gets no alert. The model's `a_version_remembers_the_alerts_that_ended_as_it_took_them_over` has the late alert, and was seen to fail without its part of the fix.
 
 **Cost.** The header of the history's index has a second list, of about 100 bytes for each alert that an update raised under a kept version. No release has stored the header's earlier form. A rollback to before a clearing brings an alert on an update back, as it always did one whose peak was sealed.

@@ -284,14 +284,14 @@ fn lifting_a_threshold_ends_no_alert_that_an_update_has_raised_even_at_a_switch(
 #[test]
 fn a_version_remembers_the_alerts_that_ended_as_it_took_them_over() {
     let mut world = World::published().next().unwrap();
-    let (victims, honest) = (victims(10), world.opinions[LIAR.index()].clone());
+    let victims = victims(10);
     let (mut active, mut next) = (world.watch(), world.watch());
-    for change in [4.0, 0.0] {
-        world.set(LIAR, &victims, |row| honest[row] + change);
+    for opinion in [3.0, GOOD] {
+        world.set(LIAR, &victims, |_| opinion);
         world.send(&mut active, LIAR, &victims, true);
     }
     // Other towers see hardly any fall in the same rows.
-    world.set(LIAR, &victims, |row| honest[row] + 3.9);
+    world.set(LIAR, &victims, |_| 2.8);
     world.send(&mut next, LIAR, &victims, true);
     hand_over(&active, &mut next, &victims, TRAINING);
     assert_eq!([&active, &next].map(|it| replayed(&watched(it), &victims)), [1.0, 0.0]);
