@@ -12,3 +12,5 @@ It is a lower bound, since the counts include refusals for overload, which are n
 **Test.** `the_page_says_how_many_logged_answers_it_has_not_counted` in `report`, and the first test in `decisions/tests/log/joining.rs` for the count.
 
 **Cost.** One more listing for each day. Under load, the page may name the answers of the last two seconds, which a gateway has yet to store.
+
+**Heirs.** Since [F13](6-F13-review-of-members-counted-repeats.md) the counts come from the log itself, as `answers_are_counted_from_the_decision_log_whatever_sheets_are_lost` shows.

@@ -33,8 +33,9 @@ pub struct Book {
     behind: MemberSet,
     /// Whom the served version knows, if this one is older.
     known_now: Option<Customers>,
-    /// The same, if this is a later candidate, which has yet to be told whom the bank has withdrawn.
-    known_before: Option<Customers>,
+    /// The same, if this is a later candidate, which has yet to be told whom the bank has withdrawn since the position
+    /// that its table contains.
+    known_before: Option<(Customers, u64)>,
     /// The erasures that only other versions have been told of.
     erased_since: HashSet<CustomerKey>,
 }
@@ -72,6 +73,8 @@ impl Operator {
             erased_since: HashSet::new(),
         };
         let sealed = book.snapshot.bundle.publication.manifest.contents.clone();
+        let bank = sealed.place(&self.charter.label_holder);
+        let in_table = bank.and_then(|it| sealed.positions.get(it.index())).copied().unwrap_or(0);
         let is_later = |other: &Publication| match choice {
             Choice::Version(version) => other.version > version,
             Choice::Candidate => other.manifest.contents.run > sealed.run,
@@ -85,7 +88,7 @@ impl Operator {
             let is_news = |key: &&CustomerKey| is_later(other) || known.row(key).is_none();
             book.erased_since.extend(known.ever_erased.iter().filter(is_news));
             (book.known_now, book.known_before) =
-                if is_later(other) { (Some(known), None) } else { (None, Some(known)) };
+                if is_later(other) { (Some(known), None) } else { (None, Some((known, in_table))) };
         }
         // No version is told of the erasure of someone whom only the candidate knows.
         if choice == Choice::Candidate {
@@ -148,8 +151,14 @@ impl Book {
     pub fn row(&self, customer: CustomerId) -> Option<Row> {
         let is_gone = |key| {
             self.erased_since.contains(&key)
-                || self.known_now.as_ref().is_some_and(|it| it.row(&key).is_none() || it.is_withdrawn(&key))
-                || self.known_before.as_ref().is_some_and(|it| it.is_withdrawn(&key))
+                || self
+                    .known_now
+                    .as_ref()
+                    .is_some_and(|it| it.row(&key).is_none() || it.withdrawn_by(&key).is_some())
+                || self
+                    .known_before
+                    .as_ref()
+                    .is_some_and(|(it, in_table)| it.withdrawn_by(&key) > Some(*in_table))
         };
         let has_news =
             self.known_now.is_some() || self.known_before.is_some() || !self.erased_since.is_empty();

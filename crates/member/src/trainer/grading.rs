@@ -2,6 +2,7 @@
 
 use std::{convert::Infallible, sync::Arc};
 
+use charter::Manifest;
 use cluster::blocking;
 use data::Preprocessing;
 use tokio::time::{sleep, timeout};
@@ -54,12 +55,20 @@ impl Session {
 
 impl Home {
     /// For the member's embedders.
-    pub async fn keep_stating_consent(&self) -> Infallible {
+    pub async fn keep_stating_consent(&self, is_configured: bool) -> Infallible {
         let (store, note) = (self.cache.store(), ConsentNote::default());
-        // A store that has signed nothing may be a bare mount point, and has no tower to keep a row from.
-        let state = async || match signed::highest(store).await?.0 {
-            0 => Ok(()),
-            _ => note.state(store, self.consent.raw_columns).await,
+        let state = async || {
+            let highest = signed::highest(store).await?;
+            // A store that has signed nothing may be a bare mount point, and has no tower to keep a row from.
+            if highest.0 == 0 {
+                return Ok(());
+            }
+            // Runs before 5.0.0 asked for no consent, so a member that has yet to state one has withdrawn none.
+            let is_from_before = |it: &Manifest| it.contents.lives.is_none();
+            if !is_configured && signed::manifests(store).await?.iter().all(is_from_before) {
+                return Ok(());
+            }
+            anyhow::Ok(note.state(store, self.consent.raw_columns).await?)
         };
         loop {
             if let Err(error) = state().await {

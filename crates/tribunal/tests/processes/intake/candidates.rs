@@ -139,4 +139,12 @@ async fn a_customer_whom_the_bank_has_withdrawn_is_not_listed_until_it_sends_the
     assert_eq!(is_listed().await, [true; 2]);
     success(consortium.command(&["cancel"]).await);
     run.await.unwrap();
+
+    // Or until its table has them after the withdrawal.
+    success(consortium.command(&["update", "--member", "bank", text(&file)]).await);
+    consortium.state_all_updates("bank").await;
+    let run = consortium.order("refresh").await;
+    assert_eq!(is_listed().await, [false, true]);
+    success(consortium.command(&["cancel"]).await);
+    run.await.unwrap();
 }

@@ -187,6 +187,7 @@ impl Upgraded {
         let trainers = Vec::from_iter(self.cluster.nodes.iter().filter(|node| node.role == Role::Trainer));
         trainers.iter().for_each(|node| node.signal(Signal::KILL));
         eventually("the trainers die", async || trainers.iter().all(|node| node.running().is_none())).await;
+        assert!(!self.cluster.store("bank").join("consent/raw-columns").exists(), "a consent is withdrawn");
         self.cluster.start_all("127.0.0.1", Lifetime::Tethered).await.unwrap();
         eventually("every member is present", async || {
             let answer =
