@@ -13,3 +13,7 @@ Serving the update instead would bring back a row that the member may have delet
 **Test.** `the_first_table_that_is_said_to_contain_an_added_customers_update_must_have_them`. `an_added_customer_gets_the_row_of_the_table_that_contains_their_update` pinned "no record", and now requires the member to be missing.
 
 **Cost.** After a day with updates, a member's run reads its table's IDs once more. That is not measured at full size. A member that updates a customer and deletes them before its next export must also send a withdrawal, or it stays missing for them.
+
+**A regression.** A tester (a model) of the fixes found that a row which the table itself marks as deleted counted as left out. Such a table does tell, so the member now has no record. `deleted_rows_are_left_out_of_a_table` checks the look-up.
+
+**Still open, with no test.** The same tester found that a left-out customer's sealed row of nulls is still examined, so 95 of 300 got a `replay` against an honest member. Release 5.0.0's rule raised them too.

@@ -6,8 +6,8 @@
 
 **Cause.** A column's kind went by most of its cells. Each table was compared only with the last.
 
-**Fix.** One or two dates beside many different numbers no longer make a column of dates, so it is refused by its row, as it is with fewer of them. A profile carries the one from the last training or accepted change, and a `refresh` holds its amounts to that too. A swap of day and month that leaves valid dates has the bytes of a sound file, and cannot be told.
+**Fix.** One or two dates beside many different numbers no longer make a column of dates, so it is refused by its row, as it is with fewer of them. A profile carries the one from the last training or accepted change, and a `refresh` warns if its amounts have moved far from that. A swap of day and month that leaves valid dates has the bytes of a sound file, and cannot be told.
 
-**Test.** `amounts_are_not_read_as_dates_because_most_cells_say_never`, and `a_change_of_unit_that_halts_one_refresh_halts_one_when_it_is_spread_over_a_week`.
+**Test.** `amounts_are_not_read_as_dates_because_most_cells_say_never`, and `a_change_of_unit_that_halts_one_refresh_draws_a_warning_when_it_is_spread_over_a_week`.
 
-**Cost.** An honest drift looks the same. If over a third of an amount's distribution moves between two trainings, nights halt until someone trains or accepts it. A stored profile is up to twice as large.
+**Cost.** A slow change of unit is still served. We first had it halt the run, and a tester (a model) of the fixes found that a sum for the year to date then stopped every night from the sixth on. The two have the same bytes. A stored profile is up to twice as large.

@@ -114,12 +114,9 @@ impl Change {
             | Self::NewCategories(_, fall)
             | Self::Shifted(_, fall)
             | Self::Shuffled(fall) => *fall == Fall::Collapse,
-            Self::ColumnGone(_)
-            | Self::Apart(_)
-            | Self::Drifted(_)
-            | Self::OtherKind { .. }
-            | Self::OthersRows => true,
-            Self::Constant(_) => false,
+            Self::ColumnGone(_) | Self::Apart(_) | Self::OtherKind { .. } | Self::OthersRows => true,
+            // A sum for the year to date moves just as a unit that changes by steps does.
+            Self::Constant(_) | Self::Drifted(_) => false,
         }
     }
 }

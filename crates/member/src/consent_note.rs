@@ -16,7 +16,7 @@ use crate::notes::unix_time;
 const NOTE: &str = "consent/raw-columns";
 
 pub const WITHDRAWN: &str = "the served version reads raw columns, and a trainer of this member lacks \
-    `consent.raw_columns`; have the bank train on grades, or give every trainer that consent and restart them";
+    `consent.raw_columns`; have the bank train on grades, or give every trainer that consent and restart them and the embedders";
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Note {

@@ -39,7 +39,7 @@ async fn has_a_standby(leader: &Leader) -> Result<bool, LedgerError> {
         Ok::<_, LedgerError>(entries)
     };
     let (first, began) = (heartbeats().await?, Instant::now());
-    while !first.is_empty() && began.elapsed() < timers::ABSENCE {
+    while !first.is_empty() && began.elapsed() < 3 * timers::ABSENCE {
         sleep(timers::BEAT).await;
         if heartbeats().await? != first {
             return Ok(true);

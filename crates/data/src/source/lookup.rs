@@ -24,4 +24,18 @@ impl Source {
         }
         Ok(found)
     }
+
+    /// Those of these customers who have no row, not even one that is marked as deleted.
+    pub fn unmentioned(
+        &self,
+        mut customers: HashSet<CustomerKey>,
+    ) -> Result<HashSet<CustomerKey>, DataError> {
+        if !customers.is_empty() {
+            self.scan(&[], |batch| {
+                batch.ids.keys.iter().for_each(|key| _ = customers.remove(key));
+                Ok(())
+            })?;
+        }
+        Ok(customers)
+    }
 }

@@ -364,6 +364,8 @@ fn deleted_rows_are_left_out_of_a_table() {
         assert!(table.inputs(&roster).unwrap() == clean.inputs(&roster).unwrap());
         assert!(customers(&table).unwrap() == customers(&clean).unwrap());
         assert!(source.labels().unwrap().1 == labels);
+        let keys = [7, ROWS, 9 * ROWS].map(|id| charter::CustomerId::from(id).key());
+        assert_eq!(source.unmentioned(keys.into()).unwrap(), [keys[2]].into());
         let later = std::time::Instant::now() + std::time::Duration::from_secs(86_400);
         assert_eq!(source.survey(true, later).unwrap().columns["x"], "categories, 3 of them told apart");
         let found = data::Record::find(&source, bins, &[7.into()]).unwrap();

@@ -63,6 +63,16 @@ impl LostUpdates {
             span.first,
             span.last
         );
+        // `older` stands for the start of the loss, where that file would outrank this one.
+        if first_at.first().is_some_and(|it| it == "older")
+            && let Some(kept) = first_at.iter().find(|it| it.parse().is_ok_and(|it: u64| it < span.first))
+        {
+            bail!(
+                "the file at position {kept} is from before the loss, which begins at {}, so those that are older than it \
+                 were not lost. Leave them out, or give their positions",
+                span.first
+            );
+        }
         // A table makes up for every lost row, but nothing can show that files or a list of erasures are complete.
         if let Some(Span { first, last }) = lost.filter(|_| !give_up && (has_erasures || !in_table)) {
             let at_stake = match has_erasures {

@@ -3,7 +3,7 @@
 //! The member may have deleted them since, or its export may cover only last night's customers. Nothing tells which, so
 //! the member is missing for them. Once a table has had the row, a later one that lacks it has deleted it.
 
-use std::{collections::HashSet, sync::Arc};
+use std::sync::Arc;
 
 use cluster::blocking;
 use data::{DataError, RowBinner};
@@ -26,8 +26,8 @@ impl MembersLog {
         let (log, source, stated) = (self.clone(), table.source.clone(), contains.clone());
         let absent = blocking(move || {
             let mut rows = log.yet_to_be_seen(&stated, &signed.unwrap_or_default());
-            let present = source.ids_of(&HashSet::from_iter(rows.iter().map(|row| row.customer)))?;
-            rows.retain(|row| !present.contains_key(&row.customer));
+            let absent = source.unmentioned(rows.iter().map(|row| row.customer).collect())?;
+            rows.retain(|row| absent.contains_key(&row.customer));
             Ok::<_, DataError>(rows)
         });
         let state = (RowBinner::new(table.preprocessing.clone()), LeftOut::new());

@@ -149,15 +149,16 @@ async fn answers_do_not_wait_for_the_store_while_either_site_is_silent() {
     consortium.train().await;
     let body = serde_json::json!({"customer_id": consortium.customers()[0]}).to_string();
     let stores = Vec::from_iter(consortium.cluster.servers.iter().filter(|it| it.kind == ServerKind::S3));
+    let answers = async |gateway| {
+        let reply = consortium.client().post(gateway, "/v1/score", body.clone().into()).await;
+        reply.is_ok_and(|(status, _)| status == 200)
+    };
+    eventually("both sites answer", async || answers(0).await && answers(1).await).await;
     stores.iter().for_each(|it| it.signal(Signal::STOP));
     for (gateway, silent) in [(0, "south"), (1, "north")] {
         let nodes = Site::of(&consortium, silent).nodes;
         nodes.iter().for_each(|it| it.signal(Signal::STOP));
-        eventually("the other site answers", async || {
-            let reply = consortium.client().post(gateway, "/v1/score", body.clone().into()).await;
-            reply.is_ok_and(|(status, _)| status == 200)
-        })
-        .await;
+        eventually("the other site answers", async || answers(gateway).await).await;
         nodes.iter().for_each(|it| it.signal(Signal::CONT));
     }
     stores.iter().for_each(|it| it.signal(Signal::CONT));

@@ -138,11 +138,11 @@ async fn decide_and_die(scene: &Scene, is_copied: bool) {
     let (mut record, revision) = keys::record(&ledger).await.unwrap();
     record.enter(Phase::Decided);
     record.sequence += 1;
-    ledger.put(RECORD, cluster::wire::json(&record), &[(RECORD, revision)]).await.unwrap().unwrap();
     if is_copied {
         let store = cluster::store::Store::open(&scene.cluster.operator_config().unwrap().store).unwrap();
         control::ledger::mirror::write(&store, &record).await.unwrap();
     }
+    ledger.put(RECORD, cluster::wire::json(&record), &[(RECORD, revision)]).await.unwrap().unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -38,7 +38,7 @@ async fn a_long_or_cut_link_to_the_other_site_costs_no_answer_and_a_distant_gate
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_rollback_ends_though_each_of_the_coordinators_calls_to_the_ledger_takes_over_a_second() {
-    let mut scene = Scene::with_short_leases().await;
+    let mut scene = Scene::up().await;
     let wirings = [scene.wire("bank-coordinator-0").await, scene.wire("bank-coordinator-1").await];
     let slow = Flow::Delayed(Duration::from_millis(550));
     wirings.iter().flat_map(|it| &it.outgoing).for_each(|line| line.set(slow, slow));

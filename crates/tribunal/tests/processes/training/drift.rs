@@ -2,6 +2,8 @@
 
 use std::{fs, path::Path};
 
+use control::operator::Published;
+
 use crate::support::*;
 
 const CUSTOMERS: u64 = 3000;
@@ -21,7 +23,7 @@ fn write(folder: &Path, night: i32) {
 }
 
 #[tokio::test]
-async fn a_change_of_unit_that_halts_one_refresh_halts_one_when_it_is_spread_over_a_week() {
+async fn a_change_of_unit_that_halts_one_refresh_draws_a_warning_when_it_is_spread_over_a_week() {
     let consortium = Consortium::up_with(small_world(), |settings| {
         fs::remove_dir_all(&settings.data).unwrap();
         fs::create_dir(&settings.data).unwrap();
@@ -35,15 +37,14 @@ async fn a_change_of_unit_that_halts_one_refresh_halts_one_when_it_is_spread_ove
 
     for night in 1..=NIGHTS {
         write(&consortium.settings.data, night);
-        let refresh = consortium.command(&["refresh"]).await;
-        if !refresh.status.success() {
-            assert!(night > 2, "a small change halted night {night}");
-            assert_fails_naming(refresh, &["telecom", "`minutes`", "since the last training"]);
+        let warning = async || consortium.json::<Published>(&["refresh"]).await.warning.unwrap_or_default();
+        if warning().await.contains("`minutes` have moved together since the last training") {
+            assert!(night > 2, "a small change drew a warning on night {night}");
             success(consortium.command(&["refresh", "--accept-data-change", "telecom"]).await);
             write(&consortium.settings.data, night + 1);
-            success(consortium.command(&["refresh"]).await);
+            assert!(!warning().await.contains("since the last training"));
             return;
         }
     }
-    panic!("the same table is served after a week, with no halt");
+    panic!("the same table is served after a week, with no warning");
 }

@@ -110,6 +110,34 @@ async fn a_file_that_the_backup_has_does_not_outrank_the_table_that_followed_it(
 }
 
 #[tokio::test]
+async fn a_file_that_is_called_older_does_not_outrank_a_later_one_that_was_never_lost() {
+    let mut consortium = Consortium::for_returns().await;
+    let [safe, risky] = consortium.opposites().await;
+    let mut others = consortium.customers().into_iter().filter(|it| ![safe, risky].contains(it));
+    let [early, late] = [(); 2].map(|()| others.next().unwrap());
+    let (mut files, mut positions) = (Vec::new(), Vec::new());
+    for (day, (customer, donor)) in [(early, safe), (early, risky), (late, safe)].into_iter().enumerate() {
+        if customer == late {
+            consortium.back_up_payroll().await;
+        }
+        positions.push(consortium.send_row("payroll", customer, donor).await.to_string());
+        files.push(consortium.cluster.dir.join(format!("day-{day}.parquet")));
+        fs::copy(consortium.lend("payroll", &[(customer, donor)]), &files[day]).unwrap();
+    }
+    consortium.put_back("payroll", false).await;
+    consortium.noticed_loss("payroll").await;
+
+    let monday = [text(&files[0]), "--first-at", "older"];
+    let rest = [1, 2].map(|day| [text(&files[day]), "--first-at", &positions[day]]).concat();
+    let mixed = consortium.command(&[&REPAIR[..], &monday, &rest].concat()).await;
+    assert_fails_naming(mixed, &["before the loss", "Leave them out"]);
+    success(consortium.command(&[&REPAIR[..], &rest].concat()).await);
+    consortium.update_with("payroll", safe, safe).await;
+    let held = consortium.held_from("payroll").await;
+    assert_eq!([&held[&early.key()], &held[&late.key()]], [&held[&risky.key()], &held[&safe.key()]]);
+}
+
+#[tokio::test]
 async fn the_first_table_that_is_said_to_contain_an_added_customers_update_must_have_them() {
     let consortium = Consortium::for_returns().await;
     let [safe, risky] = consortium.opposites().await;
