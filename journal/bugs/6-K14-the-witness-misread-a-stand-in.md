@@ -19,3 +19,5 @@ In both records, a planted chance fit alarms only the old rule, and a planted st
 
 **What is left.** Nobody else has checked the copy. It does not check that such an answer's figures follow from its bytes. The records of the earlier alarms were not checked again.
 On 6.0.0 the witness must also accept a data change in its first training, since [its tables are unlike its history](6-T18-a-history-in-another-unit.md).
+
+**The independent check did not pass it.** A reviewer (a model) planted stale figures beside correct logged bytes in 40 answers. The old rule caught 33, and the copy none. It must recompute the figures from the bytes before these alarms count as false, so K14 stays open.

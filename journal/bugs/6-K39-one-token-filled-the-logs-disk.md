@@ -15,3 +15,5 @@ The first used to fail writes on a disk that still claimed to be empty, which no
 **Cost.** A bank with one busy token outlasts an outage of the store for a fifth less time. Three columns of each file are read once more, and the whole outbox at a start. A mirror's reply has one more field.
 
 **What is left.** Segments count against the room but against no token until they are converted, so a disk needs a fifth of its room to hold a few seconds of them. After a restart a token's share is undercounted until the outbox has been read. A gateway whose own disk has failed has no outbox, and limits nobody. A client with no token can still take a gateway's core.
+
+**A looser test.** A reviewer (a model) noted that the flood now waits for its segments to be converted. So nothing tests a flood that fills the disk with segments alone.
