@@ -27,7 +27,7 @@ impl MembersLog {
         let absent = blocking(move || {
             let mut rows = log.yet_to_be_seen(&stated, &signed.unwrap_or_default());
             let absent = source.unmentioned(rows.iter().map(|row| row.customer).collect())?;
-            rows.retain(|row| absent.contains_key(&row.customer));
+            rows.retain(|row| absent.contains(&row.customer));
             Ok::<_, DataError>(rows)
         });
         let state = (RowBinner::new(table.preprocessing.clone()), LeftOut::new());
