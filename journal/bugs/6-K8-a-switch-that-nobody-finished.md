@@ -16,4 +16,4 @@
 
 **Tests.** `a_gateway_that_restarts_after_every_coordinator_died_in_a_switch_answers` replaces the test that was expected to fail. That one forbade a line in the log. This one requires full answers with no coordinator, and checks their order. `a_gateway_that_finishes_a_switch_first_waits_out_a_lease_that_the_ledger_may_have_forgotten` holds the wait.
 
-**Cost.** Each gateway reads the record once more a second. The restarted one still refuses for up to about 7 s. It refuses for a lease if no running node can vouch for the ledger, as when all gateways have restarted, since only a coordinator can raise [the fence](V7-ledger-restart-in-a-switch.md). In an upgrade, a gateway leaves alone a record that a later release wrote.
+**Cost.** Each gateway reads the record once more a second. The restarted one still refuses for up to about 11 s. It refuses for a lease if no running node can vouch for the ledger, as when all gateways have restarted, since only a coordinator can raise [the fence](V7-ledger-restart-in-a-switch.md). In an upgrade, a gateway leaves alone a record that a later release wrote.

@@ -17,6 +17,7 @@ These faults have been seen, and have no test:
 - After the upgrade from 5.0.0, `reasons` can say that a member was missing for a returned customer whom that release had sealed.
 - A customer whom a table leaves out can get a `replay` against its honest member (K23).
 - A backup within a minute of a restore under running nodes can fail, since it waits 30 s and they mend the log every 60 s.
+- If only one trainer has withdrawn its consent, restarting the other undoes that for about 7 s (W10).
 - The tests run etcd 3.5.1, whose three servers once differed after a restart.
 - A bank's worker on a bare mount point writes there, which costs terms, and `doctor --config` passes it.
 - `a_lying_embedder_can_make_its_own_member_missing_and_nothing_else` failed in 10 of 29 runs at a load average of about 200, when a gateway did not answer within 5 s.

@@ -144,7 +144,10 @@ impl Intake {
                  run the repair again"
             ))),
             (Some(FirstAt::Newer), Some(_)) => Ok(after),
-            (Some(FirstAt::Older), Some(gap)) => Ok(self.span_of(body, gap.first, after).await?.0),
+            (Some(FirstAt::Older), Some(gap)) => {
+                let (first, _) = self.span_of(body, gap.first, after).await?;
+                self.require_not_replaced(body, first, pieces.to_vec()).await.map(|()| first)
+            }
             (None, Some(gap)) => {
                 let (first, tables) = self.span_of(body, gap.first, after).await?;
                 self.require_nothing_inside(Loss { first, last: after }, tables, pieces.to_vec()).await?;
@@ -164,6 +167,29 @@ impl Intake {
         let copy = blocking(move || home.log.index().first_position_of(body)).await;
         let first = copy.filter(|&copy| tables.iter().any(|it| (copy..gap).contains(it))).unwrap_or(gap);
         Ok((first, tables.range(first..after).copied().collect()))
+    }
+
+    /// A file that the log still has, and whose rows have since been replaced, was either never lost or was sent again.
+    async fn require_not_replaced(
+        &self,
+        body: Digest,
+        before: u64,
+        pieces: Vec<Rows>,
+    ) -> Result<(), Refusal> {
+        let home = self.home.clone();
+        let replaced = blocking(move || {
+            let copy = home.log.index().first_position_of(body)?;
+            let mut later = home.with_index(pieces.iter().flat_map(Rows::customers), |index, id| {
+                index.history(&id.key()).into_iter().find(|it| (copy + 1..before).contains(&it.position))
+            });
+            later.next().map(|row| (copy, row.position))
+        });
+        replaced.await.map_or(Ok(()), |(copy, later)| {
+            Err(conflict(format!(
+                "the log still has this file at position {copy}, and a later row for one of its customers at {later}. Leave \
+                 the file out or, if it was sent again, give the position of that"
+            )))
+        })
     }
 
     /// Rows that come without their old position would outrank whatever has survived from inside their span.

@@ -131,6 +131,8 @@ async fn a_file_that_is_called_older_does_not_outrank_a_later_one_that_was_never
     let rest = [1, 2].map(|day| [text(&files[day]), "--first-at", &positions[day]]).concat();
     let mixed = consortium.command(&[&REPAIR[..], &monday, &rest].concat()).await;
     assert_fails_naming(mixed, &["before the loss", "Leave them out"]);
+    let alone = consortium.command(&[&REPAIR[..], &monday].concat()).await;
+    assert_fails_naming(alone, &["still has this file", &positions[1]]);
     success(consortium.command(&[&REPAIR[..], &rest].concat()).await);
     consortium.update_with("payroll", safe, safe).await;
     let held = consortium.held_from("payroll").await;
