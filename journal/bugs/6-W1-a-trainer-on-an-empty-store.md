@@ -14,6 +14,6 @@ The bank now names the served run only to the members that are in it, so a train
 **Cost.** A new call, `Holdings.Signed`, made only when a store lacks the served version. The training after a loss needs one more of that member's nodes to be up, if any is listed. A trainer's disk holds the binned cells of 1,024 customers between runs.
 Before the first version, or with the store unmounted at all of a member's nodes, nothing can tell a bare mount point from the store.
 
-**A whole machine.** A tester (a model) of the clients found that a trainer and an embedder on one bare mount point vouched for each other while the member's other machine was silent. Every listed trainer and embedder must now answer. So after a true loss, a dead one must be forgotten before `train` goes on. The test is `two_nodes_on_one_empty_folder_do_not_vouch_for_each_other_while_others_are_away`.
+**A whole machine.** A tester (a model) of the clients found that a trainer and an embedder on one bare mount point vouched for each other while the member's other machine was silent. If the store has no version at all, every listed trainer and embedder must now answer. We first demanded that of an old store too, and `a_run_that_begins_just_after_a_members_store_is_put_back_ends_by_itself` hung. So after a true loss, a dead one must be forgotten before `train` goes on. The test is `two_nodes_on_one_empty_folder_do_not_vouch_for_each_other_while_others_are_away`.
 
 **Reason codes.** The same tester found that such a trainer's refusal to release codes was final. Its standby is now asked too. The test is `a_trainer_without_its_store_withholds_no_code_that_its_standby_can_give`.

@@ -32,8 +32,12 @@ pub async fn require(leader: &Leader, member: MemberId, signed: Version) -> Resu
     if trainers.iter().chain(&embedders).flatten().any(|&other| other > signed) {
         return Err(RunError::OtherStore(served));
     }
-    // Nodes on one machine share its mount, so any one that is silent may be the only one to see the store.
-    let is_confirmed = trainers.iter().chain(&embedders).all(Option::is_some);
+    // Nodes on one machine share its mount. So if theirs is bare, any that is silent may be the only one to see the store.
+    let (asked, answered) =
+        (trainers.len() + embedders.len(), trainers.iter().chain(&embedders).flatten().count());
+    // One of the trainers is the one in question.
+    let is_seconded = trainers.iter().flatten().count() > 1 || embedders.iter().any(Option::is_some);
+    let is_confirmed = answered == asked || signed > Version(0) && is_seconded;
     if is_confirmed { Ok(()) } else { Err(RunError::StoreInDoubt(served)) }
 }
 
