@@ -20,7 +20,7 @@ These faults have been seen, and have no test:
 - If only one trainer has withdrawn its consent, restarting the other undoes that for about 7 s (W10).
 - The tests run etcd 3.5.1, whose three servers once differed after a restart.
 - A bank's worker on a bare mount point writes there, which costs terms, and `doctor --config` passes it.
-- `a_lying_embedder_can_make_its_own_member_missing_and_nothing_else` failed in 10 of 29 runs at a load average of about 200, when a gateway did not answer within 5 s.
+- `one_missing_member_degrades_answers_and_two_refuse_them` and `the_check_fails_once_both_copies_are_gone_although_the_gateway_lives` each failed once at a load average of about 200. Their messages were lost.
 
 These leads were read from the code, or seen only in passing:
 
@@ -151,6 +151,7 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [K38](6-K38-an-older-charter-passed-for-the-newest.md). A node took an older charter than it had run under.
 - [K39](6-K39-one-token-filled-the-logs-disk.md). One token could fill the log's disk, and stop every other.
 - [K44](6-K44-garages-syncs-were-off-in-a-test.md). The test of two sites turned Garage's syncs off.
+- [K46](6-K46-two-tests-failed-under-load.md). Two tests failed on a busy machine.
 - [K47](6-K47-a-trial-lost-its-ports.md). A trial whose nodes were all down lost its ports to another.
 - [R65](6-R65-an-entry-from-a-lost-record.md). No full answer for three minutes after the ledger and the bank's store were put back.
 - [R66](6-R66-new-secret-after-a-restore.md). After a restore and a new secret, the bank could neither train nor repair.

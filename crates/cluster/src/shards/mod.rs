@@ -160,11 +160,15 @@ mod tests {
         let (digest, index) = save(&store, &shards).await;
         assert_eq!((index.digest(), index.rows(), &index.header[..]), (digest, 3, &b"header"[..]));
         let (mapped, resident) = (cache.join("f", &index).await, cache.resident().join("f", &index).await);
-        assert!(mapped.as_ref().unwrap() == &shards.concat() && resident.unwrap() == shards.concat());
+        assert!(
+            mapped.as_ref().unwrap() == &shards.concat() && resident.as_ref().unwrap() == &shards.concat()
+        );
         let copy = |at: usize| dir.path().join(format!("cache/f/{}", index.shards[at].digest));
         while !(0..3).all(|at| copy(at).exists()) {
             tokio::task::yield_now().await;
         }
+        // The copies are written only while somebody holds the object.
+        drop(resident);
         std::fs::write(copy(0), "rot").unwrap();
 
         store.put(&format!("f/{}", index.shards[2].digest), vec![3; 5].into()).await.unwrap();

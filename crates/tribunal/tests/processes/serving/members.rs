@@ -52,7 +52,8 @@ async fn one_member_away_degrades_answers_and_two_refuse_them_until_they_return(
     scene.check().await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+/// The liar encodes its replies of 16 MB on this test's threads, and the clients must still find one free.
+#[tokio::test(flavor = "multi_thread", worker_threads = 16)]
 async fn a_lying_embedder_can_make_its_own_member_missing_and_nothing_else() {
     let mut scene = Scene::up().await;
     // Its bloated replies exceed its quota.

@@ -10,7 +10,7 @@ use crate::support::*;
 /// Whichever of the telecom's trainers is seated first falls mute at such a message.
 async fn the_standby_takes_over_at(is_the_moment: fn(&Message) -> bool) {
     let mut consortium = Consortium::up_with(synth::Settings { members: 3, ..small_world() }, |settings| {
-        settings.amendments.push("stage_deadline_seconds = 240".into());
+        settings.amendments.push("stage_deadline_seconds = 100".into());
     })
     .await;
     let (mute, mut go_betweens) = (Arc::new(OnceLock::new()), Vec::new());
