@@ -13,3 +13,5 @@
 **Cost.** While the whole ledger is silent, each try after the first takes 3 s to fail.
 
 **Still open.** If the ledger crashes and the leader dies just after a decision, while one of the bank's embedders is down, gateways refuse for a lease. `a_crash_of_the_ledger_in_a_switch_costs_no_lease_while_one_of_the_banks_embedders_is_down` shows it. We looked for a shorter wait beside K8, and built none: that embedder may be cut off together with a gateway that the ledger has forgotten, and that pair would go on serving the old version. V7 describes a third record of the activation, which would close it. An election in etcd during a switch also still costs answers.
+
+The test of slow calls first had leases of 8 s. A reviewer (a model) thought that too short for a busy machine, so it has the usual ones. The delay of each call, which is the fault, is the same.

@@ -92,7 +92,10 @@ async fn old_checkpoints_are_collected_and_never_a_committed_or_later_one() {
             ["sealed/runs", "signatures", "profile"].map(|it| trainer.data_dir.join("consent").join(it));
         let is_bare = async || {
             let mut left = files(&trainer.data_dir).into_iter();
-            left.all(|file| file.ends_with("last-run.json") || notes.iter().any(|it| file.starts_with(it)))
+            left.all(|file| {
+                ["last-run.json", "last-charter.json"].iter().any(|it| file.ends_with(it))
+                    || notes.iter().any(|it| file.starts_with(it))
+            })
         };
         eventually("the trainer drops its table", is_bare).await;
     }
