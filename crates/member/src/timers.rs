@@ -68,7 +68,7 @@ pub const TOKEN_TRUSTED_FOR: Duration = Duration::from_millis(250);
 pub const BODY_SILENCE: Duration = Duration::from_secs(10);
 /// A group costs a few milliseconds of work however small it is, so groups begin at least this far apart.
 pub const GROUP_SPACING: Duration = Duration::from_millis(15);
-/// How long a refusal or a list of new customers waits to hear of a newer version, and how often it looks.
+/// How long a refusal waits to hear of a newer version, and how often it looks.
 pub const SWITCH_AWAITED_FOR: Duration = Duration::from_secs(2);
 pub const SWITCH_POLL: Duration = Duration::from_millis(20);
 /// How long an acknowledgement waits to say what has become of its rows, as while the roster is being loaded.

@@ -159,3 +159,20 @@ impl Shelf {
 fn snapshot_name(number: u64) -> String {
     format!("{SNAPSHOTS}/{number}.json")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::StoreConfig;
+
+    #[tokio::test]
+    async fn a_lock_ends_with_its_backup_although_a_child_process_shares_the_descriptor() {
+        let (own, folder) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let store = Store::open(&StoreConfig::folder(own.path())).unwrap();
+        let (_, lock) = Shelf::open_to_write(folder.path(), &store).unwrap();
+        let _inherited = lock.0.try_clone().unwrap();
+        assert!(Shelf::open_to_write(folder.path(), &store).is_err());
+        drop(lock);
+        assert!(Shelf::open_to_write(folder.path(), &store).is_ok());
+    }
+}

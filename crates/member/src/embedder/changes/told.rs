@@ -7,7 +7,10 @@ use bundle::changes::MAX_ROWS;
 use bytes::Bytes;
 use charter::{Cursor, CursorSet, Digest, LogCursor, SignedVersion, Version};
 use cluster::wire;
-use tokio::time::Instant;
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep},
+};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 use updates::version_table::VersionTable;
@@ -32,6 +35,7 @@ pub struct Told {
     /// The versions of the latest question, the active one first.
     pub(super) versions: Vec<Followed>,
     pub(super) asked_at: Option<Instant>,
+    times_asked: u64,
 }
 
 pub struct Followed {
@@ -71,8 +75,20 @@ impl Told {
             .filter(|it| is_asked && it.roster_changes.len() as u64 >= it.since.roster_changes)
     }
 
-    pub fn has_a_next_version(&self) -> bool {
-        self.versions.len() > 1
+    /// A version that has been active since this call began, or none if the coordinator has stopped asking.
+    ///
+    /// A switch may just have ended, and the next question may have been written before that. The one after it was not.
+    pub async fn active_now(told: &Mutex<Self>) -> Option<SignedVersion> {
+        let before = told.lock().await.times_asked;
+        loop {
+            let told = told.lock().await;
+            let active = told.active()?;
+            if told.versions.len() == 1 || told.times_asked >= before + 2 {
+                return Some(active.signed.clone());
+            }
+            drop(told);
+            sleep(timers::SWITCH_POLL).await;
+        }
     }
 
     pub(super) fn take_in(
@@ -81,7 +97,7 @@ impl Told {
         asked_at: Instant,
         head: &LogCursor,
     ) -> Result<(), Status> {
-        self.asked_at = Some(asked_at);
+        (self.asked_at, self.times_asked) = (Some(asked_at), self.times_asked + 1);
         let mut before = std::mem::take(&mut self.versions);
         for Question { version, signed, since, floor, first_roster_change: first, roster_changes } in
             questions
@@ -111,5 +127,46 @@ impl Told {
             self.versions.push(followed);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    /// The version that a caller gets who comes just after the first of these questions, which are 2.5 s apart.
+    async fn active_among(questions: &[&[u64]]) -> Option<u64> {
+        let told = Mutex::new(Told::default());
+        let question = |&number: &u64| Question {
+            version: Version(number),
+            signed: SignedVersion {
+                version: Version(number),
+                manifest: Digest::default(),
+                signature: charter::Signature([0; 64]),
+            },
+            since: Cursor::default(),
+            floor: CursorSet::default(),
+            first_roster_change: 0,
+            roster_changes: Bytes::new(),
+        };
+        let coordinator = async {
+            for versions in questions {
+                let asked = versions.iter().map(question).collect();
+                told.lock().await.take_in(asked, Instant::now(), &LogCursor::default()).unwrap();
+                sleep(Duration::from_millis(2500)).await;
+            }
+        };
+        tokio::join!(biased; coordinator, Told::active_now(&told)).1.map(|it| it.version.0)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_version_that_a_switch_may_have_replaced_is_not_called_active() {
+        assert_eq!(active_among(&[&[1, 2], &[2]]).await, Some(2));
+        assert_eq!(active_among(&[&[1, 2], &[1, 2], &[2]]).await, Some(2));
+        assert_eq!(active_among(&[&[1, 2]]).await, None);
+        assert_eq!(active_among(&[&[1, 2], &[1, 2], &[1, 2]]).await, Some(1));
+        assert_eq!(active_among(&[&[1]]).await, Some(1));
     }
 }

@@ -12,7 +12,7 @@ use cluster::blocking;
 use data::Rows;
 use serde::Serialize;
 use serde_json::{Value, json};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use updates::{
     Index, LoggedRow,
     rule::{Logged, Verdict},
@@ -24,7 +24,10 @@ use super::{
     request::{Refusal, unavailable},
 };
 use crate::{
-    embedder::{Home, changes::Contribution},
+    embedder::{
+        Home,
+        changes::{Contribution, Told},
+    },
     timers,
 };
 
@@ -178,15 +181,8 @@ impl Intake {
     /// At the bank, those whom it has tried to add with a row that is withheld.
     pub async fn new_customers(&self) -> Result<Value, Refusal> {
         self.home.log.look().await.map_err(unavailable)?;
-        // A switch may just have ended, which only the coordinator's next question will show.
-        let switch = async {
-            while self.home.told.lock().await.has_a_next_version() {
-                sleep(timers::SWITCH_POLL).await;
-            }
-        };
-        timeout(timers::SWITCH_AWAITED_FOR, switch).await.ok();
         let not_asked = || unavailable("the coordinator is not asking this embedder");
-        let version = self.home.told.lock().await.active().ok_or_else(not_asked)?.signed.clone();
+        let version = Told::active_now(&self.home.told).await.ok_or_else(not_asked)?;
         let (sealed, table) = self.home.versions.with_table(&version).await.map_err(unavailable)?;
         let home = self.home.clone();
         if home.is_bank {
