@@ -6,8 +6,10 @@
 
 **Cause.** That refusal names no version, and any row without one failed the call.
 
-**Fix.** It is a `refused` row, with the revision 0, if another row has a version. An unknown customer while the bank is missing or behind still fails the call, as the documents say, since that is not "too few members".
+**Fix.** The refusal names its version and revision, and is logged, over `/v1` too. So it is a `refused` row like any other. An unknown customer while the bank is missing or behind still fails the call, as the documents say, since that is not "too few members".
 
 **Test.** `a_waiting_erasure_refuses_only_its_own_row_of_an_inference_call`.
 
-**Cost.** Such a row stands under the reply's `model_version`, and is not in the decision log, as over `/v1`.
+**What failed.** Our first fix let the refusal stand under the reply's `model_version` with the revision 0, and left it out of the log. The witness (seed 640101) found nine such rows, which broke two promises: one revision in a call, and a record of each answer that names a version. The test now fails on that too.
+
+**Cost.** The refusal waits for two disks. `check` cannot see an erasure that waits, so it accepts such a refusal for any customer on the roster.

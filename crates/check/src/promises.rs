@@ -103,9 +103,9 @@ pub fn fair_refusal(
     let is_on_roster = reference.map(|reference| reference.outputs(customer, FieldValues::NONE).is_some());
     let (is_true, http_status) = match answer.reason.as_deref() {
         Some("unknown customer") => (is_on_roster == Some(false), 404),
-        // A gateway that hears none of the bank's embedders names no version, and the bank may be all that it lacks.
+        // The bank may be all that a gateway lacks: if it hears none of its embedders, or one says that an erasure waits.
         Some("too few members") => {
-            (answer.missing.len() >= 2 || reference.is_none() && answer.missing == [bank], 503)
+            (answer.missing.len() >= 2 || is_on_roster != Some(false) && answer.missing == [bank], 503)
         }
         Some("overload") => (reference.is_none(), 429),
         // The rest are about the gateway's own state, which a history does not show.

@@ -145,7 +145,9 @@ impl Judged {
                     };
                     (ruling.ok_or(Refusal::TooFewMembers), missing, true)
                 }
-                Err((refusal, missing)) => (Err(refusal), missing, refusal == Refusal::UnknownCustomer),
+                Err((refusal, missing)) => {
+                    (Err(refusal), missing, !view.is_withheld && refusal != Refusal::CatchingUp)
+                }
             };
             self.outcomes.push(Outcome { ruling, missing, record: has_version.then_some(self.records) });
             self.records += u32::from(has_version);

@@ -60,6 +60,9 @@ pub struct Record {
     /// The charter under which towers were last trained and not served.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub towers_failed_under: Option<Digest>,
+    /// The one under which new ones were last served. A refresh puts a later charter on the same towers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub towers_served_under: Option<Digest>,
     /// When the served version was published, by the wall clock.
     pub published_unix_ms: Option<u64>,
     /// The last candidate to be rejected, unless a version has been published since.
@@ -207,7 +210,8 @@ impl Record {
         // An amendment may have changed the model's shape, or what the members are willing to disclose.
         let has_towers = served_under == Some(charter);
         let are_due = self.refit_nights >= schedule.towers_every_nights - 1 && !labels_are_stale;
-        let are_wanted = are_due || !has_towers && self.towers_failed_under != Some(charter);
+        let is_amended = !has_towers || self.towers_served_under.is_some_and(|it| it != charter);
+        let are_wanted = are_due || is_amended && self.towers_failed_under != Some(charter);
         let have_just_failed = self.runs.last().is_some_and(|run| {
             matches!(run.job, Job::Train { .. })
                 && run.charter == charter
@@ -294,6 +298,7 @@ impl Record {
         self.rejected = None;
         if self.brings_new_towers() {
             (self.refit_nights, self.towers_failed_under) = (0, None);
+            self.towers_served_under = Some(self.run_mut().charter);
             // Training repeats itself to the bit, so the same towers come back if it was the labels that were wrong.
             let trained = self.served_towers();
             self.suspect_towers.retain(|&towers| Some(towers) != trained);

@@ -53,10 +53,14 @@ pub struct Allowance {
 }
 
 impl Session {
-    /// `None` if this term's training is not limited. A grade shows no more for being trained on again.
+    /// `None` if this term's training does not count. A grade shows no more for being trained on again.
     pub fn allowance(&self) -> Result<Option<Allowance>, TrainerError> {
         let (material, charter) = (self.material()?, self.charter());
-        let Trainings::AtMost(limit) = self.home.consent.trainings_a_year else { return Ok(None) };
+        // Without a limit it counts all the same, against any that is set within the year.
+        let limit = match self.home.consent.trainings_a_year {
+            Trainings::AtMost(limit) => limit,
+            Trainings::Unlimited => u32::MAX,
+        };
         let inputs = (
             charter.digest(),
             material.ingested.table,

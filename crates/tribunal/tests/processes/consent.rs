@@ -93,3 +93,13 @@ async fn trainings_beyond_the_yearly_limit_halt_but_retries_refits_and_amendment
     success(train(&consortium, "2").await);
     assert_fails_naming(train(&consortium, "3").await, &refusal);
 }
+
+#[tokio::test]
+async fn trainings_from_before_a_limit_was_set_count_against_it() {
+    let mut consortium = Consortium::without_standbys().await;
+    success(consortium.command(&["train", "--epochs", "1"]).await);
+    let once = Some(Consent { raw_columns: true, trainings_a_year: Trainings::AtMost(1) });
+    restart_with(&mut consortium, "telecom-trainer", once).await;
+    let another = consortium.command(&["train", "--epochs", "2"]).await;
+    assert_fails_naming(another, &["telecom", "`consent.trainings_a_year`"]);
+}

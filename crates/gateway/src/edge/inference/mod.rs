@@ -121,12 +121,8 @@ impl Call {
         share.grow(applications.len() * ANSWER_BYTES + id_bytes)?;
         let write = move |answers: &Answers| {
             // A roll-out may have come between. All of a call's answers are from one version.
-            // A customer whose erasure waits is refused with no version, which is a row like any other with too few
-            // members, as long as another row vouches for the version. Any other answer with none refuses the call.
-            let refuses = |it: &Answer| it.terms().is_none() && it.refusal() != Some(Refusal::TooFewMembers);
-            let telling = (answers.iter().find(refuses))
-                .or_else(|| answers.iter().find(|answer| answer.terms().is_some()))
-                .or(answers.iter().next());
+            // An answer with none refuses the call.
+            let telling = answers.iter().find(|it| it.terms().is_none()).or(answers.iter().next());
             let version = match telling.map(|answer| (answer.terms(), answer.refusal())) {
                 Some((Some(terms), _)) => model.accept(terms.version)?,
                 Some((None, Some(refusal))) => return Err(Failure::Refused(refusal)),

@@ -53,7 +53,10 @@ async fn with_no_coordinator_only_the_customers_with_waiting_updates_lack_a_memb
         eventually("the others are scored in full", async || {
             for customer in [erased, erased_added, pending] {
                 let answers = consortium.ask_each(customer).await;
-                assert!(answers.iter().all(|it| it.status == Status::Refused && it.version.is_none()));
+                assert!(answers.iter().all(|it| it.status == Status::Refused));
+                // A client would take that as final.
+                assert!(answers.iter().all(|it| it.reason.as_deref() != Some("unknown customer")));
+                assert!(customer != pending || answers.iter().all(|it| it.version.is_none()));
             }
             assert!(!consortium.lacks(once, &[], true).await);
             consortium.lacks(other, &[], true).await
@@ -376,7 +379,8 @@ async fn a_steady_feed_of_strangers_rows_is_no_backlog() {
 async fn a_waiting_erasure_refuses_only_its_own_row_of_an_inference_call() {
     let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
     consortium.train().await;
-    let [erased, other] = consortium.customers().as_chunks().0[0];
+    let [erased, other, earlier] = consortium.customers().as_chunks().0[0];
+    let revision = consortium.json::<Value>(&["erase", earlier.as_str()]).await["revision"].as_u64().unwrap();
     consortium.kill("coordinator").await;
     consortium.intake("bank").erase("erasure", &[erased]).await.unwrap();
     let infer = async |customers: &[CustomerId]| {
@@ -385,11 +389,22 @@ async fn a_waiting_erasure_refuses_only_its_own_row_of_an_inference_call() {
         let reply = consortium.client().post(0, "/v2/models/tribunal/infer", body.to_string().into()).await;
         serde_json::from_slice::<Value>(&reply.map_or("null".into(), |it| it.1)).unwrap()
     };
+    let mut reply = Value::Null;
     eventually("the other customer is scored beside the refusal", async || {
-        let reply = infer(&[erased, other]).await;
-        reply["outputs"][0]["data"] == json!(["too few members", ""]) && reply["model_version"] == "1"
+        reply = infer(&[erased, other]).await;
+        reply["outputs"][0]["data"] == json!(["too few members", ""])
     })
     .await;
-    // With no row that vouches for a version, a reply could name none.
-    eventually("it is refused alone", async || infer(&[erased]).await["error"] == "too few members").await;
+    assert_eq!(
+        (&reply["model_version"], &reply["outputs"][1]["data"]),
+        (&json!("1"), &json!([revision, revision]))
+    );
+    let application =
+        client::Application { application_id: Some("A-1"), ..client::Application::new(erased, false) };
+    let answer = consortium.client().decide(&application).await.unwrap();
+    assert_eq!(
+        (answer.version, answer.revision, answer.missing),
+        (Some(1), Some(revision), vec!["bank".into()])
+    );
+    assert!(answer.decision_id.is_some(), "an answer that names a version must be in the log");
 }

@@ -35,6 +35,18 @@ impl Calendar {
         Self { operator: consortium.operator(), consortium }
     }
 
+    /// Lets the first nights pass, which follow the run `last`.
+    async fn jobs_of_nights(&self, nights: u64, last: RunId) -> Vec<Job> {
+        let mut jobs = Vec::new();
+        for day in 1..=nights {
+            self.consortium.go_to_day(day as i64);
+            let ended =
+                |record: &Record| record.last_run().0 == last.0 + day && record.active_run().is_none();
+            jobs.push(self.until("the night ends", ended).await.runs.pop().unwrap().job);
+        }
+        jobs
+    }
+
     async fn until(&self, what: &str, holds: impl Fn(&Record) -> bool) -> Record {
         eventually(what, async || self.operator.record().await.is_ok_and(|record| holds(&record))).await;
         self.operator.record().await.unwrap()
@@ -170,11 +182,17 @@ async fn an_amendment_whose_towers_are_rejected_does_not_make_the_later_nights_t
     let terms = ["top_layer = 'anchored'", "gates.min_auc = 0.999"].map(String::from).into();
     let change = local::Change { terms, ..Default::default() };
     calendar.consortium.cluster.amend(&change, local::Lifetime::Tethered).await.unwrap();
-    let mut jobs = Vec::new();
-    for day in 1..=3 {
-        calendar.consortium.go_to_day(day as i64);
-        let ended = |record: &Record| record.last_run() == RunId(1 + day) && record.active_run().is_none();
-        jobs.push(calendar.until("the night ends", ended).await.runs.pop().unwrap().job);
-    }
+    let jobs = calendar.jobs_of_nights(3, RunId(1)).await;
     assert_eq!(jobs, [Job::Train { epochs: None }, Job::Refit, Job::Refit]);
+}
+
+#[tokio::test]
+async fn a_refresh_after_an_amendment_leaves_the_next_night_to_train() {
+    let mut calendar = Calendar::up(30).await;
+    calendar.until("the schedule begins", |record| !record.nights.done().is_empty()).await;
+    calendar.consortium.train().await;
+    let change = local::Change { terms: vec!["cutoff = 0.2".into()], ..Default::default() };
+    calendar.consortium.cluster.amend(&change, local::Lifetime::Tethered).await.unwrap();
+    success(calendar.consortium.command(&["refresh"]).await);
+    assert_eq!(calendar.jobs_of_nights(2, RunId(2)).await, [Job::Train { epochs: None }, Job::Refit]);
 }
