@@ -124,8 +124,12 @@ pub const FLOOR_RETRY: Duration = Duration::from_millis(200);
 
 // Pings. How often they are sent follows from the charter, in `commit::presence`.
 
-/// Between writes of how far the members' logs have come, while that changes.
-pub const HEARD_WRITTEN_EVERY: Duration = Duration::from_millis(500);
+/// How soon the disk learns how far the members' logs have come, if no embedder is waiting for that.
+pub const HEARD_WRITTEN_WITHIN: Duration = Duration::from_millis(500);
+/// However many are, those writes begin this far apart.
+pub const HEARD_WRITE_SPACING: Duration = Duration::from_millis(30);
+/// Between the calls that tell one member's embedders of them.
+pub const RECORDING_SPACING: Duration = Duration::from_millis(5);
 /// Between reads of the embedders' stays in the bank's store.
 pub const STORED_STAYS_REFRESH: Duration = Duration::from_secs(3);
 /// However many embedders a member lists, together they get the pings of this many, and one dial in

@@ -57,7 +57,7 @@ pub const STORE_WRITE_SPACING: Duration = Duration::from_secs(1);
 pub const NEWS_AWAITED_FOR: Duration = Duration::from_secs(1);
 /// How long a question waits for a version to load. The version that is served shares the reply, and must not wait.
 pub const LOAD_AWAITED_FOR: Duration = Duration::from_millis(300);
-/// An embedder that has had no question for this long is not the one that the coordinator asks.
+/// An embedder that has had no question for this long is not the one that the coordinator asks, or has no gateway.
 pub const ASKED_WITHIN: Duration = Duration::from_secs(3);
 
 // The intake of updates.
@@ -75,6 +75,8 @@ pub const SWITCH_POLL: Duration = Duration::from_millis(20);
 pub const OUTCOME_AWAITED_FOR: Duration = Duration::from_millis(100);
 /// How long an erasure waits for the next ping, which says what was served before it.
 pub const PING_AWAITED_FOR: Duration = Duration::from_secs(1);
+/// How long an acknowledgement waits for the disks of gateways that are in touch.
+pub const RECORD_AWAITED_FOR: Duration = Duration::from_secs(10);
 /// How long one call waits for the gateways.
 pub const GATEWAYS_AWAITED_FOR: Duration = Duration::from_secs(2);
 

@@ -138,6 +138,13 @@ impl Embedder for Service {
         Ok(Response::new(reply))
     }
 
+    async fn record(
+        &self,
+        request: Request<wire::RecordRequest>,
+    ) -> Result<Response<wire::RecordReply>, Status> {
+        self.honest.clone().record(request.into_inner()).await
+    }
+
     async fn backlog(&self, request: Request<BacklogRequest>) -> Result<Response<BacklogReply>, Status> {
         if *self.told.borrow() == Some(Lie::Erasing) {
             let erased = (0..4096).map(|it| 2 * it).chain([u32::MAX]).collect();

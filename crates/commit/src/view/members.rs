@@ -111,6 +111,12 @@ impl<S: Loaded> Viewer<S> {
         }
     }
 
+    /// Takes in how far a member says that its log has come. That changes no answer.
+    pub fn on_cursor(&mut self, member: MemberId, cursor: SignedCursor) {
+        let key = &self.charter.members[member.index()].public_key;
+        self.members[member.index()].hear(&Told { cursor, ..Told::default() }, key);
+    }
+
     /// The addresses at which this member's embedders must be pinged.
     pub fn pinged(&self, member: MemberId) -> &[String] {
         &self.members[member.index()].pinged

@@ -3,6 +3,7 @@
 
 mod backlogs;
 mod drain;
+mod heard;
 mod ledger;
 mod loading;
 mod members;
@@ -21,7 +22,7 @@ use commit::{
     Moment,
     overlay::Head,
     presence::Timers,
-    view::{GatewayStatus, Hold, PartialPresence},
+    view::{GatewayStatus, Heard, Hold, PartialPresence},
 };
 use control::clock;
 use parking_lot::Mutex;
@@ -73,6 +74,10 @@ pub struct Views {
     announced: watch::Sender<Head>,
     /// A request is waiting for a fresh read of the ledger.
     read_wanted: Notify,
+    /// What the disk has of the members' logs.
+    recorded: watch::Sender<Heard>,
+    /// An embedder is waiting for it to have more.
+    record_wanted: Notify,
     /// The gateway's key in the ledger. The lock is held until a write of the registration has ended.
     key: Arc<tokio::sync::Mutex<String>>,
     /// By member.
@@ -104,6 +109,8 @@ impl Views {
             outlook: watch::Sender::new(viewer.outlook(now)),
             status: watch::Sender::new(viewer.status(now)),
             announced: watch::Sender::default(),
+            recorded: watch::Sender::new(viewer.heard()),
+            record_wanted: Notify::new(),
             viewer: Mutex::new(viewer),
             read_wanted: Notify::new(),
             key: Arc::new(ledger::new_key(&node)?.into()),
@@ -204,23 +211,6 @@ impl Views {
                 return Err(refusal);
             }
             timeout(deadline.since(now), outlooks.changed()).await.ok();
-        }
-    }
-
-    /// No answer waits for this.
-    async fn keep_what_was_heard(&self) -> Infallible {
-        let file = FloorFile::of_heard(&self.node.data_dir, &self.node.charter);
-        let (mut written, mut failures) = (self.viewer.lock().heard(), Failures::default());
-        loop {
-            sleep(limits::HEARD_WRITTEN_EVERY).await;
-            let heard = self.viewer.lock().heard();
-            if heard == written {
-                continue;
-            }
-            let outcome = file.write(&heard).await;
-            if failures.note(outcome, "cannot remember how far the members' logs have come").is_some() {
-                written = heard;
-            }
         }
     }
 

@@ -31,7 +31,7 @@ use super::{
 };
 use crate::limits;
 
-type Connection = EmbedderClient<Channel>;
+pub type Connection = EmbedderClient<Channel>;
 
 /// What the last reply showed an embedder to have already, so that pings need not repeat it.
 #[derive(Clone, Copy, Default)]
@@ -41,13 +41,14 @@ struct Agreed {
     stays: bool,
 }
 
-/// Limits the rate of pings, dials and questions about the backlog to all of one member's embedders together.
+/// Limits the rate of pings, dials and other calls to all of one member's embedders together.
 pub struct Allowance {
     /// When the next ping that has no turn yet may go.
     next_ping: parking_lot::Mutex<Instant>,
     ping_spacing: Duration,
     dials: Mutex<Interval>,
     pub listings: Mutex<Lister>,
+    pub recordings: Mutex<Interval>,
 }
 
 impl Allowance {
@@ -56,6 +57,7 @@ impl Allowance {
             next_ping: Instant::now().into(),
             ping_spacing: timers.ping / limits::FULLY_PINGED_EMBEDDERS,
             dials: ticks(limits::DIAL_SPACING).into(),
+            recordings: ticks(limits::RECORDING_SPACING).into(),
             listings: Lister::new(ticks(limits::BACKLOG_SPACING)).into(),
         }
     }
@@ -111,6 +113,7 @@ async fn keep_connected(
 
     let (mut connection, mut pings, mut dials) = (None, FuturesUnordered::new(), FuturesUnordered::new());
     let (mut dialled, mut quiet_since) = (Instant::now(), Instant::now());
+    let mut recording = FuturesUnordered::new();
     dials.push(dial());
     loop {
         let is_waiting = !pings.is_empty() || !dials.is_empty();
@@ -130,12 +133,15 @@ async fn keep_connected(
                 None => {
                     connection = None;
                     pings.clear();
+                    recording.clear();
                 }
             },
             Some(opened) = dials.next() => if opened.is_some() {
                 connection = opened;
                 pings.clear();
                 dials.clear();
+                recording.clear();
+                recording.extend(connection.clone().map(|it| views.keep_recording(member, it)));
             },
             _ = turns.next(), if connection.is_some() && pings.len() < limits::MAX_PINGS_IN_FLIGHT => {
                 if pings.is_empty() {
@@ -147,6 +153,7 @@ async fn keep_connected(
                 dialled = Instant::now();
                 dials.push(dial());
             }
+            Some(_) = recording.next() => {}
         }
     }
 }

@@ -15,6 +15,7 @@ mod lack;
 mod mirror;
 mod newcomers;
 mod pings;
+mod recorded;
 mod sealed;
 mod stay;
 mod tidying;
@@ -22,7 +23,7 @@ mod upkeep;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use charter::{PublicKey, Role, Secret, SignedCursor, SignedVersion};
+use charter::{CursorSet, PublicKey, Role, Secret, SignedCursor, SignedVersion};
 use cluster::{
     FloorFile, Node, StoredStays,
     config::{self, EmbedderConfig},
@@ -103,6 +104,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         versions: Versions::new(cache, node.identity.name()),
         gateways: gateways.into(),
         pinged: tokio::sync::Notify::new(),
+        recorded: watch::Sender::default(),
         told: Arc::default(),
         listing: Arc::default(),
         exchanging: Arc::default(),
@@ -193,6 +195,8 @@ struct Home {
     gateways: Mutex<Gateways>,
     /// Wakes the calls that wait for an update to be served.
     pinged: tokio::sync::Notify,
+    /// See [`recorded`]. Each gateway's call wakes its watchers.
+    recorded: watch::Sender<CursorSet>,
     /// Held while a question is answered, so that the bank can have only one worked on at a time.
     told: Arc<tokio::sync::Mutex<Told>>,
     /// The same, for the gateways' questions about the backlog.
@@ -314,6 +318,14 @@ impl embedder_server::Embedder for Embedder {
     async fn ping(&self, request: Request<PresenceRequest>) -> Result<Response<PresenceReply>, Status> {
         self.0.admit(&request, Role::Gateway, request.get_ref().versions.len())?;
         self.0.ping(request.into_inner()).map(Response::new)
+    }
+
+    async fn record(
+        &self,
+        request: Request<wire::RecordRequest>,
+    ) -> Result<Response<wire::RecordReply>, Status> {
+        self.0.admit(&request, Role::Gateway, 0)?;
+        self.0.record(request.into_inner()).await.map(Response::new)
     }
 
     async fn backlog(

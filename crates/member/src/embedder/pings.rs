@@ -115,7 +115,7 @@ impl Home {
     }
 
     /// What the reply vouches for, and its gaps. Each is signed again only once it has changed.
-    fn signed_cursors(&self) -> [SignedCursor; 2] {
+    pub fn signed_cursors(&self) -> [SignedCursor; 2] {
         let present = {
             let index = self.log.index();
             // A folder that is not mounted lacks all that the peers write, and a gateway never forgets a loss.

@@ -49,15 +49,23 @@ async fn commit(home: Arc<Home>, mut waiting: mpsc::UnboundedReceiver<Waiting>) 
 }
 
 impl Intake {
-    /// Returns the submission's position, once it is durable.
+    /// Returns the submission's position, once it may be acknowledged.
     pub async fn commit(
         &self,
         posted: &Posted<'_>,
         submission: Submission,
         looked: Option<Looked>,
     ) -> Result<u64, Refusal> {
-        let _reservation = self.reserve(&submission).await?;
-        self.append(vec![submission.made_after(posted.made_after)], looked).await.remove(0)
+        let reservation = self.reserve(&submission).await?;
+        let position = self.append(vec![submission.made_after(posted.made_after)], looked).await.remove(0)?;
+        drop(reservation);
+        self.require_record_of(posted).await.map(|()| position)
+    }
+
+    /// A repair needs no gateway. If it is lost, the loss that it made up for is open again.
+    pub(super) async fn require_record_of(&self, posted: &Posted<'_>) -> Result<(), Refusal> {
+        let unless_repair = posted.repair_after.is_none().then_some(posted.id);
+        self.home.until_recorded(unless_repair).await.map_err(unavailable)
     }
 
     /// The result must be held until the submission has been [appended](Self::append).

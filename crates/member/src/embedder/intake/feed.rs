@@ -17,7 +17,7 @@ use updates::{Looked, Submission};
 
 use super::{
     Intake,
-    request::{Posted, Refusal},
+    request::{Posted, Refusal, unavailable},
 };
 use crate::timers;
 
@@ -92,18 +92,24 @@ impl Intake {
         });
         let submissions = Vec::from_iter(submissions);
         let reservations = join_all(submissions.iter().map(|it| self.reserve(it))).await;
-        let (mut admitted, mut replies) = (Vec::new(), Vec::new());
+        let (mut admitted, mut reserved, mut replies) = (Vec::new(), Vec::new(), Vec::new());
         for ((submission, reservation), (waiting, read)) in
             submissions.into_iter().zip(reservations).zip(group)
         {
             if let Ok(reservation) = reservation {
                 admitted.push(submission);
-                replies.push((waiting.reply, read, reservation));
+                reserved.push(reservation);
+                replies.push((waiting.reply, read));
             }
         }
-        for (position, (reply, read, _reservation)) in
-            self.append(admitted, looked).await.into_iter().zip(replies)
-        {
+        let ids = Vec::from_iter(admitted.iter().map(Submission::id));
+        let positions = self.append(admitted, looked).await;
+        drop(reserved);
+        let committed = ids.into_iter().zip(&positions).filter(|(_, it)| it.is_ok()).map(|(id, _)| id);
+        let committed = Vec::from_iter(committed);
+        let recorded = self.home.until_recorded(committed).await;
+        for (position, (reply, read)) in positions.into_iter().zip(replies) {
+            let position = position.and_then(|it| recorded.as_ref().map(|()| it).map_err(unavailable));
             reply.send((position, read)).ok();
         }
     }

@@ -111,6 +111,7 @@ impl Intake {
                 false => refusal,
             });
         };
+        self.require_record_of(posted).await?;
         let (description, home) = (self.description().await.ok(), self.home.clone());
         let count = move || {
             let source = description?.open_rows(Path::new("the update"), body).ok()?;

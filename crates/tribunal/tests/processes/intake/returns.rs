@@ -394,14 +394,22 @@ async fn an_erasure_ends_the_rows_of_which_no_ping_has_told_the_banks_embedder()
     }
     consortium.kill("gateway").await;
     let rows = consortium.lent("payroll", &[(erased, risky)]);
-    let position = consortium.intake("payroll").update("row", rows).await.unwrap().position;
+    // Both are stored now, and acknowledged once the gateway is back.
+    let (payroll, bank, customers) = (consortium.intake("payroll"), consortium.intake("bank"), [erased]);
+    let before = [payroll.position().await.unwrap(), bank.position().await.unwrap()];
+    let update = tokio::spawn(async move { payroll.update("row", rows).await });
     let shelf = bundle::entries::Shelf(consortium.store_of("bank"));
-    let is_collected = async || shelf.newest().await.unwrap().summary.floor("payroll").position() >= position;
+    let is_collected = async || shelf.newest().await.unwrap().summary.floor("payroll").position() > before[0];
     eventually("the row is collected", is_collected).await;
-    consortium.intake("bank").erase("erasure", &[erased]).await.unwrap();
+    let erasure = tokio::spawn(async move { bank.erase("erasure", &customers).await });
+    let is_stored = async || consortium.intake("bank").position().await.unwrap() > before[1];
+    eventually("the erasure is stored", is_stored).await;
 
     consortium.start("gateway");
     consortium.ready("gateway").await;
+    for submission in [update, erasure] {
+        submission.await.unwrap().unwrap();
+    }
     consortium.add_again(erased).await;
     let held = consortium.held_from("payroll").await;
     assert_ne!(held[&erased.key()], held[&risky.key()], "an erased row is back");

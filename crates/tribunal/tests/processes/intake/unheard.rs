@@ -1,5 +1,10 @@
 //! What a gateway does without the bank's embedders, and what it remembers for a member whose store goes back.
 
+use std::{
+    pin::pin,
+    sync::atomic::{AtomicUsize, Ordering::SeqCst},
+};
+
 use client::Status;
 use lab::campaign::disk::{self, Damage};
 
@@ -53,22 +58,43 @@ async fn only_the_gateway_remembers_a_change_that_was_never_collected_and_it_doe
     }
 }
 
+/// K6.
 #[tokio::test]
-#[should_panic(expected = "open bug K6")]
-async fn the_loss_of_an_update_that_was_taken_while_the_bank_was_away_is_reported() {
+async fn an_update_is_acknowledged_only_once_its_loss_would_be_reported() {
     let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
     consortium.train().await;
-    let [customer, donor] = consortium.customers().as_chunks().0[0];
+    let [customer, donor, erased] = consortium.customers().as_chunks().0[0];
     consortium.update_with("payroll", donor, donor).await;
+    consortium.update_with("bank", donor, donor).await;
     let updates = consortium.cluster.store("payroll").join("updates");
     disk::snapshot(&updates).unwrap();
-    let (intake, rows) = (consortium.intake("payroll"), consortium.lent("payroll", &[(customer, donor)]));
+    let (intake, bank) = (consortium.intake("payroll"), consortium.intake("bank"));
+    let rows = consortium.lent("payroll", &[(customer, donor)]);
     for role in ["coordinator", "gateway"] {
         consortium.kill(role).await;
     }
-    intake.update("lost", rows).await.unwrap();
 
-    consortium.kill("payroll-embedder").await;
+    static REFUSED: AtomicUsize = AtomicUsize::new(0);
+    let count = |_: &str| _ = REFUSED.fetch_add(1, SeqCst);
+    let (intake, bank) = (intake.telling(count), bank.telling(count));
+    {
+        let erased = [erased];
+        let (mut update, mut erasure) =
+            (pin!(intake.update("lost", rows)), pin!(bank.erase("kept", &erased)));
+        tokio::select! {
+            taken = &mut update => panic!("no gateway knows of the update: {taken:?}"),
+            taken = &mut erasure => panic!("no gateway knows of the erasure: {taken:?}"),
+            () = eventually("both are refused", async || REFUSED.load(SeqCst) == 2) => {}
+        }
+        consortium.start("gateway");
+        erasure.await.unwrap();
+        update.await.unwrap();
+    }
+    let last = intake.update("last", consortium.lent("payroll", &[(customer, erased)])).await.unwrap();
+
+    for role in ["gateway", "payroll-embedder"] {
+        consortium.kill(role).await;
+    }
     Damage::Old.befall(&updates).unwrap();
     consortium.lose_journals("payroll");
     for role in ["payroll-embedder", "coordinator", "gateway"] {
@@ -77,5 +103,5 @@ async fn the_loss_of_an_update_that_was_taken_while_the_bank_was_away_is_reporte
     consortium.ready("payroll-embedder").await;
     consortium.until_the_gateways_have_heard("payroll-embedder").await;
     assert!(consortium.has_no_trace_in_its_log("payroll", customer).await, "the row has survived");
-    assert!(intake.lost().await.unwrap().is_some(), "open bug K6: an acknowledged update is gone in silence");
+    assert_eq!(consortium.noticed_loss("payroll").await.last, last.position);
 }
