@@ -1,10 +1,10 @@
 //! What one group commit holds.
 
-use std::{num::NonZeroU64, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, num::NonZeroU64, ops::Range, sync::Arc};
 
 use anyhow::Result;
 use bytes::Bytes;
-use charter::{BatchId, CustomerKey, Digest, Erasure, Life, LogCursor};
+use charter::{BatchId, CustomerKey, Digest, Erasure, Life, LogCursor, StreamId};
 use data::Rows;
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,10 @@ pub(crate) struct Head {
     /// batches without what makes up for them.
     pub repairs_from: Option<u64>,
     pub parts: Vec<Part>,
+    /// The commits that were under way beside this one, as the highest position in each of their streams. Only a batch
+    /// that was [claimed](crate::log::claims) can tell. Fields are stored by their order, so only the last may be left out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub overlapped: Option<BTreeMap<StreamId, u64>>,
 }
 
 /// What is served all at once.
@@ -188,7 +192,17 @@ impl Head {
             unlisted: LogCursor::EMPTY,
             repairs_from: None,
             parts: Vec::new(),
+            overlapped: None,
         }
+    }
+
+    /// Whether its writer surely found no sign of the other batch, nor of its claim.
+    pub fn was_blind_to(&self, other: &Self) -> bool {
+        let misses = |overlapped: &BTreeMap<_, u64>| overlapped.get(&other.id.stream) < Some(&other.position);
+        self.id.stream != other.id.stream
+            && other.position > self.seen.omitted()
+            && !self.seen.contains(other.id)
+            && self.overlapped.as_ref().is_some_and(misses)
     }
 
     pub fn span(&self) -> Span {

@@ -57,7 +57,9 @@ pub(crate) fn dead_rows(index: &Index, needs: &Needs, waits: &Waits, customer: &
     let (replaced, candidates) =
         served.split_at(served.iter().position(|&row| Some(row) == last_original).unwrap_or(0));
     // The rule reads all of such a customer's rows to find the winner.
-    let has_repeat = originals.len() < rows.len() || history.has_a_contested_repair();
+    let has_repeat = originals.len() < rows.len()
+        || history.has_a_contested_repair()
+        || rows[replaced.len()..].iter().any(|row| history.is_unordered(row));
 
     // Elsewhere than at the bank, a run keeps a customer who is off the roster only because the log has their row.
     let is_settled = needs.tables.iter().all(|table| {

@@ -65,7 +65,7 @@ pub(crate) struct Start {
     pub unix_us: u64,
     /// The highest position that pings and tables have named.
     pub told: u64,
-    /// The highest that this process has given out, whether or not that was stored.
+    /// The highest that this process has given out or seen given out, whether or not that was stored.
     pub given: u64,
     pub random: u64,
     /// The claims to which it must give way.
@@ -257,6 +257,7 @@ impl<'a> Draft<'a> {
             seen,
             repairs_from,
             parts: Vec::new(),
+            overlapped: None,
         });
         self.parts.into_iter().for_each(|(content, cells)| batch.push(content, cells));
         batch

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
@@ -31,6 +31,8 @@ pub(crate) struct Reader {
     pub editing: Arc<tokio::sync::Mutex<()>>,
     pub stock: Mutex<Stock>,
     pub cache: Mutex<Cache>,
+    /// See [`Self::is_durable`]. Only an embedder's does.
+    pub finishes_puts: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -62,7 +64,7 @@ impl Gone {
 impl Reader {
     pub fn new(store: Arc<dyn Objects>, index: Index) -> Self {
         let (editing, stock, cache) = Default::default();
-        Self { store, index: RwLock::new(index).into(), editing, stock, cache }
+        Self { store, index: RwLock::new(index).into(), editing, stock, cache, finishes_puts: false }
     }
 
     /// A reader that holds the same batches and lists none of their rows. It can still find their objects.
@@ -128,6 +130,7 @@ impl Reader {
             let absent = named.without(&packed).without(&loose);
             let is_plain = stock.has_looked
                 && summarised.covers(&stock.summarised)
+                && shelf::thinnings(&listing.summaries) == shelf::thinnings(&stock.summaries)
                 && index.held().covers(&joined)
                 && index.absent().covers(&absent)
                 && !joined.overlaps(index.absent())
@@ -190,14 +193,34 @@ impl Reader {
             Vec::from_iter(names.iter().filter(|&name| !stock.loose.contains_key(name)))
         };
         for names in unread.chunks(CALLS) {
-            let reads = futures::future::try_join_all(names.iter().map(|name| self.object(name))).await?;
+            let reads = try_join_all(names.iter().map(|name| self.object(name))).await?;
             let found = names
                 .iter()
                 .zip(reads)
                 .filter_map(|(&name, read)| Some((name.clone(), self.found(name, read, gone)?)));
-            self.add_loose(found.collect(), last_look).await?;
+            let found = Vec::from_iter(found);
+            let are_durable = try_join_all(found.iter().map(|(_, object)| self.is_durable(object))).await?;
+            let durable =
+                found.into_iter().zip(are_durable).filter_map(|(it, is_durable)| is_durable.then_some(it));
+            self.add_loose(durable.collect(), last_look).await?;
         }
         Ok((!gone.calls_for_another_listing()).then(|| batches_of(&self.stock.lock().loose)))
+    }
+
+    /// While its claim stands, a batch may be on only one of the store's servers, so that the next listing lacks it. It is
+    /// therefore put again before it counts, unless somebody who had it before has named it.
+    async fn is_durable(&self, object: &Encoded) -> Result<bool> {
+        let is_news = |head: &&Head| !self.index.read().cursor().contains(head.id);
+        let Some(head) = object.pack.loose().filter(|_| self.finishes_puts).filter(is_news) else {
+            return Ok(true);
+        };
+        let is_claimed = head.overlapped.is_some() && self.store.get(&shelf::claim_of(head)).await?.is_some();
+        if is_claimed && shelf::write(&*self.store, object).await.is_err() {
+            let mut stock = self.stock.lock();
+            stock.unfinished = stock.unfinished.max(head.position);
+            return Ok(false);
+        }
+        Ok(true)
     }
 
     fn found<T>(&self, name: &str, read: Read<T>, gone: &mut Gone) -> Option<T> {
@@ -314,7 +337,7 @@ impl Reader {
             names.retain(|name| shelf::position_of(name).is_none_or(|highest| highest >= from));
             for names in names.chunks(CALLS) {
                 let reads = names.iter().map(|name| shelf::read_heads(&*self.store, name));
-                for (name, read) in names.iter().zip(futures::future::try_join_all(reads).await?) {
+                for (name, read) in names.iter().zip(try_join_all(reads).await?) {
                     let found = self.found(name, read, &mut gone);
                     found.iter().flat_map(|it| &it.heads).for_each(|head| visit(head));
                 }

@@ -14,6 +14,8 @@
 //!
 //! With several erasures, a row is good if one of the first two lines fits for each. An ended row still outranks a table
 //! that lacks it, since that table has the row which it replaced.
+//!
+//! A row is also withheld if a restore hid it and a lower one from each other, since only clocks have ordered those.
 
 use std::ops::RangeInclusive;
 
@@ -40,10 +42,12 @@ pub trait Logged {
     fn is_withdrawal(&self) -> bool;
 }
 
-/// What the rule must know of the batches. It asks only about a customer who has a repeated or an undated row.
+/// What the rule must know of the batches. It asks only about a customer who has several rows.
 pub trait Batches {
     /// Whether the writer of `batch` had seen `other`. No batch has seen itself.
     fn has_seen(&self, batch: BatchId, other: BatchId) -> bool;
+    /// Whether a restore hid each of these from the other's writer. Two commits that merely overlapped were not parted.
+    fn were_parted(&self, one: BatchId, other: BatchId) -> bool;
     /// Whether a note says that a journal has put this batch back.
     fn was_put_back(&self, batch: BatchId) -> bool;
     /// From the lowest to the highest position that is still missing of this loss, unless all of it has come back.
@@ -106,7 +110,7 @@ pub enum Hold {
 pub enum Verdict {
     Good,
     Ended,
-    /// It crossed an erasure, or is undated and has met a lost row, and nobody can tell which came first.
+    /// It crossed an erasure, or has met a row that was lost, and nobody can tell which came first.
     Withheld,
 }
 
@@ -191,7 +195,8 @@ impl<'a, R: Logged> History<'a, R> {
         let is_ended =
             |copy: &R| !copy.is_estimated() && self.erasures.iter().any(|(_, it)| copy.position() <= it.ends);
         if self.follows_the_erasures(row) {
-            if self.standing(row) == Standing::Unknown { Verdict::Withheld } else { Verdict::Good }
+            let is_in_doubt = self.standing(row) == Standing::Unknown || self.is_unordered(row);
+            if is_in_doubt { Verdict::Withheld } else { Verdict::Good }
         } else if self.copies(row).any(is_ended) {
             Verdict::Ended
         } else {
@@ -252,6 +257,20 @@ impl<'a, R: Logged> History<'a, R> {
     /// Whether an undated row has met one from the loss that it makes up for.
     pub fn has_a_contested_repair(&self) -> bool {
         self.rows.iter().any(|row| self.rivals(row).next().is_some())
+    }
+
+    /// Whether nothing but a clock puts this row after another that says something else.
+    pub fn is_unordered(&self, row: &R) -> bool {
+        let were_parted = |one: &R, other: &R| self.batches.were_parted(one.batch(), other.batch());
+        let is_rival = |other: &&R| {
+            were_parted(row, other)
+                && !other.is_repaired()
+                && !other.has_body_of(row)
+                && self.copies(row).all(|own| self.copies(other).all(|theirs| were_parted(own, theirs)))
+                && self.follows_the_erasures(other)
+        };
+        let mut lower = self.rows.iter().take_while(|it| it.position() <= row.position());
+        self.rows.len() > 1 && !row.is_repaired() && lower.any(is_rival)
     }
 
     /// The rows that have come back from the loss for which this one was handed in undated.
@@ -359,6 +378,9 @@ mod tests {
     impl Batches for Payroll {
         fn has_seen(&self, batch: BatchId, other: BatchId) -> bool {
             self.saw.contains(&(batch.number, other.number))
+        }
+        fn were_parted(&self, _: BatchId, _: BatchId) -> bool {
+            false
         }
         fn was_put_back(&self, batch: BatchId) -> bool {
             self.put_back.contains(&batch.number)

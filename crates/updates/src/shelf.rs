@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! updates/log/POSITION-STREAM-NUMBER     a loose batch
-//! updates/log/POSITION-summary-DIGEST    says which batches have gone into packs
+//! updates/log/POSITION-summary-DIGEST-N  says which batches have gone into packs, and how often those were thinned
 //! updates/packs/POSITION-DIGEST          many batches as one
 //! updates/claims-of-ids/POSITION-STREAM  the IDs in a batch that may be on its way
 //! updates/index                          saves reading the packs
@@ -18,10 +18,11 @@
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
-use charter::{Digest, LogCursor};
+use charter::{Digest, LogCursor, StreamId};
 
 use crate::{
     BatchSet, Objects,
+    batch::Head,
     pack::{Encoded, Heads, Label, Layout, decode, encode},
     surroundings::work,
 };
@@ -74,6 +75,16 @@ impl<T> Read<T> {
 /// No batch in the object of this name has a higher position.
 pub fn position_of(name: &str) -> Option<u64> {
     name.rsplit('/').next()?.split('-').next()?.parse().ok()
+}
+
+/// The name of the claim that stands for a batch of submissions until its put has succeeded.
+pub fn claim_of(head: &Head) -> String {
+    format!("{CLAIMED_IDS}/{:016}-{}", head.position, head.id.stream)
+}
+
+/// The stream and the position of the batch that a claim stands for.
+pub fn claimed_by(name: &str) -> Option<(StreamId, u64)> {
+    name.rsplit('-').next()?.parse().ok().zip(position_of(name))
 }
 
 /// Every batch that was stored before this call is in the result, or is named by one of its summaries.
@@ -152,7 +163,7 @@ async fn read_start(
 pub async fn write(store: &dyn Objects, object: &Encoded) -> Result<String> {
     let Some(head) = object.pack.loose() else {
         let name = write_pack(store, object).await?;
-        return write_summary(store, &object.pack.label.batches, &[]).await.map(|_| name);
+        return write_summary(store, &object.pack.label.batches, &[], false).await.map(|_| name);
     };
     let name = format!("{LOG}/{:016}-{}-{}", head.position, head.id.stream, head.id.number);
     store.put(&name, object.bytes.clone()).await.map(|()| name)
@@ -167,10 +178,21 @@ pub async fn write_pack(store: &dyn Objects, object: &Encoded) -> Result<String>
 }
 
 /// Its name sorts after these batches, and after the summaries that it is to replace.
-pub async fn write_summary(store: &dyn Objects, packed: &BatchSet, replaced: &[String]) -> Result<()> {
+pub async fn write_summary(
+    store: &dyn Objects,
+    packed: &BatchSet,
+    replaced: &[String],
+    has_thinned: bool,
+) -> Result<()> {
     let position = replaced.iter().filter_map(|name| position_of(name)).fold(packed.position(), u64::max) + 1;
     let bytes = encode(packed);
-    store.put(&format!("{LOG}/{position:016}-summary-{:.32}", Digest::of(&bytes)), bytes).await
+    let thinnings = thinnings(replaced) + u64::from(has_thinned);
+    store.put(&format!("{LOG}/{position:016}-summary-{:.32}-{thinnings}", Digest::of(&bytes)), bytes).await
+}
+
+/// A look that finds this changed lists the packs. Summaries from before 6.0.0 have no count.
+pub fn thinnings(summaries: &[String]) -> u64 {
+    summaries.iter().filter_map(|name| name.split('-').nth(3)?.parse().ok()).max().unwrap_or(0)
 }
 
 /// The batches that embedders have found to be lost, while the member had the key with this digest.

@@ -23,6 +23,8 @@ pub(crate) struct Stock {
     pub packed: BatchSet,
     /// Each is read in full before it counts again.
     pub damaged: BTreeSet<String>,
+    /// The highest position of a batch that was passed over, since it could not be made durable.
+    pub unfinished: u64,
     pub has_looked: bool,
 }
 

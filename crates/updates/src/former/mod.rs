@@ -110,7 +110,7 @@ pub async fn convert(
         packed.add(&pack.label.batches);
         shelf::write_pack(store, &*Encoded::of(pack).await).await?;
     }
-    shelf::write_summary(store, &packed, &[]).await?;
+    shelf::write_summary(store, &packed, &[], false).await?;
     store.put(&format!("{CONVERTED}/{}-{newest}", log.head), Bytes::new()).await
 }
 

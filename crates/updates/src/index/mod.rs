@@ -238,6 +238,25 @@ impl Index {
         })
     }
 
+    /// Those who have rows in two batches that [a restore parted](rule::Batches::were_parted). Some may come twice.
+    pub fn customers_with_parted_rows(&self) -> Vec<CustomerKey> {
+        let (mut alike, mut customers) = (Vec::<&Place>::new(), Vec::new());
+        for place in &self.places {
+            if alike.last().is_some_and(|other| other.key_prefix != place.key_prefix) {
+                alike.clear();
+            }
+            let is_parted = |other: &&Place| {
+                other.stream != place.stream
+                    && rule::Batches::were_parted(self, self.batch_of(place), self.batch_of(other))
+            };
+            if alike.iter().any(is_parted) {
+                customers.extend(self.row(place).map(|(.., row)| row.customer));
+            }
+            alike.push(place);
+        }
+        customers
+    }
+
     /// Those for whom the submission at this position has rows.
     pub fn customers_at(&self, position: u64) -> Vec<CustomerKey> {
         let mut customers = Vec::new();
@@ -414,6 +433,11 @@ impl rule::Batches for Index {
             true => other.number < batch.number,
             false => self.heads.get(&batch).is_some_and(|held| self.expand(&held.head.seen).contains(other)),
         }
+    }
+
+    fn were_parted(&self, one: BatchId, other: BatchId) -> bool {
+        let heads = self.heads.get(&one).zip(self.heads.get(&other));
+        heads.is_some_and(|(a, b)| a.head.was_blind_to(&b.head) && b.head.was_blind_to(&a.head))
     }
 
     fn was_put_back(&self, batch: BatchId) -> bool {

@@ -4,20 +4,24 @@
 //! A claim goes only once its batch is stored, or if that will never be put. So of two attempts under one ID, at least
 //! one finds the other's claim or batch, and gives way. It is refused if its body differs. Otherwise it takes the other's
 //! position, and it then makes no difference which of the two puts lands, or when.
+//!
+//! The same goes for any two commits. So each batch names those that it has [overlapped](Head::overlapped), and two that
+//! know nothing of each other were parted by a restore.
 
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use charter::Digest;
+use charter::{Digest, StreamId};
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 
 use super::{UpdateLog, Writer};
 use crate::{
+    Index,
     batch::{Content, Head},
     pack::{decode, encode},
     reader::Depth,
-    shelf::{CALLS, CLAIMED_IDS},
+    shelf::{self, CALLS, CLAIMED_IDS},
 };
 
 /// If two attempts find each other, the higher gives way at once. The lower makes its claim this often before it takes
@@ -40,7 +44,7 @@ pub(crate) type Rivals = BTreeMap<Digest, Vec<Claim>>;
 
 pub(super) enum Claimed {
     /// The batch may be put. The claim of this name must stay until that has succeeded.
-    Won(String),
+    Won { name: String, overlapped: BTreeMap<StreamId, u64> },
     /// The batch must be made again.
     GaveWay(Rivals),
 }
@@ -62,7 +66,7 @@ fn claims_of(head: &Head) -> Claims {
 
 impl UpdateLog {
     pub(super) async fn claim(&self, writer: &mut Writer, head: &Head) -> Result<Claimed> {
-        let name = format!("{CLAIMED_IDS}/{:016}-{}", head.position, head.id.stream);
+        let name = shelf::claim_of(head);
         let (own, mut rivals) = (claims_of(head), Rivals::new());
         for round in 1..=ROUNDS {
             self.reader.store.put(&name, encode(&own)).await?;
@@ -86,7 +90,7 @@ impl UpdateLog {
                 round == ROUNDS && own.body == other.body && all.contains(own)
             };
             if conflicts.iter().all(follows_the_first) {
-                return Ok(Claimed::Won(name));
+                return Ok(Claimed::Won { name, overlapped: overlapped(head, writer, &index) });
             }
         }
         self.reader.store.discard(&name).await?;
@@ -125,6 +129,19 @@ impl UpdateLog {
     pub(super) async fn release(&self, names: &[String]) {
         join_all(names.iter().map(|name| self.reader.store.discard(name))).await;
     }
+}
+
+/// The commits whose claims were listed, or whose batches have come since this one was made.
+fn overlapped(head: &Head, writer: &Writer, index: &Index) -> BTreeMap<StreamId, u64> {
+    let unseen = index.held().spans().filter(|it| !head.seen.contains(it.last()));
+    let stored = unseen.map(|it| (it.stream, it.through.position));
+    let claimed = writer.claims.keys().filter_map(|name| shelf::claimed_by(name));
+    let mut highest = BTreeMap::new();
+    for (stream, position) in stored.chain(claimed).filter(|&(_, position)| position > head.seen.omitted()) {
+        let known = highest.entry(stream).or_insert(position);
+        *known = position.max(*known);
+    }
+    highest
 }
 
 /// A claim expires with the IDs of its time.

@@ -64,7 +64,7 @@ impl UpdateLog {
         if !joined.is_empty() || summaries.len() > 1 {
             // A summary that could not be read may have named any of the packs.
             packed.add(&self.reader.stock.lock().packed);
-            shelf::write_summary(&*self.reader.store, &packed, &summaries).await?;
+            shelf::write_summary(&*self.reader.store, &packed, &summaries, false).await?;
             self.delete(&summaries).await?;
             self.delete(&joined).await?;
         }

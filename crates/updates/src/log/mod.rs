@@ -136,7 +136,10 @@ impl UpdateLog {
             writer: AsyncMutex::default(),
             looking: AsyncMutex::default(),
             copying: AsyncMutex::default(),
-            reader: Reader::new(store, Index::new(register, settings.is_bank)),
+            reader: Reader {
+                finishes_puts: true,
+                ..Reader::new(store, Index::new(register, settings.is_bank))
+            },
             at_hand: journal.batches().clone().into(),
             found_at_start: OnceLock::new(),
             looks_begun: AtomicU64::default(),
@@ -318,11 +321,12 @@ impl UpdateLog {
                 ((!draft.is_empty()).then(|| draft.finish(repairs_from)), appended, repeated)
             })
             .await;
-            let Some(batch) = batch else { return Ok(Numbered { claimed: None, appended, repeated }) };
+            let Some(mut batch) = batch else { return Ok(Numbered { claimed: None, appended, repeated }) };
             writer.given = batch.head.position;
             match self.claim(writer, &batch.head).await? {
-                Claimed::Won(claim) => {
-                    return Ok(Numbered { claimed: Some((batch, claim)), appended, repeated });
+                Claimed::Won { name, overlapped } => {
+                    Arc::make_mut(&mut batch.head).overlapped = Some(overlapped);
+                    return Ok(Numbered { claimed: Some((batch, name)), appended, repeated });
                 }
                 Claimed::GaveWay(found) => rivals.extend(found),
             }
@@ -393,11 +397,12 @@ impl UpdateLog {
 
     fn start(&self, writer: &Writer, unix_us: u64, is_repair: bool) -> Start {
         let end = if is_repair { writer.repairs.clone() } else { writer.stream.clone() };
+        let unfinished = self.reader.stock.lock().unfinished;
         Start {
             end,
             unix_us,
             told: self.told.load(SeqCst),
-            given: writer.given,
+            given: writer.given.max(unfinished),
             random: self.clock.random() % NOTES,
             rivals: Rivals::new(),
         }

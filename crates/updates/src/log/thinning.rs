@@ -19,6 +19,7 @@ use crate::{
     BatchSet, Index,
     batch::{Content, Head, Keep, RowHead},
     pack::{Pack, decode, encode},
+    reader::Depth,
     shelf::{self, DEAD, KEEPS_CHANGING, Read},
     surroundings::work,
 };
@@ -188,7 +189,20 @@ impl UpdateLog {
         ensure!(self.index().is_whole(), "the member's store has just lost updates");
         let forgotten = self.index().forgotten();
         let pack = work(pack.bytes(), move || thinned(pack, &fates, forgotten)).await?;
-        Ok(Some(self.replace(names, pack).await?).filter(|_| is_unfinished))
+        let name = self.replace(names, pack).await?;
+        self.announce_thinning().await?;
+        Ok(is_unfinished.then_some(name))
+    }
+
+    /// A peer would otherwise go on serving the rows from its cache.
+    async fn announce_thinning(&self) -> Result<()> {
+        self.follow(Depth::Quick).await?;
+        let (summaries, packed) = {
+            let stock = self.reader.stock.lock();
+            (stock.summaries.clone(), BatchSet::from_iter([&stock.summarised, &stock.packed]))
+        };
+        shelf::write_summary(&*self.reader.store, &packed, &summaries, true).await?;
+        self.delete(&summaries).await
     }
 }
 

@@ -198,6 +198,10 @@ impl Batches for Told<'_> {
         }
     }
 
+    fn were_parted(&self, one: BatchId, other: BatchId) -> bool {
+        self.index.were_parted(one, other)
+    }
+
     fn was_put_back(&self, batch: BatchId) -> bool {
         match self.flaw {
             Some(Flaw::LowestCopy) => true,

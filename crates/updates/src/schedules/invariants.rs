@@ -223,7 +223,7 @@ impl Check<'_> {
         Ok(())
     }
 
-    /// Only a row is withheld that could not have known of an erasure, or that a run missed.
+    /// Only a row is withheld that could not have known of an erasure or of another row, or that a run missed.
     fn withheld_for_a_reason(&self) -> Outcome {
         let (hub, key) = (&self.world.hub, &KEYS[self.customer]);
         let may_have_missed = |row: &Sent, erasure: &Sent| {
@@ -233,7 +233,18 @@ impl Check<'_> {
             self.rows.iter().any(|row| may_have_missed(row, erasure))
                 || erasure.told[self.party].is_some() && !self.world.has_erasure(&hub.register, erasure)
         };
+        let batches = &self.world.oracle.batches[self.party];
+        let missed = |one: &BatchId, other: &BatchId| !batches[one].seen.contains(other);
+        let were_parted = |one: &Sent, other: &Sent| {
+            (one.was_blind || one.lost_a_claim)
+                && !std::ptr::eq(one, other)
+                && one
+                    .copies
+                    .iter()
+                    .any(|a| other.copies.iter().any(|b| a != b && missed(a, b) && missed(b, a)))
+        };
         let has_reason = self.erasures.iter().any(is_in_doubt)
+            || self.rows.iter().any(|one| self.rows.iter().any(|other| were_parted(one, other)))
             || !hub.version.tables[self.party].kept.contains(&self.customer)
             || hub.version.register.life(key) != hub.register.life(key);
         need(self.given != Answer::Withheld || has_reason, "nothing lost", "withheld for no reason")

@@ -89,6 +89,8 @@ pub struct Sent {
     pub positions: BTreeSet<u64>,
     /// It was numbered while a restore hid some batch.
     pub was_blind: bool,
+    /// A restore removed a claim that it had.
+    pub lost_a_claim: bool,
     /// It was numbered again after it had been acknowledged.
     pub was_taken_for_new: bool,
     pub original_was_heard_of: bool,
@@ -102,7 +104,7 @@ pub struct Sent {
 }
 
 pub struct Claimed {
-    names: BTreeSet<String>,
+    pub names: BTreeSet<String>,
     /// The batches that had been stored when the first of them was made.
     stored_before: BTreeSet<BatchId>,
 }

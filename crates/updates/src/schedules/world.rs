@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use charter::{BatchId, CustomerKey};
+use charter::{BatchId, CustomerKey, Digest};
 use futures::FutureExt;
 
 use super::{
@@ -18,7 +18,8 @@ use super::{
 };
 use crate::{
     BatchSet, EPOCH_UNIX_US, LoggedRow, UpdateLog,
-    pack::Heads,
+    log::claims::{Claim, Claims},
+    pack::{Heads, encode},
     pretend::{PretendClock, PretendStore},
     rule::Contains,
     shelf::CLAIMED_IDS,
@@ -46,7 +47,7 @@ pub enum Answer {
 
 pub struct World {
     pub flaw: Option<Flaw>,
-    /// There are no claims, so a retry often gets a second position. And erasures let a member's row pass by its position.
+    /// The claims have no IDs, so a retry often gets a second position. And erasures let a member's row pass by its position.
     pub is_former: bool,
     pub now: u64,
     pub stores: [Arc<PretendStore>; 2],
@@ -99,7 +100,16 @@ impl World {
     pub fn tick(&mut self) {
         self.now += 1;
         if self.is_former || self.has(Flaw::NoClaims) {
-            self.stores.iter().for_each(|it| it.0.lock().retain(|name, _| !name.starts_with(CLAIMED_IDS)));
+            // Their names stay, or every two commits that overlapped would pass for parted ones.
+            static BLANK: LazyLock<Bytes> = LazyLock::new(|| {
+                let claim = Claim { position: u64::MAX, body: Digest::default(), binds: false };
+                encode(&Claims::from([(Digest::default(), claim)]))
+            });
+            for store in &self.stores {
+                for (_, bytes) in store.0.lock().iter_mut().filter(|it| it.0.starts_with(CLAIMED_IDS)) {
+                    bytes.clone_from(&BLANK);
+                }
+            }
         }
         if !self.has(Flaw::NoClock) && !self.has(Flaw::ReuseNames) {
             for embedder in &self.embedders {

@@ -209,7 +209,6 @@ async fn a_pack_that_hangs_and_then_fails_holds_up_no_submission_and_no_later_co
 }
 
 #[tokio::test]
-#[should_panic(expected = "open bug K24")]
 async fn a_batch_whose_put_never_ended_is_not_served_and_then_gone() {
     let member = Member::default();
     let half_written = member.cut_short(&member.embedder().await, rows("ann,1")).await;
@@ -226,5 +225,5 @@ async fn a_batch_whose_put_never_ended_is_not_served_and_then_gone() {
     member.restore(&other_servers);
     member.copy_in(&member.store.late.lock());
     let after = served(&member.embedder().await, "ann").await;
-    assert!(before.is_none() || after == before, "open bug K24: a row that was served has vanished");
+    assert!(before.is_none() || after == before, "a row that was served has vanished");
 }

@@ -172,7 +172,11 @@ async fn a_retry_of_what_a_journal_has_put_back_and_the_store_has_lost_again_und
     let unaware = member.embedder().await;
     send(&unaware, rows("ann,1 bob,1")).await;
     member.on(&disk).await;
-    assert_eq!(served(&unaware, "ann").await, Some(newer));
+    assert_eq!(served(&unaware, "ann").await, None, "only a clock puts the newer row after the first");
+    let index = unaware.index();
+    let rows = index.history(&key("ann"));
+    let history = History::new(&key("ann"), &rows, &*index, index.register(), MEMBER);
+    assert_eq!(history.winner(&Contains::NOTHING).map(|it| it.position), Some(newer));
 }
 
 /// U11.

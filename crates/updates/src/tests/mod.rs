@@ -8,6 +8,7 @@ mod ids;
 mod joining;
 mod journals;
 mod late_journals;
+mod parted;
 mod restores;
 mod tally;
 mod thinning;

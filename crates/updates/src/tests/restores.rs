@@ -322,7 +322,6 @@ async fn a_repaired_file_without_its_position_follows_no_erasure_that_may_have_c
 }
 
 #[tokio::test]
-#[should_panic(expected = "open bug K15")]
 async fn no_clock_orders_two_changes_that_a_restore_hid_from_each_other() {
     let (member, disk) = (Member::default(), Arc::default());
     *member.clock.unix_us.lock() = EPOCH_UNIX_US + 9000;
@@ -331,5 +330,5 @@ async fn no_clock_orders_two_changes_that_a_restore_hid_from_each_other() {
     *member.clock.unix_us.lock() = EPOCH_UNIX_US + 1000;
     send(&member.embedder().await, rows("ann,2")).await;
     let served = served(&member.on(&disk).await, "ann").await;
-    assert_ne!(served, Some(replaced), "open bug K15: the row that was replaced is served");
+    assert_ne!(served, Some(replaced), "the row that was replaced is served");
 }

@@ -99,14 +99,9 @@ async fn a_standby_forgets_a_row_that_its_peer_has_dropped_when_it_next_checks_t
 
 /// A reply to the coordinator follows only a look.
 #[tokio::test]
-#[should_panic(expected = "open bug U88")]
 async fn a_standby_serves_no_row_from_its_cache_that_its_peer_has_dropped() {
     for is_packed in [false, true] {
         let standby = a_standby_with_a_dropped_row(is_packed).await;
-        assert_eq!(
-            served(&standby, "stranger").await,
-            None,
-            "open bug U88: no reasons can be given for that row"
-        );
+        assert_eq!(served(&standby, "stranger").await, None, "no reasons can be given for that row");
     }
 }

@@ -174,7 +174,7 @@ impl Intake {
     }
 
     /// The customers whom the bank has added to the served version, and for whom this member has nothing that counts.
-    /// Also those whom the version has sealed since their return, and for whom it is missing.
+    /// Also those whom the version has sealed, and for whom it is missing.
     /// At the bank, those whom it has tried to add with a row that is withheld.
     pub async fn new_customers(&self) -> Result<Value, Refusal> {
         self.home.log.look().await.map_err(unavailable)?;
@@ -230,7 +230,7 @@ impl Intake {
         Ok(json!({ "customer_ids": lacking }))
     }
 
-    /// Each sealed customer's ID comes from the table, or else from a row that crossed their erasure.
+    /// Each sealed customer's ID comes from the table, or else from a row that is withheld.
     async fn withheld_on_the_roster(&self, table: Arc<VersionTable>) -> Result<Vec<CustomerId>> {
         let home = self.home.clone();
         let (mut ids, logged) = blocking(move || {
@@ -295,7 +295,6 @@ impl Home {
         table: &VersionTable,
         customer: &CustomerKey,
     ) -> Option<LoggedRow> {
-        index.register().of(customer).first()?;
         let rows = index.history(customer);
         let history = self.history(index, customer, &rows);
         history.winner(&table.contains).filter(|it| verdicts.contains(&history.judge(it))).copied()
@@ -303,8 +302,9 @@ impl Home {
 
     fn withheld_winners(&self, table: &VersionTable) -> Vec<LoggedRow> {
         let erasures = Vec::from_iter(self.log.index().register().iter().cloned());
-        let erased: HashSet<_> = erasures.iter().flat_map(|it| &it.customers).collect();
-        self.with_index(erased, |index, customer| {
+        let parted = self.log.index().customers_with_parted_rows();
+        let doubtful: HashSet<_> = erasures.iter().flat_map(|it| &it.customers).chain(&parted).collect();
+        self.with_index(doubtful, |index, customer| {
             self.winner_if(&[Verdict::Withheld], index, table, customer)
         })
         .collect()

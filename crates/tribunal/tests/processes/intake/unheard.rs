@@ -105,3 +105,39 @@ async fn an_update_is_acknowledged_only_once_its_loss_would_be_reported() {
     assert!(consortium.has_no_trace_in_its_log("payroll", customer).await, "the row has survived");
     assert_eq!(consortium.noticed_loss("payroll").await.last, last.position);
 }
+
+/// K15.
+#[tokio::test]
+async fn two_rows_that_a_restore_hid_from_each_other_are_withheld_and_listed() {
+    let mut consortium = Consortium::up_with(world(), |_| ()).await;
+    consortium.train().await;
+    let [customer, first, second] = consortium.customers().as_chunks().0[0];
+    consortium.update_with("payroll", first, first).await;
+    for part in ["coordinator", "payroll-embedder-1"] {
+        consortium.kill(part).await;
+    }
+    let (intake, updates) =
+        (consortium.intake("payroll"), consortium.cluster.store("payroll").join("updates"));
+    disk::snapshot(&updates).unwrap();
+    intake.update("first", consortium.lent("payroll", &[(customer, first)])).await.unwrap();
+
+    for part in ["gateway", "payroll-embedder-0"] {
+        consortium.kill(part).await;
+    }
+    Damage::Old.befall(&updates).unwrap();
+    for gateway in consortium.nodes("gateway") {
+        fs::remove_file(gateway.data_dir.join("heard.json")).ok();
+    }
+    ["gateway", "payroll-embedder-1"].into_iter().for_each(|part| consortium.start(part));
+    intake.update("second", consortium.lent("payroll", &[(customer, second)])).await.unwrap();
+
+    ["coordinator", "payroll-embedder-0"].into_iter().for_each(|part| consortium.start(part));
+    eventually("they are listed", async || intake.new_customers().await.is_ok_and(|it| it == [customer]))
+        .await;
+    eventually("payroll is missing for them alone", async || {
+        consortium.lacks(first, &[], true).await && consortium.lacks(customer, &["payroll"], true).await
+    })
+    .await;
+    consortium.update_with("payroll", customer, second).await;
+    eventually("payroll is back", async || consortium.lacks(customer, &[], true).await).await;
+}
