@@ -124,10 +124,7 @@ impl Reader {
 
     /// Leaves out the rows that have been thinned. It returns `None` if a thorough look must first find their objects.
     pub async fn rows(&self, asked: &[LoggedRow]) -> Result<Option<Vec<Fetched>>> {
-        let mut by_batch = BTreeMap::<BatchId, Vec<(u32, usize)>>::new();
-        for (at, row) in asked.iter().enumerate().filter(|(_, row)| !row.is_thinned) {
-            by_batch.entry(row.batch).or_default().push((row.row, at));
-        }
+        let mut by_batch = by_batch(asked);
         let mut fetched = Vec::new();
         while !by_batch.is_empty() {
             let firsts = self.in_different_objects(by_batch.keys().copied());
@@ -166,8 +163,17 @@ impl Reader {
     }
 }
 
+/// What [`pick`] is to take from each batch.
+pub(crate) fn by_batch(asked: &[LoggedRow]) -> BTreeMap<BatchId, Vec<(u32, usize)>> {
+    let mut by_batch = BTreeMap::<BatchId, Vec<(u32, usize)>>::new();
+    for (at, row) in asked.iter().enumerate().filter(|(_, row)| !row.is_thinned) {
+        by_batch.entry(row.batch).or_default().push((row.row, at));
+    }
+    by_batch
+}
+
 /// `wanted` has offsets in the batch, each with its place in the request.
-fn pick(batch: &Batch, mut wanted: Vec<(u32, usize)>) -> Result<Vec<Fetched>> {
+pub(crate) fn pick(batch: &Batch, mut wanted: Vec<(u32, usize)>) -> Result<Vec<Fetched>> {
     wanted.sort_unstable();
     let (mut wanted, mut fetched) = (&wanted[..], Vec::new());
     for block in batch.blocks() {

@@ -75,6 +75,16 @@ impl UpdateLog {
         Ok(())
     }
 
+    /// Has every version's next reply give these customers' values again. It changes none of them.
+    pub async fn serve_afresh(&self, customers: BTreeSet<CustomerKey>) -> Result<()> {
+        let mut writer = self.writer.lock().await;
+        self.follow(Depth::Quick).await?;
+        self.mend(&mut writer).await?;
+        let note = found(&BatchSet::default(), false, customers);
+        ensure!(self.note(&mut writer, &note).await?, "the member's store seems not to be mounted");
+        Ok(())
+    }
+
     /// Writes these with the notes that are owed. It returns `false` instead if the store seems not to be mounted.
     async fn note(&self, writer: &mut Writer, notes: &[Content]) -> Result<bool> {
         let is_mounted = (self.guard.lock())();
@@ -152,7 +162,7 @@ impl UpdateLog {
         Ok(())
     }
 
-    async fn read_journal(&self, wanted: &BatchSet) -> Option<Vec<Arc<Encoded>>> {
+    pub(super) async fn read_journal(&self, wanted: &BatchSet) -> Option<Vec<Arc<Encoded>>> {
         let mut journal = self.journal.lock().await;
         let objects = journal.read_some(wanted).await;
         self.at_hand.lock().clone_from(journal.batches());

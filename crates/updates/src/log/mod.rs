@@ -8,6 +8,7 @@ pub(crate) mod claims;
 mod copying;
 mod joining;
 mod mending;
+mod storeless;
 mod thinning;
 mod tidying;
 

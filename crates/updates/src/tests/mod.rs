@@ -9,6 +9,7 @@ mod joining;
 mod journals;
 mod late_journals;
 mod restores;
+mod storeless;
 mod tally;
 mod thinning;
 mod waiting;
