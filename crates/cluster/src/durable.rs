@@ -9,12 +9,15 @@ use std::{
 /// Also syncs the folders above it, since the node's `data_dir` may be as new as it is.
 pub fn make_folder(folder: &Path) -> io::Result<()> {
     fs::create_dir_all(folder)?;
-    let sync = |parent| match sync_names(parent) {
-        // One that we may not open was there before.
+    absolute(folder)?.ancestors().skip(1).take(3).try_for_each(sync_names_if_readable)
+}
+
+/// A folder that we may not open is another user's, such as one for handing in files, and cannot be synced.
+pub(crate) fn sync_names_if_readable(folder: &Path) -> io::Result<()> {
+    match sync_names(folder) {
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
         synced => synced,
-    };
-    absolute(folder)?.ancestors().skip(1).take(3).try_for_each(sync)
+    }
 }
 
 /// Makes the creation, renaming or deletion of this file last.

@@ -1,4 +1,4 @@
-//! Keys, certificates and configuration on disk. Each is written whole or not at all.
+//! Keys, certificates and configuration on disk. Each is written whole or not at all, and outlasts a power cut.
 
 use std::{
     fs::{self, File, Permissions},
@@ -47,11 +47,15 @@ fn write(
 ) -> anyhow::Result<()> {
     let attempt = || {
         let folder = absolute(path)?.with_file_name("");
-        fs::create_dir_all(&folder)?;
+        if !folder.is_dir() {
+            crate::durable::make_folder(&folder)?;
+        }
         let mut draft = NamedTempFile::new_in(&folder)?;
         draft.as_file().set_permissions(Permissions::from_mode(readers as u32))?;
         draft.write_all(text.as_bytes())?;
-        place(draft)
+        draft.as_file().sync_all()?;
+        place(draft)?;
+        crate::durable::sync_names_if_readable(&folder)
     };
     attempt().map_err(|error| match error.kind() {
         io::ErrorKind::AlreadyExists if path.exists() => {

@@ -139,6 +139,7 @@ impl LocalCluster {
         if signatures("next").is_some_and(|next| Some(next) == signatures("charter")) {
             if self.dir.join("next.toml").exists() {
                 fs::rename(self.dir.join("next.toml"), self.dir.join("charter.toml"))?;
+                files::sync(&self.dir.join("charter.toml"))?;
             }
             fs::remove_file(self.dir.join("next.signatures"))?;
         }
@@ -241,6 +242,7 @@ pub(crate) fn file_away(dir: &Path, charter: &Charter) -> anyhow::Result<()> {
     let filed = filed_at(dir, charter.digest());
     write(&filed, &charter.to_toml())?;
     fs::copy(dir.join("charter.signatures"), filed.with_extension("signatures"))?;
+    files::sync(&filed.with_extension("signatures"))?;
     Ok(())
 }
 

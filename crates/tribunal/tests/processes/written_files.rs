@@ -37,6 +37,13 @@ async fn the_heads_are_private_and_on_the_disk_before_they_take_their_name() {
         "{synced:?}"
     );
 
+    // Keys, certificates and a charter's signatures are written by the same function.
+    let (charter, next) = (consortium.cluster.dir.join("charter.toml"), folder.join("next.toml"));
+    let amend = ["charter", "amend", text(&charter), "--set", "keep_versions = 9", "--out", text(&next)];
+    let printed = success(Command::new("env").args([&preload, PROGRAM]).args(amend).output().await.unwrap());
+    let mut after_the_draft = printed.lines().skip_while(|name| !is_draft(name));
+    assert!(after_the_draft.any(|name| name == text(&folder)), "the charter is not synced: {printed}");
+
     let pipe = folder.join("pipe");
     mkfifoat(CWD, &pipe, Mode::RWXU).unwrap();
     assert_fails_naming(consortium.command(&["heads", "--out", text(&pipe)]).await, &["a pipe or a device"]);
