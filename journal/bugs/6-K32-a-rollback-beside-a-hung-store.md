@@ -1,6 +1,4 @@
-# K32. After a rollback, a member whose store hangs is missing
-
-**Open.**
+# K32. After a rollback, a member whose store hangs was missing
 
 **Found by** the project's own runs of slow faults, in which 52% of one run's answers were degraded.
 
@@ -8,13 +6,16 @@
 
 **Cause.** Its embedder must embed those rows under the earlier towers, and needs its store for three things: the version's towers and roster, the rows, and the marks that say whether the log has dropped rows which that version needs.
 
-**What we considered**, by reading. Nothing was built.
+**Fix.** An embedder keeps the version before the served one loaded, and reads the marks for it every 5 s (`embedder/fallback.rs`). Once its store has been away for 5 s, it catches that version up from its journal. The last reading of the marks counts only if it is from just before the store went away, and the index has let go of no row since.
 
 | option | why not |
 |---|---|
 | Keep the kept versions on the embedders' disks | It supplies only the first of the three. |
-| Answer from memory, which has the last three versions and 32 MB of rows | Another embedder may have dropped rows meanwhile. Without the marks, a row that an update replaced could be served. |
 | Have the bank reuse the embeddings that it had under the earlier version | They lack every update since that version was replaced. |
-| Make the member missing only for the updated customers, as in a backlog | The most promising. The embedder needs the version's roster to list them, and gateways would have to accept a list in place of updates that were reported as served. |
+| Make the member missing only for the updated customers, as in a backlog | We had thought it the most promising. But a receipt proves which members were behind, and `review verify` rejects an answer that counts one of them. A backlog is not signed. |
 
-**Test.** `a_member_whose_store_hangs_is_present_after_a_rollback` is expected to fail.
+**Test.** `a_member_whose_store_hangs_is_present_after_a_rollback`, which also compares an updated customer's risk with the one that the store gives.
+
+**Cost.** Two listings every 5 s, and one more roster on the disk of an embedder that has restarted.
+
+**Still open.** Only the store has a version further back, rows that the journal has let go, and all that an embedder needs to start. The member is then missing until the store returns. It is also missing for customers whom the bank has added since the earlier version, since each must be noted in the store before the bank hears of them. `it_is_then_present_for_added_customers_too` is expected to fail.

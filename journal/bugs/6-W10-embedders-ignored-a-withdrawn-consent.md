@@ -10,8 +10,10 @@
 
 **Test.** `no_raw_row_is_taken_or_embedded_while_the_consent_is_withdrawn`, and `a_withdrawal_outlasts_a_standby_a_restore_and_damage_and_ends_with_a_new_consent`.
 
-**Cost.** One small read every 3 s. One trainer that lacks the consent stops its member's raw updates. Rows that were withheld stay so until they are sent again or a run seals them. If the store is put back to before the withdrawal and an embedder restarts too, it embeds until a trainer has written the note again, which a running one does within 10 s.
+**Cost.** One small read every 3 s. One trainer that lacks the consent stops its member's raw updates. If the store is put back to before the withdrawal and an embedder restarts too, it embeds until a trainer has written the note again, which a running one does within 10 s.
 
 **A regression.** A tester (a model) of the fixes followed the upgrade from 4.0.0, whose trainers state no consent until its last step. That passed for a withdrawal, and 200 updated customers were degraded or refused until a refresh. A trainer now says nothing if it has no `consent` at all and its member has signed only versions from before 5.0.0. The tests of former releases check that no note is written.
 
 The same tester put the store back to before a withdrawal and gave the consent again. Running embedders then keep the withdrawal, since they cannot tell that from a restore alone. Their refusal now says to restart them too.
+
+See also [W30](6-W30-a-standby-undid-a-withdrawal.md) and [W31](6-W31-withheld-rows-were-never-sent.md).

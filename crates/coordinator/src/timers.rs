@@ -45,6 +45,8 @@ pub const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
 pub const LOOK_AT_STORE_EVERY: Duration = Duration::from_secs(2);
 pub const LOOK_AT_DISK_EVERY: Duration = Duration::from_secs(1);
 pub const DISK_HUNG_AFTER: Duration = Duration::from_secs(3);
+/// How long a leader that lacks its table waits to be unseated, before it halts the run. A fit standby needs about 4 s.
+pub const LEAD_OFFERED_FOR: Duration = Duration::from_secs(30);
 /// After this long, a coordinator whose table has failed counts as fit to try again.
 pub const TABLE_FAILURE_COUNTS: Duration = Duration::from_mins(5);
 

@@ -63,6 +63,11 @@ pub(crate) fn on_disk(file: &Path, findings: &mut Vec<Finding>) -> Option<(NodeC
 /// embedder cannot ask the ledger what is served, so its store is held only to the versions that it has signed.
 async fn served_version(role: &RoleConfig, identity: &Identity) -> Option<Finding> {
     let charter = identity.charter();
+    if let RoleConfig::Worker(worker) = role
+        && let Some(failure) = stores::is_the_trainers(worker, identity).await
+    {
+        return Some(failure);
+    }
     let Some(ledger) = role.ledger() else {
         return stores::past_tables(charter.name(identity.peer().member), role.store()?).await;
     };

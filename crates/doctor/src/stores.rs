@@ -8,7 +8,9 @@ use std::{
 use anyhow::{Context, ensure};
 use charter::{Charter, Digest, MemberId, Publication, RunId};
 use cluster::{
+    config::WorkerConfig,
     folders,
+    identity::Identity,
     store::{SequenceFolders, Store, StoreConfig},
 };
 use decisions::Day;
@@ -197,6 +199,18 @@ pub async fn past_tables(member: &str, config: &StoreConfig) -> Option<Finding> 
     let store = unmade_folder(config).is_none().then(|| Store::open(config))?.ok()?;
     let error = timeout(READING, member::check_patches(&store, member)).await.ok()?.err()?;
     Some(Check::Store.of(member).warning(format!("{error:#}"), "restore that object from a backup"))
+}
+
+/// A bare mount point passes every other check, so a worker's store is held to its trainers'.
+pub async fn is_the_trainers(worker: &WorkerConfig, identity: &Identity) -> Option<Finding> {
+    let store =
+        unmade_folder(&worker.store).is_none().then(|| Store::open(&worker.store)).transpose().ok()?;
+    let ask = |address| timeout(PATIENCE, member::is_belied_by_trainer(store.as_ref(), address, identity));
+    let replies = join_all(worker.trainers.iter().map(String::as_str).map(ask)).await;
+    replies.iter().any(|it| matches!(it, Ok(Ok(true)))).then(|| {
+        let fault = format!("{} has no version, though the trainers' store has", worker.store.url);
+        Check::Store.of(identity.name()).failed(fault, "see that it is mounted, and is the trainers' store")
+    })
 }
 
 async fn all_there(store: &Store, folder: &str, objects: Vec<Digest>, began: Instant) -> anyhow::Result<()> {

@@ -3,6 +3,11 @@
 //! The consent is in the trainers' configuration alone, and a version that was made with it may be served long after it
 //! is withdrawn. There is no note until some trainer has lacked the consent. Each node holds on to the newest that it has
 //! seen, so a store that is put back or unmounted does not bring a consent back.
+//!
+//! The note names the trainers that have withdrawn, and only one of those can begin to end the withdrawal. It cannot know
+//! whether the others still exist, so it asks them, and the withdrawal ends if none of them repeats it.
+
+use std::collections::BTreeSet;
 
 use cluster::{
     store::{Store, StoreError},
@@ -16,31 +21,42 @@ use crate::notes::unix_time;
 const NOTE: &str = "consent/raw-columns";
 
 pub const WITHDRAWN: &str = "the served version reads raw columns, and a trainer of this member lacks \
-    `consent.raw_columns`; have the bank train on grades, or give every trainer that consent and restart them and the embedders";
+    `consent.raw_columns`; have the bank train on grades, or give every trainer that consent and restart them and the embedders. \
+    If the trainer that lacked it is gone, start another without it, and then with it";
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// For so many of a trainer's statements, those that were asked may still repeat their withdrawal.
+const ROUNDS_TO_OBJECT: u32 = 3;
+
+/// Trainers go by their advertised addresses, since two may have one name.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Note {
     /// Above that of every note which its writer had seen.
     number: u64,
-    is_withdrawn: bool,
+    withdrawn_by: BTreeSet<String>,
+    /// They had withdrawn, and have said nothing since another trainer consented anew.
+    asked: BTreeSet<String>,
 }
 
 #[derive(Default)]
 pub struct ConsentNote(Mutex<Seen>);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Seen {
     newest: Note,
     is_damaged: bool,
-    /// This trainer has had its say since it started.
-    is_stated: bool,
+    /// How many of this trainer's statements have left that note as it was.
+    rounds: u32,
 }
 
 impl ConsentNote {
     /// As of the last [`Self::read`]. A damaged note may have said so.
     pub fn is_withdrawn(&self) -> bool {
-        let seen = self.0.lock();
-        seen.newest.is_withdrawn || seen.is_damaged
+        let Seen { newest, is_damaged, .. } = &*self.0.lock();
+        !newest.withdrawn_by.is_empty() || !newest.asked.is_empty() || *is_damaged
+    }
+
+    pub fn has_returned(&self) -> bool {
+        !self.is_withdrawn() && self.0.lock().newest.number > 0
     }
 
     /// Returns whether the store has the newest note.
@@ -48,25 +64,38 @@ impl ConsentNote {
         let stored =
             cluster::store::unless_lost(store.read_json::<Note>(NOTE).await)?.map(Option::unwrap_or_default);
         let mut seen = self.0.lock();
-        seen.newest = seen.newest.max(stored.unwrap_or_default());
+        if let Some(newer) = stored.as_ref().filter(|&it| *it > seen.newest) {
+            *seen = Seen { newest: newer.clone(), ..Seen::default() };
+        }
         seen.is_damaged = stored.is_none();
-        Ok(stored == Some(seen.newest))
+        Ok(stored.as_ref() == Some(&seen.newest))
     }
 
-    /// For a trainer, again and again. It gives its consent only the first time, so one that lacks it has the last word.
-    pub async fn state(&self, store: &Store, consents: bool) -> Result<(), StoreError> {
+    /// For a trainer, again and again.
+    pub async fn state(&self, store: &Store, trainer: &str, consents: bool) -> Result<(), StoreError> {
         let is_stored = self.read(store).await?;
-        let Seen { newest, is_damaged, is_stated } = *self.0.lock();
-        let is_withdrawn = !consents || is_stated && newest.is_withdrawn;
-        let mut note = newest;
-        if is_withdrawn != newest.is_withdrawn || is_damaged {
+        let Seen { newest, is_damaged, mut rounds } = self.0.lock().clone();
+        let mut note = newest.clone();
+        note.asked.remove(trainer);
+        if !consents {
+            note.withdrawn_by.insert(trainer.into());
+        } else if note.withdrawn_by.remove(trainer) {
+            note.asked.append(&mut note.withdrawn_by);
+        } else if is_damaged {
+            note.asked.insert("whoever the damaged note named".into());
+        } else if rounds >= ROUNDS_TO_OBJECT {
+            note.asked.clear();
+        }
+        rounds = rounds.saturating_add(1);
+        if note != newest {
             // The time puts it above the notes that a restore has hidden from this trainer.
-            note = Note { number: (newest.number + 1).max(unix_time().as_millis() as u64), is_withdrawn };
+            note.number = (newest.number + 1).max(unix_time().as_millis() as u64);
+            rounds = 0;
         }
         if note != newest || !is_stored {
             store.put(NOTE, wire::json(&note)).await?;
         }
-        *self.0.lock() = Seen { newest: note, is_damaged: false, is_stated: true };
+        *self.0.lock() = Seen { newest: note, is_damaged: false, rounds };
         Ok(())
     }
 }
@@ -81,16 +110,39 @@ async fn a_withdrawal_outlasts_a_standby_a_restore_and_damage_and_ends_with_a_ne
         embedder.read(store).await.unwrap();
         embedder.is_withdrawn()
     };
-    standby.state(&store, true).await.unwrap();
+    standby.state(&store, "standby", true).await.unwrap();
     assert!(!withholds(&embedder, &store).await);
-    trainer.state(&store, false).await.unwrap();
-    standby.state(&store, true).await.unwrap();
+    trainer.state(&store, "trainer", false).await.unwrap();
+    standby.state(&store, "standby", true).await.unwrap();
     assert!(withholds(&embedder, &store).await && withholds(&embedder, &restored).await);
-    standby.state(&restored, true).await.unwrap();
+    standby.state(&restored, "standby", true).await.unwrap();
     assert!(withholds(&ConsentNote::default(), &restored).await);
 
     store.put(NOTE, "{".into()).await.unwrap();
     assert!(withholds(&ConsentNote::default(), &store).await);
-    ConsentNote::default().state(&restored, true).await.unwrap();
+    ConsentNote::default().state(&restored, "trainer", true).await.unwrap();
     assert!(!withholds(&embedder, &restored).await);
+}
+
+#[tokio::test]
+async fn a_new_consent_overrules_a_trainer_that_is_gone_but_none_that_runs() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(&cluster::store::StoreConfig::folder(folder.path())).unwrap();
+    let [first, second, standby] = std::array::from_fn(|_| ConsentNote::default());
+    first.state(&store, "first", false).await.unwrap();
+    for _ in 0..3 * ROUNDS_TO_OBJECT {
+        second.state(&store, "second", false).await.unwrap();
+        first.state(&store, "first", true).await.unwrap();
+        assert!(first.is_withdrawn());
+    }
+    for _ in 0..3 * ROUNDS_TO_OBJECT {
+        standby.state(&store, "standby", true).await.unwrap();
+        assert!(standby.is_withdrawn(), "silence alone has ended it");
+    }
+    first.state(&store, "first", false).await.unwrap();
+    for _ in 0..ROUNDS_TO_OBJECT + 2 {
+        assert!(first.is_withdrawn());
+        first.state(&store, "first", true).await.unwrap();
+    }
+    assert!(first.has_returned());
 }

@@ -34,7 +34,7 @@ use cluster::work::{Kinds, Workshop, from_an_employer};
 use tonic::service::{Routes, interceptor::InterceptedService};
 
 pub use archive::check_patches;
-pub use holdings::is_belied_by;
+pub use holdings::{is_belied_by, is_belied_by_trainer};
 pub use signed::exactly as signed_manifest;
 pub use weights::Weights;
 

@@ -40,6 +40,8 @@ pub const BUSY_FOR: Duration = Duration::from_secs(1);
 /// An embedder is taking the member's submissions if it has had one within this long.
 pub const FED_WITHIN: Duration = Duration::from_secs(2);
 pub const TEND_EVERY: Duration = Duration::from_secs(2);
+/// How often an embedder makes sure that it could serve a rollback without its store.
+pub const PREPARE_FALLBACK_EVERY: Duration = Duration::from_secs(5);
 pub const TIDY_EVERY: Duration = Duration::from_secs(2);
 pub const READ_STAYS_EVERY: Duration = Duration::from_secs(1);
 /// How long an embedder that is stopping waits for its store to take its leave.

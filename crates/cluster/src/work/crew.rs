@@ -5,7 +5,7 @@ use std::{
     pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -78,6 +78,8 @@ struct Shared {
     usual: Mutex<HashMap<&'static str, Duration>>,
     /// What a worker is told of the runs that have ended.
     retired: Mutex<OfferReply>,
+    /// It is asked again after any task has failed, since the store may really have been lost.
+    store_is_used: AtomicBool,
     repeated: Counter,
     delegated: Family<[(&'static str, &'static str); 1], Counter>,
 }
@@ -157,10 +159,20 @@ impl Crew {
         let repeated = node.register("tasks_repeated", help, Counter::default());
         let delegated =
             node.register("delegated_tasks", "Tasks that its workers have done", Family::default());
-        let (workers, queue, room, usual, retired) = Default::default();
+        let (workers, queue, room, usual, retired, store_is_used) = Default::default();
         let own = Hand::new(None);
-        let shared =
-            Arc::new(Shared { shop, own, workers, queue, room, usual, retired, repeated, delegated });
+        let shared = Arc::new(Shared {
+            shop,
+            own,
+            workers,
+            queue,
+            room,
+            usual,
+            retired,
+            store_is_used,
+            repeated,
+            delegated,
+        });
         let counted = Arc::downgrade(&shared);
         let count = move || counted.upgrade().map_or(0, |shared| Self::whole(shared).headcount().up) as f64;
         node.register("workers", "The workers that this node hears from", Reading::new(count));
@@ -423,6 +435,7 @@ impl Crew {
                     explain(&error)
                 );
                 slot.1.rest(REST);
+                self.shared.store_is_used.store(false, Relaxed);
                 None
             }
         }
@@ -430,7 +443,12 @@ impl Crew {
 
     async fn call<T: Task>(&self, worker: &Worker, task: T) -> Result<T::Output, Status> {
         let store_quota_bytes = self.shared.shop.cache.store().quota_bytes().unwrap_or(0);
-        let head = Piece { kind: T::KIND.into(), store_quota_bytes, ..Piece::default() };
+        let mut store_is_used = self.shared.store_is_used.load(Relaxed);
+        if !store_is_used {
+            store_is_used = self.shared.shop.store_is_used().await?;
+            self.shared.store_is_used.store(store_is_used, Relaxed);
+        }
+        let head = Piece { kind: T::KIND.into(), store_quota_bytes, store_is_used, ..Piece::default() };
         let request = stream::iter([head].into_iter().chain(pieces(encode(task).await?)));
         decode(WorkerClient::new(worker.channel.clone()).run(request).await?.into_inner()).await
     }

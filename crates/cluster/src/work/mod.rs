@@ -22,7 +22,12 @@ pub use self::{
     piles::{ObjectSlice, PileId},
     worker::{Kinds, from_an_employer, run},
 };
-use crate::{Node, cache::Cache, wire::worker::Piece};
+use crate::{
+    Node,
+    cache::Cache,
+    folders::{LEDGER_COPIES, SIGNED},
+    wire::worker::Piece,
+};
 
 /// How many values [`Workshop::keep`] holds.
 const KEPT_VALUES: usize = 8;
@@ -89,6 +94,17 @@ impl Workshop {
             found
         };
         cell.get_or_try_init(|| async { make.await.map(Arc::new) }).await.cloned()
+    }
+
+    /// Whether the store has what no task writes, and a bare mount point therefore lacks.
+    async fn store_is_used(&self) -> Result<bool, Status> {
+        for folder in [SIGNED, LEDGER_COPIES] {
+            let names = self.cache.store().list(folder).await;
+            if !names.map_err(|error| Status::unavailable(error.to_string()))?.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Drops what it keeps of the runs up to this one.

@@ -169,9 +169,14 @@ impl worker_server::Worker for Service {
 
     async fn run(&self, request: Request<Streaming<Piece>>) -> Result<Response<Self::RunStream>, Status> {
         let mut task = request.into_inner();
-        let Piece { kind, store_quota_bytes, .. } = task.message().await?.unwrap_or_default();
+        let Piece { kind, store_quota_bytes, store_is_used, .. } = task.message().await?.unwrap_or_default();
         let handler = self.kinds.0.get(kind.as_str());
         let handler = handler.ok_or_else(|| Status::unimplemented("there is no such kind of task"))?;
+        if store_is_used && !self.shop.store_is_used().await? {
+            return Err(Status::failed_precondition(
+                "its store lacks what its employer's has; is it mounted?",
+            ));
+        }
         if store_quota_bytes > 0 {
             self.shop.cache.store().set_quota(store_quota_bytes);
         }

@@ -10,13 +10,16 @@ use tokio::time::{Instant, sleep};
 
 use crate::{leader::Leader, timers};
 
-/// Notes that this leader lacks the table, and returns whether a standby has yet to try.
-pub async fn pass_on(leader: &Arc<Leader>) -> bool {
+/// Notes that this leader lacks the table, and returns whether a standby may yet try. One that reaches less of the rest
+/// never takes the lead, so the offer lapses. `offered` is when it was made.
+pub async fn pass_on(leader: &Arc<Leader>, offered: &mut Option<Instant>) -> bool {
     let name = leader.hub.node.name.clone();
     if !lacking(leader).contains(&name) {
         leader.update(move |record| record.run_mut().lacking_the_table.push(name)).await;
+        *offered = None;
     }
-    has_a_standby(leader).await.unwrap_or(true)
+    offered.get_or_insert_with(Instant::now).elapsed() < timers::LEAD_OFFERED_FOR
+        && has_a_standby(leader).await.unwrap_or(true)
 }
 
 /// Nobody need give way any longer.

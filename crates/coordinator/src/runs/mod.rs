@@ -309,6 +309,7 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
     let charter = leader.hub.charter();
     let mut queues = TrainerQueues::new(charter.members.len());
     let (mut pause, mut fruitless) = (None, 0);
+    let mut offered = None;
     let mut excusal = Excusal::new(leader.record().active_run().expect("the run is active").job);
     loop {
         let (before, began) = (leader.settled().await, Instant::now());
@@ -347,7 +348,7 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
         };
         leader.progress.set_working(MemberSet::EMPTY);
         let (member, reason) = error.blame(charter);
-        let is_passed_on = error.is_of_own_machine() && absent_table::pass_on(leader).await;
+        let is_passed_on = error.is_of_own_machine() && absent_table::pass_on(leader, &mut offered).await;
         if !error.is_retryable() && !is_passed_on && !excusal.covers_refusal(leader, member) {
             if let Some(member) = error.vetoer(charter) {
                 note_veto(leader, member, VetoKind::Halt, Some(&reason)).await;

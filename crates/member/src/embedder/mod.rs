@@ -8,7 +8,9 @@
 
 mod backlog;
 mod changes;
+mod consent;
 mod exchange;
+mod fallback;
 mod gateways;
 mod intake;
 mod lack;
@@ -41,7 +43,7 @@ use tonic::{Request, Response, Status, service::Routes};
 use updates::{Index, UpdateLog};
 
 use self::{changes::Told, gateways::Gateways, lack::StoreCheck, sealed::Versions, stay::StayState};
-use crate::{consent_note::ConsentNote, enlist::Enlistment, raw_columns::is_raw, timers, witness};
+use crate::{consent_note::ConsentNote, enlist::Enlistment, timers, witness};
 
 /// Pings need the log's index too, so longer work lets go of it after this many customers.
 const CUSTOMERS_PER_LOCK: usize = 512;
@@ -114,6 +116,9 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     let _heeding = AbortOnDropHandle::new(tokio::spawn(cluster::vital(home.clone().follow_consent())));
     let _loading = AbortOnDropHandle::new(tokio::spawn(cluster::vital(
         home.clone().load_ahead(config.intake.is_some()),
+    )));
+    let _preparing = AbortOnDropHandle::new(tokio::spawn(cluster::vital(
+        home.clone().keep_fallback(config.intake.is_some()),
     )));
     let _remembering =
         AbortOnDropHandle::new(tokio::spawn(cluster::vital(home.gateways().keep_floor(floor_file))));
@@ -247,18 +252,6 @@ impl Home {
             Some(Vec::from_iter(items.by_ref().take(CUSTOMERS_PER_LOCK).filter_map(|it| work(&index, it))))
         };
         std::iter::from_fn(turn).flatten()
-    }
-
-    async fn follow_consent(self: Arc<Self>) {
-        loop {
-            sleep(timers::READ_CONSENT_EVERY).await;
-            self.consent.read(&self.store).await.ok();
-        }
-    }
-
-    /// Whether the member still lets a value reach this version's towers.
-    fn may_embed(&self, sealed: &sealed::Sealed) -> bool {
-        !(self.consent.is_withdrawn() && is_raw(&sealed.binner.preprocessing))
     }
 
     /// Just longer than an update may wait.

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use updates::version_table::VersionTable;
 
-use super::newcomers::Newcomers;
+use super::{fallback::Clearance, newcomers::Newcomers};
 use crate::{archive::TableId, nulls, signed, waiting};
 
 /// The active version, the next, and the one that a slow gateway may still name.
@@ -24,6 +24,7 @@ pub struct Sealed {
     pub binner: RowBinner,
     pub embedding_bytes: usize,
     pub newcomers: Newcomers,
+    pub clearance: Mutex<Option<Clearance>>,
     /// See [`nulls`].
     nulls_through: u64,
     towers: Towers,
@@ -135,6 +136,7 @@ impl Versions {
                 highest_position: contents.positions[member.index()],
                 contents,
                 newcomers: Newcomers::new(store, table, binner.preprocessing.clone()),
+                clearance: Mutex::default(),
                 binner,
                 embedding_bytes: layout.embedding_bytes(member),
                 nulls_through,

@@ -41,7 +41,11 @@ pub async fn open_log(node: &Node, store: &Store, secret: &Secret) -> UpdateLog 
 }
 
 /// Does some work for ever, with a pause before each time. Only the first of several failures in a row is logged.
-async fn repeat<F: Future<Output = Result<()>>>(pause: Duration, what: &str, mut work: impl FnMut() -> F) {
+pub async fn repeat<F: Future<Output = Result<()>>>(
+    pause: Duration,
+    what: &str,
+    mut work: impl FnMut() -> F,
+) {
     let mut failures = retry::Failures::default();
     loop {
         sleep(pause).await;

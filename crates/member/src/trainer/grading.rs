@@ -55,7 +55,7 @@ impl Session {
 
 impl Home {
     /// For the member's embedders.
-    pub async fn keep_stating_consent(&self, is_configured: bool) -> Infallible {
+    pub async fn keep_stating_consent(&self, address: &str, is_configured: bool) -> Infallible {
         let (store, note) = (self.cache.store(), ConsentNote::default());
         let state = async || {
             let highest = signed::highest(store).await?;
@@ -68,7 +68,7 @@ impl Home {
             if !is_configured && signed::manifests(store).await?.iter().all(is_from_before) {
                 return Ok(());
             }
-            anyhow::Ok(note.state(store, self.consent.raw_columns).await?)
+            anyhow::Ok(note.state(store, address, self.consent.raw_columns).await?)
         };
         loop {
             if let Err(error) = state().await {

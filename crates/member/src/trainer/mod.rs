@@ -185,7 +185,7 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
     tokio::select! {
         ended = async { tokio::try_join!(serve, enlist, tidy, convert, count) } => Ok(ended.map(drop)?),
         never = last_run.keep() => match never {},
-        never = home.keep_stating_consent(config.consent.is_some()) => match never {},
+        never = home.keep_stating_consent(&config.enlist.advertise, config.consent.is_some()) => match never {},
     }
 }
 

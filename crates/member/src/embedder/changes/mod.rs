@@ -69,6 +69,8 @@ struct Draft<'a> {
     since: LogCursor,
     /// How many rows make the reply full.
     limit: usize,
+    /// The version catches up [without the store](super::fallback).
+    is_storeless: bool,
 }
 
 impl Home {
@@ -176,7 +178,9 @@ impl Home {
         let (sealed, table) = self.load(followed).await?;
         let is_behind = !followed.floor.is_covered_by(&since);
         let limit = REPLY_ROWS.min(REPLY_BYTES / sealed.embedding_bytes);
-        let mut draft = Draft { home: self, sealed: &sealed, table: &table, followed, since, limit };
+        let is_storeless = is_behind && !self.follows_log() && self.is_cleared(&sealed);
+        let mut draft =
+            Draft { home: self, sealed: &sealed, table: &table, followed, since, limit, is_storeless };
 
         let gaps = self.log.index().gaps().clone();
         let reach = draft.reach()?;
@@ -185,7 +189,7 @@ impl Home {
         let changes = draft.sign(&reach, decisions).await?;
         // Thinning spares only the versions that the store has, and this one may have outlived a restore in memory.
         // The mark is written before any row goes, so it is read after the rows.
-        if is_behind {
+        if is_behind && !(is_storeless && self.is_cleared(&sealed)) {
             match tables::require_later_updates(&self.store, &table.contains).await {
                 Err(TableError::TooOld { .. }) => return Err(Barred::Dropped.into()),
                 checked => checked?,

@@ -233,7 +233,9 @@ impl Draft<'_> {
 
     fn take_roster_changes(&self, reach: &mut Reach) {
         let changes = &self.followed.roster_changes;
-        let mut places = reach.answered..changes.len().min(reach.answered + self.limit / 2);
+        // An added customer is noted in the store before the bank hears of them.
+        let most = if self.is_storeless { 0 } else { self.limit / 2 };
+        let mut places = reach.answered..changes.len().min(reach.answered + most);
         let mut looked_up = changes.additions(places.clone()).filter(|it| self.table.may_keep_a_row(&it.key));
         places.end = looked_up.nth(REPLY_STRANGERS).map_or(places.end, |it| it.place);
         let uncertain = self.home.with_index(changes.additions(places.clone()), |index, addition| {

@@ -11,7 +11,7 @@ use updates::Fetched;
 
 use super::{
     Draft,
-    reach::Reach,
+    reach::{Reach, Touch},
     values::{Contribution, Decision},
 };
 use crate::consent_note::WITHDRAWN;
@@ -25,8 +25,8 @@ struct Line {
     position: Option<u64>,
 }
 
-/// A row of nulls shows no column, so the member can still say that it has no record.
-fn withhold_values(lines: &mut BTreeMap<Row, Line>) {
+/// A row of nulls shows no column, so the member can still say that it has no record. Returns whether any was withheld.
+fn withhold_values(lines: &mut BTreeMap<Row, Line>) -> bool {
     let mut withheld = 0;
     for line in lines.values_mut().filter(|line| line.cells.as_deref().is_some_and(data::has_record)) {
         *line = Line { cells: None, position: None };
@@ -35,6 +35,7 @@ fn withhold_values(lines: &mut BTreeMap<Row, Line>) {
     if withheld > 0 {
         tracing::warn!("this member counts as missing for {withheld} customers, since {WITHDRAWN}");
     }
+    withheld > 0
 }
 
 impl Draft<'_> {
@@ -49,14 +50,18 @@ impl Draft<'_> {
         let (decisions, ()) = tokio::try_join!(self.look_up_strangers(decisions, may_embed), noted)?;
         let found = self.fetch(&decisions).await?;
         let held = self.followed.roster_changes.len();
+        let mut has_withheld = false;
         let signed = self.apply(decisions, found).and_then(|(made, mut lines)| {
-            if !may_embed {
-                withhold_values(&mut lines);
-            }
+            has_withheld = !may_embed && withhold_values(&mut lines);
             self.embed(reach, made, &lines)
         });
         // The bank's new roster changes may never be committed. If they are, the coordinator relays them back.
         self.followed.roster_changes.truncate(held);
+        if has_withheld {
+            let changed = reach.touched.iter().filter(|&(_, &touch)| touch != Touch::Erasure);
+            let customers = changed.map(|(&customer, _)| customer).collect();
+            self.home.note_withheld(customers).await?;
+        }
         signed
     }
 
@@ -91,7 +96,12 @@ impl Draft<'_> {
             _ => None,
         }));
         let mut found = Found::with_capacity(wanted.len());
-        for Fetched { rows, asked } in self.home.log.rows(&wanted).await? {
+        let log = &self.home.log;
+        let fetched = match self.is_storeless {
+            true => log.rows_from_the_journal(&wanted).await?,
+            false => log.rows(&wanted).await?,
+        };
+        for Fetched { rows, asked } in fetched {
             let positions = Vec::from_iter(asked.iter().map(|&at| wanted[at].position));
             let lines = rows.customers().zip(self.sealed.cells(&rows, &positions));
             found.extend(asked.into_iter().map(|at| wanted[at].customer).zip(lines));

@@ -39,4 +39,30 @@ async fn no_raw_row_is_taken_or_embedded_while_the_consent_is_withdrawn() {
     it.ready("telecom-trainer").await;
     restart_with(&mut it, "telecom-trainer", Some(Consent::FULL)).await;
     eventually("the update is taken", async || it.command(&update).await.status.success()).await;
+    for added in [in_table, in_log] {
+        let is_sent = async || it.ask_each(added).await.iter().all(|answer| answer.status.is_full());
+        eventually("the row that was withheld is sent", is_sent).await;
+    }
+}
+
+#[tokio::test]
+async fn a_consenting_standbys_restart_ends_no_withdrawal() {
+    let mut it = Consortium::up_with(world(), |it| it.replicas = 2).await;
+    let [ann, bob] = it.customers().as_chunks().0[0];
+    it.train().await;
+    restart_with(&mut it, "telecom-trainer-0", Some(Consent::default())).await;
+    let file = it.lend("telecom", &[(ann, bob)]);
+    let update = ["update", "--member", "telecom", text(&file)];
+    eventually("the update is refused", async || !it.command(&update).await.status.success()).await;
+
+    // So nobody says it again.
+    it.kill("telecom-trainer-0").await;
+    restart_with(&mut it, "telecom-trainer-1", Some(Consent::FULL)).await;
+    it.kill("telecom-embedder").await;
+    it.start("telecom-embedder");
+    it.ready("telecom-embedder").await;
+    assert_fails_naming(it.command(&update).await, &["`consent.raw_columns`"]);
+
+    restart_with(&mut it, "telecom-trainer-0", Some(Consent::FULL)).await;
+    eventually("the update is taken", async || it.command(&update).await.status.success()).await;
 }

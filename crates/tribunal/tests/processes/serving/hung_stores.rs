@@ -1,15 +1,16 @@
 //! A rollback while a member's store never answers.
 
-use std::{fs, time::Duration};
+use std::{fs, path::PathBuf, time::Duration};
 
+use charter::CustomerId;
 use data::synth;
 use tokio::time::timeout;
 
 use super::{revisions::update, scene::Scene};
-use crate::support::{small_world, text};
+use crate::support::{eventually, small_world, text};
 
-/// Opening anything below `STORE` waits for as long as the file `HUNG` exists.
-const HANG: &str = r#"
+/// Opening anything below `BELOW` waits for as long as the file `HUNG` exists.
+pub const HANG: &str = r#"
     #define _GNU_SOURCE
     #include <dlfcn.h>
     #include <stdlib.h>
@@ -17,7 +18,7 @@ const HANG: &str = r#"
     #include <unistd.h>
 
     static void hang(const char *path) {
-        while (strstr(path, getenv("STORE")) && !access(getenv("HUNG"), F_OK)) usleep(10000);
+        while (strstr(path, getenv("BELOW")) && !access(getenv("HUNG"), F_OK)) usleep(10000);
     }
 
     void *opendir(const char *path) {
@@ -30,17 +31,17 @@ const HANG: &str = r#"
         return ((int (*)(const char *, int, int))dlsym(RTLD_NEXT, "open64"))(path, flags, mode);
     }
 "#;
-/// Far longer than an embedder needs to stand by a version.
+
+/// Far longer than an embedder needs to answer for a customer.
 const GRACE: Duration = Duration::from_secs(8);
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "open bug K32")]
-async fn a_member_whose_store_hangs_is_present_after_a_rollback() {
+/// Returns the file that ends the hang, a customer whom the telecom has updated, and one whom the bank has added.
+async fn roll_back_beside_a_hung_store() -> (Scene, PathBuf, [CustomerId; 2]) {
     let world = synth::Settings { members: 3, ..small_world() };
     let mut scene = Scene::of(world, |settings| settings.replicas = 1).await;
     scene.publish(&["train", "--epochs", "1"]).await;
     let (preload, hung) = (scene.preload("hang", HANG), scene.cluster.dir.join("hung"));
-    let store = format!("STORE={}", text(&scene.cluster.store("telecom")));
+    let store = format!("BELOW={}", text(&scene.cluster.store("telecom")));
     scene.stop("telecom-").await;
     scene.run_under("telecom-", &["env", &preload, &store, &format!("HUNG={}", text(&hung))]);
     scene.start("telecom-");
@@ -48,12 +49,48 @@ async fn a_member_whose_store_hangs_is_present_after_a_rollback() {
     scene.settle(&[0]).await;
     let known = local::Records::read(&scene.file("telecom")).unwrap().customers().unwrap();
     update(&scene, "telecom", &[(known[1], known[2])]).await;
+    let added = "added".parse().unwrap();
+    update(&scene, "bank", &[(added, scene.world.customer(0))]).await;
+    // Its log has the earlier process's lines too.
+    let is_ready = async || {
+        let log = fs::read_to_string(scene.cluster.dir.join("nodes/telecom-embedder-0.log")).unwrap();
+        log.rsplit("starting").next().unwrap().contains("ready for a rollback to version 1")
+    };
+    eventually("the embedder has loaded the earlier version", is_ready).await;
 
     fs::write(&hung, "").unwrap();
     assert_eq!(scene.publish(&["rollback", "--to", "1"]).await.version.0, 3);
-    let is_present = timeout(GRACE, scene.settle(&[0])).await.is_ok();
+    scene.settle(&[0]).await;
+    (scene, hung, [known[1], added])
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_whose_store_hangs_is_present_after_a_rollback() {
+    let (mut scene, hung, [updated, added]) = roll_back_beside_a_hung_store().await;
+    let without_the_store = full_risk(&scene, updated).await;
+    fs::remove_file(hung).unwrap();
+    full_risk(&scene, added).await;
+    scene.publish(&["rollback", "--to", "1"]).await;
+    assert_eq!(full_risk(&scene, updated).await, without_the_store);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "open bug K32")]
+async fn it_is_then_present_for_added_customers_too() {
+    let (scene, hung, [_, added]) = roll_back_beside_a_hung_store().await;
+    let is_present = timeout(GRACE, full_risk(&scene, added)).await.is_ok();
     fs::remove_file(hung).unwrap();
     // So nothing but its store has kept the member away.
-    scene.settle(&[0]).await;
-    assert!(is_present, "open bug K32: the member is missing until its store returns");
+    full_risk(&scene, added).await;
+    assert!(is_present, "open bug K32: the member is missing for them until its store returns");
+}
+
+async fn full_risk(scene: &Scene, customer: CustomerId) -> Option<f64> {
+    let mut risk = None;
+    eventually("the answer is full", async || {
+        risk = scene.ask(0, customer).await.filter(|it| it.status.is_full()).and_then(|it| it.risk);
+        risk.is_some()
+    })
+    .await;
+    risk
 }

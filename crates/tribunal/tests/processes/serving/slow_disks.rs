@@ -6,7 +6,10 @@ use cluster::delays::Cause;
 use control::operator::SlowNode;
 use rustix::fs::{CWD, Mode, mkfifoat};
 
-use super::scene::{BOTH, Scene};
+use super::{
+    hung_stores::HANG,
+    scene::{BOTH, Scene},
+};
 use crate::support::{Consortium, eventually, success, text};
 
 /// Whoever opens this file to write it waits for ever.
@@ -68,31 +71,10 @@ async fn a_leader_that_may_write_everything_but_the_updates_gives_way() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_trainer_and_a_mirror_whose_disks_hang_hold_up_no_rollback() {
-    const HANG: &str = r#"
-        #define _GNU_SOURCE
-        #include <dlfcn.h>
-        #include <stdlib.h>
-        #include <string.h>
-        #include <unistd.h>
-
-        static void hang(const char *path) {
-            while (strstr(path, getenv("DISK")) && !access(getenv("HUNG"), F_OK)) usleep(10000);
-        }
-
-        void *opendir(const char *path) {
-            hang(path);
-            return ((void *(*)(const char *))dlsym(RTLD_NEXT, "opendir"))(path);
-        }
-
-        int open64(const char *path, int flags, int mode) {
-            hang(path);
-            return ((int (*)(const char *, int, int))dlsym(RTLD_NEXT, "open64"))(path, flags, mode);
-        }
-    "#;
     let mut scene = Scene::up().await;
     let (preload, hung) = (scene.preload("hang", HANG), scene.cluster.dir.join("hung"));
     for name in ["bank-trainer-0", "bank-embedder-1"] {
-        let disk = format!("DISK={}", text(&scene.nodes(name)[0].data_dir));
+        let disk = format!("BELOW={}", text(&scene.nodes(name)[0].data_dir));
         scene.stop(name).await;
         scene.run_under(name, &["env", &preload, &disk, &format!("HUNG={}", text(&hung))]);
         scene.start(name);

@@ -165,6 +165,56 @@ async fn a_leading_coordinator_without_its_table_gives_way_and_the_run_halts_onl
 }
 
 #[tokio::test]
+async fn a_run_without_the_leaders_table_halts_if_the_standby_is_unfit_to_lead() {
+    let mut it = three_members(2).await;
+    it.train().await;
+    let bare = it.cluster.dir.join("bare");
+    fs::create_dir(&bare).unwrap();
+    it.kill("coordinator-1").await;
+    for node in ["coordinator-0", "coordinator-1"] {
+        let edit = |role: &mut RoleConfig| match role {
+            RoleConfig::Coordinator(leader) if node == "coordinator-0" => leader.data = bare.clone(),
+            RoleConfig::Coordinator(standby) => standby.store = StoreConfig::folder(&bare),
+            _ => unreachable!(),
+        };
+        restart(&mut it, node, edit).await;
+        it.leader().await;
+    }
+    assert_fails_naming(it.command(&["refresh"]).await, &["holds neither"]);
+}
+
+#[tokio::test]
+async fn a_banks_worker_on_an_empty_folder_stores_nothing_there_and_fails_the_doctor() {
+    let world = synth::Settings { members: 3, ..small_world() };
+    let mut it = Consortium::up_with(world, |it| (it.replicas, it.workers) = (1, 1)).await;
+    let bare = it.cluster.dir.join("bare");
+    let edit = |role: &mut RoleConfig| {
+        let RoleConfig::Worker(worker) = role else { unreachable!() };
+        worker.store = StoreConfig::folder(&bare);
+    };
+    restart(&mut it, "bank-worker-0", edit).await;
+    for job in ["train", "refresh"] {
+        let run = tokio::spawn(it.command(&[job]));
+        eventually("the run ends", async || {
+            let has_ended = run.is_finished();
+            for folder in ["scratch", "sealed"] {
+                assert!(!bare.join(folder).exists(), "it has written {folder} under its mount point");
+            }
+            has_ended
+        })
+        .await;
+        success(run.await.unwrap());
+    }
+    let doctor = async |node| tribunal(&["doctor", "--config", text(&it.nodes(node)[0].config)]).await;
+    let found = doctor("bank-worker-0").await;
+    assert!(
+        !found.status.success() && String::from_utf8_lossy(&found.stdout).contains("mounted"),
+        "{found:?}"
+    );
+    success(doctor("telecom-worker-0").await);
+}
+
+#[tokio::test]
 async fn a_worker_that_cannot_see_the_shards_has_none_deleted() {
     let world = synth::Settings { members: 3, ..small_world() };
     let mut it = Consortium::up_with(world, |it| (it.replicas, it.workers) = (1, 1)).await;
@@ -173,6 +223,7 @@ async fn a_worker_that_cannot_see_the_shards_has_none_deleted() {
     let (sealed, mount) = (it.cluster.store("telecom").join("sealed/2"), it.cluster.dir.join("mount"));
     fs::create_dir_all(mount.join("sealed/2")).unwrap();
     fs::write(mount.join(".drafts"), []).unwrap();
+    symlink(it.cluster.store("telecom").join("signed"), mount.join("signed")).unwrap();
     for kind in ["preprocessing", "towers"] {
         symlink(sealed.join(kind), mount.join("sealed/2").join(kind)).unwrap();
     }
