@@ -198,3 +198,17 @@ async fn a_crash_of_the_ledger_in_a_switch_costs_no_lease_while_one_of_the_banks
     })
     .await;
 }
+
+/// A frozen ledger stands in for an election, during which etcd answers no read.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "open bug K31")]
+async fn an_election_in_the_ledger_during_a_switch_costs_no_answer() {
+    let scene = Scene::with_the_longest_leases().await;
+    let _switch = stall_a_switch(&scene, &["refresh"]).await;
+    scene.settle(BOTH).await;
+    scene.signal("ledger", Signal::STOP);
+    for _ in 0..20 {
+        let answer = scene.ask(0, scene.world.customer(0)).await;
+        assert!(answer.is_some_and(|it| it.risk.is_some()), "open bug K31: the gateway refuses");
+    }
+}
