@@ -3,12 +3,15 @@
 use charter::{Charter, Publication};
 use cluster::{
     identity::Identity,
-    ledger::{Ledger, LedgerConfig},
+    ledger::{Ledger, LedgerConfig, LedgerError},
 };
 use control::operator::{Operator, State};
 use futures::future::join_all;
 
 use crate::{Check, Finding, with_grace};
+
+/// etcd's makers have withdrawn these.
+const FORKING_RELEASES: [&str; 3] = ["3.5.0", "3.5.1", "3.5.2"];
 
 /// Asks each server alone, since the others would cover for one that is down.
 pub async fn servers(config: &LedgerConfig, identity: &Identity) -> Vec<Finding> {
@@ -18,10 +21,19 @@ pub async fn servers(config: &LedgerConfig, identity: &Identity) -> Vec<Finding>
     let server = async |url: &String| {
         let (subject, alone) =
             (Check::Ledger.of(url), LedgerConfig { urls: vec![url.clone()], ..config.clone() });
-        let ask = async || Ledger::connect(&alone, identity)?.get("doctor").await;
+        let ask = async || {
+            let ledger = Ledger::connect(&alone, identity)?;
+            ledger.get("doctor").await?;
+            Ok::<_, LedgerError>(ledger.etcd_release().await)
+        };
         let fix = "start or resume this server. If its disk is lost or in doubt, see docs/etcd-and-s3.md";
-        with_grace(async || {
-            ask().await.map_or_else(|error| subject.failed(error, fix), |_| subject.ok("it answers"))
+        with_grace(async || match ask().await {
+            Ok(Some(release)) if FORKING_RELEASES.contains(&release.as_str()) => subject.failed(
+                format!("it runs etcd {release}, which can drop a write when it restarts"),
+                "upgrade etcd; see docs/etcd-and-s3.md",
+            ),
+            Ok(_) => subject.ok("it answers"),
+            Err(error) => subject.failed(error, fix),
         })
         .await
     };

@@ -33,8 +33,17 @@ impl Etcd {
         Self::with_quota(QUOTA_BYTES)
     }
 
+    /// A release that `doctor` must refuse.
+    pub fn unsound() -> Result<Self> {
+        Self::of(fetch::unsound_etcd()?, QUOTA_BYTES)
+    }
+
     pub(crate) fn with_quota(bytes: u64) -> Result<Self> {
-        let (programs, dir) = (fetch::etcd()?, TempDir::with_prefix("tribunal-etcd-")?);
+        Self::of(fetch::etcd()?, bytes)
+    }
+
+    fn of(programs: PathBuf, bytes: u64) -> Result<Self> {
+        let dir = TempDir::with_prefix("tribunal-etcd-")?;
         certificates::write(dir.path(), &["etcd", "client"])?;
         let peers = (0..SERVERS).map(|_| Port::claim()).collect::<Result<Vec<_>>>()?;
         let everyone =
@@ -49,7 +58,7 @@ impl Etcd {
                  --cert-file ../etcd.pem --key-file ../etcd.key
                  --peer-client-cert-auth --peer-trusted-ca-file ../authority.pem --peer-cert-allowed-cn etcd
                  --peer-cert-file ../etcd.pem --peer-key-file ../etcd.key
-                 --auto-compaction-mode revision --auto-compaction-retention 10000 --quota-backend-bytes {bytes}"
+                 --pre-vote --auto-compaction-mode revision --auto-compaction-retention 10000 --quota-backend-bytes {bytes}"
             );
             let mut process =
                 Process::new(programs.join("etcd"), &arguments, dir.path().join(n.to_string()))?;

@@ -24,7 +24,7 @@ fn the_script_mends_and_starts_a_store_server_again_when_it_dies() {
     let dir = tempfile::tempdir().unwrap();
     let (dir, calls) = (dir.path(), dir.path().join("calls"));
     let weed = format!("echo $1 >>{calls:?}; [ $1 = fix ]");
-    for (program, script) in [("etcd", "true"), ("etcdctl", "true"), ("weed", &weed)] {
+    for (program, script) in [("etcd", "true"), ("curl", "true"), ("etcdctl", "true"), ("weed", &weed)] {
         fs::write(dir.join(program), format!("#!/bin/sh\n{script}\n")).unwrap();
         fs::set_permissions(dir.join(program), fs::Permissions::from_mode(0o755)).unwrap();
     }
@@ -52,7 +52,7 @@ fn neither_the_script_nor_the_recipe_starts_a_store_server_from_an_old_folder() 
             *"put count."*) shift $(($# - 1)); echo $1 >told.new; mv told.new told;;
             esac"#;
         let weed = "[ $1 = fix ] || { echo started >>weed.log; sleep 600; }";
-        for (program, script) in [("etcd", "true"), ("etcdctl", etcdctl), ("weed", weed)] {
+        for (program, script) in [("etcd", "true"), ("curl", "true"), ("etcdctl", etcdctl), ("weed", weed)] {
             fs::write(dir.join(program), format!("#!/bin/sh\n{script}\n")).unwrap();
             fs::set_permissions(dir.join(program), fs::Permissions::from_mode(0o755)).unwrap();
         }
@@ -94,7 +94,9 @@ fn a_store_server_runs_only_while_its_etcd_answers(supervised: &str) {
         if [ -e down ] || rm blip 2>/dev/null; then echo failed >>calls; exit 1; fi; echo read >>calls;;
         esac"#;
     let weed = "[ $1 = fix ] || { echo $$ >pid; echo started >>calls; exec sleep 600; }";
-    for (program, script) in [("etcd", "true"), ("etcdctl", etcdctl), ("weed", weed)] {
+    // It times out once if the file `frozen` exists, and otherwise finds no socket, as while a server starts.
+    let curl = "rm frozen 2>/dev/null && exit 28; exit 7";
+    for (program, script) in [("etcd", "true"), ("curl", curl), ("etcdctl", etcdctl), ("weed", weed)] {
         fs::write(dir.join(program), format!("#!/bin/sh\n{script}\n")).unwrap();
         fs::set_permissions(dir.join(program), fs::Permissions::from_mode(0o755)).unwrap();
     }
@@ -123,7 +125,9 @@ fn a_store_server_runs_only_while_its_etcd_answers(supervised: &str) {
         wait("it tries again", &|| read("calls").matches("failed").count() > failed + 2)?;
         (starts() == 1).then_some(()).ok_or("it stays down")?;
         fs::remove_file(dir.join("down")).unwrap();
-        wait("it comes back", &|| starts() == 2)
+        wait("it comes back", &|| starts() == 2)?;
+        fs::write(dir.join("frozen"), "").unwrap();
+        wait("a frozen one is started anew", &|| starts() == 3)
     };
     let outcome = story();
     kill_process_group(Pid::from_child(&bash), Signal::KILL).unwrap();

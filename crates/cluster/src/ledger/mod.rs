@@ -28,7 +28,7 @@ use commit::Moment;
 pub use config::{LedgerConfig, TlsFiles};
 use continuity::Continuity;
 pub use embedded::serve_embedded;
-use etcd::{kv_client::KvClient, request_op::Request as Change};
+use etcd::{kv_client::KvClient, maintenance_client::MaintenanceClient, request_op::Request as Change};
 pub use follower::Changes;
 use follower::Follower;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -211,6 +211,13 @@ impl Ledger {
             (url.clone(), matches!(reply, Ok(Ok(_))))
         };
         futures::future::join_all(self.servers.all().iter().map(ask)).await
+    }
+
+    /// The first server's release, if it is an etcd and answers.
+    pub async fn etcd_release(&self) -> Option<String> {
+        let mut server = MaintenanceClient::new(self.servers.all().first()?.channel.clone());
+        let reply = timeout(SLOW_CALL_TIMEOUT, server.status(etcd::StatusRequest {})).await;
+        Some(reply.ok()?.ok()?.into_inner().version)
     }
 
     async fn read(&self, key: Bytes, range_end: Bytes) -> Result<Vec<Entry>, LedgerError> {

@@ -244,6 +244,24 @@ async fn s3_that_has_lost_an_objects_bytes_names_it_and_has_lost_it_once_it_is_d
     store.load("heads", digest).await.unwrap();
 }
 
+/// Its watchdog is silent too, so only the other servers' own timeouts end the stall.
+#[tokio::test]
+#[should_panic(expected = "open bug K18")]
+async fn s3_soon_takes_writes_beside_a_whole_machine_that_is_silent() {
+    let s3 = S3::start(&["bank"]).unwrap();
+    let store = Store::open(&s3.config("bank")).unwrap();
+    let save =
+        async |number| store.save("heads", format!("checkpoint {number}\n").repeat(10_000).into()).await;
+    save(0).await.unwrap();
+    s3.pause(0).unwrap();
+    let save_many = async {
+        for number in 1..200 {
+            while save(number).await.is_err() {}
+        }
+    };
+    assert!(timeout(Duration::from_secs(20), save_many).await.is_ok(), "open bug K18: the writes stall");
+}
+
 #[tokio::test]
 #[ignore = "SeaweedFS takes minutes to give up on a silent server"]
 async fn s3_carries_on_without_a_silent_server() {

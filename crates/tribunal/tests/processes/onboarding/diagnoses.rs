@@ -205,3 +205,16 @@ async fn doctor_finds_a_store_that_is_older_than_a_rollback() {
         &[(Check::Store, "telecom", "version 3 cannot be loaded")],
     );
 }
+
+#[tokio::test]
+async fn doctor_fails_an_etcd_that_can_fork() {
+    let mut etcd = None;
+    let world = data::synth::Settings { members: 3, ..small_world() };
+    let consortium = Consortium::up_with(world, |settings| {
+        settings.replicas = 1;
+        settings.ledger = Some(etcd.insert(servers::Etcd::unsound().unwrap()).config());
+    })
+    .await;
+    let report = doctor(consortium.command(&["doctor", "--json"])).await;
+    assert_finds(&report, Severity::Failed, &[(Check::Ledger, "etcd://", "etcd 3.5.1")]);
+}
