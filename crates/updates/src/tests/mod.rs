@@ -10,6 +10,7 @@ mod journals;
 mod late_journals;
 mod parted;
 mod restores;
+mod storeless;
 mod tally;
 mod thinning;
 mod waiting;
