@@ -8,13 +8,16 @@
 
 mod backlog;
 mod changes;
+mod consent;
 mod exchange;
+mod fallback;
 mod gateways;
 mod intake;
 mod lack;
 mod mirror;
 mod newcomers;
 mod pings;
+mod recorded;
 mod sealed;
 mod stay;
 mod tidying;
@@ -22,7 +25,7 @@ mod upkeep;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use charter::{PublicKey, Role, Secret, SignedCursor, SignedVersion};
+use charter::{CursorSet, PublicKey, Role, Secret, SignedCursor, SignedVersion};
 use cluster::{
     FloorFile, Node, StoredStays,
     config::{self, EmbedderConfig},
@@ -41,7 +44,7 @@ use tonic::{Request, Response, Status, service::Routes};
 use updates::{Index, UpdateLog};
 
 use self::{changes::Told, gateways::Gateways, lack::StoreCheck, sealed::Versions, stay::StayState};
-use crate::{consent_note::ConsentNote, enlist::Enlistment, raw_columns::is_raw, timers, witness};
+use crate::{consent_note::ConsentNote, enlist::Enlistment, timers, witness};
 
 /// Pings need the log's index too, so longer work lets go of it after this many customers.
 const CUSTOMERS_PER_LOCK: usize = 512;
@@ -103,6 +106,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         versions: Versions::new(cache, node.identity.name()),
         gateways: gateways.into(),
         pinged: tokio::sync::Notify::new(),
+        recorded: watch::Sender::default(),
         told: Arc::default(),
         listing: Arc::default(),
         exchanging: Arc::default(),
@@ -114,6 +118,9 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     let _heeding = AbortOnDropHandle::new(tokio::spawn(cluster::vital(home.clone().follow_consent())));
     let _loading = AbortOnDropHandle::new(tokio::spawn(cluster::vital(
         home.clone().load_ahead(config.intake.is_some()),
+    )));
+    let _preparing = AbortOnDropHandle::new(tokio::spawn(cluster::vital(
+        home.clone().keep_fallback(config.intake.is_some()),
     )));
     let _remembering =
         AbortOnDropHandle::new(tokio::spawn(cluster::vital(home.gateways().keep_floor(floor_file))));
@@ -193,6 +200,8 @@ struct Home {
     gateways: Mutex<Gateways>,
     /// Wakes the calls that wait for an update to be served.
     pinged: tokio::sync::Notify,
+    /// See [`recorded`]. Each gateway's call wakes its watchers.
+    recorded: watch::Sender<CursorSet>,
     /// Held while a question is answered, so that the bank can have only one worked on at a time.
     told: Arc<tokio::sync::Mutex<Told>>,
     /// The same, for the gateways' questions about the backlog.
@@ -249,18 +258,6 @@ impl Home {
         std::iter::from_fn(turn).flatten()
     }
 
-    async fn follow_consent(self: Arc<Self>) {
-        loop {
-            sleep(timers::READ_CONSENT_EVERY).await;
-            self.consent.read(&self.store).await.ok();
-        }
-    }
-
-    /// Whether the member still lets a value reach this version's towers.
-    fn may_embed(&self, sealed: &sealed::Sealed) -> bool {
-        !(self.consent.is_withdrawn() && is_raw(&sealed.binner.preprocessing))
-    }
-
     /// Just longer than an update may wait.
     fn overdue(&self) -> Duration {
         self.node.charter.serving.staleness() + Duration::from_millis(1)
@@ -314,6 +311,14 @@ impl embedder_server::Embedder for Embedder {
     async fn ping(&self, request: Request<PresenceRequest>) -> Result<Response<PresenceReply>, Status> {
         self.0.admit(&request, Role::Gateway, request.get_ref().versions.len())?;
         self.0.ping(request.into_inner()).map(Response::new)
+    }
+
+    async fn record(
+        &self,
+        request: Request<wire::RecordRequest>,
+    ) -> Result<Response<wire::RecordReply>, Status> {
+        self.0.admit(&request, Role::Gateway, 0)?;
+        self.0.record(request.into_inner()).await.map(Response::new)
     }
 
     async fn backlog(
