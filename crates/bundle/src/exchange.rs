@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
+    slice,
     sync::Arc,
 };
 
@@ -35,24 +36,32 @@ pub enum BadExchange {
 
 /// The records that a member must store before it answers. `bank` is the bank's present key.
 pub fn pushed(request: &ExchangeRequest, bank: &PublicKey) -> Result<Vec<Erasure>, BadExchange> {
-    verified(&request.erasures, bank)
+    verified(&request.erasures, slice::from_ref(bank))
 }
 
 /// The records that a member has handed back.
 pub fn handed_back(reply: &ExchangeReply, bank: &PublicKey) -> Result<Vec<Erasure>, BadExchange> {
-    verified(&reply.erasures, bank)
+    verified(&reply.erasures, slice::from_ref(bank))
 }
 
-fn verified(records: &[Bytes], bank: &PublicKey) -> Result<Vec<Erasure>, BadExchange> {
+/// Asks for a page of the records that a member has only under these keys of the bank's. It is no part of an [`Exchange`].
+pub fn ask_for_replaced(keys: &[PublicKey]) -> ExchangeRequest {
+    ExchangeRequest { replaced_keys: keys.iter().map(wire::json).collect(), ..ExchangeRequest::default() }
+}
+
+/// The records that a member has given in reply to that.
+pub fn under_replaced(reply: &ExchangeReply, keys: &[PublicKey]) -> Result<Vec<Erasure>, BadExchange> {
+    verified(&reply.under_replaced_keys, keys)
+}
+
+fn verified(records: &[Bytes], keys: &[PublicKey]) -> Result<Vec<Erasure>, BadExchange> {
     if records.len() > PAGE_RECORDS {
         return Err(BadExchange::Malformed);
     }
     let verify = |json: &Bytes| {
         let erasure: Erasure = wire::document(json).map_err(|_| BadExchange::Malformed)?;
-        if erasure.signer != *bank {
-            return Err(BadExchange::OtherKey);
-        }
-        erasure.is_signed_by(bank).then_some(erasure).ok_or(BadExchange::Unsigned)
+        let key = keys.iter().find(|&key| *key == erasure.signer).ok_or(BadExchange::OtherKey)?;
+        erasure.is_signed_by(key).then_some(erasure).ok_or(BadExchange::Unsigned)
     };
     records.iter().map(verify).collect()
 }
@@ -64,6 +73,11 @@ pub fn answer(register: &Register, request: &ExchangeRequest) -> ExchangeReply {
         ExchangeReply { under_old_keys: register.under_old_keys().len() as u64, ..ExchangeReply::default() };
     if request.wants_buckets && request.register != digest {
         reply.buckets = register.bucket_digests().into_iter().flat_map(shortened).collect();
+    }
+    if !request.replaced_keys.is_empty() {
+        let asked =
+            register.under_old_keys().filter(|it| request.replaced_keys.contains(&wire::json(&it.signer)));
+        reply.under_replaced_keys = take_page(&mut asked.take(PAGE_RECORDS).cloned().collect());
     }
     let mut theirs = digests(&request.held);
     let asked = BTreeSet::from_iter(request.buckets.iter().take(Register::BUCKETS));
@@ -239,5 +253,25 @@ mod tests {
         member.insert(erasure(7, &Secret::new([2; 32])));
         assert_eq!(pass(Exchange::new([]), &mut register(0..0), &mut member).1, 3);
         assert_eq!(answer(&member, &ExchangeRequest::default()).under_old_keys, 1);
+    }
+
+    #[test]
+    fn only_what_a_replaced_key_has_signed_is_taken_back() {
+        let (replaced, older) = (Secret::new([2; 32]), Secret::new([3; 32]));
+        let (keys, mut member) = ([PublicKey::of(&replaced)], register(0..3));
+        member.insert(erasure(7, &replaced));
+        member.insert(erasure(8, &older));
+        let genuine = Erasure::clone(&erasure(7, &replaced));
+        assert_eq!(
+            under_replaced(&answer(&member, &ask_for_replaced(&keys)), &keys),
+            Ok(vec![genuine.clone()])
+        );
+
+        let widened = Erasure { customers: vec![CustomerId::from(2).key()], ..genuine };
+        for (forged, why) in [(&widened, BadExchange::Unsigned), (&erasure(8, &older), BadExchange::OtherKey)]
+        {
+            let reply = ExchangeReply { under_replaced_keys: vec![wire::json(forged)], ..<_>::default() };
+            assert_eq!(under_replaced(&reply, &keys), Err(why));
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! Every charter that a coordinator has run under, with its signatures, in the bank's store. They show that two
 //! members went by two lawful amendments, though no version was made in between. None is believed unverified.
 
-use charter::{Charter, Digest, Publication, SignedCharter};
+use charter::{Charter, Digest, PublicKey, Publication, SignedCharter};
 use cluster::{
     store::{Store, StoreError},
     wire,
@@ -15,14 +15,34 @@ pub async fn file(store: &Store, charter: &SignedCharter) -> Result<(), StoreErr
     store.put(&name(Digest::of(charter.text.as_bytes())), wire::json(charter)).await
 }
 
+async fn intact(store: &Store, charter: Digest) -> Result<Option<SignedCharter>, StoreError> {
+    let filed: Option<SignedCharter> = store.get_json(&name(charter)).await?;
+    Ok(filed.filter(|it| Digest::of(it.text.as_bytes()) == charter))
+}
+
+/// The keys that the bank has replaced since the served version was made.
+pub async fn banks_replaced_keys(
+    store: &Store,
+    charter: &Charter,
+    served: &Publication,
+) -> Result<Vec<PublicKey>, StoreError> {
+    let key = |charter: &Charter| charter.members[charter.bank().index()].public_key.clone();
+    let since = charter.amends.iter().position(|&it| it == served.manifest.contents.charter);
+    let mut keys = Vec::new();
+    for &earlier in &charter.amends[..since.map_or(0, |at| at + 1)] {
+        keys.extend(
+            intact(store, earlier).await?.and_then(|it| Charter::from_toml(&it.text).ok()).map(|it| key(&it)),
+        );
+    }
+    keys.retain(|it| *it != key(charter));
+    keys.dedup();
+    Ok(keys)
+}
+
 /// Copies each of this charter's ancestors that only one of two stores has intact to the other.
 pub async fn reconcile(one: &Store, other: &Store, charter: &Charter) -> Result<(), StoreError> {
     for &earlier in &charter.amends {
-        let intact = async |store: &Store| {
-            let filed: Option<SignedCharter> = store.get_json(&name(earlier)).await?;
-            Ok::<_, StoreError>(filed.filter(|it| Digest::of(it.text.as_bytes()) == earlier))
-        };
-        match (intact(one).await?, intact(other).await?) {
+        match (intact(one, earlier).await?, intact(other, earlier).await?) {
             (Some(filed), None) => file(other, &filed).await?,
             (None, Some(filed)) => file(one, &filed).await?,
             _ => {}

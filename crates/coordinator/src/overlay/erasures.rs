@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bundle::exchange::{self, Exchange};
-use charter::{Charter, CustomerKey, Digest, Erasure, Life, MemberId, PublicKey, Register};
+use charter::{Charter, CustomerKey, Digest, Erasure, Life, MemberId, MemberSet, PublicKey, Register};
 use cluster::{
     blocking,
     net::Channel,
@@ -29,6 +29,8 @@ pub struct Erasures {
     held: watch::Sender<Held>,
     /// What the latest whole pass with each member found.
     members: watch::Sender<BTreeMap<MemberId, Level>>,
+    /// The members from which every erasure under a key that the bank has just replaced has been taken back.
+    pub taken_back: parking_lot::Mutex<MemberSet>,
 }
 
 struct Held {
@@ -47,7 +49,12 @@ struct Level {
 impl Erasures {
     pub fn new(charter: Arc<Charter>) -> Self {
         let held = Held { register: Register::new(bank_key(&charter).clone()), arrivals: Vec::new() };
-        Self { charter, held: watch::Sender::new(held), members: watch::Sender::default() }
+        Self {
+            charter,
+            held: watch::Sender::new(held),
+            members: watch::Sender::default(),
+            taken_back: <_>::default(),
+        }
     }
 
     pub fn digest(&self) -> Digest {
@@ -108,14 +115,18 @@ impl Erasures {
 
     /// This blocks.
     fn take_in(&self, reply: &ExchangeReply) -> Result<(), exchange::BadExchange> {
-        for erasure in exchange::handed_back(reply, bank_key(&self.charter))?.into_iter().map(Arc::new) {
-            self.held.send_if_modified(|held| {
-                let is_new = held.register.insert(erasure.clone());
-                held.arrivals.extend(is_new.then_some(erasure));
-                is_new
-            });
-        }
+        exchange::handed_back(reply, bank_key(&self.charter))?.into_iter().for_each(|it| self.insert(it));
         Ok(())
+    }
+
+    /// The record must be under the bank's present key.
+    pub fn insert(&self, erasure: Erasure) {
+        let erasure = Arc::new(erasure);
+        self.held.send_if_modified(|held| {
+            let is_new = held.register.insert(erasure.clone());
+            held.arrivals.extend(is_new.then_some(erasure));
+            is_new
+        });
     }
 }
 

@@ -64,7 +64,10 @@ pub async fn work(
     let mut begun = None;
     let task = match run.job {
         _ if run.is_approved() => Task::Sign,
-        Job::Train { epochs } => Task::Train(pin_labels(leader, queues, run, None).await?, epochs),
+        Job::Train { epochs } => {
+            crate::sequencer::replaced_key::until_erasures_are_back(leader).await;
+            Task::Train(pin_labels(leader, queues, run, None).await?, epochs)
+        }
         Job::Refit | Job::Refresh => {
             let served = served(leader, &record).await?;
             Task::Refresh(pin_labels(leader, queues, run, Some(&served.contents)).await?, served.into())

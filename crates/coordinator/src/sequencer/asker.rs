@@ -30,6 +30,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::session::Session;
 use crate::{
+    hub::Hub,
     leader::sequencing::State,
     overlay::{
         Track, Trouble,
@@ -250,14 +251,9 @@ impl<'a> Asker<'a> {
     }
 
     async fn connect(&self) -> Option<Embedder> {
-        let hub = &self.session.leader.hub;
-        let addresses = hub.directory.addresses(Role::Embedder).await.ok()?.swap_remove(self.member.index());
         let tried = self.tried.fetch_add(1, Relaxed) + 1;
-        let address = addresses.get(tried.checked_rem(addresses.len())?)?;
-        let peer = Peer { member: self.member, role: Role::Embedder };
-        let client = EmbedderClient::new(net::channel(&hub.node.identity, address, peer).ok()?);
         Some(Embedder {
-            client: client.max_decoding_message_size(wire::MAX_MESSAGE_BYTES),
+            client: embedder_in_turn(&self.session.leader.hub, self.member, tried).await?,
             held: BTreeMap::new(),
             erasures: Given::default(),
             peer_fed_since: None,
@@ -374,6 +370,18 @@ impl<'a> Asker<'a> {
             false
         });
     }
+}
+
+pub(super) async fn embedder_in_turn(
+    hub: &Hub,
+    member: MemberId,
+    turn: usize,
+) -> Option<EmbedderClient<Channel>> {
+    let addresses = hub.directory.addresses(Role::Embedder).await.ok()?.swap_remove(member.index());
+    let address = addresses.get(turn.checked_rem(addresses.len())?)?;
+    let peer = Peer { member, role: Role::Embedder };
+    let client = EmbedderClient::new(net::channel(&hub.node.identity, address, peer).ok()?);
+    Some(client.max_decoding_message_size(wire::MAX_MESSAGE_BYTES))
 }
 
 impl Embedder {

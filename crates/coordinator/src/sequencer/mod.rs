@@ -4,6 +4,7 @@
 
 mod asker;
 mod recall;
+pub mod replaced_key;
 mod session;
 
 use std::{
@@ -174,6 +175,7 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
         let setback = tokio::select! {
             setback = session.write(&mut replica) => setback,
             (never, ..) = select_all(askers) => match never {},
+            never = replaced_key::take_erasures_back(&leader) => match never {},
             never = session.tidy() => match never {},
             () = session.recall(&mut has_recalled) => Setback::Overtaken,
             () = session.find_a_loss() => Setback::Lost,

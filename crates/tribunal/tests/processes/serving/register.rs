@@ -63,22 +63,46 @@ async fn one_member_hands_back_an_erasure_that_no_floor_remembers_and_everyone_s
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn after_a_new_key_the_bank_signs_what_it_has_again_and_status_counts_what_it_had_lost() {
+async fn after_a_new_key_the_bank_signs_what_it_has_again_and_what_it_had_lost() {
     let mut scene = Scene::with_short_leases().await;
     let [kept, lost] = [1, 2].map(|it| scene.world.customer(it));
     success(scene.command(&["erase", kept.as_str()]).await);
     scene.forget_an_erasure_but_at_payroll(lost).await;
     replace_secret(&mut scene, "bank").await;
     scene.reconnect();
-    // Each member has the first under the old key too, until the bank has signed it again.
-    let is_reported = async || scene.status().await.lost_erasures == [("payroll".into(), 1)].into();
-    eventually("`status` counts the other", is_reported).await;
-    assert!(success(scene.command(&["status"]).await).contains("lost 1 of the erasures that payroll has"));
-    assert!(!scene.has_stored_the_erasure("bank", lost).await, "a thief of the old key could erase anyone");
+    for member in MEMBERS {
+        eventually("it is stored", async || scene.has_stored_the_erasure(member, lost).await).await;
+    }
+    let is_unscored = async || scene.ask(0, lost).await.is_some_and(|it| it.risk.is_none());
+    eventually("the old version does not score them", is_unscored).await;
 
     scene.train().await;
     scene.settle(BOTH).await;
-    assert!(scene.is_unknown(kept).await);
+    assert!(scene.is_unknown(kept).await && scene.is_unknown(lost).await);
+    assert!(scene.status().await.lost_erasures.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn from_the_first_version_under_a_new_key_the_old_one_erases_nobody_and_status_counts_what_it_signed() {
+    let mut scene = Scene::with_short_leases().await;
+    let (lost, log) = (scene.world.customer(2), scene.cluster.store("payroll").join("updates"));
+    scene.forget_an_erasure_but_at_payroll(lost).await;
+    let hidden = scene.cluster.dir.join("hidden");
+    fs::rename(&log, &hidden).unwrap();
+    replace_secret(&mut scene, "bank").await;
+    scene.reconnect();
+    scene.train().await;
+
+    scene.kill("payroll-embedder").await;
+    fs::remove_dir_all(&log).ok();
+    fs::rename(&hidden, &log).unwrap();
+    scene.start("payroll-embedder");
+    // The count comes with the next exchange.
+    success(scene.command(&["erase", scene.world.customer(1).as_str()]).await);
+    let is_reported = async || scene.status().await.lost_erasures == [("payroll".into(), 1)].into();
+    eventually("`status` counts it", is_reported).await;
+    assert!(success(scene.command(&["status"]).await).contains("lost 1 of the erasures that payroll has"));
+    assert!(!scene.has_stored_the_erasure("bank", lost).await, "a thief of the old key could erase anyone");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -98,22 +122,20 @@ async fn a_bank_that_has_lost_served_updates_and_replaced_its_secret_can_train()
     success(scene.command(&["train", "--epochs", "1"]).await);
     scene.settle(BOTH).await;
     assert_eq!(scene.client().score(erased, false).await.unwrap().risk, None);
-    eventually("`status` counts the erasure", async || !scene.status().await.lost_erasures.is_empty()).await;
+    assert!(scene.has_stored_the_erasure("bank", erased).await);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "open bug K21")]
 async fn a_customer_whose_erasure_was_lost_with_the_banks_key_is_not_scored() {
     let mut scene = Scene::with_short_leases().await;
     let erased = scene.world.customer(2);
     scene.forget_an_erasure_but_at_payroll(erased).await;
     replace_secret(&mut scene, "bank").await;
     scene.reconnect();
-    eventually("`status` counts it", async || !scene.status().await.lost_erasures.is_empty()).await;
     scene.train().await;
     scene.settle(BOTH).await;
     let answer = scene.client().score(erased, false).await.unwrap();
-    assert!(answer.risk.is_none(), "open bug K21: an erased customer is scored");
+    assert!(answer.risk.is_none(), "an erased customer is scored");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
