@@ -8,7 +8,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CustomerKey, Digest, PublicKey, Secret, Signature};
+use crate::{BatchId, CustomerKey, Digest, LogCursor, PublicKey, Secret, Signature};
 
 /// Stands for the erasures that a customer has had. Most have had none, and their life is [`Life::EMPTY`].
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -26,6 +26,13 @@ impl Life {
         names.sort_unstable();
         names.dedup();
         Self(Digest::of(names.as_flattened()).0.as_chunks().0[0])
+    }
+
+    /// The life that follows these erasures of one customer. One that another [replaces](Erasure::replaces) is left out, so
+    /// that it ends no later life when it comes back from a loss.
+    pub fn after<'a>(erasures: impl Iterator<Item = &'a Arc<Erasure>> + Clone) -> Self {
+        let counting = erasures.clone().filter(|it| !erasures.clone().any(|later| later.replaces(it)));
+        Self::of(counting.map(|it| it.name))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -55,6 +62,16 @@ impl ErasureBounds {
     }
 }
 
+/// Where in the bank's log an erasure was made. It orders erasures across a loss, with no clock.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ErasureOrigin {
+    pub batch: BatchId,
+    /// Covers the batches that were known to be lost by then. It is the same in all records of one name.
+    #[serde(default, skip_serializing_if = "LogCursor::is_empty")]
+    pub lost: LogCursor,
+}
+
 /// The bank's signed word that some customers are erased.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -66,6 +83,9 @@ pub struct Erasure {
     pub bounds: BTreeMap<String, ErasureBounds>,
     pub signer: PublicKey,
     pub signature: Signature,
+    /// Releases before 6.0.0 recorded none. Logs store fields by their order, so only the last may be left out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin: Option<ErasureOrigin>,
 }
 
 impl Erasure {
@@ -78,21 +98,51 @@ impl Erasure {
         bounds: BTreeMap<String, ErasureBounds>,
         secret: &Secret,
     ) -> Self {
-        let unsigned =
-            Self { name, customers, bounds, signer: PublicKey::of(secret), signature: Signature([0; 64]) };
+        Self::sign_at(None, name, customers, bounds, secret)
+    }
+
+    pub fn sign_at(
+        origin: Option<ErasureOrigin>,
+        name: Digest,
+        customers: Vec<CustomerKey>,
+        bounds: BTreeMap<String, ErasureBounds>,
+        secret: &Secret,
+    ) -> Self {
+        let unsigned = Self {
+            name,
+            customers,
+            bounds,
+            origin,
+            signer: PublicKey::of(secret),
+            signature: Signature([0; 64]),
+        };
         Self { signature: Signature::on(unsigned.digest(), secret), ..unsigned }
     }
 
     /// The same record under the bank's new key.
     #[must_use]
     pub fn signed_again(&self, secret: &Secret) -> Self {
-        Self::sign(self.name, self.customers.clone(), self.bounds.clone(), secret)
+        Self::sign_at(self.origin.clone(), self.name, self.customers.clone(), self.bounds.clone(), secret)
     }
 
     /// Tells one record from another, whoever signed it.
     pub fn digest(&self) -> Digest {
         let customers = Digest::of(Vec::from_iter(self.customers.iter().map(|key| key.0)).as_flattened());
-        Digest::of_json(&("tribunal erasure", self.name, customers, &self.bounds))
+        let digest = Digest::of_json(&("tribunal erasure", self.name, customers, &self.bounds));
+        self.origin.iter().map(Digest::of_json).fold(digest, Digest::then)
+    }
+
+    /// Whether this was made while `other` was lost, so that every row which follows this follows that too.
+    pub fn replaces(&self, other: &Self) -> bool {
+        let was_lost = |(own, other): (&ErasureOrigin, &ErasureOrigin)| {
+            // Only a made-up loss lets each follow the other.
+            own.lost.contains(other.batch) && !other.lost.contains(own.batch)
+        };
+        let lets_no_more_pass = |(member, own): (&String, &ErasureBounds)| {
+            own.after.is_none_or(|after| other.bounds_at(member).ends <= after)
+        };
+        self.origin.as_ref().zip(other.origin.as_ref()).is_some_and(was_lost)
+            && self.bounds.iter().all(lets_no_more_pass)
     }
 
     pub fn is_signed_by(&self, key: &PublicKey) -> bool {
@@ -210,7 +260,7 @@ impl Register {
     }
 
     pub fn life(&self, customer: &CustomerKey) -> Life {
-        Life::of(self.of(customer).iter().map(|erasure| erasure.name))
+        Life::after(self.of(customer).iter())
     }
 
     /// One item for each of the customer's erasures. Of an erasure's copies, the lowest positions count.
@@ -265,6 +315,29 @@ mod tests {
         assert_eq!(register.bounds(&ann, "admitted-since"), [ErasureBounds::default()]);
         register.insert(erasure("second", 600, None, &secret));
         assert!(![life, Life::EMPTY].contains(&register.life(&ann)));
+    }
+
+    #[test]
+    fn an_erasure_that_was_lost_when_a_later_one_was_made_ends_no_life_when_it_comes_back() {
+        let (secret, ann, stream) = (Secret::new([1; 32]), CustomerKey::of("ann"), <_>::default());
+        let made = |number: u64, lost, after| {
+            let lost = LogCursor::new([(stream, crate::StreamMark::whole(lost, lost))], 0);
+            let origin = Some(ErasureOrigin { batch: BatchId { stream, number }, lost });
+            Erasure { origin, ..erasure(&number.to_string(), number, after, &secret) }
+        };
+        let ends_the_life = |repaired, late| {
+            let mut register = Register::default();
+            register.insert(repaired);
+            let life = register.life(&ann);
+            register.insert(late);
+            assert!(!life.is_empty());
+            register.life(&ann) != life
+        };
+        assert!(!ends_the_life(made(9, 5, None), made(5, 0, None)));
+        assert!(ends_the_life(made(9, 5, None), made(6, 0, None)), "nobody knew that it was lost");
+        assert!(ends_the_life(made(9, 5, Some(3)), made(5, 0, None)), "a row between them would count");
+        assert!(ends_the_life(made(5, 0, None), made(9, 5, None)), "the later one always counts");
+        assert_ne!(made(9, 5, None).digest(), made(9, 6, None).digest());
     }
 
     #[test]

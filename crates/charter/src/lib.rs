@@ -34,7 +34,7 @@ pub use changes::{ChangesStatement, Cursor, RosterChange};
 pub use charter::{Charter, Disclosure, Epsilon, Learning, MAX_EMBEDDING_WIDTH, Member, Privacy};
 pub use customer::{CustomerId, CustomerKey, Fingerprint, InvalidId, RosterSalt};
 pub use digest::{Digest, Secret};
-pub use erasure::{Erasure, ErasureBounds, Life, Register};
+pub use erasure::{Erasure, ErasureBounds, ErasureOrigin, Life, Register};
 pub use error::CharterError;
 pub use field_values::{FieldMap, FieldValues};
 pub use hosts::is_loopback;

@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use charter::{BatchId, CustomerKey, Digest, Erasure, Life, LogCursor, Register, StreamId};
+use charter::{BatchId, CustomerKey, Digest, Erasure, ErasureOrigin, Life, LogCursor, Register, StreamId};
 use data::Rows;
 
 use crate::{
@@ -55,12 +55,18 @@ impl StreamEnd {
         let Head { id, seen, repairs_from, .. } = head;
         Self { stream: id.stream, last: head.span().through, seen: seen.clone(), repairs_from: *repairs_from }
     }
+
+    fn next(&self) -> BatchId {
+        BatchId { stream: self.stream, number: self.last.number + 1 }
+    }
 }
 
 /// What numbering needs besides the index.
 pub(crate) struct Start {
     /// `None` begins a stream.
     pub end: Option<StreamEnd>,
+    /// See [`Head::repairs_from`]. A stream is served in order, so each loss gets one of its own.
+    pub repairs_from: Option<u64>,
     /// Read before the look.
     pub unix_us: u64,
     /// The highest position that pings and tables have named.
@@ -197,9 +203,12 @@ impl<'a> Draft<'a> {
             }
             Change::Erasure(customers, sign) => {
                 let expired_use = self.index.last_use(id).map(|known| known.position);
+                let origin = ErasureOrigin { batch: self.end().next(), lost: self.index.gap_cursor() };
+                let lost = Some(&origin.lost).filter(|it| !it.is_empty()).map(Digest::of_json);
                 for (at, customers) in customers.chunks(Erasure::MAX_CUSTOMERS).enumerate() {
                     let name = Digest::of_json(&(id, body, expired_use, at));
-                    let erasure = Arc::new(sign(name, customers.to_vec(), position));
+                    let name = lost.into_iter().fold(name, Digest::then);
+                    let erasure = Arc::new(sign(name, customers.to_vec(), position, origin.clone()));
                     self.unregistered.push(erasure.clone());
                     self.add(Content::Erasure { receipt: Some(receipt), erasure });
                 }
@@ -213,10 +222,7 @@ impl<'a> Draft<'a> {
         self.unregistered.drain(..).for_each(|erasure| _ = self.erasures.insert(erasure));
         let life = |customer: &CustomerKey| match sent_from {
             Some(position) => self.index.life_before(customer, position),
-            None => {
-                let erasures = self.index.register().of(customer).iter().chain(self.erasures.of(customer));
-                Life::of(erasures.map(|erasure| erasure.name))
-            }
+            None => Life::after(self.index.register().of(customer).iter().chain(self.erasures.of(customer))),
         };
         let rows = rows.iter().map(|row| RowHead { life: life(&row.customer), ..*row }).collect();
         let list = RowList {
@@ -235,27 +241,31 @@ impl<'a> Draft<'a> {
         self.next - LANES
     }
 
-    /// See [`Head::repairs_from`]. A stream is served in order, so each loss gets one of its own.
-    pub fn finish(mut self, repairs_from: Option<u64>) -> Batch {
+    /// What this batch follows. That is settled before any erasure is taken, since adopted positions come first.
+    fn end(&self) -> StreamEnd {
+        let Start { repairs_from, random, .. } = self.start;
+        // Positions rise along a stream too, so an old one begins another.
+        let goes_on = |end: &StreamEnd| end.repairs_from == repairs_from && self.adopted.is_none();
+        self.start.end.clone().filter(goes_on).unwrap_or_else(|| {
+            let stream = StreamId { first_position: self.adopted.unwrap_or(self.first), random };
+            StreamEnd { stream, last: Point::start(stream), seen: LogCursor::EMPTY, repairs_from }
+        })
+    }
+
+    pub fn finish(mut self) -> Batch {
+        let end = self.end();
         for Block { first_part, rows, lines } in self.blocks {
             self.parts[first_part].1 = compress(&rows.take(&lines));
         }
         let position = self.first.max(self.next - LANES);
-        // Positions rise along a stream too, so an old one begins another.
-        let goes_on = |end: &StreamEnd| end.repairs_from == repairs_from && self.adopted.is_none();
-        let end = self.start.end.filter(goes_on).unwrap_or_else(|| {
-            let stream =
-                StreamId { first_position: self.adopted.unwrap_or(self.first), random: self.start.random };
-            StreamEnd { stream, last: Point::start(stream), seen: LogCursor::EMPTY, repairs_from }
-        });
         let seen = if has_only_notes(end.stream) { self.index.seen_by_a_note() } else { self.index.seen() };
         let mut batch = Batch::new(Head {
-            id: BatchId { stream: end.stream, number: end.last.number + 1 },
+            id: end.next(),
             follows: end.last,
             position,
             unlisted: LogCursor::new(end.seen.marks().filter(|&(stream, _)| seen.mark(stream).is_none()), 0),
             seen,
-            repairs_from,
+            repairs_from: end.repairs_from,
             parts: Vec::new(),
         });
         self.parts.into_iter().for_each(|(content, cells)| batch.push(content, cells));

@@ -12,12 +12,14 @@
 //! | had been served when the erasure was made, or is the bank's and was numbered before it | ended | the member has no record |
 //! | crossed the erasure, so that nobody can tell which came first | withheld | the member is missing, or at the bank the customer is unknown |
 //!
-//! With several erasures, a row is good if one of the first two lines fits for each. An ended row still outranks a table
-//! that lacks it, since that table has the row which it replaced.
+//! With several erasures, a row is good if one of the first two lines fits for each that no other has
+//! [replaced](Erasure::replaces). An ended row still outranks a table that lacks it, since that table has the row which it replaced.
 
-use std::ops::RangeInclusive;
+use std::{ops::RangeInclusive, sync::Arc};
 
-use charter::{BatchId, CustomerKey, Digest, ErasureBounds, Life, LogCursor, Register, StreamId, StreamMark};
+use charter::{
+    BatchId, CustomerKey, Digest, Erasure, ErasureBounds, Life, LogCursor, Register, StreamId, StreamMark,
+};
 use serde::{Deserialize, Serialize};
 
 /// One of a customer's rows in the log, without its cells.
@@ -138,6 +140,7 @@ pub struct History<'a, R> {
     life: Life,
     /// With their names. Those that a row can follow by its position come last, in that order.
     erasures: Vec<(Digest, ErasureBounds)>,
+    records: Vec<Arc<Erasure>>,
 }
 
 impl<'a, R: Logged> History<'a, R> {
@@ -153,7 +156,13 @@ impl<'a, R: Logged> History<'a, R> {
         rows.sort_by_key(|row| (row.position(), row.batch()));
         let mut erasures = Vec::from_iter(register.bounds_by_name(customer, member));
         erasures.sort_by_key(|(_, bounds)| bounds.after);
-        Self { rows, batches, life: register.life(customer), erasures }
+        Self {
+            rows,
+            batches,
+            life: register.life(customer),
+            erasures,
+            records: register.of(customer).to_vec(),
+        }
     }
 
     pub fn life(&self) -> Life {
@@ -206,15 +215,30 @@ impl<'a, R: Logged> History<'a, R> {
             self.copies(row)
                 .all(|copy| copy.undated_from().is_none() && !copy.is_estimated() && is_after(copy))
         };
-        let (mut known, mut followed) = (Vec::new(), Vec::new());
+        let is_replaced = |name: &Digest| {
+            let mut copies = self.records.iter().filter(|it| it.name == *name);
+            copies.all(|copy| self.records.iter().any(|later| later.replaces(copy)))
+        };
+        let (mut known, mut followed, mut replaced) = (Vec::new(), Vec::new(), Vec::new());
         for (name, bounds) in &self.erasures {
-            if follows(bounds) { &mut followed } else { &mut known }.push(*name);
+            match (is_replaced(name), follows(bounds)) {
+                (true, _) => replaced.push((bounds.ends, *name)),
+                (false, true) => followed.push(*name),
+                (false, false) => known.push(*name),
+            }
         }
+        replaced.sort_unstable();
         // A life is only a digest, so this tries those that the embedder would have passed through.
+        let life_with = |followed: &[Digest], replaced: &[(u64, Digest)]| {
+            let names = known.iter().chain(followed).chain(replaced.iter().map(|(_, name)| name));
+            Life::after(self.records.iter().filter(|it| names.clone().any(|name| *name == it.name)))
+        };
         let knew = |copy: &R| {
             copy.life() == self.life
-                || (0..followed.len())
-                    .any(|also| copy.life() == Life::of(known.iter().chain(&followed[..also]).copied()))
+                || (0..followed.len()).any(|also| {
+                    (0..=replaced.len())
+                        .any(|more| copy.life() == life_with(&followed[..also], &replaced[..more]))
+                })
         };
         known.is_empty() && !followed.is_empty() || self.copies(row).all(knew)
     }
@@ -300,7 +324,7 @@ impl<'a, R: Logged> History<'a, R> {
 
 #[cfg(test)]
 mod tests {
-    use charter::{Erasure, Secret};
+    use charter::Secret;
 
     use super::*;
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use charter::{CustomerKey, Digest, Erasure};
+use charter::{CustomerKey, Digest, Erasure, ErasureOrigin};
 use data::Rows;
 
 use crate::{
@@ -12,8 +12,8 @@ use crate::{
     dating::Dating,
 };
 
-/// Makes the bank's record from its name, its customers and its position in the bank's log.
-type Sign = dyn Fn(Digest, Vec<CustomerKey>, u64) -> Erasure + Send + Sync;
+/// Makes the bank's record from its name, its customers, and its position and origin in the bank's log.
+type Sign = dyn Fn(Digest, Vec<CustomerKey>, u64, ErasureOrigin) -> Erasure + Send + Sync;
 
 /// It is applied once, and all or nothing.
 #[derive(Clone)]
@@ -67,12 +67,12 @@ impl Submission {
         self.id
     }
 
-    /// `sign` is given each record's name, its customers and the submission's position. It must not use the log.
+    /// `sign` is given each record's name, its customers, the submission's position and its origin. It must not use the log.
     pub fn of_erasures(
         id: Digest,
         body: Digest,
         customers: Vec<CustomerKey>,
-        sign: impl Fn(Digest, Vec<CustomerKey>, u64) -> Erasure + Send + Sync + 'static,
+        sign: impl Fn(Digest, Vec<CustomerKey>, u64, ErasureOrigin) -> Erasure + Send + Sync + 'static,
     ) -> Self {
         Self {
             id,

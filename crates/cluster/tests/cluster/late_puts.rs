@@ -222,7 +222,7 @@ async fn a_batch_that_lands_after_its_writer_has_given_up_overwrites_none_and_is
         Settings { bank_key: None, own_key: None, is_bank: true, journal_kept_for: Duration::from_hours(24) };
     let log = UpdateLog::open(Surroundings::real(store.clone(), disk.path()), settings).await;
     let [first, second] = ["ann", "bob"].map(|customer| {
-        let sign = |name, customers, _| Erasure::sign(name, customers, [].into(), &Secret::new([0; 32]));
+        let sign = |name, customers, _, _| Erasure::sign(name, customers, [].into(), &Secret::new([0; 32]));
         let id = Digest::of(customer.as_bytes());
         [Submission::of_erasures(id, id, vec![CustomerKey::of(customer)], sign)]
     });

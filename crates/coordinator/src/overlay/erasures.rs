@@ -87,13 +87,7 @@ impl Erasures {
     /// The life that a customer had when the bank's log had come as far as this position.
     pub fn life_at(&self, customer: &CustomerKey, position: u64) -> Life {
         let (held, bank) = (self.held.borrow(), &self.charter.label_holder);
-        Life::of(
-            held.register
-                .of(customer)
-                .iter()
-                .filter(|it| it.bounds_at(bank).ends < position)
-                .map(|it| it.name),
-        )
+        Life::after(held.register.of(customer).iter().filter(|it| it.bounds_at(bank).ends < position))
     }
 
     /// By their stable keys, the key and the present life of the chosen customers who have been erased. This blocks.

@@ -187,8 +187,8 @@ impl Index {
 
     /// The customer's life, by the erasures that this log had stored below a position.
     pub(crate) fn life_before(&self, customer: &CustomerKey, position: u64) -> Life {
-        let names = self.register.of(customer).iter().map(|erasure| erasure.name);
-        Life::of(names.filter(|name| self.erasures_stored.get(name).is_some_and(|&at| at < position)))
+        let erasures = self.register.of(customer).iter();
+        Life::after(erasures.filter(|it| self.erasures_stored.get(&it.name).is_some_and(|&at| at < position)))
     }
 
     /// The customer's rows that can still change an answer, by position and then by stream.

@@ -305,8 +305,7 @@ impl UpdateLog {
         let mut rivals = Rivals::new();
         for _ in 0..ATTEMPTS {
             let repairs_from = self.index().gap().filter(|_| group[0].repair.is_some()).map(|gap| gap.first);
-            let start =
-                Start { rivals: rivals.clone(), ..self.start(writer, unix_us, repairs_from.is_some()) };
+            let start = Start { rivals: rivals.clone(), ..self.start(writer, unix_us, repairs_from) };
             let (index, group) = (self.reader.index.clone(), group.to_vec());
             let (batch, appended, repeated) = work(group.iter().map(Submission::work).sum(), move || {
                 let index = index.read();
@@ -315,7 +314,7 @@ impl UpdateLog {
                 // A retry's first attempt may be a peer's, or may have failed at the journal.
                 let repeated =
                     BTreeSet::from_iter(group.iter().filter_map(|it| Some(index.submission(it.id)?.batch)));
-                ((!draft.is_empty()).then(|| draft.finish(repairs_from)), appended, repeated)
+                ((!draft.is_empty()).then(|| draft.finish()), appended, repeated)
             })
             .await;
             let Some(batch) = batch else { return Ok(Numbered { claimed: None, appended, repeated }) };
@@ -391,10 +390,11 @@ impl UpdateLog {
         bail!(KEEPS_CHANGING)
     }
 
-    fn start(&self, writer: &Writer, unix_us: u64, is_repair: bool) -> Start {
-        let end = if is_repair { writer.repairs.clone() } else { writer.stream.clone() };
+    fn start(&self, writer: &Writer, unix_us: u64, repairs_from: Option<u64>) -> Start {
+        let end = if repairs_from.is_some() { writer.repairs.clone() } else { writer.stream.clone() };
         Start {
             end,
+            repairs_from,
             unix_us,
             told: self.told.load(SeqCst),
             given: writer.given,
@@ -408,13 +408,13 @@ impl UpdateLog {
         let is_put_back = contents.iter().any(|it| matches!(it, Content::Found { by_journal: true, .. }));
         let batch = {
             let index = self.index();
-            let mut start = self.start(writer, self.clock.unix_us(), false);
+            let mut start = self.start(writer, self.clock.unix_us(), None);
             if !index.is_banks() {
                 (start.end, start.random) = (writer.notes.clone(), start.random | NOTES);
             }
             let mut draft = Draft::new(&index, start);
             contents.into_iter().for_each(|content| draft.add(content));
-            draft.finish(None)
+            draft.finish()
         };
         let object = self.put(writer, batch).await?;
         // A look must not wait for a disk that hangs, unless it is putting batches back from that disk anyway.

@@ -156,13 +156,13 @@ impl World {
             && (self.is_former || self.has(Flaw::AfterByClock))
             && !self.has(Flaw::NoAfter);
         let has_after_at_bank = self.has(Flaw::AfterAtBank);
-        let sign = move |name, customers, position: u64| {
+        let sign = move |name, customers, position: u64, origin| {
             let bounds = [
                 (BANK, ErasureBounds { ends: position, after: has_after_at_bank.then_some(position) }),
                 (MEMBER, ErasureBounds { ends: served, after: has_after.then_some(position.max(served)) }),
             ];
             let bounds = BTreeMap::from(bounds.map(|(party, bounds)| (NAMES[party].into(), bounds)));
-            Erasure::sign(name, customers, bounds, &Secret::new([0; 32]))
+            Erasure::sign_at(Some(origin), name, customers, bounds, &Secret::new([0; 32]))
         };
         let made = match it.erases {
             true => Submission::of_erasures(id, id, vec![KEYS[it.customer]], sign),

@@ -127,7 +127,7 @@ fn csv(rows: &str) -> String {
 }
 
 fn erasure(customer: &str) -> Submission {
-    let sign = |name, customers, ends| {
+    let sign = |name, customers, ends, _| {
         let bounds = [("member".into(), ErasureBounds { ends, after: None })].into();
         Erasure::sign(name, customers, bounds, &Secret::new([0; 32]))
     };

@@ -252,6 +252,7 @@ fn many(count: usize) -> Submission {
 }
 
 fn erasure(id: &str, customer: &str) -> Submission {
+    let sign = |name, customers, ends, _| sign(name, customers, ends);
     Submission::of_erasures(Digest::of(id.as_bytes()), Digest::default(), vec![key(customer)], sign)
 }
 

@@ -80,11 +80,11 @@ impl Intake {
         made_by: Option<u64>,
     ) -> Submission {
         let home = self.home.clone();
-        Submission::of_erasures(id, body, customers, move |name, customers, position| {
+        Submission::of_erasures(id, body, customers, move |name, customers, position, origin| {
             let mut bounds = members.clone();
             let own = ErasureBounds { ends: made_by.unwrap_or(position), after: made_by };
             bounds.insert(home.node.identity.name().into(), own);
-            Erasure::sign(name, customers, bounds, &home.secret)
+            Erasure::sign_at(Some(origin), name, customers, bounds, &home.secret)
         })
     }
 

@@ -5,7 +5,6 @@ use lab::campaign::disk::{self, Damage};
 use super::*;
 
 #[tokio::test]
-#[should_panic(expected = "open bug U40")]
 async fn a_late_journal_does_not_erase_a_customer_who_has_returned_since_the_repair() {
     let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 2).await;
     consortium.train().await;
@@ -40,6 +39,7 @@ async fn a_late_journal_does_not_erase_a_customer_who_has_returned_since_the_rep
     let answers = consortium.ask_each(returned).await;
     assert!(
         answers.iter().all(|it| it.reason.as_deref() != Some("unknown customer")),
-        "open bug U40: they are erased again"
+        "they are erased again"
     );
+    assert!(consortium.lacks(returned, &[], true).await);
 }
