@@ -187,6 +187,18 @@ impl Intake {
         self.call("/v1/erasures", Call::submit(id, erasures(customers), Some(after))).await
     }
 
+    /// The same for erasures that were first acknowledged at this position. The bank's rows above it add those customers again.
+    pub async fn erase_again_as_of(
+        &self,
+        id: &str,
+        customers: &[CustomerId],
+        after: u64,
+        first_at: u64,
+    ) -> Result<Accepted> {
+        let call = Call::submit(id, erasures(customers), Some(after));
+        self.call("/v1/erasures", Call { first_at: Some(first_at.into()), ..call }).await
+    }
+
     /// What the member's store has lost, unless that has been put back or repaired.
     pub async fn lost(&self) -> Result<Option<Span>> {
         Ok(self.losses().await?.lost)

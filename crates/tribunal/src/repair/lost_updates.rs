@@ -1,6 +1,6 @@
 //! Handing in again what a member's store has lost, and no embedder's journal has.
 
-use std::path::PathBuf;
+use std::{collections::BTreeMap, path::PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use charter::CustomerId;
@@ -8,6 +8,9 @@ use clap::Args;
 use client::{Losses, Span};
 
 use crate::updates::{in_doubt, intake_in, random_id, read_rows};
+
+/// The rank of the word `newer` among positions.
+const NEWER: u64 = u64::MAX;
 
 /// Give everything that was handed in since the store's backup was made. Whatever you leave out is given up for good,
 /// unless an embedder's journal has it.
@@ -22,6 +25,10 @@ pub struct LostUpdates {
     /// At the bank: a customer whose erasure was lost. Repeat it for each
     #[arg(long, value_name = "CUSTOMER", allow_negative_numbers = true)]
     erase: Vec<CustomerId>,
+    /// The position at which an erasure was first acknowledged, so that a later file adds its customer again. Give one for
+    /// each --erase, or none. Where you no longer know it, give `newer`
+    #[arg(long, value_name = "POSITION")]
+    erased_at: Vec<String>,
     // This spares the operator the lost files, which has no gain to measure. It is off by default when files are
     // given, since those are then taken for all that was lost. Give it if some lost rows are only in the table. See
     // `journal/bugs/R3-repair-without-files.md`.
@@ -44,7 +51,8 @@ pub struct LostUpdates {
 
 impl LostUpdates {
     pub async fn run(self) -> anyhow::Result<()> {
-        let Self { dir, member, erase, in_table, give_up, first_at, files } = self;
+        let Self { dir, member, erase, erased_at, in_table, give_up, first_at, files } = self;
+        let erase = by_position(&erase, &erased_at)?;
         if !first_at.is_empty() {
             require_order(&first_at, files.len())?;
         }
@@ -89,8 +97,11 @@ impl LostUpdates {
         }
         // Nothing is replaced that the log has after this position, so whatever is newest goes in first.
         let (Span { first, last }, after) = (span, lost.map_or(span.first - 1, |lost| lost.last));
-        if !erase.is_empty() {
-            intake.erase_again(&random_id()?, &erase, after).await?;
+        for (&position, customers) in erase.iter().rev() {
+            match position {
+                NEWER => intake.erase_again(&random_id()?, customers, after).await?,
+                _ => intake.erase_again_as_of(&random_id()?, customers, last, position).await?,
+            };
         }
         for (at, rows) in files.into_iter().enumerate().rev() {
             let (id, rows) = (random_id()?, rows.into());
@@ -131,10 +142,28 @@ impl LostUpdates {
     }
 }
 
+fn by_position(erase: &[CustomerId], erased_at: &[String]) -> anyhow::Result<BTreeMap<u64, Vec<CustomerId>>> {
+    ensure!(
+        erased_at.is_empty() || erased_at.len() == erase.len(),
+        "give one `--erased-at` for each `--erase`"
+    );
+    let mut erasures = BTreeMap::<_, Vec<_>>::new();
+    for (at, &customer) in erase.iter().enumerate() {
+        let position = match erased_at.get(at).filter(|it| *it != "newer") {
+            Some(it) => it
+                .parse()
+                .with_context(|| format!("`--erased-at` takes a position or `newer`, and not `{it}`"))?,
+            None => NEWER,
+        };
+        erasures.entry(position).or_default().push(customer);
+    }
+    Ok(erasures)
+}
+
 fn require_order(first_at: &[String], files: usize) -> anyhow::Result<()> {
     let rank = |it: &String| match it.as_str() {
         "older" => Ok(0),
-        "newer" => Ok(u64::MAX),
+        "newer" => Ok(NEWER),
         _ => it
             .parse()
             .with_context(|| format!("`--first-at` takes a position, `older` or `newer`, and not `{it}`")),
@@ -143,7 +172,7 @@ fn require_order(first_at: &[String], files: usize) -> anyhow::Result<()> {
     ensure!(ranks.len() == files && ranks.is_sorted(), "give one `--first-at` for each file, oldest first");
     // A position is trusted to say which erasures a file followed, so one that is plainly made up must not pass.
     ensure!(
-        ranks.is_sorted_by(|a, b| a < b || [0, u64::MAX].contains(a)),
+        ranks.is_sorted_by(|a, b| a < b || [0, NEWER].contains(a)),
         "no two files were acknowledged at one position; if you no longer know a file's, give `older` or `newer`"
     );
     Ok(())

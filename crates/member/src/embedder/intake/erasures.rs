@@ -14,7 +14,7 @@ use updates::Submission;
 
 use super::{
     Intake,
-    repairs::ToErase,
+    repairs::{FirstAt, ToErase},
     request::{Posted, Refusal, malformed},
 };
 use crate::timers;
@@ -55,11 +55,15 @@ impl Intake {
         };
         // It was first made long ago, so the rows that have been served since may be later.
         bounds.values_mut().for_each(|it| it.ends = 0);
-        let ToErase { standing, returned } = self.left_to_erase(after, keys).await?;
+        let (ToErase { standing, returned }, made_by) = match posted.first_at {
+            Some(FirstAt::Position(position)) => (self.date_erasures(position, keys).await?, position),
+            None | Some(FirstAt::Newer) => (self.left_to_erase(after, keys).await?, after),
+            Some(_) => return Err(malformed("an erasure's first-at must be a position or `newer`")),
+        };
         let (rows, mut position) =
             (standing.len() + returned.len(), self.home.log.index().cursor().position());
         for (id, keys, made_by) in
-            [(Digest::of(&posted.id.0), returned, Some(after)), (posted.id, standing, None)]
+            [(Digest::of(&posted.id.0), returned, Some(made_by)), (posted.id, standing, None)]
         {
             if !keys.is_empty() {
                 position = self
@@ -71,7 +75,7 @@ impl Intake {
     }
 
     /// A row of the bank's adds a customer again only if it knew of the erasure, whatever its position. The exception is
-    /// a row above `made_by`, which is the end of the loss in which the erasure was first made.
+    /// a row above `made_by`, which is where a lost erasure was first made, or else the end of its loss.
     fn erasure(
         &self,
         [id, body]: [Digest; 2],

@@ -1,9 +1,9 @@
 //! What the member's store has lost, and the repair by hand of whatever no journal has.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::http::HeaderValue;
-use charter::{CustomerKey, Digest};
+use charter::{CustomerKey, Digest, Erasure};
 use cluster::blocking;
 use data::Rows;
 use serde::Deserialize;
@@ -52,7 +52,7 @@ impl FirstAt {
 #[derive(Default)]
 pub struct ToErase {
     pub standing: Vec<CustomerKey>,
-    /// The bank has sent a row for these since the loss. That stays, but the members' earlier rows must not.
+    /// The bank may have sent a row for these since they were erased. That stays, but the members' earlier rows must not.
     pub returned: Vec<CustomerKey>,
 }
 
@@ -134,7 +134,7 @@ impl Intake {
     ) -> Result<u64, Refusal> {
         let gap = self.home.log.index().gap().filter(|gap| gap.first <= after);
         match (first_at, gap) {
-            (Some(FirstAt::Position(position)), _) => Ok(position),
+            (Some(FirstAt::Position(position)), _) => self.require_given_out(position).map(|()| position),
             (Some(FirstAt::BeforeRecovered), _) => Ok(after + 1),
             // No loss ends at 0, so these rows are older than the whole log.
             (None, None) if after == 0 => Ok(1),
@@ -154,6 +154,17 @@ impl Intake {
                 Ok(after)
             }
         }
+    }
+
+    /// A revision, or a number with a digit missing, would put a change below all that the log has.
+    fn require_given_out(&self, position: u64) -> Result<(), Refusal> {
+        let index = self.home.log.index();
+        let is_given = index.has_given_out(position) || index.gap().is_some_and(|gap| gap.contains(position));
+        is_given.then_some(()).ok_or_else(|| {
+            conflict(format!(
+                "this log never gave out position {position}. Give the `position` that was acknowledged, and not the revision"
+            ))
+        })
     }
 
     /// From where a file must be ordered against what has survived, and the kept tables between there and `after`.
@@ -219,6 +230,37 @@ impl Intake {
                  give the word `older` or `newer`, as the file is older than that or newer. Never guess a number"
             )))
         })
+    }
+
+    /// For an erasure that was first acknowledged at this position. Those of the customers' erasures up to there that the log
+    /// has are signed again, so that the bank's later rows follow them although they are handed in anew. That begins no new
+    /// life, so the members' rows stay. It returns those for whom neither this erasure nor a later one has come back.
+    pub async fn date_erasures(
+        &self,
+        position: u64,
+        customers: Vec<CustomerKey>,
+    ) -> Result<ToErase, Refusal> {
+        let home = self.home.clone();
+        home.log.look().await.map_err(unavailable)?;
+        self.require_given_out(position)?;
+        let (dated, returned) = blocking(move || {
+            let (bank, mut held, mut left) = (home.node.identity.name(), BTreeMap::new(), Vec::new());
+            let records = |index: &Index, key| Some((key, index.register().of(&key).to_vec()));
+            for (key, records) in home.with_index(BTreeSet::from_iter(customers), records) {
+                left.extend(records.iter().all(|it| it.bounds_at(bank).ends < position).then_some(key));
+                let earlier = records.into_iter().filter(|it| it.bounds_at(bank).ends <= position);
+                held.extend(earlier.map(|it| ((it.name, it.bounds_at(bank).ends), it)));
+            }
+            let dated = held.into_values().map(|record| {
+                let mut copy = Erasure::clone(&record);
+                copy.bounds.entry(bank.into()).and_modify(|own| own.after = own.after.or(Some(own.ends)));
+                copy.signed_again(&home.secret)
+            });
+            (Vec::from_iter(dated), left)
+        })
+        .await;
+        self.home.log.store_erasures(dated).await.map_err(unavailable)?;
+        Ok(ToErase { returned, standing: Vec::new() })
     }
 
     /// It leaves out those who have been erased since the loss. An erasure that has come back from within the loss does not

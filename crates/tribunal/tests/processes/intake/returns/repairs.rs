@@ -182,28 +182,81 @@ async fn the_first_table_that_is_said_to_contain_an_added_customers_update_must_
 }
 
 #[tokio::test]
-#[should_panic(expected = "open bug K13")]
 async fn a_repair_that_is_given_everything_brings_back_a_customers_return() {
     let mut consortium = Consortium::for_returns().await;
-    let [returned, other] = consortium.customers().as_chunks().0[0];
-    let is_known = async |consortium: &Consortium| {
-        consortium.ask_each(returned).await.iter().all(|it| it.reason.as_deref() != Some("unknown customer"))
+    let [returned, twice, unheard, other] = consortium.customers().as_chunks().0[0];
+    let erase = async |consortium: &Consortium, customer: CustomerId| {
+        consortium.json::<serde_json::Value>(&["erase", customer.as_str()]).await["position"].to_string()
     };
     consortium.update_with("bank", other, other).await;
     consortium.kill("bank-embedder").await;
     disk::snapshot(&consortium.cluster.store("bank").join("updates")).unwrap();
     consortium.start("bank-embedder");
-    success(consortium.command(&["erase", returned.as_str()]).await);
-    let position = consortium.send_row("bank", returned, returned).await.to_string();
+    let (mut erasures, mut returns) = (Vec::new(), Vec::new());
+    for customer in [returned, twice] {
+        erasures.push((customer, erase(&consortium, customer).await));
+        returns.push((customer, consortium.send_row("bank", customer, customer).await));
+    }
+    erasures.push((twice, erase(&consortium, twice).await));
+    consortium.update_with("payroll", returned, other).await;
     eventually("they have returned", async || consortium.lacks(returned, &[], true).await).await;
+    // No member hears of this one.
+    consortium.kill("coordinator").await;
+    let position = consortium.intake("bank").erase("unheard", &[unheard]).await.unwrap().position;
+    erasures.push((unheard, position.to_string()));
+    let row = consortium.lent("bank", &[(unheard, unheard)]);
+    returns.push((unheard, consortium.intake("bank").update("return", row).await.unwrap().position));
+    consortium.until_the_gateways_have_heard("bank-embedder-0").await;
     consortium.put_back("bank", false).await;
+    consortium.start("coordinator");
     consortium.noticed_loss("bank").await;
+    let store = consortium.store_of("bank");
+    eventually("the other erasures are back", async || {
+        let log = updates::LogView::read(&store, &charter::LogCursor::EMPTY).await.unwrap();
+        log.index().register().iter().count() == 3
+    })
+    .await;
 
-    let file = consortium.lend("bank", &[(returned, returned)]);
-    let repair = ["repair", "lost-updates", "--member", "bank", "--give-up", "--erase", returned.as_str()];
-    let out = consortium.command(&[&repair[..], &[text(&file), "--first-at", &position]].concat()).await;
-    success(out);
+    let repair = ["repair", "lost-updates", "--member", "bank", "--give-up"];
+    let mistaken = [&repair[..], &["--erase", unheard.as_str(), "--erased-at", "3"]].concat();
+    assert_fails_naming(consortium.command(&mistaken).await, &["never gave out position 3"]);
+    let mut given = Vec::new();
+    for (customer, position) in erasures {
+        given.extend([format!("--erase={customer}"), format!("--erased-at={position}")]);
+    }
+    for (customer, position) in returns {
+        let file = consortium.lend("bank", &[(customer, customer)]);
+        given.extend([text(&file).to_owned(), format!("--first-at={position}")]);
+    }
+    success(
+        consortium.command(&Vec::from_iter(repair.into_iter().chain(given.iter().map(String::as_str)))).await,
+    );
     // This returns once the repair is served too.
     consortium.update_with("bank", other, other).await;
-    assert!(is_known(&consortium).await, "open bug K13: the customer who had returned is unknown");
+    for customer in [returned, twice, unheard] {
+        for answer in consortium.ask_each(customer).await {
+            assert_eq!(answer.reason.as_deref() == Some("unknown customer"), customer == twice, "{customer}");
+        }
+    }
+    eventually("they are scored in full", async || consortium.lacks(returned, &[], true).await).await;
+    assert_eq!(consortium.payrolls_part(returned).await, consortium.payrolls_part(other).await);
+}
+
+#[tokio::test]
+async fn a_repair_refuses_a_revision_in_place_of_a_position() {
+    let mut consortium = Consortium::for_returns().await;
+    let [safe, risky] = consortium.opposites().await;
+    consortium.update_with("payroll", safe, safe).await;
+    consortium.back_up_payroll().await;
+    let file = consortium.lend("payroll", &[(safe, risky)]);
+    let sent: serde_json::Value = consortium.json(&["update", "--member", "payroll", text(&file)]).await;
+    consortium.put_back("payroll", false).await;
+    consortium.noticed_loss("payroll").await;
+    let repair = async |field: &str| {
+        consortium
+            .command(&[&REPAIR[..], &[text(&file), "--first-at", &sent[field].to_string()]].concat())
+            .await
+    };
+    assert_fails_naming(repair("revision").await, &["never gave out position"]);
+    success(repair("position").await);
 }
