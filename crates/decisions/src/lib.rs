@@ -35,7 +35,7 @@ mod joiner;
 mod lines;
 mod log;
 mod marks;
-mod mender;
+pub mod mender;
 mod mirror;
 mod opened;
 mod outbox;

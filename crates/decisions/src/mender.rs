@@ -15,7 +15,8 @@ use crate::{
     sent::{Kept, Sent},
 };
 
-const ROUND_EVERY: Duration = Duration::from_secs(60);
+/// The pause between two looks for files that the store has lost.
+pub const ROUND_EVERY: Duration = Duration::from_secs(60);
 /// One round's turn has about so much.
 const TURN_FILES: usize = 512;
 const TURN_BYTES: u64 = 128 << 20;
@@ -36,7 +37,7 @@ struct Mender<'a> {
     last_read: String,
 }
 
-pub async fn keep_mending(store: &Store, sent: &Sent) -> Infallible {
+pub(crate) async fn keep_mending(store: &Store, sent: &Sent) -> Infallible {
     let mut mender = Mender { store, sent, last_read: String::new() };
     loop {
         if let Err(error) = mender.round().await {

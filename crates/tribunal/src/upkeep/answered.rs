@@ -10,7 +10,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::answers::decisions::call_gateways;
 
-const PATIENCE: Duration = Duration::from_secs(30);
+/// After a restore under running nodes, the store gets the later decisions back only in their next round of mending.
+const PATIENCE: Duration = decisions::mender::ROUND_EVERY.saturating_add(Duration::from_secs(30));
 const POLL: Duration = Duration::from_millis(250);
 /// Each call has every gateway finish a file.
 const CALL_AGAIN_AFTER: Duration = Duration::from_secs(5);
