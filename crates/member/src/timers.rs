@@ -80,3 +80,5 @@ pub const GATEWAYS_AWAITED_FOR: Duration = Duration::from_secs(2);
 
 /// How long an act waits for its note to reach the trainer's disk, before it goes on with the store's alone.
 pub const WAIT_FOR_DISKS_NOTE: Duration = Duration::from_secs(5);
+/// The same for an embedder's answer for added customers, which is due within a second.
+pub const WAIT_FOR_DISKS_ADDITIONS: Duration = Duration::from_millis(250);

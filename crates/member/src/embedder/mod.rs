@@ -100,7 +100,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         lack,
         consent,
         stay: stay.into(),
-        versions: Versions::new(cache, node.identity.name()),
+        versions: Versions::new(cache, upkeep::own_notes(&node), node.identity.name()),
         gateways: gateways.into(),
         pinged: tokio::sync::Notify::new(),
         told: Arc::default(),

@@ -16,6 +16,7 @@ use crate::{
 /// For one version. It reads nothing until the bank adds someone whom the table may have.
 pub struct Newcomers {
     store: Store,
+    disk: Option<Store>,
     table: TableId,
     preprocessing: Preprocessing,
     strangers: OnceCell<Strangers>,
@@ -24,9 +25,10 @@ pub struct Newcomers {
 }
 
 impl Newcomers {
-    pub fn new(store: Store, table: TableId, preprocessing: Preprocessing) -> Self {
+    pub fn new(store: Store, disk: Option<Store>, table: TableId, preprocessing: Preprocessing) -> Self {
         Self {
             store,
+            disk,
             table,
             preprocessing,
             strangers: OnceCell::new(),
@@ -42,7 +44,7 @@ impl Newcomers {
             // A note on the bare mount point would be lost.
             let towers = self.store.list(&folders::sealed(self.table.run, "towers")).await?;
             ensure!(!towers.is_empty(), LACKS_THE_VERSION);
-            let open = Notebook::of_additions(&self.store, self.table);
+            let open = Notebook::of_additions(&self.store, self.disk.clone(), self.table);
             self.additions
                 .get_or_try_init(async || open.await.map(Mutex::new))
                 .await?

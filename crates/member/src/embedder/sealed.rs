@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use anyhow::{Context, Result};
 use charter::{Charter, Contents, Digest, SignedVersion};
-use cluster::{blocking, cache::Cache, folders, on_own_thread, shards::Source, wire};
+use cluster::{blocking, cache::Cache, folders, on_own_thread, shards::Source, store::Store, wire};
 use data::{Roster, RowBinner, Rows};
 use model::{Layout, Towers};
 use parking_lot::Mutex;
@@ -37,13 +37,15 @@ type Slot = Arc<OnceCell<Arc<Sealed>>>;
 /// Loads versions from the member's store, and holds the few that are in use.
 pub struct Versions {
     pub cache: Cache,
+    /// Where this node keeps its copy of the notes of additions, unless its disk has failed.
+    pub own_notes: Option<Store>,
     member: String,
     loaded: Mutex<VecDeque<(Digest, Slot)>>,
 }
 
 impl Versions {
-    pub fn new(cache: Cache, member: &str) -> Self {
-        Self { cache, member: member.into(), loaded: Mutex::default() }
+    pub fn new(cache: Cache, own_notes: Option<Store>, member: &str) -> Self {
+        Self { cache, own_notes, member: member.into(), loaded: Mutex::default() }
     }
 
     pub async fn get(&self, version: &SignedVersion) -> Result<Arc<Sealed>> {
@@ -128,13 +130,14 @@ impl Versions {
             nulls::accepted_through(store, contents.run),
         )?;
         let (store, table) = (store.clone(), TableId::of(&contents, &self.member));
+        let disk = self.own_notes.clone();
         blocking(move || {
             let binner = RowBinner::new(wire::document(&preprocessing)?);
             let layout = Layout::of(&Charter::from_toml(&String::from_utf8_lossy(&charter))?);
             Ok(Arc::new(Sealed {
                 highest_position: contents.positions[member.index()],
                 contents,
-                newcomers: Newcomers::new(store, table, binner.preprocessing.clone()),
+                newcomers: Newcomers::new(store, disk, table, binner.preprocessing.clone()),
                 binner,
                 embedding_bytes: layout.embedding_bytes(member),
                 nulls_through,

@@ -4,12 +4,15 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use charter::Secret;
-use cluster::{Node, retry, store::Store};
+use cluster::{
+    Node, retry,
+    store::{Store, StoreConfig},
+};
 use tokio::time::{sleep, timeout};
 use updates::{Settings, Surroundings, UpdateLog};
 
 use super::{Home, lack::is_mounted};
-use crate::timers;
+use crate::{strangers::given, timers, trainer::OWN_NOTES};
 
 /// How long the journal keeps a batch, unless the charter lets members keep old rows for fewer days.
 const JOURNAL_DAYS: u32 = 7;
@@ -38,6 +41,10 @@ pub async fn open_log(node: &Node, store: &Store, secret: &Secret) -> UpdateLog 
         anyhow::Ok(log)
     };
     retry::until_ok_warning("not answering until the log of updates is read", timers::START_RETRY, open).await
+}
+
+pub fn own_notes(node: &Node) -> Option<Store> {
+    Store::open_even_if_away(&StoreConfig::folder(&node.data_dir.join(OWN_NOTES))).ok()
 }
 
 /// Does some work for ever, with a pause before each time. Only the first of several failures in a row is logged.
@@ -89,7 +96,14 @@ impl Home {
     }
 
     pub async fn tend_log(self: Arc<Self>) {
+        let level_additions = async || match &self.versions.own_notes {
+            Some(disk) if !self.is_bank && is_mounted(&self.store).await? => {
+                Ok(given::level_additions(&self.store, disk).await?)
+            }
+            _ => Ok(()),
+        };
         tokio::join!(
+            repeat(timers::LEVEL_NOTES_EVERY, "compare this disk's notes with the store's", level_additions),
             repeat(timers::TEND_EVERY, "compact the log of updates yet", || self.log.tend()),
             self.keep_log_tidy()
         );

@@ -17,9 +17,10 @@ use cluster::{
 };
 use data::{Packing, Preprocessing};
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::timeout;
 
 use super::{Found, PARALLEL_READS, volume};
-use crate::archive::TableId;
+use crate::{archive::TableId, timers::WAIT_FOR_DISKS_ADDITIONS};
 
 /// These notes hold only hashes, and outlive their runs.
 const ADDITIONS: &str = "sealed/added";
@@ -30,6 +31,8 @@ const MAX_NOTES: usize = 16_384;
 /// One embedder's writing of the notes for one table.
 pub struct Notebook {
     store: Store,
+    /// The embedder's own, which gets a copy of each note. Its faults stop nothing.
+    disk: Option<Store>,
     folder: String,
     packing: Packing,
     noted: HashSet<CustomerKey>,
@@ -48,13 +51,21 @@ impl Notebook {
         Self::open_in(store, folder(table), Packing::of(preprocessing)).await
     }
 
-    pub async fn of_additions(store: &Store, table: TableId) -> Result<Self> {
-        Self::open_in(store, additions(table), Packing::default()).await
+    pub async fn of_additions(store: &Store, disk: Option<Store>, table: TableId) -> Result<Self> {
+        Ok(Self { disk, ..Self::open_in(store, additions(table), Packing::default()).await? })
     }
 
     async fn open_in(store: &Store, folder: String, packing: Packing) -> Result<Self> {
         let notes = editions(store, &folder).await?.len();
-        Ok(Self { store: store.clone(), folder, packing, noted: HashSet::new(), notes, open: None })
+        Ok(Self {
+            store: store.clone(),
+            disk: None,
+            folder,
+            packing,
+            noted: HashSet::new(),
+            notes,
+            open: None,
+        })
     }
 
     /// When this returns, the rows are durable.
@@ -76,7 +87,8 @@ impl Notebook {
             let (taken, later) = rest.split_at(room.min(rest.len()));
             taken.iter().for_each(|it| volume::write_row(it, &rows[it], &self.packing, &mut page));
             let note = OpenNote { number, page };
-            self.store.put(&self.name(&note), note.page.clone().into()).await?;
+            let name = self.name(&note);
+            tokio::join!(self.store.put(&name, note.page.clone().into()), self.copy_to_disk(&note)).0?;
             self.noted.extend(taken);
             match std::mem::replace(&mut self.open, (taken.len() < room).then_some(note)) {
                 // If this fails, `tidy` does it.
@@ -86,6 +98,20 @@ impl Notebook {
             rest = later;
         }
         Ok(())
+    }
+
+    async fn copy_to_disk(&self, note: &OpenNote) {
+        let Some(disk) = &self.disk else { return };
+        let copy = async {
+            disk.put(&self.name(note), note.page.clone().into()).await?;
+            match &self.open {
+                Some(shorter) => disk.delete(&self.name(shorter)).await,
+                None => Ok(()),
+            }
+        };
+        if !matches!(timeout(WAIT_FOR_DISKS_ADDITIONS, copy).await, Ok(Ok(()))) {
+            tracing::debug!("this disk has yet to get its copy of a note of additions");
+        }
     }
 
     fn name(&self, OpenNote { number, page }: &OpenNote) -> String {

@@ -19,6 +19,7 @@ mod newcomers;
 mod nights;
 mod old_stores;
 mod reasons;
+mod restored_stores;
 mod returns;
 mod stories;
 mod sweeps;
