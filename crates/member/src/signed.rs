@@ -10,6 +10,8 @@ use cluster::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::notes::Notes;
+
 #[derive(Serialize, Deserialize)]
 pub struct Signed {
     pub version: Version,
@@ -53,6 +55,12 @@ pub async fn unnoted(store: &Store, member: &str) -> Result<Vec<Signed>, StoreEr
         }
     }
     Ok(unnoted)
+}
+
+/// Whether a release before 6.0.0 signed this version, as its note shows.
+pub async fn is_from_before_release_6(store: &Store, version: Version) -> Result<bool, StoreError> {
+    let notes = Notes::in_store(store, SIGNATURES).read::<Signed>(|number, _| number == version.0).await?;
+    Ok(notes.iter().all(|(.., note)| note.as_ref().is_some_and(|it| it.signing.is_none())))
 }
 
 pub async fn note_all(store: &Store, member: &str) -> Result<(), StoreError> {

@@ -11,7 +11,7 @@ use data::{MISSING, Record, RowBinner};
 use serde::{Deserialize, Serialize};
 use updates::{
     LogView, LoggedRow,
-    rule::History,
+    rule::{History, Verdict},
     version_table::{Given, VersionTable},
 };
 
@@ -65,6 +65,8 @@ struct Finder<'a> {
     table: VersionTable,
     log: LogView,
     strangers: Found,
+    /// Before 6.0.0, a returned customer's sealed row was served whatever update their erasure had ended.
+    ignores_ended_rows: bool,
 }
 
 impl Snapshot {
@@ -161,7 +163,17 @@ impl<'a> Finder<'a> {
         };
         let strangers =
             snapshot.strangers(customers.iter().map(CustomerId::key).filter(is_stranger).collect());
-        Ok(Self { strangers: strangers.await?, snapshot, member, bank, sample, table, log })
+        let ignores_ended_rows = signed::is_from_before_release_6(store, snapshot.version).await?;
+        Ok(Self {
+            strangers: strangers.await?,
+            ignores_ended_rows,
+            snapshot,
+            member,
+            bank,
+            sample,
+            table,
+            log,
+        })
     }
 
     fn at(&self, customer: CustomerId, position: Option<u64>) -> Result<Origin> {
@@ -264,7 +276,16 @@ impl<'a> Finder<'a> {
         let mut rows = index.history_within(&key, &index.expand(cursor));
         rows.retain(counts);
         let history = History::new(&key, &rows, &*index, register, self.member);
-        let (origin, known_through) = match self.table.value(&key, &history, register) {
+        let is_ignored = |row| {
+            self.ignores_ended_rows
+                && history.judge(row) == Verdict::Ended
+                && !self.table.withheld.contains_key(&key)
+        };
+        let given = match self.table.sealed_row(&key, register) {
+            Some(row) if history.winner(&self.table.contains).is_some_and(is_ignored) => Given::Sealed(row),
+            _ => self.table.value(&key, &history, register),
+        };
+        let (origin, known_through) = match given {
             Given::Stranger if !data::has_record(self.cells_in_table(customer)?) => (Origin::NoRecord, 0),
             Given::Sealed(_) | Given::Kept(_) | Given::Stranger => {
                 (Origin::Table, self.table.contains.highest_position())

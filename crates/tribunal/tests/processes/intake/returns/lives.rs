@@ -156,3 +156,21 @@ async fn a_table_that_states_nothing_has_its_doubtful_returns_counted_and_listed
     assert!(!night().await.contains("export new-customers"));
     assert!(consortium.lacks(replaced, &[], true).await);
 }
+
+#[tokio::test]
+async fn reasons_explain_the_sealed_row_of_a_return_if_an_earlier_release_served_that() {
+    let consortium = Consortium::for_returns().await;
+    let [returned, donor] = consortium.opposites().await;
+    consortium.update_with("payroll", returned, donor).await;
+    consortium.state_position("payroll", 0);
+    consortium.erase_and_export_the_return(returned).await;
+    success(consortium.command(&["refresh"]).await);
+    assert_eq!(consortium.payrolls_reasons(returned, &[]).await["no_record"], true);
+
+    // The notes are made again as release 5.0.0 made them.
+    consortium.kill("payroll-trainer").await;
+    fs::remove_dir_all(consortium.cluster.store("payroll").join(cluster::folders::SIGNATURES)).unwrap();
+    let note = serde_json::json!({ "version": 2, "run": 2, "customers": 1, "towers": null }).to_string();
+    consortium.store_of("payroll").series(cluster::folders::SIGNATURES).save(2, note.into()).await.unwrap();
+    assert_ne!(consortium.payrolls_reasons(returned, &[]).await["no_record"], true);
+}
