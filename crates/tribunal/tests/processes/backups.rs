@@ -76,6 +76,73 @@ async fn backups_of_running_stores_bring_back_a_consortium_that_has_lost_everyth
 }
 
 #[tokio::test]
+async fn scoring_resumes_from_backups_of_a_training_although_the_banks_is_the_oldest() {
+    let mut it = Consortium::without_standbys().await;
+    it.train().await;
+    let (before, backups) = (it.answers().await, tempfile::tempdir().unwrap());
+    let height = async |member: &str| {
+        let store = Store::open(&StoreConfig::folder(&it.cluster.store(member))).unwrap();
+        store.series(commit::Chain::HEADS).list().await.unwrap().last().map_or(0, |head| head.0)
+    };
+    let back_up = async {
+        let mut passed = it.operator().record().await.unwrap().chain.head().height;
+        for member in MEMBERS {
+            eventually("it has seen more of the run", async || height(member).await > passed).await;
+            success(
+                it.command(&["backup", "--member", member, "--out", text(&backups.path().join(member))])
+                    .await,
+            );
+            if member == "bank" {
+                passed = it.operator().record().await.unwrap().chain.head().height;
+            }
+        }
+    };
+    tokio::select! {
+        ended = it.command(&["train", "--epochs", "1000"]) => panic!("the run has ended: {ended:?}"),
+        () = back_up => {}
+    }
+
+    it.kill("").await;
+    for folder in ["stores", "disks"] {
+        fs::remove_dir_all(it.cluster.dir.join(folder)).unwrap();
+    }
+    for member in MEMBERS {
+        success(it.command(&["restore", "--member", member, text(&backups.path().join(member))]).await);
+    }
+    it.start("");
+    let restore = async || it.command(&["repair", "restore-ledger"]).await.status.success();
+    eventually("the ledger is restored", restore).await;
+    eventually("answers are full", async || {
+        it.client().score_all(&[it.world.customer(0)], false).await.is_ok_and(|it| it[0].status.is_full())
+    })
+    .await;
+    let after = it.answers().await;
+    assert!(
+        before
+            .iter()
+            .zip(&after)
+            .all(|(then, now)| (then.version, &then.panels) == (now.version, &now.panels))
+    );
+}
+
+#[tokio::test]
+async fn a_backup_waits_for_the_decisions_that_running_nodes_have_yet_to_put_back() {
+    let mut it = Consortium::without_standbys().await;
+    it.train().await;
+    // A gateway mends as it starts, so its next round is now a minute away.
+    it.stop("gateway").await;
+    it.start("gateway");
+    it.ready("gateway").await;
+    eventually("it answers", async || it.client().score_all(&[it.world.customer(0)], false).await.is_ok())
+        .await;
+    let out = tempfile::tempdir().unwrap();
+    let back_up = ["backup", "--member", "bank", "--out", text(out.path())];
+    success(it.command(&back_up).await);
+    fs::rename(it.cluster.store("bank").join("decisions"), it.cluster.dir.join("lost")).unwrap();
+    success(it.command(&back_up).await);
+}
+
+#[tokio::test]
 async fn another_consortiums_backup_is_neither_restored_nor_added_to() {
     let folder = tempfile::tempdir().unwrap();
     let (back_up, restore) = (

@@ -25,3 +25,32 @@ async fn an_addition_that_no_trainers_disk_has_outlasts_a_restore() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn an_emptied_store_takes_no_submission_until_it_is_restored() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let ([safe, risky], backup) = (consortium.opposites().await, tempfile::tempdir().unwrap());
+    let earlier = consortium.send_row("payroll", risky, risky).await;
+    success(consortium.command(&["backup", "--member", "payroll", "--out", text(backup.path())]).await);
+    let store = consortium.cluster.store("payroll");
+    fs::rename(&store, store.with_extension("lost")).unwrap();
+    fs::create_dir_all(&store).unwrap();
+
+    static REFUSAL: std::sync::OnceLock<String> = std::sync::OnceLock::new();
+    let intake = consortium.intake("payroll").telling(|refusal| _ = REFUSAL.set(refusal.into()));
+    let mut change = std::pin::pin!(intake.update("change", consortium.lent("payroll", &[(safe, risky)])));
+    tokio::select! {
+        taken = &mut change => panic!("the client has stopped trying: {:?}", taken.map(drop)),
+        () = eventually("it is refused", async || REFUSAL.get().is_some()) => {}
+    }
+    assert!(REFUSAL.get().unwrap().contains("lacks the served version"), "{REFUSAL:?}");
+    let restore = consortium.command(&["restore", "--member", "payroll", text(backup.path())]);
+    let (taken, restored) = tokio::join!(change, restore);
+    success(restored);
+    assert!(taken.unwrap().position > earlier);
+    assert_eq!(intake.lost().await.unwrap(), None);
+    consortium.update_with("payroll", risky, risky).await;
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&safe.key()], held[&risky.key()]);
+}
