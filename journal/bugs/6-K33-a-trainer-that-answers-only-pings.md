@@ -13,3 +13,5 @@
 **Cost.** A member whose trainers show no headway for over 2 minutes, and take over four times as long as the others, now costs terms.
 
 **Not changed.** K33 also lists an object with a name and no bytes, which looks like an outage, and a thief's batches after a new key.
+
+**The thief's batches must have an operator.** A batch that a thief made up, and a true one that a restore lost, each leave only a name in a cursor under the old key. Once a submission has named that gap in the log, the two histories have the same bytes. Ending the gap with the key would thus give up acknowledged updates with nobody's word. One `repair lost-updates` gives that word, and no answer is wrong meanwhile.

@@ -1,11 +1,14 @@
-# U40 again. A late journal erases a customer whom the bank has added since the repair
+# U40 again. A late journal erased a customer whom the bank had added since the repair
 
-**Found by** a developer (a model) who wrote [U40's](U40-a-returning-journal-erased-a-returned-customer.md) lost test again. **It is open.**
+**Found by** a developer (a model) who wrote [U40's](U40-a-returning-journal-erased-a-returned-customer.md) lost test again.
 
-**How it shows.** An erasure reaches no member, and the bank's store loses it while its journal is away. The operator repairs with `--erase`, and the bank adds the customer again, who is then scored. When the journal comes back they are unknown, also after a refresh. `export new-customers` lists them.
+**How it showed.** An erasure reached no member, and the bank's store lost it while its journal was away. The operator repaired with `--erase`, and the bank added the customer again. When the journal came back they were unknown.
 
-**Cause.** The repair's erasure has another name, so the original counts as one more. The return did not know of that, and is withheld. But its embedder had seen that very batch written off, so their order can be told.
+**Cause.** The repair's erasure had another name, so the original counted as one more, and began a new life.
 
-**Fix.** None has been tried.
+**Fix.** Each erasure records its batch, and the batches that were known to be lost when it was made. It replaces the customer's erasures in those, which are then no part of their life (`Life::after`). So the late one changes nothing, at the bank, at a member or in a sealed version.
+Comparing positions was rejected, since after a second restore a clock would then decide whether an erasure counts. The lost batches go into the name, or a retry and a later erasure could each replace the other.
 
-**Test.** `a_late_journal_does_not_erase_a_customer_who_has_returned_since_the_repair`, on real processes, is expected to fail.
+**Tests.** `a_late_journal_does_not_erase_a_customer_who_has_returned_since_the_repair` and `an_erasure_that_was_lost_when_a_later_one_was_made_ends_no_life_when_it_comes_back`.
+
+**Cost.** A new record has one more field, and old ones keep their digests. A late erasure still counts if 5.0.0 made it, or if the repair left it out. That errs towards an unknown customer.
