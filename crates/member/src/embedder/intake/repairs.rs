@@ -151,7 +151,7 @@ impl Intake {
             (None, Some(gap)) => {
                 let (first, tables) = self.span_of(body, gap.first, after).await?;
                 self.require_nothing_inside(Loss { first, last: after }, tables, pieces.to_vec()).await?;
-                Ok(after)
+                self.require_not_replaced(body, after, pieces.to_vec()).await.map(|()| after)
             }
         }
     }
@@ -184,14 +184,17 @@ impl Intake {
     async fn require_not_replaced(
         &self,
         body: Digest,
-        before: u64,
+        position: u64,
         pieces: Vec<Rows>,
     ) -> Result<(), Refusal> {
         let home = self.home.clone();
         let replaced = blocking(move || {
             let copy = home.log.index().first_position_of(body)?;
             let mut later = home.with_index(pieces.iter().flat_map(Rows::customers), |index, id| {
-                index.history(&id.key()).into_iter().find(|it| (copy + 1..before).contains(&it.position))
+                let rows = index.history(&id.key());
+                // A later file of this repair then has the place, and this row is left out.
+                let is_taken = rows.iter().any(|it| it.position == position);
+                rows.into_iter().find(|it| !is_taken && (copy + 1..position).contains(&it.position))
             });
             later.next().map(|row| (copy, row.position))
         });

@@ -260,3 +260,28 @@ async fn a_repair_refuses_a_revision_in_place_of_a_position() {
     assert_fails_naming(repair("revision").await, &["never gave out position"]);
     success(repair("position").await);
 }
+
+#[tokio::test]
+async fn a_file_with_no_position_does_not_outrank_a_later_row_that_was_never_lost() {
+    let mut consortium = Consortium::for_returns().await;
+    let [safe, risky] = consortium.opposites().await;
+    let mut others = consortium.customers().into_iter().filter(|it| ![safe, risky].contains(it));
+    let [early, late] = [(); 2].map(|()| others.next().unwrap());
+    let files = [(early, safe), (early, risky), (late, safe)].map(|it| consortium.lend("payroll", &[it]));
+    let [monday, tuesday, wednesday] = files.each_ref().map(|it| text(it));
+    for file in [monday, tuesday, wednesday] {
+        if file == wednesday {
+            consortium.back_up_payroll().await;
+        }
+        success(consortium.command(&["update", "--member", "payroll", file]).await);
+    }
+    consortium.put_back("payroll", false).await;
+    consortium.noticed_loss("payroll").await;
+
+    let partial = consortium.command(&[&REPAIR[..], &[monday, wednesday]].concat()).await;
+    assert_fails_naming(partial, &["still has this file"]);
+    success(consortium.command(&[&REPAIR[..], &[monday, tuesday, wednesday]].concat()).await);
+    consortium.update_with("payroll", safe, safe).await;
+    let held = consortium.held_from("payroll").await;
+    assert_eq!([&held[&early.key()], &held[&late.key()]], [&held[&risky.key()], &held[&safe.key()]]);
+}
