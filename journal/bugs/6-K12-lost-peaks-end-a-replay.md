@@ -1,11 +1,23 @@
-# K12. A `replay` ends if the bank's store and every coordinator's disk lose its peak (open)
+# K12. A `replay` ended if the bank's store and every coordinator's disk lost its peak
 
 **Found by** a review (by a model) of the project's own limits, and repeated by a tester (a model) of suspected losses.
 
-**How it shows.** Payroll sends a risky row and then a safe one, which raises `replay`. The bank's store goes back to before both, and the coordinators start on empty disks. The safe row is collected again with no alert, and is certified.
+**How it showed.** Payroll sent a risky row and then a safe one, which raised `replay`. The bank's store went back to before both, and the coordinators started on empty disks. The safe row was collected again with no alert, and was certified.
 
-**Cause.** Members send only their latest rows again. The peak was only in the lost entries and in `data_dir/peaks`.
+**Cause.** Members send only their latest rows again. The peak was only in the lost entries and in `data_dir/peaks`, and an absent file passed for one with no peaks.
 
-**Left to try.** Keep peaks on the gateways' disks too, or alert on every row that is collected anew while no file of peaks covers the lost revisions. The second refers every honest customer who was updated in that time. It also needs the files to say which revisions they cover, and the entries to say which cursors were lost. Neither has been built.
+**Fix.** Every source of peaks says how far it has examined each member's log (`overlay/examined.rs`). If none reaches the member's floor, each update that it sends until it has caught up gets an *unknown* peak. That is one more value of a peak, so entries, files, histories and rollbacks carry it as they do any other. It does not fade, and bears out no other member's fall.
+A run waits for those rows, since its version is never sent the updates that its table contains.
+So that an ordinary restore doubts nobody, a coordinator keeps the files of all kept versions, and a version that a restore goes back to adopts the files of the later ones.
 
-**Test.** `lost_entries_end_no_alert_even_if_every_coordinator_has_lost_its_disk` is expected to fail.
+| option, weighed by reading | why not |
+|---|---|
+| A very risky peak in place of an unknown one | Two doubted members would excuse each other. |
+| Doubt only the rows at positions that no file covers | A position is the member's own word, and a liar could send its row once more. |
+| An encrypted copy of the peaks at the members | Each entry would wait for that copy, or doubt would still be needed. |
+
+**Test.** In `intake::memory`: `lost_entries_end_no_alert_even_if_every_coordinator_has_lost_its_disk`, `a_run_waits_for_the_rows_whose_peaks_are_lost_although_its_table_contains_them` and `members_whose_peaks_are_all_lost_do_not_excuse_each_other_even_for_an_added_customer`. `an_alert_is_there_before_and_after_a_standby_returns_with_its_peak` replaces a test that required the alert to be absent meanwhile.
+
+**Cost.** After such a loss, every customer whom a member has updated since its table is referred, with a `replay` against that member, for 30 versions or until the bank clears it. A coordinator that returns later with the peaks does not lift that. Files of peaks have a second kind of record, of about 150 bytes an entry. Older files are read whole, and account for no update until their entries have been read once more.
+
+**What is left**, by reading. A run gives up waiting after 300 s on a member that answers and cannot catch up. A leader that takes over just after a member has reached its floor does not doubt the rows that it still owes for added customers.

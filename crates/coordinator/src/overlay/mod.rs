@@ -3,6 +3,7 @@
 
 pub mod absent;
 pub mod erasures;
+pub mod examined;
 mod handover;
 pub mod listed;
 pub mod peaks;

@@ -1,7 +1,8 @@
 //! The peaks that one version's updates have raised, on a coordinator's own disk.
 //!
 //! If the bank's store loses entries, the members send only their latest rows again. Without the peaks that those rows
-//! have fallen from, a `replay` would end. The file has a thread of its own, so a disk that fails holds up no update.
+//! have fallen from, a `replay` would end. It also says [how far it goes](super::examined).
+//! The file has a thread of its own, so a disk that fails holds up no update.
 //!
 //! Beside it lie the peaks that the version is owed, and [other coordinators' files](super::handover). All count alike.
 //!
@@ -16,29 +17,33 @@ use std::{
     fs::{self, File},
     io::{self, BufReader, Read, Seek, Write},
     iter,
+    ops::RangeInclusive,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
         Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
         mpsc::{self, Receiver, Sender, SyncSender},
     },
     thread,
 };
 
 use charter::{CustomerKey, Digest, Life, MemberId, MemberSet, Publication, Revision, Version};
-use cluster::{Node, blocking};
+use cluster::{Node, blocking, wire};
 use model::alerts::Steps;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::erasures::Erasures;
+use super::{erasures::Erasures, examined::ExaminedLogs};
 use crate::timers;
 
 /// How many entries' peaks may wait for the disk.
 const QUEUE: usize = 4096;
 const HEADER_BYTES: usize = 32 + 8 + 8;
 const RISE_BYTES: usize = 1 + 8 + 8 + 2;
+/// Set in a record's count if it holds so many bytes of [`ExaminedLogs`], and no rises.
+const IS_EXAMINED: u64 = 1 << 63;
 /// The extensions of a version's own file, and of what [`PeakFile::owe`] writes.
 pub const OWN: &str = "";
 pub const OWED: &str = "owed";
@@ -83,49 +88,61 @@ pub type Peaks = BTreeMap<Owner, Steps>;
 /// Peaks, and the members whose rows take them over.
 pub type PeaksFor = (Arc<Peaks>, MemberSet);
 
+/// What some files say.
+#[derive(Clone, Default)]
+pub struct Recalled {
+    pub peaks: Arc<Peaks>,
+    pub examined: ExaminedLogs,
+}
+
 pub struct PeakFile {
     requests: SyncSender<Request>,
+    /// Some rises were dropped, so the file accounts for no later update.
+    has_a_gap: AtomicBool,
     /// The last answer of [`Self::lost_before`].
-    lost: Mutex<Option<(Revision, usize, Arc<Peaks>)>>,
+    lost: Mutex<Option<(Revision, usize, Recalled)>>,
 }
 
 enum Request {
-    Note(Revision, Vec<Rise>),
-    Owe(Peaks),
-    Recall(Revision, Sender<Peaks>),
+    Note(Revision, Vec<Rise>, ExaminedLogs),
+    Owe(Peaks, ExaminedLogs),
+    Recall(Revision, Sender<Recalled>),
 }
 
 impl PeakFile {
-    /// Also deletes the files of versions before the `oldest`. See [`name`].
-    pub fn open(folder: &Path, name: &str, oldest: Version) -> Self {
+    /// Also deletes the files of versions before the `kept` ones, and [adopts](adopt) those of later ones. See [`name`].
+    pub fn open(folder: &Path, name: &str, members: Vec<String>, kept: RangeInclusive<Version>) -> Self {
         let (path, (requests, inbox)) = (folder.join(name), mpsc::sync_channel(QUEUE));
         let folder = folder.to_owned();
         thread::spawn(move || {
-            if let Err(error) = make_room(&folder, oldest).and_then(|()| serve(&path, &inbox)) {
+            let tidied = make_room(&folder, *kept.start()).and_then(|()| adopt(&path, &members, *kept.end()));
+            if let Err(error) = tidied.and_then(|()| serve(&path, &inbox)) {
                 tracing::warn!(%error, "cannot keep the alerts' peaks on this disk");
             }
         });
-        Self { requests, lost: Mutex::default() }
+        Self { requests, has_a_gap: false.into(), lost: Mutex::default() }
     }
 
-    pub fn note(&self, revision: Revision, rises: Vec<Rise>) {
-        if !rises.is_empty() {
-            self.requests.try_send(Request::Note(revision, rises)).ok();
+    pub fn note(&self, revision: Revision, rises: Vec<Rise>, examined: ExaminedLogs) {
+        let examined = if self.has_a_gap.load(Relaxed) { ExaminedLogs::default() } else { examined };
+        let has_rises = !rises.is_empty();
+        if self.requests.try_send(Request::Note(revision, rises, examined)).is_err() && has_rises {
+            self.has_a_gap.store(true, Relaxed);
         }
     }
 
     /// Keeps the peaks that the version has yet to take over, since it may be kept for longer than the versions that they
     /// come from. The first copy stays.
-    pub fn owe(&self, peaks: Peaks) {
-        if !peaks.is_empty() {
-            self.requests.try_send(Request::Owe(peaks)).ok();
+    pub fn owe(&self, peaks: Peaks, examined: ExaminedLogs) {
+        if !peaks.is_empty() || !examined.is_empty() {
+            self.requests.try_send(Request::Owe(peaks, examined)).ok();
             self.lost.lock().take();
         }
     }
 
     /// The peaks that the version is owed, and those from before the revision at which its entries now begin, if some have
     /// been lost. The disk is read again whenever either number has changed. This blocks.
-    pub fn lost_before(&self, first: Revision, files_taken: usize) -> Arc<Peaks> {
+    pub fn lost_before(&self, first: Revision, files_taken: usize) -> Recalled {
         let mut lost = self.lost.lock();
         lost.take_if(|it| (it.0, it.1) != (first, files_taken));
         let recall = || {
@@ -155,7 +172,7 @@ pub fn version_in(name: &str) -> Option<Version> {
 }
 
 /// The peaks that a version's files have from before this revision, for those who do not have them open.
-pub async fn read(folder: &Path, publication: &Publication, before: Revision) -> Peaks {
+pub async fn read(folder: &Path, publication: &Publication, before: Revision) -> Recalled {
     let path = folder.join(name(publication));
     on_disk(move || recall(&path, before)).await.unwrap_or_default()
 }
@@ -213,30 +230,54 @@ fn make_room(folder: &Path, oldest: Version) -> io::Result<()> {
     Ok(())
 }
 
-/// The file is a row of records: a digest of the rest, a revision, the number of rises, and the rises.
+/// A restore may go back to before some versions that were served. Their updates are sent again, so their files are put
+/// beside this version's `own`. They only go on from that, and are of no use without it.
+fn adopt(own: &Path, members: &[String], newest: Version) -> io::Result<()> {
+    for file in fs::read_dir(own.parent().unwrap_or(own))?.flatten().filter(|_| own.exists()) {
+        let later = file.file_name().to_str().and_then(version_in).filter(|&it| it > newest);
+        if let Some(version) = later.filter(|_| file.path().extension().is_none())
+            && recall(&file.path(), Revision(u64::MAX))?.examined.is_of(members)
+        {
+            replace(&own.with_extension(format!("from-{version}")), &fs::read(file.path())?)?;
+        }
+    }
+    Ok(())
+}
+
+/// The file is a row of records: a digest of the rest, a revision, a count, and so many rises. See also [`IS_EXAMINED`].
 fn serve(path: &Path, inbox: &Receiver<Request>) -> io::Result<()> {
     let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
     let (mut end, mut last) = (0, Revision(0));
-    for (revision, rises) in records(&file)? {
-        (end, last) = (end + (HEADER_BYTES + rises.len()) as u64, revision);
+    for (revision, _, body) in records(&file)? {
+        (end, last) = (end + (HEADER_BYTES + body.len()) as u64, revision);
     }
+    // `None` once some rises could not be written.
+    let mut written = Some(ExaminedLogs::default());
     file.set_len(end)?;
     while let Ok(request) = inbox.recv() {
         for request in iter::once(request).chain(inbox.try_iter()) {
             match request {
                 // A coordinator that starts goes through all of the entries again.
-                Request::Note(revision, _) if revision < last => {}
-                Request::Note(revision, rises) => {
-                    let record = record(revision, &rises);
+                Request::Note(revision, ..) if revision < last => {}
+                Request::Note(revision, rises, examined) => {
+                    let news = written.as_ref().map(|it| examined.beyond(it)).unwrap_or_default();
+                    let record = encode(revision, &rises, &news);
                     match file.write_all_at(&record, end) {
-                        Ok(()) => (end, last) = (end + record.len() as u64, revision),
-                        Err(error) => tracing::warn!(%error, "cannot keep the alerts' peaks on this disk"),
+                        Ok(()) => {
+                            (end, last) = (end + record.len() as u64, revision);
+                            written.iter_mut().for_each(|it| it.merge(&news));
+                        }
+                        Err(error) => {
+                            tracing::warn!(%error, "cannot keep the alerts' peaks on this disk");
+                            written.take_if(|_| !rises.is_empty());
+                        }
                     }
                 }
-                Request::Owe(peaks) => {
+                Request::Owe(peaks, examined) => {
                     let owed = path.with_extension(OWED);
                     if !owed.exists()
-                        && let Err(error) = replace(&owed, &record(Revision(0), &Vec::from_iter(peaks)))
+                        && let Err(error) =
+                            replace(&owed, &encode(Revision(0), &Vec::from_iter(peaks), &examined))
                     {
                         tracing::warn!(%error, "cannot keep the alerts' peaks on this disk");
                     }
@@ -249,66 +290,118 @@ fn serve(path: &Path, inbox: &Receiver<Request>) -> io::Result<()> {
     Ok(())
 }
 
-fn record(revision: Revision, rises: &[Rise]) -> Vec<u8> {
-    let mut rest = [revision.0, rises.len() as u64].map(u64::to_le_bytes).concat();
+/// The rises come first, so that a torn file claims no more than it has.
+fn encode(revision: Revision, rises: &[Rise], examined: &ExaminedLogs) -> Vec<u8> {
+    let record = |count, body: &[u8]| {
+        let rest = [[revision.0, count].map(u64::to_le_bytes).as_flattened(), body].concat();
+        [&Digest::of(&rest).0[..], &rest].concat()
+    };
+    let mut body = Vec::new();
     for &(Owner { member, stable, life }, peak) in rises {
-        rest.push(member.0);
-        rest.extend([stable, life.0].into_iter().flat_map(u64::to_le_bytes).chain(peak.to_le_bytes()));
+        body.push(member.0);
+        body.extend([stable, life.0].into_iter().flat_map(u64::to_le_bytes).chain(peak.to_le_bytes()));
     }
-    [&Digest::of(&rest).0[..], &rest].concat()
+    let mut records = if rises.is_empty() { Vec::new() } else { record(rises.len() as u64, &body) };
+    if !examined.is_empty() {
+        let json = wire::json(examined);
+        records.extend(record(IS_EXAMINED | json.len() as u64, &json));
+    }
+    records
 }
 
-/// Each record's revision and rises, up to the first that is torn or damaged.
-fn records(mut file: &File) -> io::Result<impl Iterator<Item = (Revision, Vec<u8>)>> {
+/// Each record's revision, count and body, up to the first that is torn or damaged.
+fn records(mut file: &File) -> io::Result<impl Iterator<Item = (Revision, u64, Vec<u8>)>> {
     file.rewind()?;
     let mut reader = BufReader::new(file);
     Ok(iter::from_fn(move || {
         let (mut digest, mut numbers) = ([0; 32], [[0; 8]; 2]);
         reader.read_exact(&mut digest).and_then(|()| reader.read_exact(numbers.as_flattened_mut())).ok()?;
         let ([revision, count], mut rest) = (numbers.map(u64::from_le_bytes), numbers.concat());
-        reader.by_ref().take(count.checked_mul(RISE_BYTES as u64)?).read_to_end(&mut rest).ok()?;
-        (Digest::of(&rest).0 == digest).then(|| (Revision(revision), rest.split_off(size_of_val(&numbers))))
+        let length = count.checked_sub(IS_EXAMINED).or_else(|| count.checked_mul(RISE_BYTES as u64))?;
+        reader.by_ref().take(length).read_to_end(&mut rest).ok()?;
+        (Digest::of(&rest).0 == digest)
+            .then(|| (Revision(revision), count, rest.split_off(size_of_val(&numbers))))
     }))
 }
 
 /// From a version's own file, and all that lie beside it.
-fn recall(own: &Path, first: Revision) -> io::Result<Peaks> {
+fn recall(own: &Path, first: Revision) -> io::Result<Recalled> {
     let mut peaks = Peaks::new();
+    let mut examined = ExaminedLogs::default();
     let paths = fs::read_dir(own.parent().unwrap_or(own))?.flatten().map(|file| file.path());
     for path in paths.filter(|path| path.file_stem() == own.file_name()) {
         let file = File::open(path)?;
-        for (_, rises) in records(&file)?.take_while(|&(revision, _)| revision < first) {
-            for &[member, numbers @ .., low, high] in rises.as_chunks::<RISE_BYTES>().0 {
+        for (_, count, body) in records(&file)?.take_while(|&(revision, ..)| revision < first) {
+            if count >= IS_EXAMINED {
+                examined.merge(&wire::document(&body).unwrap_or_default());
+                continue;
+            }
+            for &[member, numbers @ .., low, high] in body.as_chunks::<RISE_BYTES>().0 {
                 let [stable, life] = [0, 1].map(|at| u64::from_le_bytes(numbers.as_chunks().0[at]));
                 let owner = Owner { member: MemberId(member), stable, life: LifeTag(life) };
                 merge(&mut peaks, [(owner, Steps::from_le_bytes([low, high]))]);
             }
         }
     }
-    Ok(peaks)
+    Ok(Recalled { peaks: peaks.into(), examined })
 }
 
 #[test]
 fn only_the_peaks_from_before_a_loss_are_recalled_and_a_torn_end_costs_no_others() {
     let (folder, member) = (tempfile::tempdir().unwrap(), MemberId(1));
-    let open = |version, oldest| PeakFile::open(folder.path(), &format!("{version}-a"), Version(oldest));
+    let open = |version, oldest| {
+        PeakFile::open(folder.path(), &format!("{version}-a"), Vec::new(), Version(oldest)..=Version(version))
+    };
     let rise = |stable, peak| (Owner { member, stable, life: LifeTag::of(Life::EMPTY) }, peak);
     let peaks = |all: &[(u64, Steps)]| Peaks::from_iter(all.iter().map(|&(key, peak)| rise(key, peak)));
     let file = open(1, 1);
-    file.note(Revision(3), vec![rise(7, 40), rise(8, -5)]);
-    file.note(Revision(4), vec![rise(8, -2), rise(7, 30)]);
-    file.note(Revision(5), vec![rise(9, 1)]);
-    assert_eq!(*file.lost_before(Revision(3), 0), peaks(&[]));
-    assert_eq!(*file.lost_before(Revision(4), 0), peaks(&[(7, 40), (8, -5)]));
+    file.note(Revision(3), vec![rise(7, 40), rise(8, -5)], ExaminedLogs::default());
+    file.note(Revision(4), vec![rise(8, -2), rise(7, 30)], ExaminedLogs::default());
+    file.note(Revision(5), vec![rise(9, 1)], ExaminedLogs::default());
+    assert_eq!(*file.lost_before(Revision(3), 0).peaks, peaks(&[]));
+    assert_eq!(*file.lost_before(Revision(4), 0).peaks, peaks(&[(7, 40), (8, -5)]));
     drop(file);
 
     let path = folder.path().join("1-a");
     let bytes = fs::read(&path).unwrap();
     fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
     let file = open(1, 1);
-    file.note(Revision(3), vec![rise(8, 5)]);
-    file.note(Revision(6), vec![rise(10, 2)]);
-    assert_eq!(*file.lost_before(Revision(9), 0), peaks(&[(7, 40), (8, -2), (10, 2)]));
-    assert_eq!(*open(2, 2).lost_before(Revision(9), 0), peaks(&[]));
+    file.note(Revision(3), vec![rise(8, 5)], ExaminedLogs::default());
+    file.note(Revision(6), vec![rise(10, 2)], ExaminedLogs::default());
+    assert_eq!(*file.lost_before(Revision(9), 0).peaks, peaks(&[(7, 40), (8, -2), (10, 2)]));
+    assert_eq!(*open(2, 2).lost_before(Revision(9), 0).peaks, peaks(&[]));
     assert!(!path.exists());
+}
+
+#[test]
+fn a_file_accounts_for_the_updates_that_it_has_whole_and_for_those_of_versions_that_a_restore_undid() {
+    let folder = tempfile::tempdir().unwrap();
+    let open = |version| {
+        PeakFile::open(
+            folder.path(),
+            &format!("{version}-a"),
+            vec!["payroll".into()],
+            Version(1)..=Version(version),
+        )
+    };
+    let note = |file: &PeakFile, position| {
+        let mut examined = ExaminedLogs::default();
+        examined.advance("payroll", &charter::LogCursor::converted(position));
+        file.note(Revision(position), Vec::new(), examined);
+    };
+    let reach = |file: &PeakFile, first| {
+        let examined = file.lost_before(Revision(first), 0).examined;
+        (1..9).take_while(|&it| examined.covers("payroll", &charter::CursorSet::converted(it))).count()
+    };
+    let file = open(2);
+    (1..=3).for_each(|position| note(&file, position));
+    assert_eq!([reach(&file, 2), reach(&file, 9)], [1, 3]);
+    let path = folder.path().join("2-a");
+    let bytes = fs::read(&path).unwrap();
+    fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
+    assert_eq!(reach(&open(2), 9), 2);
+
+    let later = open(3);
+    note(&later, 4);
+    assert_eq!([reach(&later, 9), reach(&open(2), 9), reach(&open(1), 9)], [4, 4, 0]);
 }

@@ -21,7 +21,8 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    peaks::{self, PeakFile, Peaks, PeaksFor},
+    examined::ExaminedLogs,
+    peaks::{self, PeakFile, Peaks, PeaksFor, Recalled},
     track::Track,
 };
 use crate::{error::RunError, timers};
@@ -43,6 +44,7 @@ pub struct Legacy {
     pub peaks: Peaks,
     /// Those behind a `replay`, and those that the versions were still owed themselves, by ones that may no longer be kept.
     pub alerts: Peaks,
+    pub examined: ExaminedLogs,
 }
 
 /// By the version's `track` if that is at hand, and by this coordinator's disk. The `target` run made the served version.
@@ -57,16 +59,19 @@ pub async fn legacy_of(
         track = Track::at(cache, charter, publication, (head.revision, head)).await?;
     }
     let first = head.summary.firsts.get(&version).copied().filter(|_| track.is_some());
-    let mut peaks = peaks::read(folder, publication, first.unwrap_or(Revision(u64::MAX))).await;
+    let Recalled { peaks, mut examined } =
+        peaks::read(folder, publication, first.unwrap_or(Revision(u64::MAX))).await;
+    let mut peaks = Arc::unwrap_or_clone(peaks);
     let Some(track) = track else {
         tracing::error!(%version, "a replaced version or its updates are lost, so its alerts may end");
-        return Ok(Legacy { alerts: peaks.clone(), peaks });
+        return Ok(Legacy { alerts: peaks.clone(), peaks, examined });
     };
     let read = move || {
         let mut alerts = track.owed_to_a_rollback(target, &peaks);
         peaks::merge(&mut alerts, track.replays(Scope::OnUpdates));
         peaks::merge(&mut peaks, track.leapt_from());
-        Legacy { peaks, alerts }
+        examined.merge(&track.tally().examined);
+        Legacy { peaks, alerts, examined }
     };
     Ok(blocking(read).await)
 }
@@ -80,6 +85,7 @@ pub struct Replaced {
     versions: BTreeMap<Version, Option<(Instant, AbortOnDropHandle<Legacy>)>>,
     peaks: Arc<Peaks>,
     alerts: Arc<Peaks>,
+    pub examined: ExaminedLogs,
     /// The last version for which they have been sent to the disk.
     kept_for: Option<Version>,
 }
@@ -132,7 +138,8 @@ impl Replaced {
         }
         for reading in self.versions.values_mut() {
             if let Some(read) = reading.as_mut().and_then(|(_, task)| task.now_or_never()) {
-                let Legacy { peaks, alerts } = read.unwrap_or_default();
+                let Legacy { peaks, alerts, examined } = read.unwrap_or_default();
+                self.examined.merge(&examined);
                 peaks::merge(Arc::make_mut(&mut self.peaks), peaks);
                 peaks::merge(Arc::make_mut(&mut self.alerts), alerts);
                 *reading = None;
@@ -149,7 +156,7 @@ impl Replaced {
             let mut owed = Peaks::clone(&self.alerts);
             let unsent = self.peaks.iter().filter(|(of, _)| self.owed.contains(of.member));
             peaks::merge(&mut owed, unsent.map(|(&of, &peak)| (of, peak)));
-            file.owe(owed);
+            file.owe(owed, self.examined.clone());
         }
     }
 

@@ -14,17 +14,18 @@ use bundle::{
     changes::VerifiedChanges,
     entries::{Peak, ReadError, Reader, Stored},
 };
-use charter::{Charter, MemberSet, Publication, Revision, Secret, Version};
+use charter::{Charter, MAX_MEMBERS, MemberSet, Publication, Revision, Secret, Version};
 use cluster::{blocking, cache::Cache, retry};
 use commit::{
     Job, Record,
-    overlay::{Draft, Head},
+    overlay::{Draft, Head, Offer, Summary},
 };
 use futures::{FutureExt, TryFutureExt};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     erasures::Erasures,
+    examined::ExaminedLogs,
     peaks::{self, PeakFile},
     replaced::{self, Replaced},
     track::Track,
@@ -61,6 +62,8 @@ struct Following {
     files_taken: usize,
     /// For the next entry: lost peaks that have turned up after their rows were sent again.
     late: Vec<Peak>,
+    /// The members that are sending rows again whose peaks nobody has. See [`super::examined`].
+    doubted: MemberSet,
 }
 
 impl Replica {
@@ -151,7 +154,8 @@ impl Replica {
         // If its last entries cannot be read, it still knows of the alerts before them.
         earlier.catch_up(head, &self.peak_files[&before]).await.ok();
         let file = self.peak_files[&active.version].clone();
-        blocking(move || file.owe(heir.replays_off_the_roster(&earlier.track))).await;
+        blocking(move || file.owe(heir.replays_off_the_roster(&earlier.track), ExaminedLogs::default()))
+            .await;
     }
 
     fn load(&mut self, publication: &Publication, record: &Record) {
@@ -162,8 +166,10 @@ impl Replica {
         self.manifests.entry(version).or_insert_with(|| publication.manifest.clone());
         let needed = || record.serving.wanted().chain(replaced::by_rollbacks(record));
         self.peak_files.entry(version).or_insert_with(|| {
-            let oldest = needed().map(|it| it.version).fold(version, Version::min);
-            PeakFile::open(&self.peak_folder, &peaks::name(publication), oldest).into()
+            let kept = || record.serving.kept().map(|it| it.version);
+            let kept = kept().fold(version, Version::min)..=kept().fold(version, Version::max);
+            let members = publication.manifest.contents.members.clone();
+            PeakFile::open(&self.peak_folder, &peaks::name(publication), members, kept).into()
         });
         let (loading, _) = self.loading.entry(version).or_insert_with(|| {
             self.cache.keep_only(needed().map(|it| bundle::folder(it.manifest.contents.run)).collect());
@@ -195,6 +201,7 @@ impl Replica {
                     in_doubt: false,
                     files_taken: 0,
                     late: Vec::new(),
+                    doubted: MemberSet::EMPTY,
                 },
             );
         }
@@ -207,7 +214,8 @@ impl Replica {
                 let (track, file) = (following.track.clone(), self.peak_files[version].clone());
                 let erasures = self.erasures.clone();
                 following.late =
-                    blocking(move || track.missed(&file.lost_before(first, files_taken), &erasures)).await;
+                    blocking(move || track.missed(&file.lost_before(first, files_taken).peaks, &erasures))
+                        .await;
             }
             following.files_taken = files_taken;
         }
@@ -221,21 +229,42 @@ impl Replica {
         let (mut batches, mut earlier) = (Vec::new(), Vec::new());
         // The active version, once the loop has come to a rollback that is rolling out.
         let mut outgoing = None;
+        let mut examined = self.replaced.examined.clone();
+        let mut files = Vec::new();
+        // If the active version cannot be loaded, its file speaks for it. A run has taken those peaks in, and a rollback has not.
+        let mut unloaded = None;
+        if let Some((_, file)) =
+            self.peak_files.first_key_value().filter(|it| !self.loaded.contains_key(it.0))
+        {
+            let file = file.clone();
+            let recalled = blocking(move || file.lost_before(Revision(u64::MAX), 0)).await;
+            examined.merge(&recalled.examined);
+            unloaded = self.is_rollback.then(|| (recalled.peaks, MemberSet::all(MAX_MEMBERS)));
+        }
         for (version, following) in &mut self.loaded {
             let first = summary.firsts.get(version).copied().unwrap_or(revision);
             let (file, files_taken) = (self.peak_files[version].clone(), following.files_taken);
             let on_disk = move || file.lost_before(first, files_taken);
+            files.push(on_disk.clone());
             earlier.extend(self.lost.get(version).cloned());
             let offers = offers.iter().filter(|offer| offer.question.version == *version);
+            earlier.iter().chain([&following.track]).for_each(|it| examined.merge(&it.tally().examined));
+            if !following.unaccounted(offers.clone(), &examined).is_empty() {
+                for on_disk in mem::take(&mut files) {
+                    examined.merge(&blocking(on_disk).await.examined);
+                }
+            }
+            let doubted = following.doubt(following.unaccounted(offers.clone(), &examined), &summary);
             let mut changes: Vec<_> =
                 offers.filter_map(|offer| Some((offer.question.member, offer.changes.clone()?))).collect();
             changes.sort_by_key(|&(member, _)| member != following.track.base.origin.bank);
             if !changes.is_empty() || !following.late.is_empty() {
                 (following.applied, following.in_doubt) = (revision, true);
                 let file = self.peak_files[version].clone();
-                let owed =
-                    (self.replaced.owed_to(*version, self.is_rollback), on_disk.clone(), outgoing.clone());
-                let news = (changes, mem::take(&mut following.late));
+                let mut owed = self.replaced.owed_to(*version, self.is_rollback);
+                owed.extend(unloaded.clone());
+                let owed = (owed, on_disk.clone(), outgoing.clone());
+                let news = (changes, mem::take(&mut following.late), doubted);
                 batches.push((following.track.clone(), news, earlier.clone(), file, owed));
             }
             earlier.push(following.track.clone());
@@ -243,21 +272,21 @@ impl Replica {
         }
         let (is_rollback, erasures) = (self.is_rollback, self.erasures.clone());
         blocking(move || {
-            let parts = batches.iter().flat_map(|(track, (changes, late), earlier, file, owed)| {
+            let parts = batches.iter().flat_map(|(track, (changes, late, doubted), earlier, file, owed)| {
                 let ((owed, on_disk, outgoing), everyone) = (owed, MemberSet::all(track.signed.len()));
                 let mut lost = owed.clone();
-                lost.push((on_disk(), everyone));
+                lost.push((on_disk().peaks, everyone));
                 if let Some((outgoing, on_disk)) = outgoing {
-                    lost.push((outgoing.owed_to_a_rollback(track.run, &on_disk()).into(), everyone));
+                    lost.push((outgoing.owed_to_a_rollback(track.run, &on_disk().peaks).into(), everyone));
                 }
                 let (parts, rises) = track.examine(
                     revision,
                     (changes, late),
-                    (earlier, &lost, is_rollback),
+                    (earlier, &lost, *doubted, is_rollback),
                     &erasures,
                     &secret,
                 );
-                file.note(revision, rises);
+                file.note(revision, rises, track.tally().examined.clone());
                 parts
             });
             Stored::sign((revision, previous), summary, parts.collect(), &secret)
@@ -274,6 +303,39 @@ impl Replica {
 }
 
 impl Following {
+    /// The members that were asked for updates which have been served, and which are not among the `examined`.
+    fn unaccounted<'a>(
+        &self,
+        offers: impl Iterator<Item = &'a Offer<VerifiedChanges>>,
+        examined: &ExaminedLogs,
+    ) -> MemberSet {
+        let names = &self.track.base.origin.members;
+        let questions = offers.map(|offer| &offer.question);
+        questions
+            .filter(|it| !examined.covers(&names[it.member.index()], &it.floor))
+            .map(|it| it.member)
+            .collect()
+    }
+
+    /// Who is doubted in the entry that has this `summary`. A member that has reached its floor still is, until it has
+    /// answered for all the customers whom the bank adds again.
+    fn doubt(&mut self, unaccounted: MemberSet, summary: &Summary) -> MemberSet {
+        let origin = &self.track.base.origin;
+        for member in unaccounted.iter().filter(|&it| !self.doubted.contains(it)) {
+            let name = &origin.members[member.index()];
+            tracing::error!(
+                "the peaks of {name}'s updates are lost, so each that it sends again gets a `replay`"
+            );
+        }
+        let doubted: MemberSet = self.doubted.iter().chain(unaccounted.iter()).collect();
+        let behind = summary.behind(origin);
+        let unanswered = summary.unanswered(origin, summary.roster_changes(origin));
+        let owes_rows =
+            |&it: &_| behind.contains(it) || behind.contains(origin.bank) || unanswered.contains(it);
+        self.doubted = doubted.iter().filter(owes_rows).collect();
+        doubted
+    }
+
     async fn catch_up(&mut self, head: &Head, file: &Arc<PeakFile>) -> Result<(), ReadError> {
         while let Some(mut entries) = self.reader.next(head).await? {
             entries.retain(|entry| entry.revision > self.applied);
@@ -281,9 +343,8 @@ impl Following {
             let (track, was_in_doubt) = (self.track.clone(), mem::replace(&mut self.in_doubt, true));
             let file = file.clone();
             blocking(move || {
-                for entry in entries {
-                    file.note(entry.revision, track.apply(&entry.changes, &entry.peaks).1);
-                }
+                let rises = entries.iter().flat_map(|it| track.apply(&it.changes, &it.peaks).1).collect();
+                file.note(last, rises, track.tally().examined.clone());
             })
             .await;
             (self.applied, self.in_doubt) = (last, was_in_doubt);

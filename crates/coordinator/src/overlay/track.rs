@@ -7,7 +7,7 @@ use std::{
 
 use bundle::{
     Bundle, BundleError,
-    changes::{Change, VerifiedChanges, is_withheld},
+    changes::{Change, TABLE, VerifiedChanges, is_withheld},
     entries::{Base, Bases, Peak, ReadError, Reader},
 };
 use charter::{
@@ -17,12 +17,13 @@ use charter::{
 use cluster::{blocking, cache::Cache, wire};
 use commit::overlay::Head;
 use futures::TryFutureExt;
-use model::alerts::{Inherited, Scope, Steps, Switch, Trace, Watch};
+use model::alerts::{Inherited, Scope, Steps, Switch, Trace, UNKNOWN_PEAK, Watch};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::{
     erasures::Erasures,
+    examined::ExaminedLogs,
     peaks::{self, LifeTag, Owner, Peaks, PeaksFor, Rise},
     raised::RaisedAlerts,
     sealed_lives::SealedLives,
@@ -66,6 +67,7 @@ pub struct Tally {
     waiting: Peaks,
     /// Who was behind at the revision that [`Track::at`] has read up to.
     pub behind: Option<MemberSet>,
+    pub examined: ExaminedLogs,
     /// How many rows each member has sent.
     pub rows: BTreeMap<MemberId, u64>,
     bases: Bases,
@@ -86,15 +88,17 @@ impl Track {
         )?;
         let waiting = kept.as_ref().map(|it| it.listed.absent.peaks()).unwrap_or_default();
         let signed = publication.places_in(charter).into_iter().zip(publication.signed_versions());
+        let base = Base::of(&bundle);
+        let examined = ExaminedLogs::at(&base.origin);
         Ok(Self {
-            base: Base::of(&bundle).into(),
+            base: base.into(),
             customers: publication.manifest.customers.into(),
             signed: signed.map(|(place, signed)| place.map(|_| signed)).collect(),
             run: publication.manifest.contents.run,
             raised_before: kept.as_ref().map(|it| it.listed.raised.clone()).unwrap_or_default(),
             towers: publication.manifest.contents.towers.clone(),
             sealed_lives,
-            tally: Tally { waiting, ..Tally::default() }.into(),
+            tally: Tally { waiting, examined, ..Tally::default() }.into(),
             watch: kept_history::watch(cache, bundle.into(), kept.as_ref()).await?.into(),
         })
     }
@@ -375,6 +379,7 @@ impl Track {
                     tally.returned.insert(key.fingerprint(&self.base.roster.salt()), (key, *life));
                 }
             }
+            tally.examined.advance(&self.base.origin.members[member.index()], &changes.until.log);
             tally.bases.note(*member, changes);
             *tally.rows.entry(*member).or_default() += changes.rows.len() as u64;
         }
@@ -393,12 +398,13 @@ impl Track {
     }
 
     /// This version's parts of a new entry. `earlier` has the active version, if this one is rolling out, and any track
-    /// whose entries are lost. `lost` is for [`Self::recalled`], and `late` is from [`Self::missed`].
+    /// whose entries are lost. `lost` is for [`Self::recalled`], and `late` is from [`Self::missed`]. Nobody knows what the
+    /// `doubted` members' updates have fallen from.
     pub(super) fn examine(
         &self,
         revision: Revision,
         (changes, late): (&[(MemberId, VerifiedChanges)], &[Peak]),
-        (earlier, lost, is_rollback): (&[Arc<Self>], &[PeaksFor], bool),
+        (earlier, lost, doubted, is_rollback): (&[Arc<Self>], &[PeaksFor], MemberSet, bool),
         erasures: &Erasures,
         secret: &Secret,
     ) -> (Vec<wire::EntryPart>, Vec<Rise>) {
@@ -412,7 +418,12 @@ impl Track {
         rises.extend(self.apply(&[], &peaks).1);
         let rows =
             changes.iter().flat_map(|(member, changes)| changes.rows.iter().map(|&row| (*member, row)));
-        let recalled = self.recalled(rows, lost, erasures);
+        let mut recalled = self.recalled(rows, lost, erasures);
+        let unknown = Inherited { peak: UNKNOWN_PEAK, outlasts_ending: true, is_raised: true };
+        for (member, changes) in changes.iter().filter(|(member, _)| doubted.contains(*member)) {
+            let updates = changes.iter().filter(|it| it.position != TABLE);
+            recalled.extend(updates.map(|it| (*member, it.row, unknown)));
+        }
         rises.extend(self.apply(&[], &recalled).1);
         peaks.extend(recalled);
         touched.sort_unstable();

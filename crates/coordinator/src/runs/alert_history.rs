@@ -34,6 +34,7 @@ use crate::{
         peaks::{self, LifeTag, Owner, Peaks},
         replaced::{self, Legacy},
     },
+    sequencer::doubts,
 };
 
 /// A warning lies in the ledger's record, which must stay small.
@@ -128,6 +129,9 @@ impl Attempt<'_> {
         pinned: &Pinned,
     ) -> Result<(Vec<(Row, MemberId, Said)>, ListedAlerts), RunError> {
         let hub = &self.leader.hub;
+        if self.pinned(|run| run.examined_through.is_none()) {
+            doubts::until_doubts_are_raised(self.leader, served).await;
+        }
         let head = hub.announced().await;
         let revision = self.pinned(|run| run.examined_through).unwrap_or(head.revision);
         if self.pinned(|run| run.examined_through.is_none()) {
@@ -143,7 +147,7 @@ impl Attempt<'_> {
                 self.warn(self.charter().bank(), warning).await;
             }
         }
-        let Legacy { peaks: unsent, alerts: mut owed } =
+        let Legacy { peaks: unsent, alerts: mut owed, .. } =
             self.owed_to(served, track.as_deref(), (revision, &head)).await?;
         let contents = served.manifest.contents.clone();
         // Someone who leaves the roster may have a sealed alert.
@@ -218,11 +222,12 @@ impl Attempt<'_> {
         let (folder, origin) = (peaks::folder(&hub.node), Origin::of(served, &self.charter().label_holder));
         let first = head.summary.firsts.get(&served.version).copied().filter(|_| track.is_some());
         let on_disk = peaks::read(&folder, served, first.unwrap_or(revision.next())).await;
-        let mut owed = Legacy { peaks: on_disk.clone(), alerts: on_disk };
+        let peaks = Arc::unwrap_or_clone(on_disk.peaks);
+        let mut owed = Legacy { alerts: peaks.clone(), peaks, ..Legacy::default() };
         let behind: Option<MemberSet> = track.and_then(|it| it.tally().behind);
         let behind = behind.unwrap_or_else(|| head.summary.below_floors(&origin, &origin.cursors));
         for earlier in replaced::by_rollbacks(&record) {
-            let Legacy { peaks, alerts } = replaced::legacy_of(
+            let Legacy { peaks, alerts, .. } = replaced::legacy_of(
                 (&hub.overlay.cache, self.charter(), &folder),
                 (earlier, head),
                 served.manifest.contents.run,

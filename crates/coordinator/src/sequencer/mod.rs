@@ -3,6 +3,7 @@
 //! The leader has an [`Asker`] for each member, and one loop that writes their replies in entries.
 
 mod asker;
+pub mod doubts;
 mod recall;
 mod session;
 

@@ -52,6 +52,15 @@ impl Distance {
     }
 }
 
+/// Stands for a peak that the bank has lost. Every view has leapt from it, and it does not fade, so the alert ends only
+/// with age or when it is cleared.
+pub const UNKNOWN_PEAK: Steps = Steps::MAX;
+
+/// How far a view is known to have fallen. Only that can bear out another member's fall.
+pub fn known_fall(peak: Steps, view: Steps) -> Steps {
+    if peak == UNKNOWN_PEAK { 0 } else { peak.saturating_sub(view) }
+}
+
 /// The rule for one customer. `borne_out` is how far at least half of the other members' views have fallen.
 pub fn is_leap(fall: Steps, borne_out: Steps, threshold: Steps) -> bool {
     fall > threshold && borne_out < fall / 2
@@ -187,6 +196,7 @@ pub fn remember(views: &[Steps], past: &mut MemberHistory) {
     past.peaks
         .par_iter_mut()
         .zip(views)
+        .filter(|(peak, _)| **peak != UNKNOWN_PEAK)
         .for_each(|(peak, &view)| *peak = peak.saturating_sub(fade).max(view));
     accepted.into_iter().for_each(|(row, peak)| past.peaks[row.0 as usize] = peak);
     past.troughs
@@ -235,9 +245,9 @@ impl Rises {
 fn leaps_of(members: &[Examined], history: &[MemberHistory], member: usize, threshold: Steps) -> Vec<usize> {
     let fall = |at: usize, row: usize| history[at].peaks[row].saturating_sub(members[at].views[row]);
     // A table that merely lacks a riskier update has seen no improvement, so it excuses nobody.
-    let real_fall = |at: usize, row: usize| match history[at].updated.get(&Row(row as u32)) {
-        Some(updated) => fall(at, row).min(history[at].peaks[row].saturating_sub(updated.view)),
-        None => fall(at, row),
+    let real_fall = |at: usize, row: usize| {
+        let updated = history[at].updated.get(&Row(row as u32)).map_or(Steps::MIN, |it| it.view);
+        known_fall(history[at].peaks[row], members[at].views[row].max(updated))
     };
     let borne_out =
         |row| ByMember::from_fn(members.len(), |at| real_fall(at, row)).middle_of_others(member)[1];

@@ -33,6 +33,7 @@ use self::own_head::Scale;
 pub use self::{
     bitmap::Records,
     history::{History, Trace},
+    leaps::UNKNOWN_PEAK,
     own_head::Steps,
     rules::{Rules, Survey, Tally, raise},
     spread::Boundary,

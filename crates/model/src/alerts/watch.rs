@@ -17,7 +17,7 @@ use super::{
     Alerts, Boundary, ByMember, Counts, Examined, History, Records, Trace,
     favourites::Safest,
     history::MemberHistory,
-    leaps::{Threshold, is_leap},
+    leaps::{Threshold, is_leap, known_fall},
     lifetime::Age,
     own_head::Steps,
 };
@@ -450,13 +450,14 @@ impl Watch {
             (0..count).filter(|&at| is(at)).map(|at| MemberId(at as u8)).collect()
         };
         let changed = those(&|at| self.pasts[at].changed.holds(row));
-        let falls = ByMember::from_fn(count, |at| marks[at].peak.saturating_sub(marks[at].view).max(0));
+        let falls = ByMember::from_fn(count, |at| known_fall(marks[at].peak, marks[at].view).max(0));
         let views =
             ByMember::of_views(count, |at| self.pasts[at].records.holds(row).then_some(marks[at].view));
         alerts.replay = those(&|at| {
             let (member, fallen) = (MemberId(at as u8), self.pasts[at].fallen.get(&Row(row as u32)));
+            let fall = marks[at].peak.saturating_sub(marks[at].view);
             match changed.contains(member) {
-                true => fallen.is_some_and(|&it| is_leap(falls.steps[at], falls.middle_of_others(at)[1], it)),
+                true => fallen.is_some_and(|&it| is_leap(fall, falls.middle_of_others(at)[1], it)),
                 false => alerts.replay.contains(member),
             }
         });

@@ -607,6 +607,18 @@ async fn with_the_peaks_only_at_a_standby() -> (Consortium, [CustomerId; 2], Str
 }
 
 impl Consortium {
+    async fn until_collected_anew(&self) {
+        let operator = self.operator();
+        let active = operator.record().await.unwrap().serving.active.clone().unwrap();
+        let origin = commit::overlay::Origin::of(&active, "bank");
+        let is_collected = async || {
+            let summary = operator.head().await.unwrap().summary;
+            !summary.restarted.is_empty() && summary.behind(&origin).is_empty()
+        };
+        eventually("the updates are collected anew", is_collected).await;
+        self.ready("payroll-embedder").await;
+    }
+
     async fn lead_with_no_peaks(&mut self, standby: &str) {
         let other = self.nodes("coordinator").into_iter().find(|it| it.name != standby).unwrap();
         fs::remove_dir_all(other.data_dir.join("peaks")).ok();
@@ -628,14 +640,15 @@ async fn lost_entries_end_no_alert_if_only_the_standbys_disk_has_the_peaks() {
 
 /// N47.
 #[tokio::test]
-async fn a_standby_that_returns_after_the_rows_brings_their_alert_back() {
+async fn an_alert_is_there_before_and_after_a_standby_returns_with_its_peak() {
     let (mut consortium, [leaper, honest], standby) = with_the_peaks_only_at_a_standby().await;
     consortium.start("payroll-embedder");
-    consortium.ready("payroll-embedder").await;
+    consortium.until_collected_anew().await;
     consortium.update_with("payroll", honest, honest).await;
-    assert!(!consortium.has_a_replay(leaper).await, "some running node had the peak");
+    assert!(consortium.has_a_replay(leaper).await, "the alert is absent");
     consortium.start(&standby);
-    eventually("the alert is back", async || consortium.has_a_replay(leaper).await).await;
+    consortium.ready("coordinator").await;
+    assert!(consortium.has_a_replay(leaper).await);
     success(consortium.command(&["score", "--receipt", leaper.as_str()]).await);
     success(consortium.command(&["refresh"]).await);
     consortium.payroll_returns_to_its_alert([leaper, honest]).await;
@@ -666,15 +679,74 @@ async fn a_standby_hands_over_the_peaks_of_a_version_that_is_no_longer_kept() {
 
 /// No node has the peak any more, and nothing tells which of the rows that are collected anew had one.
 #[tokio::test]
-#[should_panic(expected = "open bug K12")]
 async fn lost_entries_end_no_alert_even_if_every_coordinator_has_lost_its_disk() {
     let (mut consortium, [leaper, honest], _) = with_the_peaks_only_at_a_standby().await;
     consortium.start("payroll-embedder");
-    consortium.ready("payroll-embedder").await;
+    consortium.until_collected_anew().await;
     consortium.update_with("payroll", honest, honest).await;
     let answers = consortium.ask_each(leaper).await;
     assert!(answers.iter().all(|it| it.risk.is_some() && it.missing.is_empty()), "{answers:?}");
-    assert!(consortium.has_a_replay(leaper).await, "open bug K12: the alert has ended");
+    assert!(consortium.has_a_replay(leaper).await, "the alert has ended");
+    consortium.state_all_updates("payroll").await;
+    success(consortium.command(&["refresh"]).await);
+    consortium.payroll_returns_to_its_alert([leaper, honest]).await;
+    success(consortium.command(&["repair", "clear-alerts", "--member", "payroll", leaper.as_str()]).await);
+    assert!(!consortium.has_a_replay(leaper).await, "the bank cannot clear it");
+}
+
+#[tokio::test]
+async fn a_run_waits_for_the_rows_whose_peaks_are_lost_although_its_table_contains_them() {
+    let (mut consortium, [leaper, honest], _) = with_the_peaks_only_at_a_standby().await;
+    let operator = consortium.operator();
+    let summary = async || operator.head().await.unwrap().summary;
+    eventually("the loss is known", async || !summary().await.restarted.is_empty()).await;
+    consortium.state_position("payroll", summary().await.floor("payroll").position());
+    let refresh = tokio::spawn(consortium.command(&["refresh"]));
+    eventually("the run waits for payroll", async || {
+        let status = consortium.command(&["status", "--json"]).await.stdout;
+        String::from_utf8_lossy(&status).contains("updates that the bank has lost")
+            || operator.record().await.unwrap().serving.next.is_some()
+    })
+    .await;
+    consortium.start("payroll-embedder");
+    success(refresh.await.unwrap());
+    consortium.payroll_returns_to_its_alert([leaper, honest]).await;
+}
+
+/// Their unknown peaks must not pass for an improvement that all of them see.
+#[tokio::test]
+async fn members_whose_peaks_are_all_lost_do_not_excuse_each_other_even_for_an_added_customer() {
+    let mut consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
+    consortium.train().await;
+    let ([safe, untouched, honest], risky) = consortium.safe_and_risky().await;
+    let added: CustomerId = "newcomer".parse().unwrap();
+    let active = consortium.operator().record().await.unwrap().serving.active.clone().unwrap();
+    for customer in [safe, added] {
+        for member in &active.manifest.contents.members {
+            consortium.update_with(member, customer, safe).await;
+        }
+        consortium.update_with("payroll", customer, risky).await;
+        consortium.update_with("payroll", customer, safe).await;
+        assert!(consortium.has_a_replay(customer).await);
+    }
+    consortium.stop("coordinator").await;
+    for folder in ["overlay/entries", "handed-peaks"] {
+        fs::remove_dir_all(consortium.cluster.store("bank").join(folder)).ok();
+    }
+    consortium
+        .nodes("coordinator")
+        .iter()
+        .for_each(|it| fs::remove_dir_all(it.data_dir.join("peaks")).unwrap());
+    consortium.start("coordinator");
+    consortium.until_collected_anew().await;
+    consortium.update_with("payroll", honest, honest).await;
+    for when in ["after the loss", "in the next version"] {
+        consortium.until_all_have_answered(added).await;
+        for (customer, has_leapt) in [(safe, true), (added, true), (untouched, false)] {
+            assert_eq!(consortium.has_a_replay(customer).await, has_leapt, "{customer} {when}");
+        }
+        success(consortium.command(&["refresh"]).await);
+    }
 }
 
 /// The customer's one update changes nothing, and the rollback's table contains it.

@@ -1,0 +1,57 @@
+//! A run waits for the rows whose [peaks are lost](crate::overlay::examined).
+//!
+//! Only those rows say which customers are in doubt, and the next version is never sent them if its table contains them.
+
+use charter::{MemberId, MemberSet, Publication, Revision};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    leader::{Leader, sequencing::State},
+    overlay::peaks,
+    timers,
+};
+
+/// No switch would do without a member that is silent. But one that answers may be unable to catch up in this version.
+pub async fn until_doubts_are_raised(leader: &Leader, served: &Publication) {
+    let (folder, names) = (peaks::folder(&leader.hub.node), &served.manifest.contents.members);
+    let mut answering_since = Instant::now();
+    let mut hold = None;
+    while let Some(state) = leader.sequencing.state() {
+        let behind = catching_up(&state.borrow(), served);
+        if behind.is_empty() {
+            return;
+        }
+        let summary = state.borrow().sequencer.head().summary.clone();
+        let first = summary.firsts.get(&served.version).copied().unwrap_or(Revision(1));
+        let examined = peaks::read(&folder, served, first).await.examined;
+        let mut doubted = Vec::from_iter(behind.iter().map(|it| &names[it.index()]));
+        doubted.retain(|name| !examined.covers(name, summary.floor(name)));
+        if doubted.iter().any(|&name| state.borrow().unanswering.contains(name)) {
+            answering_since = Instant::now();
+        }
+        let awaited: MemberSet =
+            doubted.iter().filter_map(|name| leader.hub.charter().member(name)).collect();
+        if awaited.is_empty() || answering_since.elapsed() > timers::REPLACED_PEAKS_AWAITED_FOR {
+            return;
+        }
+        let why = "the run waits for the embedders to send the updates that the bank has lost";
+        leader.progress.keep_holding(&mut hold, awaited, why.into());
+        sleep(timers::LEDGER_REREAD).await;
+    }
+}
+
+/// The members that have yet to send the served version what it has lost, and are not known to be unable to.
+fn catching_up(State { sequencer, tracks, barred, .. }: &State, served: &Publication) -> MemberSet {
+    let Some(track) = tracks.iter().find(|it| it.base.origin.version == served.version) else {
+        return MemberSet::EMPTY;
+    };
+    let (origin, told) = (&track.base.origin, &sequencer.announced().summary);
+    let is_untold = sequencer.is_restarting()
+        || told.firsts.get(&served.version) != sequencer.head().summary.firsts.get(&served.version);
+    let can = |it: &MemberId| {
+        let mut bars = barred.get(&origin.members[it.index()]).into_iter().flatten();
+        track.signed[it.index()].is_some() && bars.all(|(version, _)| *version != served.version)
+    };
+    let behind = if is_untold { MemberSet::all(origin.members.len()) } else { told.behind(origin) };
+    behind.iter().filter(can).collect()
+}
