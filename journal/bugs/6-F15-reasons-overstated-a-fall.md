@@ -12,3 +12,5 @@ A figure cannot be made exact, and under the panels it is unchanged: one was 2.6
 **Test.** `no_reason_is_said_to_move_the_risk_further_than_its_member_can`, and `a_customer_who_is_declined_with_nothing_against_them_is_told_of_the_cutoff`.
 
 **Cost.** Several columns of one member may show the same, capped figure.
+
+**Why no fix is possible under the panels.** `reasons` runs at the member, on its own row and the slopes. Two customers with the same row there get the same figure, though their real falls differ with the other members' rows: those decide how much each panel counts in the served risk. So no useful figure is sure not to overstate, unless the member is told what the others hold.

@@ -11,3 +11,5 @@
 **Test.** `amounts_are_not_read_as_dates_because_most_cells_say_never`, and `a_change_of_unit_that_halts_one_refresh_draws_a_warning_when_it_is_spread_over_a_week`.
 
 **Cost.** A slow change of unit is still served. We first had it halt the run, and a tester (a model) of the fixes found that a sum for the year to date then stopped every night from the sixth on. The two have the same bytes. A stored profile is up to twice as large.
+
+**Why no fix is possible.** A fixed daily amount, summed for the year to date, is multiplied by (n + 1) / n on night n, for every customer. A unit that changes by those steps gives the very same files, night after night. So any rule that halts the one halts the other, and only the member can say which it is.

@@ -41,7 +41,7 @@ pub use labelled::Labelled;
 pub use loan_terms::{FieldProfile, LoanTerms};
 pub use packing::Packing;
 pub use prefetch::prefetch;
-pub use preprocessing::{Gauges, Kind, MISSING, Preprocessing, RowBinner, Search, Sifted, has_record};
+pub use preprocessing::{Gauges, Kind, MISSING, OTHER, Preprocessing, RowBinner, Search, Sifted, has_record};
 pub use profile::{Change, Fall, Profile};
 pub use record::Record;
 pub use roster::Roster;

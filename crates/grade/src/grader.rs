@@ -1,7 +1,7 @@
 use std::io::Write;
 
 use anyhow::{Context, Result, bail};
-use data::{Doubt, Fall, MISSING, Preprocessing, Shape, Source, has_record};
+use data::{Doubt, Fall, Kind, MISSING, OTHER, Preprocessing, Shape, Source, has_record};
 use model::LoneTower;
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +43,9 @@ pub(crate) struct Fullness {
     /// How many values each cell of a measurement has, from the lowest. Other columns have no counts.
     #[serde(default)]
     spreads: Vec<Vec<u64>>,
+    /// The values but for rare and unseen categories.
+    #[serde(default)]
+    recognised: Vec<u64>,
 }
 
 impl Fullness {
@@ -50,11 +53,14 @@ impl Fullness {
         if self.values.is_empty() {
             self.spreads = bins.measurements().iter().map(|&is| vec![0; if is { 256 } else { 0 }]).collect();
             self.values = vec![0; self.spreads.len()];
+            self.recognised = self.values.clone();
         }
+        let kinds = Vec::from_iter(bins.kinds());
         for row in cells.chunks(self.values.len()).filter(|row| has_record(row)) {
             self.records += 1;
             for (at, &cell) in row.iter().enumerate().filter(|&(_, &cell)| cell != MISSING) {
                 self.values[at] += 1;
+                self.recognised[at] += u64::from(cell != OTHER || kinds[at] != Kind::Categories);
                 // A number's cell is signed.
                 if let Some(count) = self.spreads[at].get_mut(usize::from(cell ^ 0x80)) {
                     *count += 1;
@@ -71,7 +77,12 @@ impl Fullness {
         let moved =
             earlier.spreads.iter().zip(&self.spreads).position(|(before, now)| has_moved(before, now));
         let moved = moved.map(|at| (at, " to another part of its range, as when a unit changes,"));
-        lost.map(|at| (at, "")).or(moved).filter(|_| self.records >= MIN_CHECKED_ROWS)
+        let renamed =
+            earlier.recognised.iter().zip(&self.recognised).enumerate().position(|(at, (&before, &now))| {
+                Fall::of_part((before, earlier.values[at]), (now, self.values[at])) == Some(Fall::Collapse)
+            });
+        let renamed = renamed.map(|at| (at, " to new categories"));
+        lost.map(|at| (at, "")).or(moved).or(renamed).filter(|_| self.records >= MIN_CHECKED_ROWS)
     }
 }
 

@@ -365,3 +365,18 @@ fn a_flag_that_drives_the_grade_is_exposed_and_unmatched_labels_are_counted() {
     assert!(findings.exposure["bankrupt"] > 0.9, "{findings:?}");
     assert_eq!(findings.unmatched_labels, 100);
 }
+
+#[test]
+fn a_column_whose_categories_have_new_names_is_refused_but_one_with_a_few_new_ones_is_not() {
+    let member = Member::new();
+    let (grader, _) = member.fit(|it| it.defaults, PLAIN);
+    let renaming = |one_in: usize| {
+        let line =
+            |(id, line): (usize, String)| if id % one_in == 0 { line.replace('\n', "ern\n") } else { line };
+        member.file("renamed.csv", "late,income,height,region", member.lines().enumerate().map(line))
+    };
+    let error = grader.apply(&renaming(1), Vec::new()).expect_err("it is graded").to_string();
+    assert!(error.contains("`region`") && error.contains("new categories"), "{error}");
+    grader.apply(&renaming(10), Vec::new()).unwrap();
+    grader.accepting_change().apply(&renaming(1), Vec::new()).unwrap();
+}

@@ -11,7 +11,7 @@ use super::{
 use crate::source::{Cells, Misfit, NO_NUMBER, Notation, unless_null};
 
 pub(crate) const MAX_FREQUENT: usize = 24;
-pub(crate) const OTHER: u8 = 1;
+pub const OTHER: u8 = 1;
 pub(super) const FIRST_FREQUENT: u8 = 2;
 /// [Plain](spelling::plain) spellings of no and of yes.
 const TRUTHS: [[&str; 5]; 2] = [["n", "no", "f", "false", "0"], ["y", "yes", "t", "true", "1"]];

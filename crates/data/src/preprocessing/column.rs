@@ -292,7 +292,7 @@ impl Column {
             let is_too_fine =
                 is_whole && !is_multiple(number, 1.0) || is_in_cents && !is_multiple(number, 0.01);
             let is_too_small = self.range.is_some_and(|[low, _]| number < low / 10.0 && low > 0.0);
-            let fits_as_thousands = is_whole && 1000.0 * number.abs() <= 2.0 * reach;
+            let fits_as_thousands = is_in_cents && 1000.0 * number.abs() <= 2.0 * reach;
             !self.pads_decimals
                 && (reach >= 1000.0 && (fits_as_thousands || is_too_small) || reach >= 100.0 && is_too_fine)
         }

@@ -23,12 +23,13 @@ use serde::{Deserialize, Serialize};
 use self::numbers::NumberBins;
 pub use self::{
     binner::RowBinner,
+    categories::OTHER,
     exposure::Gauges,
     lookalikes::{Search, Sifted},
 };
 pub(crate) use self::{
     binner::{Binner, ColumnBinner, Extent, Learnt},
-    categories::{CategoryBins, OTHER},
+    categories::CategoryBins,
     column::{Column, Recorded},
     layout::Layout,
     movement::Cohort,

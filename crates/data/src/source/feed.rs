@@ -21,7 +21,7 @@ use super::{
     BATCH_ROWS, Cells, DecimalMark, Description, MAX_COLUMNS, Misfit, Notation, Reader, Value,
     deletions::marks_deletions, notation::has_two_meanings, world::Batches,
 };
-use crate::Problem;
+use crate::{ID_COLUMN, Problem};
 
 /// A cell that no line has takes memory too, so a few wide lines among many narrow ones could fill it.
 const MAX_CELLS: usize = 1 << 27;
@@ -69,6 +69,9 @@ impl Feed {
     fn of<'a>(table: &Description, lines: impl Iterator<Item = &'a [u8]>) -> Result<Self, Problem> {
         let (mut columns, mut rows) = (BTreeMap::<String, Column>::new(), 0);
         let (mut doubtful, mut pointed) = (BTreeMap::new(), BTreeSet::new());
+        let is_id = |name: &str| {
+            [table.id(), ID_COLUMN].map(charter::column_key).contains(&charter::column_key(name))
+        };
         for line in lines {
             let row = rows as u64 + 1;
             let mut json = serde_json::Deserializer::from_slice(line);
@@ -86,6 +89,12 @@ impl Feed {
                             pointed.insert(name.clone());
                         }
                         text
+                    }
+                    bare if table.id_form.confuses(bare) && is_id(&name) => {
+                        return Err(Problem::Foreign(
+                            "NDJSON with an ID that is a number like `42.0`, which its `id_form` would read as `420`",
+                            "write the IDs as strings or integers",
+                        ));
                     }
                     bare => bare.into(),
                 };

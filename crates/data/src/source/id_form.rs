@@ -46,6 +46,11 @@ pub(crate) struct IdForm {
 pub(super) struct Rounded;
 
 impl IdForm {
+    /// Whether this number is another ID as a number than as text, as `42.0` is if the point is removed.
+    pub(super) fn confuses(&self, number: &str) -> bool {
+        self.remove.contains('.') && without_fraction(number).is_some()
+    }
+
     pub(super) fn apply(&self, id: &str, formed: &mut String) -> Result<(), Rounded> {
         let kept = id.chars().filter(|&letter| !self.remove.contains(letter));
         formed.clear();

@@ -471,3 +471,32 @@ fn a_feeds_date_in_days_is_not_taken_for_a_code() {
     take(&coded, &RowBinner::new(coded.fit().unwrap()), r#"{"customer_id":7,"x":8000}"#).unwrap();
     assert!(!takes("8000"), "a day in 1991 is taken for a code");
 }
+
+#[test]
+fn a_feeds_id_that_is_one_customer_as_a_number_and_another_as_text_is_refused() {
+    let table = described("id_form.remove = '.'", "customer_id,x\n4.711,1\n47.110,2\n");
+    let binner = RowBinner::new(table.fit().unwrap());
+    let customer = |id: &str| {
+        take(&table, &binner, format!(r#"{{"customer_id": {id}, "x": 1.0}}"#))
+            .map(|rows| rows[0].customer(0).to_string())
+    };
+    assert_refused(customer("4711.0"), &["strings or integers"]);
+    assert_eq!(["4711", r#""4.711""#].map(|id| customer(id).unwrap()), ["4711"; 2]);
+}
+
+#[test]
+#[should_panic(expected = "open bug T30")]
+fn so_is_a_float_in_a_csv_update_if_the_table_writes_no_id_like_it() {
+    let table = described("id_form.remove = '.'", "customer_id,x\n4.711,1\n47.110,2\n");
+    assert!(
+        !first_customer(&table, "4711.0").is_ok_and(|it| it == "47110"),
+        "open bug T30: it is another customer"
+    );
+}
+
+#[test]
+fn a_round_amount_with_a_point_for_its_thousands_is_refused_in_a_column_of_cents() {
+    let cents = table(|id| format!("{}.{:02}", 10 * id, id % 100));
+    assert_refused(update(&cents, "customer_id,x\n7,2.700"), &["`x`, row 1", "decimal = "]);
+    assert!(update(&cents, "customer_id,x\n7,2.70\n8,2700").is_ok());
+}

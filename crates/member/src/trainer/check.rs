@@ -74,7 +74,7 @@ impl Profiles {
         };
         let mut columns = apart(self, APART_PERCENT).unwrap_or_default();
         // The wider margin keeps a column that hovers at the limit from halting every other night.
-        let accepted = earlier.and_then(|it| apart(it, 2 * APART_PERCENT)).unwrap_or_default();
+        let mut accepted = earlier.and_then(|it| apart(it, 2 * APART_PERCENT)).unwrap_or_default();
         // A year may move a column, but not so that a history which has moved is still far from today's table.
         if let (Some(history), Some(earlier)) = (&self.history, earlier)
             && let Some(former) = &earlier.history
@@ -83,6 +83,9 @@ impl Profiles {
             let far = self.current.columns_shifted_since(history, [bins; 2]);
             let moved = history.columns_shifted_since(former, [&earlier.preprocessing, bins]);
             columns.extend(moved.intersection(&far).cloned());
+            // What was accepted was the former history's difference. Dates move with every new one.
+            let amounts = self.current.amounts_shifted_since(history, bins);
+            accepted.retain(|it| !(moved.contains(it) && amounts.contains(it)));
         }
         let changes = columns.difference(&accepted).cloned().map(Change::Apart);
         changes.map(|change| (change.to_string(), change)).collect()

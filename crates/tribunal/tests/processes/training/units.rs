@@ -77,3 +77,14 @@ async fn a_few_of_the_historys_rows_many_times_over_are_in_no_other_unit() {
     write(&it.settings.data, 8, 1);
     it.train().await;
 }
+
+#[tokio::test]
+async fn a_difference_that_was_accepted_does_not_let_the_history_change_its_unit_again() {
+    let it = consortium(true).await;
+    let history = it.settings.data.join("history");
+    write(&history, 0, 6.0);
+    it.train_accepting(&["telecom"]).await;
+    it.train().await;
+    write(&history, 0, 600.0);
+    assert_fails_naming(it.command(&["train"]).await, &["telecom", "`minutes`", "history", "unit"]);
+}
