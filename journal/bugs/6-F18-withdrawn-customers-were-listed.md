@@ -10,6 +10,6 @@
 
 **Test.** `a_customer_whom_the_bank_has_withdrawn_is_not_listed_until_it_sends_their_row_again`.
 
-**Cost.** `export customers` reads the version's updates once the bank has sent any. A candidate's book still has a withdrawn customer whom no served version ever knew, since none is told of that.
+**Cost.** `export customers` reads the version's updates once the bank has sent any. A candidate's book now [goes by the bank's log](6-F31-a-book-listed-a-customer-whom-no-version-knew.md).
 
 **A regression.** A tester (a model) of the fixes found that the book then left out a customer whom the candidate's table had again after the withdrawal. A withdrawal now counts only if it was collected after the position that the table contains. The same test checks that.

@@ -11,3 +11,7 @@
 **Test.** `intake::candidates::applicants_whom_the_candidates_tables_lack_do_not_water_the_changed_actions_down`, seen to fail without the fix.
 
 **Cost.** A bank whose applicants are nearly all missing from its table has its nights rejected under this gate. A token all of whose applicants are left out is not judged.
+
+**Added applicants.** Under the same towers, their served embeddings are tried on the candidate's heads and charter. That shows no change in a member's table, so they are judged as a group of their own, and water nothing down. The test is `a_refresh_that_changes_only_added_applicants_actions_is_rejected`, seen to fail without it.
+
+**Open under new towers.** No member has embedded those customers with them before the version is published, and asking for them would tell the members who has applied. Sealing all added customers too would do, and has not been tried. `so_is_a_training_that_changes_only_added_applicants_actions` is expected to fail.

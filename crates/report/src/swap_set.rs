@@ -18,6 +18,12 @@ pub struct SwapSet {
     /// since the candidate's tables, or erased.
     #[serde(default)]
     pub left_out: usize,
+    /// The added customers' applications among those, if the towers are the same. They are tried on the rows that are served
+    /// now, which show no change in a member's table, so they are judged apart.
+    #[serde(default)]
+    pub newcomers: usize,
+    #[serde(default)]
+    pub changed_newcomers: usize,
     /// How many would get a better action. A referral lies between a decline and a limited approval.
     pub better: usize,
     pub worse: usize,
@@ -55,6 +61,8 @@ impl SwapSet {
             served_version,
             applications: all().flatten().count(),
             left_out: all().filter(|it| it.is_none()).count(),
+            newcomers: 0,
+            changed_newcomers: 0,
             better: 0,
             worse: 0,
             swaps: Vec::new(),
@@ -72,7 +80,13 @@ impl SwapSet {
         all().next().map(|_| set)
     }
 
-    /// The share of actions that would change in either direction, among all applications or among any one
+    #[must_use]
+    pub fn with_newcomers(self, pairs: &[[Action; 2]]) -> Self {
+        let changed_newcomers = pairs.iter().filter(|[from, to]| from != to).count();
+        Self { newcomers: pairs.len(), changed_newcomers, ..self }
+    }
+
+    /// The share of actions that would change in either direction, among all applications, the newcomers' or any one
     /// token's, whichever is highest. So no token can water the others' share down.
     ///
     /// A quiet week counts as [`MIN_APPLICATIONS`], so that a change or two reject nothing. But there is no share if it only
@@ -81,8 +95,11 @@ impl SwapSet {
         let share = |changed: usize, among: usize| changed as f64 / among.max(MIN_APPLICATIONS) as f64;
         let tokens = self.tokens.iter().filter(|it| it.applications >= MIN_APPLICATIONS);
         let overall = share(self.better + self.worse, self.applications);
-        (self.applications >= MIN_APPLICATIONS || self.left_out < MIN_APPLICATIONS)
-            .then(|| tokens.map(|it| share(it.changed, it.applications)).fold(overall, f64::max))
+        let newcomers =
+            (self.newcomers >= MIN_APPLICATIONS).then(|| share(self.changed_newcomers, self.newcomers));
+        (self.applications >= MIN_APPLICATIONS || self.left_out < MIN_APPLICATIONS).then(|| {
+            tokens.map(|it| share(it.changed, it.applications)).chain(newcomers).fold(overall, f64::max)
+        })
     }
 }
 

@@ -15,7 +15,7 @@ use charter::{
 };
 use data::CustomerList;
 use model::scoring::{Case, Ruling};
-use updates::LogView;
+use updates::{LogView, rule::Logged};
 
 use super::{Operator, versions::Customers};
 
@@ -33,11 +33,8 @@ pub struct Book {
     behind: MemberSet,
     /// Whom the served version knows, if this one is older.
     known_now: Option<Customers>,
-    /// The same, if this is a later candidate, which has yet to be told whom the bank has withdrawn since the position
-    /// that its table contains.
-    known_before: Option<(Customers, u64)>,
-    /// The erasures that only other versions have been told of.
-    erased_since: HashSet<CustomerKey>,
+    /// The erasures that only other versions have been told of and, for a candidate, the bank's withdrawals since its table.
+    gone_since: HashSet<CustomerKey>,
 }
 
 /// The IDs of a book's rows, with those of customers who have been erased.
@@ -64,14 +61,7 @@ impl Operator {
             "{choice} lacks some of the bank's updates, which may be erasures; see `tribunal status`"
         );
         let behind = if is_served { snapshot.behind } else { MemberSet::EMPTY };
-        let mut book = Book {
-            choice,
-            snapshot,
-            behind,
-            known_now: None,
-            known_before: None,
-            erased_since: HashSet::new(),
-        };
+        let mut book = Book { choice, snapshot, behind, known_now: None, gone_since: HashSet::new() };
         let sealed = book.snapshot.bundle.publication.manifest.contents.clone();
         let bank = sealed.place(&self.charter.label_holder);
         let in_table = bank.and_then(|it| sealed.positions.get(it.index())).copied().unwrap_or(0);
@@ -86,20 +76,30 @@ impl Operator {
             let known = self.replay(other, |_, _| ()).await?;
             // A version that is no later may have seen a customer erased and added again before the candidate was made.
             let is_news = |key: &&CustomerKey| is_later(other) || known.row(key).is_none();
-            book.erased_since.extend(known.ever_erased.iter().filter(is_news));
-            (book.known_now, book.known_before) =
-                if is_later(other) { (Some(known), None) } else { (None, Some((known, in_table))) };
+            book.gone_since.extend(known.ever_erased.iter().filter(is_news));
+            book.known_now = is_later(other).then_some(known);
         }
-        // No version is told of the erasure of someone whom only the candidate knows.
+        // No version is told of the erasure or withdrawal of someone whom only the candidate knows.
         if choice == Choice::Candidate {
-            book.erased_since.extend(self.erased_since(&sealed, &[]).await?);
+            let log = self.banks_log().await?;
+            book.gone_since.extend(self.erased_since(&log, &sealed, &[]).await?);
+            let index = log.index();
+            let is_withdrawn = |key: &CustomerKey| {
+                index.history(key).last().is_some_and(|row| row.is_withdrawal() && row.position > in_table)
+            };
+            book.gone_since.extend(index.customers().filter(is_withdrawn));
         }
         Ok(book)
+    }
+
+    pub(super) async fn banks_log(&self) -> Result<LogView> {
+        LogView::read(&self.store, &LogCursor::EMPTY).await
     }
 
     /// Those whom the bank's register has in another life than these contents do, or than they were `added` in since.
     pub(super) async fn erased_since(
         &self,
+        log: &LogView,
         contents: &Contents,
         added: &[(CustomerKey, Life)],
     ) -> Result<HashSet<CustomerKey>> {
@@ -110,7 +110,6 @@ impl Operator {
             );
         }
         lives.extend(added.iter().copied());
-        let log = LogView::read(&self.store, &LogCursor::EMPTY).await?;
         let index = log.index();
         let register = index.register();
         Ok(register.customers().filter(|&it| lives.get(it) != Some(&register.life(it))).copied().collect())
@@ -150,18 +149,9 @@ impl Book {
     /// `None` for a customer who is unknown, or has been erased at any time since.
     pub fn row(&self, customer: CustomerId) -> Option<Row> {
         let is_gone = |key| {
-            self.erased_since.contains(&key)
-                || self
-                    .known_now
-                    .as_ref()
-                    .is_some_and(|it| it.row(&key).is_none() || it.withdrawn_by(&key).is_some())
-                || self
-                    .known_before
-                    .as_ref()
-                    .is_some_and(|(it, in_table)| it.withdrawn_by(&key) > Some(*in_table))
+            self.gone_since.contains(&key) || self.known_now.as_ref().is_some_and(|it| !it.serves(&key))
         };
-        let has_news =
-            self.known_now.is_some() || self.known_before.is_some() || !self.erased_since.is_empty();
+        let has_news = self.known_now.is_some() || !self.gone_since.is_empty();
         self.snapshot.row(customer).filter(|_| !(has_news && is_gone(customer.key())))
     }
 

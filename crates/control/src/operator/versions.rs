@@ -73,9 +73,8 @@ pub(super) struct Customers {
     pub added: Vec<CustomerId>,
     added_rows: HashMap<CustomerKey, Row>,
     erased: HashSet<Row>,
-    /// The bank has withdrawn its record of these, so they are unknown until it sends another. Each has a position in
-    /// the bank's log by which that had happened.
-    withdrawn: HashMap<Row, u64>,
+    /// The bank has withdrawn its record of these, so they are unknown until it sends another.
+    withdrawn: HashSet<Row>,
     /// Also those who have been added again, and those whom the version never knew.
     pub ever_erased: Vec<CustomerKey>,
     /// Those among the added who had been erased at some time, under any version.
@@ -88,8 +87,8 @@ impl Customers {
         row.filter(|row| !self.erased.contains(row))
     }
 
-    pub fn withdrawn_by(&self, key: &CustomerKey) -> Option<u64> {
-        if self.withdrawn.is_empty() { None } else { self.withdrawn.get(&self.row(key)?).copied() }
+    pub fn serves(&self, key: &CustomerKey) -> bool {
+        self.row(key).is_some_and(|row| !self.withdrawn.contains(&row))
     }
 
     fn apply(&mut self, change: &RosterChange) {
@@ -178,7 +177,7 @@ impl Operator {
             return Ok(None);
         }
         let Customers { roster, added, mut erased, withdrawn, .. } = self.replay(served, |_, _| ()).await?;
-        erased.extend(withdrawn.into_keys());
+        erased.extend(withdrawn);
         let mut gone =
             Vec::from_iter(erased.iter().map(|row| row.0 as usize).filter(|&row| row < roster.len()));
         gone.sort_unstable();
@@ -211,7 +210,10 @@ impl Operator {
         let known_now =
             if version < served.version { Some(self.replay(&served, |_, _| ()).await?) } else { None };
         let erased_since = match known_now {
-            Some(_) => self.erased_since(&publication.manifest.contents, &known.returned).await?,
+            Some(_) => {
+                self.erased_since(&self.banks_log().await?, &publication.manifest.contents, &known.returned)
+                    .await?
+            }
             None => HashSet::new(),
         };
 
@@ -258,7 +260,7 @@ impl Operator {
                 changes.roster_changes.iter().for_each(|change| customers.apply(change));
                 for change in changes.iter().filter(|_| *member == bank && !changes.lack_positions()) {
                     match change.is_withdrawal() {
-                        true => customers.withdrawn.insert(change.row, changes.until.log.position()),
+                        true => customers.withdrawn.insert(change.row),
                         false => customers.withdrawn.remove(&change.row),
                     };
                 }

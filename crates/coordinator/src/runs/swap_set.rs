@@ -60,9 +60,20 @@ impl Attempt<'_> {
                 // A gateway refers a customer whom it does not know.
                 Some([before, after].map(|it| it.unwrap_or(Action::Refer)))
             };
+            let newcomer = |application: &Application| {
+                let served =
+                    served.as_ref().filter(|it| embed_alike(&it.latest.bundle, &candidate.bundle))?;
+                let customer = application.customer;
+                let is_new = candidate.row(customer).is_none() && served.will_be_added(customer);
+                let inputs = served.latest.inputs(served.latest.row(customer).filter(|_| is_new)?);
+                let under =
+                    |bundle: &Arc<Bundle>| action(bundle, &inputs, application).unwrap_or(Action::Refer);
+                inputs.awaited.is_empty().then(|| [&served.latest.bundle, &candidate.bundle].map(under))
+            };
+            let newcomers = Vec::from_iter(by_token.values().flatten().filter_map(newcomer));
             let by_token =
                 by_token.into_iter().map(|(token, sample)| (token, sample.iter().map(both).collect()));
-            SwapSet::new(version, &Vec::from_iter(by_token))
+            SwapSet::new(version, &Vec::from_iter(by_token)).map(|it| it.with_newcomers(&newcomers))
         })
         .await)
     }
@@ -127,6 +138,16 @@ impl SameData {
     }
 }
 
+/// Whether a row has the same embeddings in both.
+fn embed_alike(served: &Bundle, candidate: &Bundle) -> bool {
+    let [ours, theirs] = [served, candidate].map(|it| {
+        let contents = &it.publication.manifest.contents;
+        let widths = it.charter.everyone().iter().map(|member| it.heads.layout().embedding_bytes(member));
+        (&contents.towers, &contents.preprocessing, it.charter.privacy.disclosure, Vec::from_iter(widths))
+    });
+    ours == theirs
+}
+
 /// Once a token has sent a field that only the candidate reads, its applications without it are taken to be from before
 /// the amendment, and get the median. Those of a token that has never sent it stay incomplete, as its next ones would be.
 fn fill_new_fields(sample: &mut [Application], served: &Bundle, candidate: &Bundle) {
@@ -138,16 +159,17 @@ fn fill_new_fields(sample: &mut [Application], served: &Bundle, candidate: &Bund
     }
 }
 
-/// What a gateway would do if every member were present.
+/// What a gateway would do if every member were present. A request's own cut-off counts only if the charter allows it.
 fn action(
     bundle: &Bundle,
     inputs: &Inputs,
     Application { fields, cutoff, .. }: &Application,
 ) -> Option<Action> {
+    let cutoff = cutoff.filter(|&it| bundle.charter.policy.allows_cutoff(it));
     let value_of = |name: &str| fields.iter().find(|(given, _)| given == name).map(|&(_, value)| value);
     let values = FieldValues::new(&bundle.charter, value_of);
     let fields = values.of(&bundle.charter);
     let (embeddings, alerts) = (&inputs.embeddings(), inputs.alerts);
     let case = Case { embeddings, alerts, fields, missing: MemberSet::EMPTY, recently_present: false };
-    Some(bundle.recipe.at(*cutoff).apply(&bundle.heads, &case, false)?.advice.action)
+    Some(bundle.recipe.at(cutoff).apply(&bundle.heads, &case, false)?.advice.action)
 }

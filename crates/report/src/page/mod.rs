@@ -158,6 +158,9 @@ impl Report {
                 @if set.left_out > 0 {
                     " Another " (set.left_out) " are left out, since their customers are not in this one's tables yet, or are no longer served."
                 }
+                @if set.newcomers > 0 {
+                    " Of the " (set.newcomers) " from added customers, " b { (set.changed_newcomers) } " would get another action on today's rows."
+                }
             }
             table {
                 tr { th { "version " (set.served_version) } th { "this one" } th { "applications" } th { "share" } }

@@ -20,14 +20,19 @@ impl Consortium {
 
     /// The first so many customers apply, and their decisions reach the store.
     async fn take_applications(&self, count: usize) {
-        let (customers, log) = (self.customers(), self.cluster.dir.join("log.parquet"));
+        let customers = self.customers();
         self.until_all_have_answered(customers[0]).await;
         self.client().score_all(&customers[..count], false).await.unwrap();
+        self.until_logged(&customers[..count]).await;
+    }
+
+    async fn until_logged(&self, applicants: &[CustomerId]) {
+        let log = self.cluster.dir.join("log.parquet");
         eventually("the decisions are in the store", async || {
             self.command(&["decisions", "--out", text(&log)]).await.status.success()
                 && Records::read(&log).is_ok_and(|rows| {
                     let logged = rows.customers().unwrap();
-                    customers[..count].iter().all(|it| logged.contains(it))
+                    applicants.iter().all(|it| logged.contains(it))
                 })
         })
         .await;
@@ -147,4 +152,72 @@ async fn a_customer_whom_the_bank_has_withdrawn_is_not_listed_until_it_sends_the
     assert_eq!(is_listed().await, [false, true]);
     success(consortium.command(&["cancel"]).await);
     run.await.unwrap();
+}
+
+#[tokio::test]
+async fn a_candidates_book_lacks_a_withdrawn_customer_whom_no_served_version_knew() {
+    let consortium = Consortium::under(world(), &["gates.approval = true"]).await;
+    let [withdrawn, other] = consortium.customers().as_chunks().0[0];
+    let (_, table) = consortium.hold_back_the_new();
+    publish(&consortium, "train").await;
+    fs::write(consortium.file("bank"), table).unwrap();
+    let run = consortium.order("refresh").await;
+    consortium.delete("bank", withdrawn).await;
+    let book = consortium.book_of("candidate").await;
+    success(consortium.command(&["approve"]).await);
+    success(run.await.unwrap());
+    assert!(consortium.ask_each(withdrawn).await.iter().all(|it| it.risk.is_none()));
+    assert_eq!([withdrawn, other].map(|it| book.contains(&it)), [false, true]);
+}
+
+#[tokio::test]
+async fn applications_whose_cutoff_a_candidate_forbids_count_as_changed() {
+    let consortium =
+        Consortium::under(world(), &[TERMS[0], TERMS[1], "policy.cutoff_range = [0.001, 0.3]"]).await;
+    consortium.train().await;
+    let applicants = &consortium.customers()[..100];
+    let strict = |&it| client::Application { cutoff: Some(0.001), ..client::Application::new(it, false) };
+    consortium.client().decide_all(&Vec::from_iter(applicants.iter().map(strict))).await.unwrap();
+    consortium.until_logged(applicants).await;
+    success(consortium.command(&["refresh"]).await);
+    success(consortium.command(&["amend", "--set", "policy.cutoff_range=[0.1, 0.3]"]).await);
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["rejected", "max_changed_actions"]);
+}
+
+/// The applicants in the bank's table are declined at either cut-off. Those who have been added are approved only at the first.
+async fn lower_the_cutoff_for_added_applicants(command: &[&str]) -> std::process::Output {
+    let consortium = Consortium::under(world(), &TERMS).await;
+    let (new, _) = consortium.hold_back_the_new();
+    consortium.train().await;
+    success(consortium.command(&["update", "--member", "bank", text(&new)]).await);
+    let customers = consortium.customers();
+    consortium.until_all_have_answered(customers[0]).await;
+    let book = consortium.operator().book(None).await.unwrap();
+    let fields = charter::FieldValues::new(&book.snapshot.bundle.charter, |_| None);
+    let action =
+        |it: CustomerId| book.rule(book.row(it).unwrap(), &fields, None).unwrap().advice.action.name();
+    let declined = customers[NEW..].iter().filter(|&&it| action(it) == "decline");
+    let applicants = Vec::from_iter(customers[..NEW].iter().chain(declined).copied());
+    assert!(applicants.len() >= NEW + 30, "too few are declined");
+    consortium.client().score_all(&applicants, false).await.unwrap();
+    consortium.until_logged(&applicants).await;
+    success(consortium.command(&["refresh"]).await);
+    success(consortium.command(&["amend", "--set", "cutoff=0.001"]).await);
+    consortium.command(command).await
+}
+
+#[tokio::test]
+async fn a_refresh_that_changes_only_added_applicants_actions_is_rejected() {
+    assert_fails_naming(
+        lower_the_cutoff_for_added_applicants(&["refresh"]).await,
+        &["rejected", "max_changed_actions"],
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "open bug F3")]
+async fn so_is_a_training_that_changes_only_added_applicants_actions() {
+    let is_published =
+        lower_the_cutoff_for_added_applicants(&["train", "--epochs", "7"]).await.status.success();
+    assert!(!is_published, "open bug F3: new towers are not tried on added applicants");
 }
