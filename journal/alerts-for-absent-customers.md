@@ -47,6 +47,4 @@ A returning alert is marked as raised in the history. Otherwise ten customers wh
 A peak that had raised no alert does not wait through a version that lacks the customer, who then counts as new. Nor does it outlast a rollback to before it, once a run has taken it in.
 A run of 5.0.0 or earlier listed nothing, so a rollback does not bring back an alert that such a run ended.
 
-If the bank's store loses entries and every coordinator loses its disk, the peaks of those entries are nowhere. `intake::memory::lost_entries_end_no_alert_even_if_every_coordinator_has_lost_its_disk` shows it. Two ways out were weighed, and neither was tried.
-An alert on every row that is collected anew would accuse honest members for a whole day's updates after any restore onto new machines, and the bank could only clear the real ones with them.
-A member's own account of its earlier rows is worthless if it lies. What should work is an encrypted copy of the peaks at several members, as they have of the register of erasures.
+If the bank's store loses entries and every coordinator loses its disk, [the rows that are sent again are in doubt](bugs/6-K12-lost-peaks-end-a-replay.md).

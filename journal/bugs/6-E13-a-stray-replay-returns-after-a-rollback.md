@@ -1,13 +1,13 @@
-# E13. A `replay` that only a broken table raised returns after a rollback (open)
+# E13. A `replay` that only a broken table raised returned after a rollback
 
-**Found by** a tester (a model) of the fixes to updates. It is a regression of [E2's fix](6-E2-rollback-ends-replays-of-new-customers.md).
+**Found by** a tester (a model) of the fixes to updates. It was a regression of [E2's fix](6-E2-rollback-ends-replays-of-new-customers.md).
 
-**How it shows.** A broken table and its correction raise `replay`. A rollback ends the alert, and the next run brings it back if the member has ever updated that customer. They are referred until the bank clears it.
+**How it showed.** A broken table and its correction raised `replay`. A rollback ended the alert, and the next run brought it back if the member had ever updated that customer.
 
-**Cause.** `Scope::OnUpdates` takes any sealed alert on a row that was ever updated for an update's, and all of those are owed to the next run.
+**Cause.** `Scope::OnUpdates` took any sealed alert on a row that was ever updated for an update's.
 
-**Tried.** Leaving out the alerts that the seals alone would raise is not enough. A real leap whose updates the tables contain looks the same, and would end if the rollback's version lacks the customer.
+**Fix.** The history's mark now lasts only while the row has the `replay` that it had when a run took its update in. Leaving out the alerts that the seals alone would raise was tried first, and ended real leaps whose updates the tables contained.
 
-**Left to try.** Record in the alert history whether an update set the peak or made the fall, in place of `ever_updated`.
+**Test.** `a_rollback_forgets_what_only_seals_raised_on_a_customer_who_was_once_updated`, seen to fail without the fix.
 
-**Test.** `a_rollback_forgets_what_only_seals_raised_on_a_customer_who_was_once_updated` is expected to fail.
+**Cost.** None. A stored history has the wider mark until the next run.

@@ -16,4 +16,9 @@ Serving the update instead would bring back a row that the member may have delet
 
 **A regression.** A tester (a model) of the fixes found that a row which the table itself marks as deleted counted as left out. Such a table does tell, so the member now has no record. `deleted_rows_are_left_out_of_a_table` checks the look-up.
 
-**Still open, with no test.** The same tester found that a left-out customer's sealed row of nulls is still examined, so 95 of 300 got a `replay` against an honest member. Release 5.0.0's rule raised them too.
+## False alerts
+
+The same tester found that a left-out customer's sealed row of nulls was examined as if it were served. So 95 of 300 got a `replay` against an honest member, and others got one when their row came back, since the nulls had set a peak.
+
+The history now marks a row whose table lacks the record that its latest update has, unless it had an alert already. Such a seal sets no peak. It is still examined, since a liar could serve it, but its alerts count only while it is served. Taking the member's own list instead would let it have any row go unexamined.
+The test is `customers_whom_a_table_leaves_out_get_no_replay_unless_a_row_that_is_served_has_leapt`, seen to fail without the fix. It costs a bit a row in those shards of the history that have such a customer. The run's warning still counts them among the records that the member denies.

@@ -148,11 +148,7 @@ impl PeakFile {
         let recall = || {
             let (reply, answer) = mpsc::channel();
             self.requests.try_send(Request::Recall(first, reply)).ok();
-            (
-                first,
-                files_taken,
-                answer.recv_timeout(timers::PEAK_FILE_AWAITED_FOR).unwrap_or_default().into(),
-            )
+            (first, files_taken, answer.recv_timeout(timers::PEAK_FILE_AWAITED_FOR).unwrap_or_default())
         };
         lost.get_or_insert_with(recall).2.clone()
     }

@@ -7,7 +7,7 @@ use std::{
 
 use bundle::{
     Bundle, BundleError,
-    changes::{Change, TABLE, VerifiedChanges, is_withheld},
+    changes::{TABLE, VerifiedChanges, is_withheld},
     entries::{Base, Bases, Peak, ReadError, Reader},
 };
 use charter::{
@@ -203,12 +203,16 @@ impl Track {
         earlier.replays(Scope::SinceSeal).into_iter().filter_map(reseat).collect()
     }
 
-    /// Those of these peaks, and of the ones that wait for a place here, that no row has taken over.
+    /// Those of these peaks, and of the ones that wait for a place here, that no row has taken over. A withheld row takes none.
     pub fn still_owed(&self, more: &Peaks) -> Peaks {
-        let (watch, tally, mut owed) = (self.watch.lock(), self.tally(), Peaks::new());
+        let mut owed = self.by_owner(|watch, member| watch.unjudged(member).collect());
+        let (watch, tally) = (self.watch.lock(), self.tally());
         let is_owed = |&(owner, &peak): &(&Owner, &Steps)| {
-            let has_it =
-                |row| self.life_of(&tally, row) == owner.life && watch.peak(owner.member, row) >= peak;
+            let has_it = |row: Row| {
+                let has_a_view =
+                    (row.0 as usize) < self.base.roster.len() || watch.is_changed(owner.member, row);
+                has_a_view && self.life_of(&tally, row) == owner.life && watch.peak(owner.member, row) >= peak
+            };
             !self.places(&tally, owner.stable).into_values().any(has_it)
         };
         peaks::merge(
@@ -349,7 +353,6 @@ impl Track {
                 touched.push(Row(watch.rows() as u32));
                 watch.add_row();
             }
-            // A withheld row says nothing of its customer, so the alerts go on from the row before.
             let given = Vec::from_iter(changes.iter().filter(|it| !is_withheld(it.embedding)));
             if !given.is_empty() {
                 let (rows, embeddings): (Vec<_>, Vec<_>) =
@@ -358,7 +361,12 @@ impl Track {
                 let (watch, has_record) = (&mut *watch, |at: usize| given[at].has_record);
                 EXAMINERS.install(|| watch.update(*member, &rows, &embeddings.concat(), has_record));
             }
-            changes.iter().filter(Change::restores_the_seal).for_each(|it| watch.restore(*member, it.row));
+            for change in changes.iter().filter(|it| is_withheld(it.embedding)) {
+                match change.restores_the_seal() {
+                    true => watch.restore(*member, change.row),
+                    false => watch.withhold(*member, change.row),
+                }
+            }
             touched.extend(&changes.rows);
 
             let mut tally = self.tally.write();

@@ -39,8 +39,12 @@ pub(super) struct MemberHistory {
     pub records: Records,
     /// The records that it held in an earlier version, and not in this one.
     pub withdrawn: Records,
-    /// The rows that it has updated under any version. Only the seals have a say in the alerts on the others.
-    pub ever_updated: Records,
+    /// The rows whose `replay` an update has had a part in. A run starts with every row that was updated under the served
+    /// version too, and keeps those that get the alert.
+    pub on_updates: Records,
+    /// The rows that had no alert when its table first lacked the record that its latest update has. As a rule it serves that
+    /// update or withholds the row, so the seal is no view of the customer.
+    pub left_out: BTreeSet<Row>,
     /// Its `replay` and `anomaly` alerts.
     pub ages: BTreeMap<Row, Age>,
     /// The same, as they would be if no member had ever sent an update.
@@ -58,6 +62,7 @@ pub(super) struct MemberHistory {
 pub struct Trace {
     pub(super) peak: Steps,
     pub(super) view: Steps,
+    pub(super) sealed_view: Steps,
     pub(super) is_replay: bool,
     pub(super) is_anomaly: bool,
     pub(super) has_record: bool,
@@ -68,14 +73,18 @@ pub struct Trace {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Updated {
     pub view: Steps,
+    /// The view that the update replaced. An added customer has none, so any may be the table's.
+    pub sealed_view: Steps,
     /// `Some(false)` if the record is withdrawn, and `Some(true)` if only the update holds it.
     pub record: Option<bool>,
 }
 
 impl MemberHistory {
-    /// The row's updated view, if an alert on that has ended. The sealed row is then only one that the update replaces.
-    pub fn accepted_update(&self, row: Row) -> Option<Steps> {
-        let view = self.updated.get(&row)?.view;
+    /// The row's updated view, if an alert on that has ended. The row that is `sealed` now is then only one that the
+    /// update replaces, unless the table has come to find the customer riskier.
+    pub fn accepted_update(&self, row: Row, sealed: Steps) -> Option<Steps> {
+        let view =
+            self.updated.get(&row).filter(|it| sealed.saturating_sub(it.sealed_view) <= self.threshold)?.view;
         self.ages.get(&row)?.still_accepts(view, self.threshold).then_some(view)
     }
 
@@ -85,6 +94,7 @@ impl MemberHistory {
         self.sealed_peaks.iter().for_each(|(row, &peak)| sealed.peaks[row.0 as usize] = peak);
         sealed.ages.clone_from(&self.sealed_ages);
         sealed.updated.clear();
+        sealed.left_out.clear();
         sealed
     }
 
@@ -93,6 +103,17 @@ impl MemberHistory {
         let peaks = (0..).map(Row).zip(sealed.peaks);
         self.sealed_peaks = peaks.filter(|&(row, peak)| peak != self.peaks[row.0 as usize]).collect();
         self.sealed_ages = sealed.ages;
+    }
+
+    /// Brings `left_out` up to date, once `withdrawn` is the new version's.
+    pub fn note_the_left_out(&mut self) {
+        let mut rows = std::mem::take(&mut self.left_out);
+        rows.extend(self.updated.keys().filter(|row| !self.is_alerted(row.0 as usize)));
+        rows.retain(|row| {
+            self.withdrawn.holds(row.0 as usize)
+                && self.updated.get(row).is_none_or(|it| it.record != Some(false))
+        });
+        self.left_out = rows;
     }
 
     pub fn is_alerted(&self, row: usize) -> bool {
@@ -123,7 +144,8 @@ impl History {
                     fade: 0,
                     records,
                     withdrawn,
-                    ever_updated: Records::none(rows),
+                    on_updates: Records::none(rows),
+                    left_out: BTreeSet::new(),
                     ages,
                     sealed_ages,
                     just_ended,
@@ -140,6 +162,10 @@ impl History {
     pub fn take_in(&mut self, member: MemberId, row: Row, trace: Trace) {
         self.raise(member, row, trace.peak);
         let (past, at, view) = (&mut self.members[member.index()], row.0 as usize, trace.view);
+        // The alert on a row that was left out is the seal's, which this update has kept from being served.
+        if trace.has_record && past.left_out.remove(&row) && past.is_alerted(at) {
+            past.ages.remove(&row);
+        }
         match past.ages.get_mut(&row).filter(|age| !age.has_ended()) {
             Some(age) if trace.is_replay && age.view.saturating_sub(view) <= past.threshold => {}
             _ if trace.is_replay => _ = past.ages.insert(row, Age { versions: 1, view }),
@@ -153,13 +179,13 @@ impl History {
             past.records.set(at, false);
             past.withdrawn.set(at, true);
         }
-        past.updated.insert(row, Updated { view, record });
+        past.updated.insert(row, Updated { view, sealed_view: trace.sealed_view, record });
     }
 
     /// Takes in a peak that an update has set.
     pub fn raise(&mut self, member: MemberId, row: Row, peak: Steps) {
         let (past, at) = (&mut self.members[member.index()], row.0 as usize);
-        past.ever_updated.set(at, true);
+        past.on_updates.set(at, true);
         if peak > past.peaks[at] {
             past.sealed_peaks.entry(row).or_insert(past.peaks[at]);
             past.peaks[at] = peak;
@@ -252,12 +278,13 @@ impl History {
                 }
                 new.records.set(row, old.records.holds(was));
                 new.withdrawn.set(row, old.withdrawn.holds(was));
-                new.ever_updated.set(row, old.ever_updated.holds(was));
+                new.on_updates.set(row, old.on_updates.holds(was));
             }
             new.sealed_peaks.extend(moved(old.sealed_peaks.range(span.clone()), later));
             new.ages.extend(moved(old.ages.range(span.clone()), later));
             new.sealed_ages.extend(moved(old.sealed_ages.range(span.clone()), later));
             new.just_ended.extend(old.just_ended.range(span.clone()).filter_map(later));
+            new.left_out.extend(old.left_out.range(span.clone()).filter_map(later));
             new.cleared.extend(old.cleared.range(span.clone()).filter_map(later));
         });
     }
@@ -286,15 +313,18 @@ impl History {
             if member.sealed_ages != member.ages {
                 write_ages("sealed_", &member.sealed_ages);
             }
-            writer.vector(&format!("{index}.ever_updated"), &member.ever_updated.0);
+            writer.vector(&format!("{index}.ever_updated"), &member.on_updates.0);
             if !member.just_ended.is_empty() {
                 writer.vector(&format!("{index}.just_ended"), &bitmap(member.just_ended.iter(), rows).0);
+            }
+            if !member.left_out.is_empty() {
+                writer.vector(&format!("{index}.left_out"), &bitmap(member.left_out.iter(), rows).0);
             }
             if !member.cleared.is_empty() {
                 writer.vector(&format!("{index}.cleared"), &bitmap(member.cleared.iter(), rows).0);
             }
             if !member.updated.is_empty() {
-                let entry = |it: &Updated| [it.view, it.record.map_or(-1, Steps::from)];
+                let entry = |it: &Updated| [it.view, it.sealed_view, it.record.map_or(-1, Steps::from)];
                 writer.vector(&format!("{index}.updated"), &bitmap(member.updated.keys(), rows).0);
                 writer.vector(
                     &format!("{index}.updates"),
@@ -336,8 +366,9 @@ impl History {
             };
             let mut updated = BTreeMap::new();
             if let Ok(rows) = records(format!("{index}.updated")).map(rows_in) {
-                let entries = reader.vector(&format!("{index}.updates"), 2 * rows.len())?;
-                let entry = |&[view, record]: &[Steps; 2]| Updated {
+                let entries = reader.vector(&format!("{index}.updates"), 3 * rows.len())?;
+                let entry = |&[view, sealed_view, record]: &[Steps; 3]| Updated {
+                    sealed_view,
                     view,
                     record: (record >= 0).then_some(record == 1),
                 };
@@ -346,11 +377,12 @@ impl History {
             Ok(MemberHistory {
                 updated,
                 // Release 4 kept only the rows whose peaks an update had raised.
-                ever_updated: records(format!("{index}.ever_updated"))
+                on_updates: records(format!("{index}.ever_updated"))
                     .unwrap_or_else(|_| bitmap(sealed_peaks.keys(), rows)),
                 sealed_peaks,
                 ages: read_ages("")?,
                 just_ended: records(format!("{index}.just_ended")).into_iter().flat_map(rows_in).collect(),
+                left_out: records(format!("{index}.left_out")).into_iter().flat_map(rows_in).collect(),
                 cleared: records(format!("{index}.cleared")).into_iter().flat_map(rows_in).collect(),
                 sealed_ages: read_ages("sealed_").or_else(|_| read_ages(""))?,
                 peaks: reader.vector(&format!("{index}.peaks"), rows)?,

@@ -191,14 +191,18 @@ pub fn find(
 pub fn remember(views: &[Steps], past: &mut MemberHistory) {
     let fade = past.fade;
     // A file that lacks an update which has been accepted must not set a peak for it to leap from again.
-    let accepted = |&row: &Row| Some((row, past.peaks[row.0 as usize].max(past.accepted_update(row)?)));
-    let accepted = Vec::from_iter(past.updated.keys().filter_map(accepted));
+    let accepted = |&row: &Row| {
+        Some((row, past.peaks[row.0 as usize].max(past.accepted_update(row, views[row.0 as usize])?)))
+    };
+    // Nor must the row of nulls that stands in for one that the file has left out.
+    let left_out = past.left_out.iter().map(|&row| (row, past.peaks[row.0 as usize]));
+    let kept = Vec::from_iter(left_out.chain(past.updated.keys().filter_map(accepted)));
     past.peaks
         .par_iter_mut()
         .zip(views)
         .filter(|(peak, _)| **peak != UNKNOWN_PEAK)
         .for_each(|(peak, &view)| *peak = peak.saturating_sub(fade).max(view));
-    accepted.into_iter().for_each(|(row, peak)| past.peaks[row.0 as usize] = peak);
+    kept.into_iter().for_each(|(row, peak)| past.peaks[row.0 as usize] = peak);
     past.troughs
         .iter_mut()
         .zip(views)

@@ -10,7 +10,7 @@ use charter::{MemberId, MemberSet, Row};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Alerts, Counts, Examined, History, Raised, Steps, Terms, Warning,
+    Alerts, Counts, Examined, History, Raised, Records, Steps, Terms, Warning,
     favourites::{Disputes, Favourites},
     history::{MemberHistory, TROUGH_ROWS},
     leaps::{self, Crowds, Leaps, Limits, Rank, Rises},
@@ -141,6 +141,7 @@ impl Rules {
         let (mut alerts, denials) = records::compare(members, history);
         let (terms, first) = (self.terms, history.first);
         let mut sealed = of_seals_alone(members, history);
+        history.members.iter_mut().for_each(MemberHistory::note_the_left_out);
         members.iter().zip(&mut history.members).for_each(|(it, past)| leaps::remember(&it.views, past));
         let sealed_leaps = leaps::find(members, (&mut sealed, first), &self.limits, terms);
         let leaps = leaps::find(members, (&mut history.members, first), &self.limits, terms);
@@ -148,9 +149,11 @@ impl Rules {
             let (member, Examined { views, outliers, .. }) = (MemberId(index as u8), &members[index]);
             let anomalies = [&self.disputes[index].among(members, index)[..], outliers].concat();
             count_version(&mut sealed, views, (&sealed_leaps[index], &anomalies), terms);
+            let updated = std::mem::replace(&mut past.on_updates, Records::none(views.len()));
             for (row, Found { replay, anomaly }) in
                 count_version(past, views, (&leaps[index], &anomalies), terms)
             {
+                past.on_updates.set(row.0 as usize, replay && updated.holds(row.0 as usize));
                 let alerts = &mut alerts[row.0 as usize];
                 let add = |named: MemberSet, is_found| if is_found { named.with(member) } else { named };
                 (alerts.replay, alerts.anomaly) = (add(alerts.replay, replay), add(alerts.anomaly, anomaly));
@@ -202,7 +205,8 @@ fn count_version(
     let before = past.ages.clone();
     past.just_ended = std::mem::take(&mut past.cleared);
     let stays = |&(&row, age): &(&Row, &Age)| {
-        age.still_accepts(views[row.0 as usize], leaps.threshold) || past.accepted_update(row).is_some()
+        let view = views[row.0 as usize];
+        age.still_accepts(view, leaps.threshold) || past.accepted_update(row, view).is_some()
     };
     past.ages = before.iter().filter(stays).map(|(&row, &age)| (row, age)).collect();
     found.retain(|&row, found| {

@@ -99,8 +99,10 @@ struct Past {
     /// Those of them that this version's own run ended.
     just_ended: BTreeSet<Row>,
     changed: Records,
-    /// The rows of the roster that updates to earlier versions had changed.
-    ever_updated: Records,
+    /// See [`MemberHistory::left_out`]. Each says whether the member has withheld the row, and not sent one since.
+    left_out: BTreeMap<Row, bool>,
+    /// The rows whose sealed `replay` an update to an earlier version had a part in.
+    on_updates: Records,
     /// The rows in which an update has set a peak, which the next history may never hear of.
     peaked: Records,
     outlying: Records,
@@ -162,7 +164,8 @@ impl WatchBuilder {
             ended: BTreeMap::new(),
             just_ended: BTreeSet::new(),
             changed: Records::none(rows),
-            ever_updated: Records::none(rows),
+            left_out: BTreeMap::new(),
+            on_updates: Records::none(rows),
             peaked: Records::none(rows),
             outlying: Records::none(rows),
             fallen: HashMap::new(),
@@ -181,10 +184,13 @@ impl WatchBuilder {
         let (first, rows) = (self.watch.rows, part.history.rows().len());
         let on_roster = |row: Row| Row(first as u32 + row.0);
         for (at, (history, views)) in part.history.members.into_iter().zip(part.views).enumerate() {
-            let (MemberHistory { threshold, records, withdrawn, ever_updated, ages, just_ended, .. }, past) =
-                (history, &mut self.watch.pasts[at]);
+            let MemberHistory {
+                threshold, records, withdrawn, on_updates, ages, just_ended, left_out, ..
+            } = history;
+            let past = &mut self.watch.pasts[at];
+            past.left_out.extend(left_out.into_iter().map(|row| (on_roster(row), false)));
             past.records.place(first..first + rows, &records.0);
-            past.ever_updated.place(first..first + rows, &ever_updated.0);
+            past.on_updates.place(first..first + rows, &on_updates.0);
             past.held.place(first..first + rows, &records.0);
             past.held.place(first..first + rows, &withdrawn.0);
             let ended = ages.into_iter().filter(|(_, age)| age.has_ended());
@@ -274,11 +280,17 @@ impl Watch {
 
     /// The member's sealed embedding counts again. That is an update like any other, so it may be a leap.
     pub fn restore(&mut self, id: MemberId, row: Row) {
+        self.pasts[id.index()].left_out.entry(row).and_modify(|is_withheld| *is_withheld = false);
         let (past, at) = (&self.pasts[id.index()], row.0 as usize);
         if let Some(sealed) = self.sealed_marks(id.index(), row).filter(|_| past.changed.holds(at)) {
             self.set(id, row, (sealed.view, past.sealed_records.holds(at)), false);
             self.judge_fall(id, row, false);
         }
+    }
+
+    /// That says nothing of the customer, so the alerts go on from the row that was served before, if any was.
+    pub fn withhold(&mut self, id: MemberId, row: Row) {
+        self.pasts[id.index()].left_out.entry(row).and_modify(|is_withheld| *is_withheld = true);
     }
 
     fn set(&mut self, id: MemberId, row: Row, (view, has_record): (Steps, bool), is_outlying: bool) {
@@ -287,6 +299,7 @@ impl Watch {
         past.records.set(at, has_record);
         past.held.set(at, has_record || past.held.holds(at));
         past.changed.set(at, true);
+        past.left_out.entry(row).and_modify(|is_withheld| *is_withheld = false);
         past.outlying.set(at, is_outlying);
         // Only a new peak counts as a rise, so that moving one row up and down lifts no threshold.
         if peak != Steps::MIN {
@@ -356,13 +369,20 @@ impl Watch {
         self.replays(id, Scope::SinceSeal).chain(came_raised)
     }
 
+    /// The peaks that have come for rows which the member has withheld. No view has been judged by them yet.
+    pub fn unjudged(&self, id: MemberId) -> impl Iterator<Item = (Row, Steps)> {
+        let rows = self.pasts[id.index()].came_raised.iter().filter(move |&&row| !self.is_changed(id, row));
+        rows.map(move |&row| (row, self.peak(id, row)))
+            .filter(move |&(row, peak)| self.sealed_marks(id.index(), row).is_none_or(|it| it.peak < peak))
+    }
+
     /// Every row that may have a `replay`.
     fn rows_in(&self, id: MemberId, scope: Scope) -> Box<dyn Iterator<Item = Row> + '_> {
-        let Past { changed, ever_updated, fallen, .. } = &self.pasts[id.index()];
+        let Past { changed, on_updates, fallen, .. } = &self.pasts[id.index()];
         let may_have = move |&at: &usize| {
             changed.holds(at)
                 || self.sealed(at).is_some_and(|it| it.replay.contains(id))
-                    && (matches!(scope, Scope::All) || ever_updated.holds(at))
+                    && (matches!(scope, Scope::All) || on_updates.holds(at))
         };
         match scope {
             Scope::SinceSeal => Box::new(fallen.keys().copied()),
@@ -431,6 +451,7 @@ impl Watch {
             let trace = Trace {
                 peak,
                 view,
+                sealed_view: self.sealed_marks(id.index(), Row(at as u32)).map_or(Steps::MAX, |it| it.view),
                 is_replay: replay.contains(id),
                 is_anomaly: anomaly.contains(id),
                 has_record: past.records.holds(at),
@@ -449,6 +470,14 @@ impl Watch {
         let those = |is: &dyn Fn(usize) -> bool| -> MemberSet {
             (0..count).filter(|&at| is(at)).map(|at| MemberId(at as u8)).collect()
         };
+        // The bank cannot know that a row which was left out will not be served, so it is examined like any other.
+        let is_unserved = |past: &Past| {
+            past.left_out
+                .get(&Row(row as u32))
+                .is_some_and(|&is_withheld| is_withheld || past.records.holds(row))
+        };
+        [alerts.replay, alerts.anomaly] = [alerts.replay, alerts.anomaly]
+            .map(|named| named.iter().filter(|it| !is_unserved(&self.pasts[it.index()])).collect());
         let changed = those(&|at| self.pasts[at].changed.holds(row));
         let falls = ByMember::from_fn(count, |at| known_fall(marks[at].peak, marks[at].view).max(0));
         let views =

@@ -332,3 +332,34 @@ async fn so_it_does_if_the_leap_came_after_the_candidate_was_examined() {
     scene.roll_back_to("2").await;
     assert!(scene.has_a_replay(leaper).await, "the alert has ended");
 }
+
+#[tokio::test]
+#[should_panic(expected = "open bug A30")]
+async fn a_leap_across_a_version_that_lacks_the_customer_raises_a_replay() {
+    let scene = Scene::new(&[]).await;
+    scene.refresh_without(&[scene.risky]).await;
+    scene.consortium.export("payroll", &[(scene.risky, scene.listed[0])]);
+    scene.refresh_without(&[]).await;
+    assert!(scene.has_a_replay(scene.risky).await, "open bug A30: they count as new");
+}
+
+#[tokio::test]
+async fn a_replay_outlasts_the_versions_in_which_its_member_withholds_an_added_customers_row() {
+    let scene = Scene::new(&[]).await;
+    let (consortium, added) = (&scene.consortium, "newcomer".parse().unwrap());
+    let safe = scene.listed[0];
+    for (member, donor) in [("bank", safe), ("payroll", scene.risky), ("payroll", safe)] {
+        consortium.update_with(member, added, donor).await;
+    }
+    assert!(scene.has_a_replay(added).await);
+    consortium.state_all_updates("payroll").await;
+    for _ in 0..2 {
+        publish(consortium, "refresh").await;
+    }
+    for member in ["bank", "payroll"] {
+        consortium.export(member, &[(added, safe)]);
+        consortium.state_all_updates(member).await;
+    }
+    publish(consortium, "refresh").await;
+    assert!(scene.has_a_replay(added).await, "the alert has ended");
+}

@@ -751,7 +751,6 @@ async fn members_whose_peaks_are_all_lost_do_not_excuse_each_other_even_for_an_a
 
 /// The customer's one update changes nothing, and the rollback's table contains it.
 #[tokio::test]
-#[should_panic(expected = "open bug E13")]
 async fn a_rollback_forgets_what_only_seals_raised_on_a_customer_who_was_once_updated() {
     let consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
     consortium.train().await;
@@ -769,5 +768,75 @@ async fn a_rollback_forgets_what_only_seals_raised_on_a_customer_who_was_once_up
     success(consortium.command(&["rollback", "--to", "2"]).await);
     assert!(!consortium.has_a_replay(honest).await);
     success(consortium.command(&["refresh"]).await);
-    assert!(!consortium.has_a_replay(honest).await, "open bug E13: the stray alert is back");
+    assert!(!consortium.has_a_replay(honest).await, "the stray alert is back");
+}
+
+#[tokio::test]
+async fn customers_whom_a_table_leaves_out_get_no_replay_unless_a_row_that_is_served_has_leapt() {
+    let consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
+    consortium.train().await;
+    let ([safe, ..], risky) = consortium.safe_and_risky().await;
+    let mut own = Vec::from_iter(consortium.customers().into_iter().map(|it| (it, it)));
+    own.sort_by_key(|it| it.0 != risky);
+    let (left_out, others) = own.split_at(300);
+    let rows = consortium.cluster.dir.join("left-out.parquet");
+    fs::copy(consortium.lend("payroll", left_out), &rows).unwrap();
+    let table = fs::read(consortium.file("payroll")).unwrap();
+    let send = async || success(consortium.command(&["update", "--member", "payroll", text(&rows)]).await);
+    let replays = async || {
+        let customers = Vec::from_iter(left_out.iter().map(|it| it.0));
+        let answers = consortium.client().score_all(&customers, false).await.unwrap();
+        answers.iter().flat_map(|it| &it.alerts).filter(|it| it.kind == AlertKind::Replay).count()
+    };
+    send().await;
+    fs::copy(consortium.lend("payroll", others), consortium.file("payroll")).unwrap();
+    consortium.state_all_updates("payroll").await;
+    for night in 1..=2 {
+        success(consortium.command(&["refresh"]).await);
+        assert_eq!(replays().await, 0, "while payroll is missing, on night {night}");
+    }
+    send().await;
+    assert_eq!(replays().await, 0, "once the same rows have been sent again");
+    success(consortium.command(&["refresh"]).await);
+    assert_eq!(replays().await, 0, "in the version after that");
+
+    consortium.delete("payroll", risky).await;
+    assert!(consortium.has_a_replay(risky).await, "no record is now served in place of the riskiest row");
+    fs::write(consortium.file("payroll"), table).unwrap();
+    consortium.update_with("payroll", risky, safe).await;
+    success(consortium.command(&["refresh"]).await);
+    assert_eq!(replays().await, 1, "once the table has them");
+}
+
+/// The bank clears the leap from a table's risky row to an update. The next tables contain that update, and the last has
+/// the risky row again, so that is served. Returns whether the same update then gets a `replay`.
+async fn leaps_again_after_a_clearing(table_catches_up: bool) -> bool {
+    let consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
+    consortium.train().await;
+    let ([safe, ..], leaper) = consortium.safe_and_risky().await;
+    let table = fs::read(consortium.file("payroll")).unwrap();
+    consortium.update_with("payroll", leaper, safe).await;
+    if table_catches_up {
+        consortium.export("payroll", &[(leaper, safe)]);
+        consortium.state_all_updates("payroll").await;
+    }
+    success(consortium.command(&["repair", "clear-alerts", "--member", "payroll", leaper.as_str()]).await);
+    consortium.update_with("payroll", leaper, safe).await;
+    assert!(!consortium.has_a_replay(leaper).await);
+    fs::write(consortium.file("payroll"), table).unwrap();
+    consortium.state_all_updates("payroll").await;
+    success(consortium.command(&["refresh"]).await);
+    consortium.update_with("payroll", leaper, safe).await;
+    consortium.has_a_replay(leaper).await
+}
+
+#[tokio::test]
+async fn a_table_that_turns_risky_after_a_clearing_sets_a_peak() {
+    assert!(leaps_again_after_a_clearing(true).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "open bug A32")]
+async fn so_does_one_whose_risky_row_only_comes_to_outrank_the_cleared_update() {
+    assert!(leaps_again_after_a_clearing(false).await, "open bug A32: the row that was served set no peak");
 }
