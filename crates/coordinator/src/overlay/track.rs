@@ -7,7 +7,7 @@ use std::{
 
 use bundle::{
     Bundle, BundleError,
-    changes::{Change, VerifiedChanges, is_withheld},
+    changes::{TABLE, VerifiedChanges, is_withheld},
     entries::{Base, Bases, Peak, ReadError, Reader},
 };
 use charter::{
@@ -17,12 +17,13 @@ use charter::{
 use cluster::{blocking, cache::Cache, wire};
 use commit::overlay::Head;
 use futures::TryFutureExt;
-use model::alerts::{Inherited, Scope, Steps, Switch, Trace, Watch};
+use model::alerts::{Inherited, Scope, Steps, Switch, Trace, UNKNOWN_PEAK, Watch};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::{
     erasures::Erasures,
+    examined::ExaminedLogs,
     peaks::{self, LifeTag, Owner, Peaks, PeaksFor, Rise},
     raised::RaisedAlerts,
     sealed_lives::SealedLives,
@@ -66,6 +67,7 @@ pub struct Tally {
     waiting: Peaks,
     /// Who was behind at the revision that [`Track::at`] has read up to.
     pub behind: Option<MemberSet>,
+    pub examined: ExaminedLogs,
     /// How many rows each member has sent.
     pub rows: BTreeMap<MemberId, u64>,
     bases: Bases,
@@ -86,15 +88,17 @@ impl Track {
         )?;
         let waiting = kept.as_ref().map(|it| it.listed.absent.peaks()).unwrap_or_default();
         let signed = publication.places_in(charter).into_iter().zip(publication.signed_versions());
+        let base = Base::of(&bundle);
+        let examined = ExaminedLogs::at(&base.origin);
         Ok(Self {
-            base: Base::of(&bundle).into(),
+            base: base.into(),
             customers: publication.manifest.customers.into(),
             signed: signed.map(|(place, signed)| place.map(|_| signed)).collect(),
             run: publication.manifest.contents.run,
             raised_before: kept.as_ref().map(|it| it.listed.raised.clone()).unwrap_or_default(),
             towers: publication.manifest.contents.towers.clone(),
             sealed_lives,
-            tally: Tally { waiting, ..Tally::default() }.into(),
+            tally: Tally { waiting, examined, ..Tally::default() }.into(),
             watch: kept_history::watch(cache, bundle.into(), kept.as_ref()).await?.into(),
         })
     }
@@ -199,12 +203,16 @@ impl Track {
         earlier.replays(Scope::SinceSeal).into_iter().filter_map(reseat).collect()
     }
 
-    /// Those of these peaks, and of the ones that wait for a place here, that no row has taken over.
+    /// Those of these peaks, and of the ones that wait for a place here, that no row has taken over. A withheld row takes none.
     pub fn still_owed(&self, more: &Peaks) -> Peaks {
-        let (watch, tally, mut owed) = (self.watch.lock(), self.tally(), Peaks::new());
+        let mut owed = self.by_owner(|watch, member| watch.unjudged(member).collect());
+        let (watch, tally) = (self.watch.lock(), self.tally());
         let is_owed = |&(owner, &peak): &(&Owner, &Steps)| {
-            let has_it =
-                |row| self.life_of(&tally, row) == owner.life && watch.peak(owner.member, row) >= peak;
+            let has_it = |row: Row| {
+                let has_a_view =
+                    (row.0 as usize) < self.base.roster.len() || watch.is_changed(owner.member, row);
+                has_a_view && self.life_of(&tally, row) == owner.life && watch.peak(owner.member, row) >= peak
+            };
             !self.places(&tally, owner.stable).into_values().any(has_it)
         };
         peaks::merge(
@@ -345,7 +353,6 @@ impl Track {
                 touched.push(Row(watch.rows() as u32));
                 watch.add_row();
             }
-            // A withheld row says nothing of its customer, so the alerts go on from the row before.
             let given = Vec::from_iter(changes.iter().filter(|it| !is_withheld(it.embedding)));
             if !given.is_empty() {
                 let (rows, embeddings): (Vec<_>, Vec<_>) =
@@ -354,7 +361,12 @@ impl Track {
                 let (watch, has_record) = (&mut *watch, |at: usize| given[at].has_record);
                 EXAMINERS.install(|| watch.update(*member, &rows, &embeddings.concat(), has_record));
             }
-            changes.iter().filter(Change::restores_the_seal).for_each(|it| watch.restore(*member, it.row));
+            for change in changes.iter().filter(|it| is_withheld(it.embedding)) {
+                match change.restores_the_seal() {
+                    true => watch.restore(*member, change.row),
+                    false => watch.withhold(*member, change.row),
+                }
+            }
             touched.extend(&changes.rows);
 
             let mut tally = self.tally.write();
@@ -375,6 +387,7 @@ impl Track {
                     tally.returned.insert(key.fingerprint(&self.base.roster.salt()), (key, *life));
                 }
             }
+            tally.examined.advance(&self.base.origin.members[member.index()], &changes.until.log);
             tally.bases.note(*member, changes);
             *tally.rows.entry(*member).or_default() += changes.rows.len() as u64;
         }
@@ -393,12 +406,13 @@ impl Track {
     }
 
     /// This version's parts of a new entry. `earlier` has the active version, if this one is rolling out, and any track
-    /// whose entries are lost. `lost` is for [`Self::recalled`], and `late` is from [`Self::missed`].
+    /// whose entries are lost. `lost` is for [`Self::recalled`], and `late` is from [`Self::missed`]. Nobody knows what the
+    /// `doubted` members' updates have fallen from.
     pub(super) fn examine(
         &self,
         revision: Revision,
         (changes, late): (&[(MemberId, VerifiedChanges)], &[Peak]),
-        (earlier, lost, is_rollback): (&[Arc<Self>], &[PeaksFor], bool),
+        (earlier, lost, doubted, is_rollback): (&[Arc<Self>], &[PeaksFor], MemberSet, bool),
         erasures: &Erasures,
         secret: &Secret,
     ) -> (Vec<wire::EntryPart>, Vec<Rise>) {
@@ -412,7 +426,12 @@ impl Track {
         rises.extend(self.apply(&[], &peaks).1);
         let rows =
             changes.iter().flat_map(|(member, changes)| changes.rows.iter().map(|&row| (*member, row)));
-        let recalled = self.recalled(rows, lost, erasures);
+        let mut recalled = self.recalled(rows, lost, erasures);
+        let unknown = Inherited { peak: UNKNOWN_PEAK, outlasts_ending: true, is_raised: true };
+        for (member, changes) in changes.iter().filter(|(member, _)| doubted.contains(*member)) {
+            let updates = changes.iter().filter(|it| it.position != TABLE);
+            recalled.extend(updates.map(|it| (*member, it.row, unknown)));
+        }
         rises.extend(self.apply(&[], &recalled).1);
         peaks.extend(recalled);
         touched.sort_unstable();
