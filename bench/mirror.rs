@@ -89,6 +89,7 @@ async fn record(store: Store, seed: u64) -> Result<Vec<Entry>> {
             gateway: "recorded".into(),
             members: ["a", "b", "c", "d", "e"].map(String::from).into(),
         },
+        identity: None,
         site: None,
         file_every: Duration::MAX,
         timeout: Duration::from_secs(600),

@@ -1,17 +1,29 @@
-# K37. Whoever can write to the bank's store can add a whole stream (open)
+# K37. Whoever could write to the bank's store could add a whole stream
 
 **Found by** the project's own reading of how the log is signed.
 
-**How it shows.** A stream that is copied in from another log is listed with the true ones, and `--check` states no gap.
+**How it showed.** A stream that was copied in from another log was listed with the true ones, and `--check` stated no gap. One that a restored ledger had forgotten could be removed unnoticed.
 
-**Cause.** A stream's name vouches for its key, and nothing vouches for the name. A day's list also takes in whatever the store's index has.
+**Cause.** A stream's name vouches for its key, and nothing vouched for the name. A day's list also took in whatever the store's index had.
 
-**Why it is open.** No fix has been built. The gateway's signature on each stream is not enough by itself:
+**Fix.** One rule, in `decisions/src/vouchers.rs`: a stream counts if the ledger names it, or one of the bank's gateways has endorsed it with the key of its certificate. Any other is left out, as the gap `unvouched`. One signature on each stream was not enough:
 
-- Streams from before 6.0.0 have none, and must still pass. A forger would write one of those.
-- An authority is retired long before the log is, and the charter then no longer has the key that checks old signatures.
-- A gateway may die before the store hears of its stream, so the mirrors must carry the signature too.
+| difficulty | what meets it |
+|---|---|
+| A gateway may die before the store or the ledger hears of its stream. | Its endorsement is in every segment, and each copy's closing record repeats it. Gateways look for such streams as they start, and every ten minutes. |
+| A certificate expires. | An endorsement is checked as of its certificate's last second. |
+| An authority is retired, or replaced with the secret. | The ledger still names the streams, and gateways vouch for them again in `decision-vouchers/`. To go on believing the old authority would have kept a stolen key useful. |
+| The ledger is put back, or lost. | The vouchers speak, and gateways put what it has forgotten in its days' lists. |
+| Both at once. | Each gateway keeps the names on its disk too. |
+| Earlier releases endorsed nothing, and a forger would write such a stream. | Gateways adopt all that the store has, once: when a version is served, and neither the ledger, a voucher nor their disk shows an earlier adoption. `restore-ledger` could not do it, since the upgrade from 1.0.0 does not run that. |
 
-The design that meets these: a stream counts if the ledger or a day's list has it, or else if a gateway has signed it, and a list takes in only streams that count. The signature travels in the stream's beginning and its segments. Older streams that the ledger has forgotten must be listed once, at the upgrade.
+**Test.** Both in `decision_vouchers.rs`, on real processes, with another consortium's log for the forgery. The first replaces the expected failure in `decisions`, whose reader had no charter to judge by.
+`an_endorsement_names_its_maker_even_once_the_certificate_has_expired` has the signature.
 
-**Test.** `a_stream_that_no_gateway_of_the_bank_wrote_does_not_pass_for_part_of_the_log` is expected to fail.
+**Cost.** A segment and a closing record have about 1 KB more, and the store one more small object for each stream. A gateway reads each voucher once after it starts, and lists 36 days of the log every ten minutes. A stream's beginning has one more field on the line to a mirror.
+
+**What it cannot tell.**
+
+- A stream that was forged before the adoption is like a true one of that age. So is one that is put in as the ledger, a gateway's disk and every voucher are lost together.
+- A stream of an earlier release that first appears after the adoption, unknown to the ledger and to the store's index until then, is `unvouched`. Its files stay readable as Parquet.
+- The sample for `max_changed_actions`, and the look-up in `reasons`, still read the store without this rule.

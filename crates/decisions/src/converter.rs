@@ -220,7 +220,7 @@ fn convert(
     }
     files.extend(indexer.add(stream, *first, &contents, goes_on)?);
     if let Some(closing) = Closing::of(contents.standing, contents.end, next, last).filter(|_| !goes_on) {
-        files.push(File::of_closing(stream, closing, contents.secret.as_ref()));
+        files.push(File::of_closing(stream, closing, &contents));
     }
     let damaged = contents.end == End::Damaged;
     if damaged {

@@ -17,7 +17,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use charter::{Digest, Secret};
 use chrono::NaiveDate;
-use cluster::wire;
+use cluster::{identity::Endorsement, wire};
 use parquet::file::metadata::KeyValue;
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,8 @@ struct SignedClosing {
     #[serde(flatten)]
     closing: Closing,
     proof: Option<Proof>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    endorsement: Option<Endorsement>,
 }
 
 #[derive(Clone)]
@@ -101,9 +103,10 @@ impl File {
         Self::new(stream, &format!("_index-{:012}-{:012}", rows.start, rows.end), "bin", bytes.into())
     }
 
-    pub fn of_closing(stream: &Stream, closing: Closing, secret: Option<&Secret>) -> Self {
-        let proof = secret.map(|secret| Proof::of(closing.statement(), secret));
-        Self::new(stream, "_closed", "json", wire::json(&SignedClosing { closing, proof }))
+    pub fn of_closing(stream: &Stream, closing: Closing, segment: &Contents) -> Self {
+        let proof = segment.secret.as_ref().map(|secret| Proof::of(closing.statement(), secret));
+        let endorsement = segment.endorsement.clone();
+        Self::new(stream, "_closed", "json", wire::json(&SignedClosing { closing, proof, endorsement }))
     }
 
     pub fn of_damaged_segment(stream: &Stream, bytes: Vec<u8>) -> Self {
@@ -138,9 +141,14 @@ impl File {
     /// `None` unless this is a closing record, with any signature that its stream's name calls for.
     pub fn closing(&self) -> Option<Closing> {
         let stream = Name::parse(&self.name)?.stream;
-        let SignedClosing { closing, proof } = serde_json::from_slice(&self.bytes).ok()?;
+        let SignedClosing { closing, proof, .. } = serde_json::from_slice(&self.bytes).ok()?;
         let is_proved = proof.is_some_and(|proof| proof.holds(closing.statement(), &stream));
         (is_proved || !stream.is_signed()).then_some(closing)
+    }
+
+    /// What this closing record offers to show that a gateway began its stream.
+    pub fn endorsement(&self) -> Option<Endorsement> {
+        serde_json::from_slice::<SignedClosing>(&self.bytes).ok()?.endorsement
     }
 }
 
@@ -181,6 +189,10 @@ pub fn stream_folder(stream: &Stream) -> String {
 
 pub fn folder_of(name: &str) -> &str {
     name.rsplit_once('/').map_or(name, |(folder, _)| folder)
+}
+
+pub fn is_closing(name: &str) -> bool {
+    Name::parse(name).is_some_and(|it| matches!(it.kind, Kind::Closing))
 }
 
 /// The sequence numbers in the file of this name, if it is one of decisions as a converter makes them.

@@ -41,6 +41,8 @@ pub enum Loss {
     Unclosed,
     /// The day's streams are not those that the ledger vouches for, and its list of them is lost.
     Unlisted,
+    /// Neither the ledger nor a gateway vouches for the stream, so its decisions are left out.
+    Unvouched,
 }
 
 /// Follows one stream, file by file.
@@ -148,6 +150,11 @@ impl fmt::Display for Gap {
                 f,
                 "the index does not have the streams that it had, and the list of those is lost, so whole streams \
                  may be missing; restore `decision-days` from a backup to see which"
+            ),
+            Loss::Unvouched => write!(
+                f,
+                "its decisions are left out, since the ledger does not know it and no gateway of the bank has signed \
+                 for it; it may be forged, so find out who can write to the store"
             ),
             Loss::Missing => write!(f, "decisions {from} to {last} are missing"),
             Loss::Damaged => {

@@ -25,30 +25,30 @@ pub async fn list(store: &Store) -> Result<BTreeSet<Stream>, StoreError> {
     Ok(store.list(FOLDER).await?.iter().filter_map(|name| name.rsplit('/').next()?.parse().ok()).collect())
 }
 
-/// Adds those of `streams` that the index lacks.
-pub async fn add(store: &Store, streams: &BTreeSet<Stream>) -> Result<(), StoreError> {
-    for stream in streams.difference(&list(store).await?) {
+/// Adds those of `streams` that the index lacks, and returns it.
+pub async fn add(store: &Store, streams: &BTreeSet<Stream>) -> Result<BTreeSet<Stream>, StoreError> {
+    let index = list(store).await?;
+    for stream in streams.difference(&index) {
         store.put(&format!("{FOLDER}/{stream}"), Bytes::new()).await?;
     }
-    Ok(())
+    Ok(&index | streams)
 }
 
-/// Returns the digest of a list that has those of `leaving` that are of this day, and all of the `earlier` list.
-/// If that is lost, its digest stays, since nothing else shows the loss.
+/// Returns the digest of a list that has those of `counted` that are of this day, and all of the `earlier` list.
+/// If that is lost, its digest stays, since nothing else shows the loss. The index adds none, since a forger can write there.
 pub async fn extend_list(
     store: &Store,
     day: NaiveDate,
     earlier: Option<Digest>,
-    leaving: &BTreeSet<Stream>,
+    counted: &BTreeSet<Stream>,
 ) -> Result<Digest, StoreError> {
-    let (index, mut streams) = (list(store).await?, of_day(leaving, day));
+    let mut streams = of_day(counted, day);
     if let Some(earlier) = earlier {
-        match read_list(store, &index, day, earlier).await? {
+        match read_list(store, counted, day, earlier).await? {
             Some(listed) if !streams.is_subset(&listed) => streams.extend(listed),
             _ => return Ok(earlier),
         }
     }
-    streams.extend(of_day(&index, day));
     store.save(LISTS, wire::json(&streams)).await
 }
 
@@ -73,7 +73,7 @@ pub async fn reconcile_lists(store: &Store, disk: &Store, vouched: &[Digest]) ->
 }
 
 /// `None` if it is lost. A store that is put back lacks the newer lists, but its `index` gives them again.
-pub(crate) async fn read_list(
+pub async fn read_list(
     store: &Store,
     index: &BTreeSet<Stream>,
     day: NaiveDate,
@@ -86,6 +86,10 @@ pub(crate) async fn read_list(
     Ok(unless_lost(store.load(LISTS, digest).await)?.and_then(|json| serde_json::from_slice(&json).ok()))
 }
 
-fn of_day(streams: &BTreeSet<Stream>, day: NaiveDate) -> BTreeSet<Stream> {
+pub fn days(streams: &BTreeSet<Stream>) -> BTreeSet<NaiveDate> {
+    streams.iter().map(|stream| stream.day).collect()
+}
+
+pub(crate) fn of_day(streams: &BTreeSet<Stream>, day: NaiveDate) -> BTreeSet<Stream> {
     streams.range(Stream::whole_day(day)..).take_while(|stream| stream.day == day).cloned().collect()
 }

@@ -15,6 +15,7 @@
 //!
 //! Decisions are numbered within a [`Stream`], and the [`index`] names every stream. A [`Search`] reads them back,
 //! and states every [`Gap`]. `closing` has the rule for where a stream ended, and `plan` chooses the files to read.
+//! `vouchers` has the rule for which streams are the log's at all.
 
 mod appender;
 mod awaited;
@@ -54,6 +55,7 @@ mod spares;
 mod stand_in;
 mod stream;
 mod table;
+mod vouchers;
 mod writer;
 
 pub use awaited::Awaited;
@@ -72,3 +74,4 @@ pub use record::{Decision, Outcome, Status};
 pub use records::{Records, Ticket, Unavailable};
 pub use search::{Challenger, Search, Witnessed, has_arrived};
 pub use stream::{Origin, Stream};
+pub use vouchers::Vouchers;

@@ -13,7 +13,10 @@ use std::{
 use bytes::Bytes;
 use charter::Secret;
 use chrono::{DateTime, NaiveDate, NaiveTime, TimeDelta, Utc};
-use cluster::wire::mirror::{self, Entry, Synced, step::Kind};
+use cluster::wire::{
+    self,
+    mirror::{self, Entry, Synced, step::Kind},
+};
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -27,6 +30,7 @@ use crate::{
     sequencer::{Effects, LineId, Place, Sequencer, Step},
     stand_in::{Retained, Unreleased},
     stream::{Origin, Stream},
+    vouchers,
 };
 
 /// An entry takes another step only within this size, which leaves it within a mirror's quota.
@@ -65,6 +69,7 @@ pub struct Named {
     id: u64,
     pub stream: Stream,
     pub secret: Secret,
+    endorsement: Bytes,
     first_decision: DecisionId,
 }
 
@@ -294,7 +299,19 @@ impl Effects<Arc<Named>, Group> for World {
         let begins = self.now.max(day.and_time(NaiveTime::MIN).and_utc());
         let (stream, secret) = Stream::new(&self.settings.origin.gateway, begins)
             .expect("the system has a source of randomness");
-        Arc::new(Named { id: self.new_id(), first_decision: DecisionId::new(&stream, 0), stream, secret })
+        let endorse = |gateway| {
+            wire::json(
+                &vouchers::endorse(gateway, &[stream.clone()].into()).expect("this key signs our handshakes"),
+            )
+        };
+        let endorsement = self.settings.identity.as_ref().map(endorse).unwrap_or_default();
+        Arc::new(Named {
+            id: self.new_id(),
+            first_decision: DecisionId::new(&stream, 0),
+            stream,
+            secret,
+            endorsement,
+        })
     }
 
     fn send(&mut self, line: LineId, number: u64, named: &Arc<Named>, step: Step<&Group>) {
@@ -320,6 +337,7 @@ impl Effects<Arc<Named>, Group> for World {
                     seats: seat.of.seats,
                     far_seats: seat.of.far,
                     store_stands_in: seat.of.store_stands_in,
+                    endorsement: named.endorsement.clone(),
                 })
             }
             Step::Confirm => Kind::Confirm(true),
@@ -420,7 +438,7 @@ impl Drop for Registered<'_> {
     }
 }
 
-/// No less than the step takes in a message, but for a beginning's names.
+/// No less than the step takes in a message, but for a beginning's names and endorsement.
 fn size((_, step): &Numbered) -> usize {
     40 + if let Some(Kind::Group(group)) = &step.kind { group.decisions.len() } else { 0 }
 }

@@ -13,7 +13,7 @@ use std::{
 };
 
 use chrono::{DateTime, Utc};
-use cluster::{retry::Backoff, store::Store};
+use cluster::{identity::Identity, retry::Backoff, store::Store};
 use futures::{FutureExt, future::pending};
 use tokio::{
     sync::{Notify, watch},
@@ -48,6 +48,8 @@ pub struct Settings {
     /// For the files that the store has yet to take.
     pub outbox: PathBuf,
     pub origin: Origin,
+    /// The gateway's, which endorses each stream. Without one, a stream counts only if the ledger names it.
+    pub identity: Option<Identity>,
     /// With one, every decision has a copy off it: on a mirror of another site, or else in the store.
     pub site: Option<String>,
     /// How often a segment is finished and sent to the store.

@@ -14,7 +14,7 @@ use arrow_json::{WriterBuilder, writer::LineDelimited};
 use arrow_select::filter::filter_record_batch;
 use charter::{CustomerId, Digest, Version};
 use chrono::NaiveDate;
-use cluster::{blocking, store::Store};
+use cluster::{blocking, identity::Identity, store::Store};
 use futures::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 use serde_json::{Map, Value};
@@ -33,6 +33,7 @@ use crate::{
     repeats::Repeats,
     spares,
     stream::Stream,
+    vouchers::Vouchers,
 };
 
 const PARALLEL_STREAMS: usize = 16;
@@ -75,6 +76,10 @@ pub struct Witnessed {
     pub logged: BTreeMap<Stream, u64>,
     /// For the days whose streams are too old to be among those, the digest of their [list](index).
     pub lists: BTreeMap<NaiveDate, Digest>,
+    /// The ledger says that the gateways have [adopted](crate::vouchers) the log.
+    pub is_adopted: bool,
+    /// The reader's own, by whose charter it knows the bank's gateways. Without one it takes any stream for theirs.
+    pub identity: Option<Identity>,
 }
 
 /// What the store holds of one stream.
@@ -83,8 +88,10 @@ struct Inventory {
     names: Vec<String>,
     /// The number after the last in those of its [`spares`] that have yet to be swept.
     spared: u64,
-    /// It is no stream, but stands for a day whose list is lost.
-    is_unlisted: bool,
+    /// The ledger names it, or a list that the ledger names.
+    is_witnessed: bool,
+    /// Nothing of it is to be read: nobody vouches for it, or it only stands for a day whose list is lost.
+    loss: Option<Loss>,
 }
 
 /// A file that matches the digest in its name.
@@ -182,7 +189,7 @@ impl Search {
         if !unknown.is_empty() {
             let later = Self { witnessed: ask_again().await?, ..self.clone() };
             let mut streams = later.inventories(store).await?;
-            streams.retain(|stream, _| unknown.contains(stream) && later.witnessed.begun.contains(stream));
+            streams.retain(|stream, inventory| unknown.contains(stream) && inventory.is_witnessed);
             coverage.gaps.retain(|gap| !streams.contains_key(&gap.stream));
             coverage.recovered.retain(|stream| !streams.contains_key(stream));
             let Coverage { gaps, open, recovered, .. } =
@@ -275,13 +282,8 @@ impl Search {
 
         let mut coverage = Coverage::default();
         for ((stream, inventory), (plan, closing)) in streams.iter().zip(&plans) {
-            if inventory.is_unlisted {
-                coverage.gaps.push(Gap {
-                    stream: stream.clone(),
-                    from: 0,
-                    until: None,
-                    loss: Loss::Unlisted,
-                });
+            if let Some(loss) = inventory.loss {
+                coverage.gaps.push(Gap { stream: stream.clone(), from: 0, until: None, loss });
                 continue;
             }
             let mut chain = Chain::new(stream, &mut coverage);
@@ -345,17 +347,19 @@ impl Search {
         let folder = self.day.or(self.decision.map(|id| id.day)).map_or(FOLDER.into(), file::folder);
         let is_wanted = |it: NaiveDate| self.day.is_none_or(|day| it == day) && Some(it) >= self.since;
         let index = index::list(store).await?;
-        let known = index.union(&self.witnessed.begun).cloned();
-        let mut streams: BTreeMap<_, _> = known.map(|stream| (stream, Inventory::default())).collect();
+        let mut streams =
+            BTreeMap::from_iter(index.iter().map(|stream| (stream.clone(), Inventory::default())));
+        let mut witnessed = self.witnessed.begun.clone();
         for (&day, &digest) in &self.witnessed.lists {
             if !is_wanted(day) {
                 continue;
             }
             match index::read_list(store, &index, day, digest).await? {
-                Some(listed) => listed.into_iter().for_each(|stream| _ = streams.entry(stream).or_default()),
-                None => streams.entry(Stream::whole_day(day)).or_default().is_unlisted = true,
+                Some(listed) => witnessed.extend(listed),
+                None => streams.entry(Stream::whole_day(day)).or_default().loss = Some(Loss::Unlisted),
             }
         }
+        witnessed.into_iter().for_each(|stream| streams.entry(stream).or_default().is_witnessed = true);
         // These come first, since one is deleted only once its stream's folder has its decisions.
         for (stream, spared) in spares::ends(store).await? {
             streams.entry(stream).or_default().spared = spared;
@@ -370,7 +374,33 @@ impl Search {
         streams.retain(|stream, _| is_wanted(stream.day));
         ensure!(!streams.is_empty(), "the bank's store has no decisions under {folder}/");
         streams.retain(|stream, _| self.decision.is_none_or(|id| id.is_in(stream)));
+        self.leave_out_strangers(store, &mut streams).await?;
         Ok(streams)
+    }
+
+    /// By the rule in [`crate::vouchers`].
+    async fn leave_out_strangers(
+        &self,
+        store: &Store,
+        streams: &mut BTreeMap<Stream, Inventory>,
+    ) -> Result<()> {
+        let Some(identity) = self.witnessed.identity.clone() else { return Ok(()) };
+        let (mut vouchers, mut strangers) = (Vouchers::new(store.clone(), identity), Vec::new());
+        let unknown =
+            Vec::from_iter(streams.iter().filter(|(_, it)| !it.is_witnessed && !it.names.is_empty()));
+        for of_one_day in unknown.chunk_by(|a, b| a.0.day == b.0.day) {
+            let vouched = vouchers.streams(Some(of_one_day[0].0.day)).await?;
+            for &(stream, Inventory { names, .. }) in of_one_day {
+                if !vouched.contains(stream) && !vouchers.is_endorsed(stream, names).await? {
+                    strangers.push(stream.clone());
+                }
+            }
+        }
+        if !strangers.is_empty() && (self.witnessed.is_adopted || !vouchers.streams(None).await?.is_empty()) {
+            let unvouched = || Inventory { loss: Some(Loss::Unvouched), ..Inventory::default() };
+            streams.extend(strangers.into_iter().map(|stream| (stream, unvouched())));
+        }
+        Ok(())
     }
 }
 
@@ -391,7 +421,7 @@ impl Filter {
             file.want(&wanted, first);
         }
         self.texts.iter().try_for_each(|(column, text)| file.keep_equal(column, text))?;
-        // Anyone can add a stream, but its rows must not pass for those of another.
+        // One stream's rows must not pass for those of another.
         let is_forged = lacks_signature || !file.all_equal("stream", &stream.to_string())?;
         Ok(Found {
             previous: file.previous(),
@@ -440,9 +470,7 @@ fn end(names: &[String]) -> u64 {
 /// The closing records among one stream's files. A damaged or forged one counts as absent.
 async fn closings(store: &Store, names: &[String]) -> Result<Vec<Closing>> {
     let mut closings = Vec::new();
-    for name in
-        names.iter().filter(|name| Name::parse(name).is_some_and(|it| matches!(it.kind, Kind::Closing)))
-    {
+    for name in names.iter().filter(|name| file::is_closing(name)) {
         closings.extend(store.get(name).await?.and_then(|bytes| File::checked(name, bytes)?.closing()));
     }
     Ok(closings)

@@ -13,6 +13,7 @@ use std::{
 };
 
 use charter::Secret;
+use cluster::identity::Endorsement;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -47,6 +48,8 @@ enum Entry {
     Seat(Option<FormerSeat>),
     /// Since release 5, one follows the header, and a later one replaces it.
     Standing(Standing),
+    /// The gateway's, on the stream's name.
+    Endorsement(Endorsement),
 }
 
 /// What each of a copy's segments begins with.
@@ -54,6 +57,7 @@ pub struct Header {
     pub stream: Stream,
     pub origin: Origin,
     pub secret: Secret,
+    pub endorsement: Option<Endorsement>,
     pub standing: Standing,
 }
 
@@ -90,6 +94,9 @@ impl Segment {
         segment
             .add(&Entry::Header(header.origin.clone(), identity, Some(header.secret.clone()), None), &[])?;
         segment.add_standing(header.standing)?;
+        if let Some(endorsement) = header.endorsement.clone() {
+            segment.add(&Entry::Endorsement(endorsement), &[])?;
+        }
         Ok(segment)
     }
 
@@ -178,6 +185,7 @@ pub fn remove_folder_if_empty(folder: &Path) {
 pub struct Contents<'a> {
     pub origin: Origin,
     pub secret: Option<Secret>,
+    pub endorsement: Option<Endorsement>,
     pub standing: Standing,
     pub groups: Vec<Group<'a>>,
     pub end: End,
@@ -206,6 +214,7 @@ impl<'a> Contents<'a> {
         let mut contents = Self {
             origin: Origin::default(),
             secret: None,
+            endorsement: None,
             standing: Standing::Former(None),
             groups: Vec::new(),
             end: End::Damaged,
@@ -221,6 +230,7 @@ impl<'a> Contents<'a> {
                 }
                 Some((Entry::Seat(seat), _)) => contents.standing = Standing::Former(seat),
                 Some((Entry::Standing(standing), _)) => contents.standing = standing,
+                Some((Entry::Endorsement(endorsement), _)) => contents.endorsement = Some(endorsement),
                 Some((Entry::Continued, _)) => break End::Continued,
                 Some((Entry::Closed, _)) => break End::Closed,
                 None if !bytes.is_empty() && bytes.iter().all(|&byte| byte == 0) => {
@@ -285,7 +295,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let origin = Origin { gateway: "gateway".into(), members: Vec::new() };
         let (stream, secret) = Stream::new(&origin.gateway, chrono::Utc::now()).unwrap();
-        let header = Header { stream, origin, secret, standing: Standing::Begun };
+        let header = Header { stream, origin, secret, endorsement: None, standing: Standing::Begun };
         let segment = Segment::draft(folder.path(), &header).unwrap();
         let (reader, _copy) =
             (File::open(&segment.path).unwrap(), segment.appender.file.try_clone().unwrap());

@@ -120,11 +120,13 @@ impl Writer {
     }
 
     fn begin(&mut self, begin: Begin) -> io::Result<OpenStream> {
-        let Begin { stream, gateway, members, secret, seat, seats, far_seats, store_stands_in } = begin;
+        let Begin { stream, gateway, members, secret, seat, seats, far_seats, store_stands_in, endorsement } =
+            begin;
         let header = Header {
             stream: stream.parse().map_err(io::Error::other)?,
             origin: Origin { gateway, members },
             secret: Secret::new(secret[..].try_into().map_err(io::Error::other)?),
+            endorsement: serde_json::from_slice(&endorsement).ok(),
             standing: Standing::Begun,
         };
         let seat = Seat { number: seat, of: Copies { seats, far: far_seats, store_stands_in } };

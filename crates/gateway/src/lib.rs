@@ -16,6 +16,7 @@ mod mirroring;
 mod quota;
 #[cfg(test)]
 mod races;
+mod registrar;
 mod scorer;
 mod stranded_switch;
 pub mod strict_json;

@@ -167,6 +167,11 @@ pub const MIRROR_RETRY: Backoff = Backoff::new(REDIAL_AFTER, Duration::from_secs
 /// How often the log's stream is announced in the ledger and the store, and how soon after a failure.
 pub const ANNOUNCE_EVERY: Duration = Duration::from_secs(60);
 pub const ANNOUNCE_RETRY: Duration = Duration::from_secs(1);
+/// How often the store is searched for streams that nobody announced, over as many days as the nodes may send again.
+pub const SURVEY_EVERY: Duration = Duration::from_mins(10);
+pub const SURVEYED_DAYS: usize = 36;
+/// How long an announcement waits for this disk's copy of the streams' names.
+pub const KEPT_STREAMS_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a gateway that is stopping tries to store its last decisions.
 pub const LOG_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 /// And how long it then tries to tell the ledger how many there were.

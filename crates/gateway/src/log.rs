@@ -1,9 +1,8 @@
 //! The gateway's side of the decision log: which answers are recorded, and what happens if one cannot be.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     convert::Infallible,
-    path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -11,25 +10,30 @@ use std::{
 use cluster::{
     Node,
     config::Limits,
-    ledger::{Ledger, LedgerError, LedgerRevision},
-    store::{Store, StoreConfig},
+    ledger::{Ledger, LedgerError},
+    store::Store,
 };
 use control::ledger::{
     keys::LOG_CALL,
     streams::{self, Call, Note},
 };
 use decisions::{Counts, Lines, Origin, Progress, Records, Settings, Stream};
-use tokio::{task::JoinHandle, time::timeout};
+use tokio::{sync::Mutex, task::JoinHandle, time::timeout};
 
-use crate::{answer::Refusal, application::Applications, limits, scorer::Judged, view::View};
+use crate::{
+    answer::Refusal,
+    application::Applications,
+    limits,
+    registrar::{Registrar, Round},
+    scorer::Judged,
+    view::View,
+};
 
 pub struct Log {
     log: Arc<decisions::DecisionLog>,
     gateway: String,
     members: Vec<String>,
-    store: Store,
-    /// Where this gateway keeps its copies of the days' lists of streams.
-    kept: PathBuf,
+    registrar: Mutex<Registrar>,
 }
 
 impl Log {
@@ -40,6 +44,7 @@ impl Log {
             folder: node.data_dir.join("decisions"),
             outbox: node.data_dir.join("outbox"),
             origin: Origin { gateway: node.name.clone(), members: node.charter.member_names() },
+            identity: Some(node.identity.clone()),
             site: node.site.clone(),
             file_every: Duration::from_millis(limits.log_every_ms),
             timeout: Duration::from_millis(limits.log_timeout_ms),
@@ -61,7 +66,7 @@ impl Log {
         node.ready_only_while(move || checked.is_writable());
         let shipping = tokio::spawn(cluster::vital(async move { shipped.ship().await }));
         let (gateway, members) = (node.name.clone(), node.charter.member_names());
-        Ok((Self { log, gateway, members, store, kept: node.data_dir.join("kept") }, shipping))
+        Ok((Self { log, gateway, members, registrar: Registrar::new(node, store).into() }, shipping))
     }
 
     /// How many decisions this disk holds for the store.
@@ -134,7 +139,7 @@ impl Log {
     pub async fn keep_announcing(&self, ledger: &Ledger) -> Infallible {
         tokio::select! {
             never = self.keep_entering(ledger) => never,
-            never = self.keep_indexing(ledger) => never,
+            never = self.keep_registering(ledger) => never,
         }
     }
 
@@ -161,72 +166,20 @@ impl Log {
         }
     }
 
-    async fn keep_indexing(&self, ledger: &Ledger) -> Infallible {
-        let mut begun = self.log.stream();
+    async fn keep_registering(&self, ledger: &Ledger) -> Infallible {
+        let (mut begun, mut registrar) = (self.log.stream(), self.registrar.lock().await);
         loop {
-            let (latest, mut pause) = (begun.borrow_and_update().clone(), limits::ANNOUNCE_EVERY);
-            if let Some(stream) = latest
-                && let Err(error) = self.index(ledger).await
-            {
-                tracing::warn!(%stream, "cannot announce the log's stream yet: {error:#}");
-                pause = limits::ANNOUNCE_RETRY;
+            let (latest, mut pause) = (begun.borrow_and_update().clone(), limits::ANNOUNCE_RETRY);
+            if let Some(stream) = latest {
+                let own = self.log.progress().into_iter().map(|it| it.stream).collect();
+                match registrar.round(ledger, own).await {
+                    Ok(Round::Done) => pause = limits::ANNOUNCE_EVERY,
+                    Ok(Round::AwaitsAVersion) => {}
+                    Err(error) => tracing::warn!(%stream, "cannot announce the log's stream yet: {error:#}"),
+                }
             }
             timeout(pause, begun.changed()).await.ok();
         }
-    }
-
-    /// The store is told even if the ledger is away. Its index also gains the streams that it missed in an outage.
-    async fn index(&self, ledger: &Ledger) -> anyhow::Result<()> {
-        let own = self.log.progress().into_iter().map(|it| it.stream);
-        let entered = streams::trim(ledger).await;
-        let known = entered.iter().flat_map(|it| it.latest.iter().chain(&it.leaving));
-        let known = known.filter_map(|name| name.parse().ok()).chain(own).collect();
-        decisions::index::add(&self.store, &known).await?;
-        let leaving = entered?.leaving;
-        let lists = Vec::from_iter(streams::lists(ledger).await?.into_values().map(|(list, _)| list));
-        // A day whose list cannot be read holds up no other.
-        let mut outcome = self.reconcile_lists(&lists).await;
-        let mut days = BTreeMap::<_, Vec<_>>::new();
-        for name in leaving {
-            days.entry(name.parse().ok().map(|it: Stream| it.day)).or_default().push(name);
-        }
-        for names in days.into_values() {
-            outcome = outcome.and(self.retire(ledger, &names).await);
-        }
-        outcome
-    }
-
-    async fn reconcile_lists(&self, lists: &[charter::Digest]) -> anyhow::Result<()> {
-        if lists.is_empty() {
-            return Ok(());
-        }
-        let kept = StoreConfig::folder(&self.kept);
-        match cluster::blocking(move || Store::open(&kept)).await {
-            Ok(disk) => decisions::index::reconcile_lists(&self.store, &disk, lists).await?,
-            Err(error) => tracing::warn!(%error, "cannot keep copies of the days' lists of streams"),
-        }
-        Ok(())
-    }
-
-    /// Takes one day's old streams out of the ledger, once it vouches for a list that has them.
-    async fn retire(&self, ledger: &Ledger, names: &[String]) -> anyhow::Result<()> {
-        let leaving: BTreeSet<Stream> = names.iter().filter_map(|name| name.parse().ok()).collect();
-        if let Some(&Stream { day, .. }) = leaving.first() {
-            let entry = streams::lists(ledger).await?.remove(&day);
-            let (earlier, at) = entry.map_or((None, LedgerRevision::ABSENT), |(list, at)| (Some(list), at));
-            // A list that the store has lost must be back before more streams are added to it.
-            self.reconcile_lists(earlier.as_slice()).await?;
-            let list = decisions::index::extend_list(&self.store, day, earlier, &leaving).await?;
-            if Some(list) != earlier && !streams::enter_list(ledger, day, list, at).await? {
-                // Another gateway is at the same work.
-                return Ok(());
-            }
-            self.reconcile_lists(&[list]).await?;
-        }
-        for name in names {
-            streams::remove(ledger, name).await?;
-        }
-        Ok(())
     }
 
     /// Enters what has changed since it was `noted`. The oldest goes first, since the last entry is the open stream.

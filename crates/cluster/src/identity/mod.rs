@@ -4,6 +4,7 @@
 mod authority;
 mod charter_file;
 mod direct;
+mod endorsement;
 mod expiry;
 mod keys;
 mod pem;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 pub use authority::{Authority, LONGEST_LIFE_DAYS};
 use charter::{Charter, MemberId, PublicKey, Role};
 pub use charter_file::CharterFile;
+pub use endorsement::Endorsement;
 pub use expiry::Expiry;
 pub use keys::{Keys, read_secret};
 pub use pem::Credentials;
@@ -91,7 +93,7 @@ impl Identity {
         if key.expiry().has_passed() {
             return Err(IdentityError::Expired(key.expiry()));
         }
-        let peer = authorities.recognise(key.current().chain())?;
+        let peer = authorities.recognise(key.current().chain(), UnixTime::now())?;
         let accounts = Arc::new(Accounts::new(&charter, peer));
         Ok(Self { peer, charter, authorities, key, accounts })
     }
@@ -130,7 +132,7 @@ impl Identity {
     }
 
     pub(crate) fn recognise(&self, chain: &[CertificateDer<'_>]) -> Result<Peer, IdentityError> {
-        self.authorities.recognise(chain)
+        self.authorities.recognise(chain, UnixTime::now())
     }
 
     /// TLS that completes only with a certificate from `member`'s authority.
@@ -204,7 +206,7 @@ impl Authorities {
 
     /// Intermediates are ignored: only a direct signature counts, so no chain leads from one
     /// member's certificates to another's authority.
-    fn recognise(&self, chain: &[CertificateDer<'_>]) -> Result<Peer, IdentityError> {
+    fn recognise(&self, chain: &[CertificateDer<'_>], at: UnixTime) -> Result<Peer, IdentityError> {
         let stranger = IdentityError::Stranger;
         let leaf = chain.first().ok_or(stranger(webpki::Error::UnknownIssuer))?;
         let leaf = EndEntityCert::try_from(leaf).map_err(stranger)?;
@@ -212,16 +214,8 @@ impl Authorities {
         let (member, anchor) = issuer.ok_or(stranger(webpki::Error::UnknownIssuer))?;
         let algorithms = tls::provider().signature_verification_algorithms.all;
         let authority = std::slice::from_ref(anchor);
-        leaf.verify_for_usage(
-            algorithms,
-            authority,
-            &[],
-            UnixTime::now(),
-            KeyUsage::client_auth(),
-            None,
-            None,
-        )
-        .map_err(stranger)?;
+        leaf.verify_for_usage(algorithms, authority, &[], at, KeyUsage::client_auth(), None, None)
+            .map_err(stranger)?;
 
         let mut roles = Role::ALL.into_iter().filter(|&role| bears(&leaf, role_name(role)));
         match (roles.next(), roles.next()) {

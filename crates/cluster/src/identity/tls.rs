@@ -51,6 +51,13 @@ impl Certified {
         &self.key.cert
     }
 
+    pub fn sign(&self, message: &[u8]) -> Result<Vec<u8>, IdentityError> {
+        let schemes = provider().signature_verification_algorithms.supported_schemes();
+        let signer = self.key.key.choose_scheme(&schemes);
+        let signer = signer.ok_or_else(|| IdentityError::unusable("private key", "it cannot sign"))?;
+        signer.sign(message).map_err(|error| IdentityError::unusable("private key", error))
+    }
+
     /// A charter lists the keys that check its own signatures, so a forger could list his own. Our
     /// certificate names our member's true key, and that key has signed for the rest.
     pub fn check_signer(&self, member: &Member) -> Result<(), IdentityError> {

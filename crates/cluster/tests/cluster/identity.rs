@@ -211,3 +211,27 @@ fn no_handshake_looks_for_a_path_through_intermediates() {
     assert_eq!(shake_hands(devious_client, server), unknown);
     assert_eq!(shake_hands(client, devious_server), unknown);
 }
+
+#[test]
+fn an_endorsement_names_its_maker_even_once_the_certificate_has_expired() {
+    let (consortium, statement) = (Consortium::new(), charter::Digest::of(b"stream"));
+    let judge = consortium.identity(Peer { member: INSURER, role: Role::Gateway });
+    let endorser = |maker: &Identity| judge.endorser(statement, &maker.endorse(statement).unwrap());
+    let stranger = Consortium::new().identity(GATEWAY);
+    assert_eq!([endorser(&judge), endorser(&stranger)], [Some(judge.peer()), None]);
+
+    let bank = &consortium.authorities[GATEWAY.member.index()];
+    let credentials = bank.issue("gateway", Role::Gateway).unwrap();
+    let made = Identity::new(consortium.charter.clone(), &credentials).unwrap().endorse(statement).unwrap();
+    assert_eq!(judge.endorser(charter::Digest::of(b"another"), &made), None);
+
+    let mut params = CertificateParams::new(["gateway.tribunal".into()]).unwrap();
+    params.not_after = rcgen::date_time_ymd(2001, 1, 1);
+    let issuer =
+        Issuer::from_ca_cert_pem(&bank.certificate_pem(), KeyPair::from_pem(&bank.key_pem()).unwrap());
+    let expired =
+        params.signed_by(&KeyPair::from_pem(&credentials.key_pem).unwrap(), &issuer.unwrap()).unwrap();
+    let mut old = serde_json::json!(made);
+    old["certificate"] = hex::encode(expired.der()).into();
+    assert_eq!(judge.endorser(statement, &serde_json::from_value(old).unwrap()), Some(GATEWAY));
+}

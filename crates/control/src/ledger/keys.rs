@@ -44,6 +44,8 @@ pub const SENIORITY: &str = "seniority/";
 pub const LOG_STREAMS: &str = "log-streams/";
 /// Followed by a day, some of whose streams have left those: the digest of the list of its streams in the bank's store.
 pub const LOG_DAYS: &str = "log-days/";
+/// It is there once the gateways have vouched for what the decision log held when they first met it.
+pub const LOG_ADOPTED: &str = "log-adopted";
 /// A command writes this to hear from every gateway how far its log has come. See [`super::streams::call`].
 pub const LOG_CALL: &str = "log-call";
 

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     heartbeat::Heartbeat,
-    keys::{HEARTBEATS, LOG_CALL, LOG_DAYS, LOG_STREAMS},
+    keys::{HEARTBEATS, LOG_ADOPTED, LOG_CALL, LOG_DAYS, LOG_STREAMS},
 };
 use crate::clock;
 
@@ -129,6 +129,17 @@ pub async fn enter_list(
 ) -> Result<bool, LedgerError> {
     let key = format!("{LOG_DAYS}{day}");
     Ok(ledger.put(&key, wire::json(&list), &[(&key, at)]).await?.is_some())
+}
+
+pub async fn is_adopted(ledger: &Ledger) -> Result<bool, LedgerError> {
+    Ok(ledger.get(LOG_ADOPTED).await?.is_some())
+}
+
+pub async fn mark_adopted(ledger: &Ledger) -> Result<(), LedgerError> {
+    if !is_adopted(ledger).await? {
+        ledger.put(LOG_ADOPTED, bytes::Bytes::new(), &[]).await?;
+    }
+    Ok(())
 }
 
 pub async fn list(ledger: &Ledger) -> Result<Vec<Listed>, LedgerError> {

@@ -89,6 +89,10 @@ impl Operator {
         Ok(streams::lists(&self.ledger).await?.into_iter().map(|(day, (list, _))| (day, list)).collect())
     }
 
+    pub async fn is_log_adopted(&self) -> Result<bool, ReadError> {
+        Ok(streams::is_adopted(&self.ledger).await?)
+    }
+
     pub async fn earlier_charters(
         &self,
         served: Option<&Publication>,

@@ -65,6 +65,7 @@ impl Site {
             folder: folder.path().join("disk/decisions"),
             outbox: folder.path().join("disk/outbox"),
             origin: Origin { gateway: "gateway/0".into(), members },
+            identity: None,
             site: None,
             file_every: Duration::ZERO,
             timeout: Duration::from_secs(600),

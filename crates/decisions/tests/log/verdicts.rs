@@ -1,25 +1,6 @@
-//! Logs that the check misjudges: a false one that passes, and a whole one that does not.
+//! A whole log that the check misjudges.
 
 use super::*;
-
-#[tokio::test]
-#[should_panic(expected = "open bug K37")]
-async fn a_stream_that_no_gateway_of_the_bank_wrote_does_not_pass_for_part_of_the_log() {
-    let (bank, forger) = (Site::new(), Site::new());
-    let (true_log, false_log) = (bank.start(&[0..2, 2..4]).await, forger.start(&[4..5, 5..6]).await);
-    let witnessed = Witnessed { begun: [stream_of(&true_log)].into(), ..Witnessed::default() };
-    let search = Search { witnessed, ..Search::default() };
-    let forged = format!("store/decisions/day=2027-01-02/{}", stream_of(&false_log));
-    tokio::join!(stop(true_log), stop(false_log));
-    assert_eq!(forger.logged().await, whole(4..6));
-    let (true_rows, gaps) = bank.search(search.clone()).await;
-    assert_eq!((true_rows.len(), gaps), (4, vec![]));
-
-    copy(&forger.path(&forged), &bank.path(&forged));
-    let (rows, gaps) = bank.search(search).await;
-    assert!(true_rows.iter().all(|row| rows.contains(row)));
-    assert!(rows == true_rows || !gaps.is_empty(), "open bug K37: forged decisions are listed, with no gap");
-}
 
 /// Leaves the start of an entry after the last whole one, as a loss of power does.
 async fn tear(segment: &Path) {

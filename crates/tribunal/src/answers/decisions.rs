@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fs::File, io, path::PathBuf, time::Duration};
 use anyhow::Context;
 use charter::CustomerId;
 use clap::{ArgGroup, Args};
-use cluster::{files::Readers, store::Store};
+use cluster::{files::Readers, identity::Identity, store::Store};
 use control::{ledger::streams::Listed, operator::Operator};
 use decisions::{Day, DecisionId, Search, Stream, Witnessed, has_arrived};
 use futures::future::join_all;
@@ -125,24 +125,31 @@ impl Decisions {
 
 /// The streams that the ledger knows of. If it cannot be read, there is a warning.
 async fn witnessed(cluster: &Target) -> Witnessed {
-    read_ledger(cluster, false).await.map_or_else(without_the_ledger, |(witnessed, _)| witnessed)
+    read_ledger(cluster, false)
+        .await
+        .map_or_else(|error| without_the_ledger(cluster, error), |(witnessed, _)| witnessed)
 }
 
 /// The same, once the store has what the gateways had answered before this call. What does not come is a gap.
 pub async fn witnessed_up_to_now(cluster: &Target) -> Witnessed {
-    wait_for_the_store(cluster, LATELY).await.unwrap_or_else(without_the_ledger)
+    wait_for_the_store(cluster, LATELY).await.unwrap_or_else(|error| without_the_ledger(cluster, error))
 }
 
-fn without_the_ledger(error: anyhow::Error) -> Witnessed {
+fn without_the_ledger(cluster: &Target, error: anyhow::Error) -> Witnessed {
     eprintln!("warning: without the ledger, streams that are still open will show as gaps: {error:#}");
-    Witnessed::default()
+    Witnessed { identity: identity(cluster).ok(), ..Witnessed::default() }
+}
+
+fn identity(cluster: &Target) -> anyhow::Result<Identity> {
+    Ok(cluster.config()?.identity.load()?.1)
 }
 
 async fn read_ledger(
     cluster: &Target,
     is_hurried: bool,
 ) -> anyhow::Result<(Witnessed, BTreeMap<Stream, Duration>)> {
-    call_gateways(&cluster.operator()?, &cluster.store()?, is_hurried).await
+    let (witnessed, ages) = call_gateways(&cluster.operator()?, &cluster.store()?, is_hurried).await?;
+    Ok((Witnessed { identity: Some(identity(cluster)?), ..witnessed }, ages))
 }
 
 /// Has every running gateway count its answers. Also returns each stream's [age](Listed::age).
@@ -166,6 +173,9 @@ pub async fn call_gateways(
         ages.insert(stream.clone(), listed.age);
         witnessed.begun.insert(stream);
     }
+    // This is read before the lists, since it is written after them.
+    witnessed.is_adopted =
+        timeout(LEDGER_PATIENCE, operator.is_log_adopted()).await.context("it is not answering")??;
     witnessed
         .lists
         .extend(timeout(LEDGER_PATIENCE, operator.log_lists()).await.context("it is not answering")??);

@@ -450,7 +450,7 @@ fn tally(answers: &[Answer]) -> BTreeMap<String, usize> {
     tally
 }
 
-/// L24. A forger's stream can be whole, closed and signed, and then differs from a true one in nothing but this.
+/// L24. With a gateway's stolen key, a forger's stream differs from a true one in nothing but this.
 #[tokio::test]
 async fn explain_warns_of_a_decision_from_a_stream_that_the_ledger_never_knew() {
     let mut consortium = serving(60_000).await;
@@ -470,8 +470,9 @@ async fn explain_warns_of_a_decision_from_a_stream_that_the_ledger_never_knew() 
     for listed in streams::list(&ledger).await.unwrap() {
         streams::remove(&ledger, &listed.stream).await.unwrap();
     }
-    restart(&mut consortium).await;
     assert_eq!(is_doubted(&consortium).await, Some(true));
+    restart(&mut consortium).await;
+    eventually("the ledger is told again", async || is_doubted(&consortium).await == Some(false)).await;
 }
 
 /// The check speaks of the store as it is, so it passes only once the nodes have sent their copies again.

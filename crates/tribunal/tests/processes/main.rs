@@ -15,6 +15,7 @@ mod customer_ids;
 mod daily_work;
 mod decision_log;
 mod decision_mirrors;
+mod decision_vouchers;
 mod defences;
 mod disclosure;
 mod edge;

@@ -118,7 +118,15 @@ fn parts(name: &str) -> Vec<&str> {
 /// A kind that is left out here is still found to be damaged if any copy of it matches its name.
 fn is_named_by_digest(name: &str) -> bool {
     let is_of_the_kind = match parts(name)[..] {
-        ["decisions" | "decision-days" | folders::DRAWS | folders::LEDGER_COPIES | folders::SIGNED, ..]
+        [
+            "decisions"
+            | "decision-days"
+            | "decision-vouchers"
+            | folders::DRAWS
+            | folders::LEDGER_COPIES
+            | folders::SIGNED,
+            ..,
+        ]
         | ["draw-notes" | "reports", ..]
         | ["models", "objects", _] => true,
         ["sealed", _, "patch", leaf] => !leaf.starts_with("of-"),
