@@ -21,6 +21,9 @@ pub struct StageClock {
     /// The members that have ended a term in this stage, if it comes after training, and how long the first such term took.
     #[serde(default)]
     ended_by: BTreeMap<String, Duration>,
+    /// The members that have lost steps. While one has thrown work away only once, the time that it took over from each.
+    #[serde(default)]
+    taken_over: BTreeMap<String, BTreeMap<String, Duration>>,
 }
 
 impl StageClock {
@@ -29,15 +32,17 @@ impl StageClock {
         self.waited_for.iter().max_by_key(|&(_, waited)| waited).map(|(member, _)| member.as_str())
     }
 
-    /// Another member that would be the slowest, if the first term that it ended were charged to it. The bank sees the same
-    /// whether it spoiled a slow member's honest work, or crashed while that member stalled.
+    /// Another member that would be the slowest, if the first term that it ended were charged to it, or if the slowest had
+    /// not taken over its time with a first loss of steps. The bank sees the same whether a member spoiled a slow one's
+    /// honest work, or crashed while that one stalled.
     pub fn rival(&self) -> Option<&str> {
         let slowest = self.slowest()?;
         let waited = |member: &str| self.waited_for.get(member).copied().unwrap_or_default();
         let is_rival = |&(member, &lost): &(&String, &Duration)| {
             member != slowest && waited(member) + lost > waited(slowest).saturating_sub(lost)
         };
-        self.ended_by.iter().find(is_rival).map(|(member, _)| member.as_str())
+        let taken_over = self.taken_over.get(slowest).into_iter().flatten();
+        self.ended_by.iter().chain(taken_over).find(is_rival).map(|(member, _)| member.as_str())
     }
 }
 
@@ -51,6 +56,7 @@ impl Record {
             waited_for: BTreeMap::new(),
             lost: None,
             ended_by: BTreeMap::new(),
+            taken_over: BTreeMap::new(),
         };
         let clock = self.stage_clock.get_or_insert(new);
         clock.taken += time;
@@ -71,8 +77,16 @@ impl Record {
         }
         clock.lost = Some((committed, resumed));
         let share = (kept.0 - resumed.0) as f64 / committed.0 as f64;
+        let moved = BTreeMap::from_iter(
+            clock.waited_for.iter().map(|(it, waited)| (it.clone(), waited.mul_f64(share))),
+        );
         clock.waited_for.values_mut().for_each(|waited| *waited = waited.mul_f64(1.0 - share));
         for member in losers {
+            clock
+                .taken_over
+                .entry(member.clone())
+                .and_modify(BTreeMap::clear)
+                .or_insert_with(|| moved.clone());
             *clock.waited_for.entry(member.clone()).or_default() += clock.taken.mul_f64(share);
         }
     }
@@ -91,6 +105,7 @@ impl Record {
     pub fn count_lost_term(&mut self, began: Duration, member: &str) {
         if let Some((taken, clock)) = self.taken_while_catching_up().zip(self.stage_clock.as_mut()) {
             *clock.waited_for.entry(member.into()).or_default() += taken.saturating_sub(began);
+            clock.taken_over.entry(member.into()).and_modify(BTreeMap::clear);
         }
     }
 
@@ -162,6 +177,20 @@ mod tests {
         };
         assert_eq!(rival_after(4, 2).as_deref(), Some("ender"));
         assert_eq!(rival_after(1, 5), None);
+    }
+
+    /// K27.
+    #[test]
+    fn a_member_that_loses_its_checkpoints_once_is_not_accused_of_a_stallers_time() {
+        let (mut record, hours) = (Record::default(), Duration::from_hours);
+        let mut rival_after = |stalled, committed| {
+            record.count_time(RunId(1), Stage::Training, hours(stalled), &["staller"]);
+            record.count_time(RunId(1), Stage::Training, hours(1), &["third"]);
+            record.count_lost_steps(RunId(1), Step(committed), Step(0), &["loser".into()]);
+            record.stage_clock.as_ref().unwrap().rival().map(str::to_owned)
+        };
+        assert_eq!(rival_after(4, 90).as_deref(), Some("staller"));
+        assert_eq!(rival_after(1, 91), None, "twice is its own fault");
     }
 
     #[test]

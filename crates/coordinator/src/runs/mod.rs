@@ -265,7 +265,7 @@ async fn miss_a_deadline(leader: &Arc<Leader>) -> Outcome {
             if let Some(rival) = clock.rival() {
                 let reason = format!(
                     "the stage `{stage}` has missed its deadline of {} s, and the bank cannot tell whose fault that is. \
-                     It waited longest for {}, but partly for work that was lost when {rival} ended a term",
+                     It is that of {} or of {rival}: it waited for one, but partly for work that was lost through the other",
                     deadline.as_secs(),
                     charter.name(member)
                 );
