@@ -6,9 +6,11 @@
 
 **Cause.** Both clients took `degraded` for a healthy gateway's answer.
 
-**Fix.** The rule of [C13](6-C13-gateway-that-refuses-everything.md). **It is still open behind nginx**, which cannot read a body, and a degraded answer must have the status 200.
-The header of [C4](6-C4-nginx-passes-on-refused-batches.md) could ask for 503 here too, but that has not been tried. A gateway cannot tell its own cut line from a member that is away, so while one is away every application would be scored and logged several times.
+**Fix.** The rule of [C13](6-C13-gateway-that-refuses-everything.md).
 
-**Test.** Those of C13, and `a_member_that_every_gateway_lacks_has_no_call_made_twice_and_the_near_gateway_is_taken_back`. `nginx_leaves_a_gateway_that_degrades_every_answer` is expected to fail.
+nginx cannot read a body, and a degraded answer must have the status 200. So it sends the header of [C4](6-C4-nginx-passes-on-refused-batches.md) with single requests too. To give 503 for every degraded answer would have each application scored and logged several times while a member is away.
+Instead, heartbeats say whether a gateway hears everyone. One that lacks a member gives 503, before it judges, while at least half of the running gateways do. With fewer, a member could steer all traffic to the one gateway that it answers. If no gateway does better, nginx asks once more without the header.
 
-**Cost.** While every gateway lacks a member, a client that prefers its own site sends the other eight calls, and then at most one in twenty.
+**Test.** Those of C13, and `a_member_that_every_gateway_lacks_has_no_call_made_twice_and_the_near_gateway_is_taken_back`. `nginx_leaves_a_gateway_that_degrades_every_answer` now runs real gateways, since the fix is in them, and allows no degraded answer once the gateway is left.
+
+**Cost.** While every gateway lacks a member, a client that prefers its own site sends the other eight calls, and then at most one in twenty. Behind nginx, answers are degraded for up to about two seconds first, and for good if the gateways' clocks differ by 5 s or the ledger is away. A single request that every gateway refuses with 503 is tried up to three more times, and nginx's words replace a gateway's for its 413.

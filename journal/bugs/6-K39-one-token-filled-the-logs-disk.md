@@ -14,6 +14,10 @@ The first used to fail writes on a disk that still claimed to be empty, which no
 
 **Cost.** A bank with one busy token outlasts an outage of the store for a fifth less time. Three columns of each file are read once more, and the whole outbox at a start. A mirror's reply has one more field.
 
-**What is left.** Segments count against the room but against no token until they are converted, so a disk needs a fifth of its room to hold a few seconds of them. After a restart a token's share is undercounted until the outbox has been read. A gateway whose own disk has failed has no outbox, and limits nobody. A client with no token can still take a gateway's core.
+**A restart renewed the bursts** of `decisions` and `applications`, which take hours to earn, so each was worth 18 GB of the store. A gateway now writes what is used to its disk, each second and as it stops, and the time that it is down earns nothing. It writes nothing while every token is within a hundredth of its bursts. The test is `a_restart_does_not_renew_a_tokens_allowance`.
+
+**No quota can keep a token from filling the store in the end.** Every answer must be logged, nothing deletes a decision, and an honest lender may send at its rate for ever. Its requests can be the very ones that a flood sends, so a rule that stops one stops the other. S3 does not state its room either. `quota_factor` bounds the growth, and once the store is full the share of the disks applies.
+
+**What is left.** Segments count against the room but against no token until they are converted, so a disk needs a fifth of its room to hold a few seconds of them. After a restart a token's share is undercounted until the outbox has been read. A gateway whose own disk has failed has no outbox, and limits nobody. A client with no token can still take a gateway's core with handshakes. A token comes only after the handshake, so until then a flood through a shared address cannot be told from the honest clients there. Nothing new was tried for it.
 
 **A looser test.** A reviewer (a model) noted that the flood now waits for its segments to be converted. So nothing tests a flood that fills the disk with segments alone.

@@ -3,6 +3,7 @@
 //! kept in the [`log`], which [`mirroring`] copies to a second node. All that bounds it on the way is in [`limits`].
 
 mod admission;
+mod allowances;
 mod answer;
 mod application;
 pub mod auditor;
@@ -18,6 +19,7 @@ mod quota;
 mod races;
 mod registrar;
 mod scorer;
+mod siblings;
 mod stranded_switch;
 pub mod strict_json;
 mod view;
@@ -44,6 +46,7 @@ use self::{
     edge::{Api, Edge, listener, tokens::Tokens},
     log::Log,
     metrics::Metrics,
+    siblings::Siblings,
     view::Views,
 };
 
@@ -86,12 +89,14 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         )));
 
     let console = Arc::new(Console::new(operator.reports()));
+    let siblings = Arc::new(Siblings::new(views.clone()));
     let api = Api::new(Edge {
         node: node.clone(),
         tokens: tokens.clone(),
         admission: Admission::new(deadline),
         rounds: Default::default(),
         views: views.clone(),
+        siblings: siblings.clone(),
         log: log.clone(),
         store: store.clone(),
         receipt_timeout: deadline * limits::RECEIPT_DEADLINES,
@@ -131,22 +136,33 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         never = finisher.keep() => match never {},
         never = log.keep_announcing(&ledger) => match never {},
         ended = &mut mirroring => match ended? {},
+        never = siblings.keep(&ledger) => match never {},
+        never = tokens.keep_allowances() => match never {},
         never = tokens.watch() => match never {},
         never = heartbeat::keep(&node, &ledger, news) => match never {},
         never = control::conduct::keep(&node, &store, Default::default) => match never {},
         never = console.keep(sources) => match never {},
     }
-    tokio::join!(views.leave(), log.close(shipping, &ledger));
+    let allowances = timeout(limits::ALLOWANCES_WRITTEN_EVERY, tokens.write_allowances());
+    _ = tokio::join!(views.leave(), log.close(shipping, &ledger), allowances);
     Ok(())
 }
 
 /// For the heartbeat. It takes an application's first steps, so that it needs no traffic to know of refusals.
 async fn news(node: &Node, views: &Views, log: &Log, traffic: Traffic) -> News {
-    let refusal = match timeout(limits::HEARTBEAT_PIN_TIMEOUT, views.settled()).await {
+    let view = timeout(limits::HEARTBEAT_PIN_TIMEOUT, views.settled()).await;
+    let hears_everyone = matches!(&view, Ok(Ok(view)) if view.missing.is_empty());
+    let refusal = match view {
         Ok(Ok(scorer)) => scorer.why_refusing(),
         _ => Some("a gateway has yet to load the version, or to confirm it".into()),
     };
     let ready = node.readiness().is_success();
     let unready = || (!ready).then(|| "a gateway is not ready, and its log says why".into());
-    News::Gateway { ready, traffic, refusal: refusal.or_else(unready), log_warning: log.warning() }
+    News::Gateway {
+        ready,
+        traffic,
+        refusal: refusal.or_else(unready),
+        log_warning: log.warning(),
+        hears_everyone,
+    }
 }

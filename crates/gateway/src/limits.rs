@@ -196,3 +196,9 @@ pub const NODE_DOWN_AFTER: Duration = Duration::from_secs(3);
 pub const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A report that was lost may be restored, so the store is asked for its headline again, ever less often.
 pub const HEADLINES_RETRY: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(600));
+
+/// How often a gateway that lacks a member reads the others' heartbeats, and the age at which one no longer counts.
+pub const SIBLINGS_EVERY: Duration = Duration::from_millis(500);
+pub const SIBLINGS_SILENCE: Duration = Duration::from_secs(5);
+/// A crash gives a token back what it has used in this long.
+pub const ALLOWANCES_WRITTEN_EVERY: Duration = Duration::from_secs(1);

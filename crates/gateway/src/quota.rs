@@ -10,6 +10,7 @@ use cluster::{
     quota::{Breaches, Exceeded, Rate, Resource, TokenBucket},
 };
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use crate::limits::{
@@ -25,6 +26,16 @@ const RATES: [(Resource, Rate); 6] = [
     (Resource::Reports, REPORTS),
     (Resource::Overhead, OVERHEAD_BYTES),
 ];
+
+/// These have bursts that take hours to earn. The others' take no longer than a restart.
+const LONG_BURSTS: [Resource; 2] = [Resource::Decisions, Resource::Applications];
+
+/// How much of each of the [`LONG_BURSTS`] an account has used.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Used {
+    factor: f64,
+    amounts: [u64; LONG_BURSTS.len()],
+}
 
 /// There is one for each name in the file of tokens, and one for all clients with no valid token.
 pub struct Account {
@@ -62,6 +73,24 @@ impl Account {
         let mut buckets = self.buckets.lock();
         if buckets.factor != factor {
             *buckets = Buckets::new(factor);
+        }
+    }
+
+    /// `None` if it is under a hundredth of each, as it is for a token that keeps to its rates.
+    pub fn used(&self) -> Option<Used> {
+        let mut buckets = self.buckets.lock();
+        let each = LONG_BURSTS.map(|resource| (buckets.of(resource).used(), buckets.of(resource).burst()));
+        let matters = each.iter().any(|&(used, burst)| used > burst / 100);
+        matters.then(|| Used { factor: buckets.factor, amounts: each.map(|(used, _)| used) })
+    }
+
+    /// Takes up where an earlier process left off. A new factor begins afresh, as it does without a restart.
+    pub fn resume(&self, Used { factor, amounts }: Used) {
+        let mut buckets = self.buckets.lock();
+        if buckets.factor == factor {
+            for (resource, amount) in LONG_BURSTS.into_iter().zip(amounts) {
+                buckets.of(resource).charge(amount as usize);
+            }
         }
     }
 

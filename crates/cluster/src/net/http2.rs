@@ -114,7 +114,8 @@ impl<S: Site> Server<S> {
         request.body_mut().first = first;
         let Received { first: Some(Ok(body)), rest, .. } = request.body() else { return None };
         let credentials = request.headers().get(AUTHORIZATION).filter(|_| rest.is_end_stream())?;
-        let answering = self.site.respond_plainly(credentials.as_bytes(), body, caller)?;
+        let can_fail_over = request.headers().contains_key(super::FAIL_OVER);
+        let answering = self.site.respond_plainly(credentials.as_bytes(), can_fail_over, body, caller)?;
         caller.note_read(body.len());
         Some(answering)
     }

@@ -28,7 +28,7 @@ pub use line::{Line, Replies, dial};
 pub use pace::Owner;
 pub use page::metrics_page;
 pub use probe::{ProbeReply, probe};
-pub use public::{PublicListener, Site};
+pub use public::{FAIL_OVER, PublicListener, Site};
 pub use relay::relay;
 pub use server::{LineTaker, listen, serve, serve_with_lines};
 

@@ -21,7 +21,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::{Caller, Site, public::Server, sips::Sips};
+use super::{Caller, FAIL_OVER, Site, public::Server, sips::Sips};
 
 /// For a request's head and body together.
 const MAX_BYTES: usize = 4 << 10;
@@ -40,7 +40,7 @@ pub(super) enum Handover {
 
 /// What some bytes begin with.
 enum Reading<'a> {
-    Plain { credentials: &'a [u8], body: &'a [u8], bytes: usize },
+    Plain { credentials: &'a [u8], can_fail_over: bool, body: &'a [u8], bytes: usize },
     PartOfHead,
     PartOfBody,
 }
@@ -58,9 +58,10 @@ fn read<'a>(path: &str, bytes: &'a [u8]) -> Option<Reading<'a>> {
     let Status::Complete(head_bytes) = parsed else {
         return (bytes.len() < MAX_BYTES).then_some(Reading::PartOfHead);
     };
-    let (mut credentials, mut length) = (None, None);
+    let (mut credentials, mut length, mut can_fail_over) = (None, None, false);
     for &httparse::Header { name, value } in &*request.headers {
         let is = |known: &str| name.eq_ignore_ascii_case(known);
+        can_fail_over |= is(FAIL_OVER);
         let is_plain = if is("authorization") {
             credentials.replace(value).is_none()
         } else if is("content-length") {
@@ -77,6 +78,7 @@ fn read<'a>(path: &str, bytes: &'a [u8]) -> Option<Reading<'a>> {
     let credentials = credentials.filter(|_| end <= MAX_BYTES)?;
     Some(bytes.get(head_bytes..end).map_or(Reading::PartOfBody, |body| Reading::Plain {
         credentials,
+        can_fail_over,
         body,
         bytes: end,
     }))
@@ -127,7 +129,7 @@ impl<S: Site> Server<S> {
         while let Some(reading) =
             if unread.is_empty() { Some(Reading::PartOfHead) } else { read(path, &unread) }
         {
-            let Reading::Plain { credentials, body, bytes } = reading else {
+            let Reading::Plain { credentials, can_fail_over, body, bytes } = reading else {
                 let read = if let Reading::PartOfBody = reading {
                     let due = *body_due.get_or_insert_with(|| Instant::now() + BODY_WAIT);
                     timeout_at(due, stream.read_buf(&mut unread)).await.ok()
@@ -140,7 +142,9 @@ impl<S: Site> Server<S> {
                     None => break,
                 }
             };
-            let Some(answering) = self.site.respond_plainly(credentials, body, caller) else { break };
+            let Some(answering) = self.site.respond_plainly(credentials, can_fail_over, body, caller) else {
+                break;
+            };
             self.table.hear(caller, false);
             caller.pace.account_for(MAX_BYTES);
             unread.drain(..bytes);

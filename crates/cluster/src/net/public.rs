@@ -51,6 +51,9 @@ pub struct PublicListener {
     pub runtime_for_floods: Option<Handle>,
 }
 
+/// With this header, a proxy says that it can try another server.
+pub const FAIL_OVER: &str = "tribunal-fail-over";
+
 pub trait Site: Send + Sync + 'static {
     fn respond(&self, request: Request<Body>, caller: &Arc<Caller>) -> impl Future<Output = Response> + Send;
 
@@ -62,6 +65,7 @@ pub trait Site: Send + Sync + 'static {
     fn respond_plainly<'a>(
         &'a self,
         _credentials: &[u8],
+        _can_fail_over: bool,
         _body: &[u8],
         _caller: &Arc<Caller>,
     ) -> Option<impl Future<Output = (StatusCode, Vec<u8>)> + Send + use<'a, Self>> {

@@ -67,6 +67,16 @@ impl TokenBucket {
         (self.tokens < 0.0).then(|| Duration::from_secs_f64(-self.tokens / self.rate.per_second as f64))
     }
 
+    /// How many tokens it lacks of its burst.
+    pub fn used(&mut self) -> u64 {
+        self.refill();
+        (self.rate.burst as f64 - self.tokens) as u64
+    }
+
+    pub fn burst(&self) -> u64 {
+        self.rate.burst
+    }
+
     /// Gives tokens back, but never beyond the burst.
     pub(super) fn refund(&mut self, tokens: usize) {
         self.tokens += tokens as f64;

@@ -44,6 +44,9 @@ pub enum News {
         refusal: Option<String>,
         /// Which copies its decision log is doing without.
         log_warning: Option<String>,
+        /// No member is missing from all of its answers.
+        #[serde(default)]
+        hears_everyone: bool,
     },
 }
 

@@ -188,8 +188,13 @@ mod tests {
     fn a_wrong_wall_clock_neither_condemns_a_node_nor_saves_it() {
         let watch = |at_unix_ms, revisions: [i64; 5]| {
             let mut heart = None;
-            let news =
-                News::Gateway { ready: true, traffic: Traffic::default(), refusal: None, log_warning: None };
+            let news = News::Gateway {
+                ready: true,
+                traffic: Traffic::default(),
+                refusal: None,
+                log_warning: None,
+                hears_everyone: true,
+            };
             let beat = Heartbeat {
                 name: "gateway".into(),
                 at_unix_ms,

@@ -20,14 +20,14 @@ use axum::{
     Router,
     body::HttpBody,
     extract::{Request, State},
-    http::{HeaderName, Method, StatusCode, header},
+    http::{Method, StatusCode, header},
     response::{IntoResponse, Response},
     routing::{any, get, post},
 };
 use cluster::{
     Node,
     config::Permission,
-    net::{Caller, Site},
+    net::{Caller, FAIL_OVER, Site},
     store::Store,
 };
 use futures::future::Either;
@@ -35,11 +35,11 @@ use tracing::Instrument;
 
 use self::{reply::json, request::Rejection, rounds::Rounds, tokens::Tokens, visit::Visit};
 use super::{
-    admission::Admission, console::Console, limits::MAX_SINGLE_BYTES, log::Log, metrics::Metrics, view::Views,
+    admission::Admission, console::Console, limits::MAX_SINGLE_BYTES, log::Log, metrics::Metrics,
+    siblings::Siblings, view::Views,
 };
 
 const SCORE_PATH: &str = "/v1/score";
-const FAIL_OVER: HeaderName = HeaderName::from_static("tribunal-fail-over");
 const HEALTH_PATHS: [&str; 6] = [
     "/healthz",
     "/readyz",
@@ -55,6 +55,7 @@ pub struct Edge {
     pub admission: Admission,
     pub rounds: Rounds,
     pub views: Arc<Views>,
+    pub siblings: Arc<Siblings>,
     pub log: Arc<Log>,
     /// The bank's store.
     pub store: Store,
@@ -106,10 +107,12 @@ impl Site for Api {
     fn respond_plainly<'a>(
         &'a self,
         credentials: &[u8],
+        can_fail_over: bool,
         body: &[u8],
         caller: &Arc<Caller>,
     ) -> Option<impl Future<Output = (StatusCode, Vec<u8>)> + use<'a>> {
-        let visit = Visit::new(caller.clone(), &self.edge.tokens);
+        let mut visit = Visit::new(caller.clone(), &self.edge.tokens);
+        visit.can_fail_over = can_fail_over;
         visit.identify(&self.edge.tokens, request::token(credentials));
         let holder = visit.authorize(Permission::Score).ok().filter(|_| body.len() <= MAX_SINGLE_BYTES)?;
         let one = request::single(body, holder.permissions).ok().filter(|it| !it.get(0).receipt)?;

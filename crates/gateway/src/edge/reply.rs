@@ -63,7 +63,9 @@ impl Rejection {
             Self::Busy | Self::OverQuota(_) => StatusCode::TOO_MANY_REQUESTS,
             Self::InApplication(_, rejection) => rejection.status(),
             Self::NoReceipt => StatusCode::BAD_GATEWAY,
-            Self::NoTokens | Self::SlowBody | Self::AskAnother => StatusCode::SERVICE_UNAVAILABLE,
+            Self::NoTokens | Self::SlowBody | Self::AskAnother | Self::OthersDoBetter => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
             Self::Unwritable => StatusCode::INTERNAL_SERVER_ERROR,
             _ => StatusCode::BAD_REQUEST,
         }

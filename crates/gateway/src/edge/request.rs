@@ -270,6 +270,8 @@ pub enum Rejection {
     Busy,
     #[error("this gateway can score none of these at present; ask another")]
     AskAnother,
+    #[error("this gateway lacks a member that others have; ask another")]
+    OthersDoBetter,
     #[error(transparent)]
     OverQuota(#[from] Exceeded),
     #[error("the answer cannot be written as JSON")]

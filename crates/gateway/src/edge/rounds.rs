@@ -121,7 +121,8 @@ impl Edge {
     /// A small call that need not wait joins its round at once.
     pub fn begin(self: &Arc<Self>, applications: Applications, visit: &Visit) -> Begun {
         let (account, rows, weight) = (visit.account(), applications.len(), weight(&applications));
-        let is_plain = weight <= SMALL_CALL_APPLICATIONS && !wants_receipts(&applications);
+        let is_plain =
+            weight <= SMALL_CALL_APPLICATIONS && !wants_receipts(&applications) && !self.passes_on(visit);
         let Some(_permit) = is_plain.then(|| self.admission.admit_at_once(account.number, weight)).flatten()
         else {
             return Begun::YetToBeAdmitted(applications.into());
@@ -167,6 +168,9 @@ impl Edge {
         let (began, account, (reply, answered)) = (Instant::now(), visit.account(), oneshot::channel());
         let (weight, call) = (weight(&applications), Call { rows: applications.len(), began, reply });
         visit.note_applications(applications.len());
+        if self.passes_on(visit) {
+            return Err(Rejection::OthersDoBetter);
+        }
         let permit = self.admission.admit(account.number, weight).await;
         if let Ok(permit) = &permit {
             permit.take_turn().await;
@@ -190,6 +194,11 @@ impl Edge {
             self.join(account, applications, call);
         }
         account_for(answered.await.ok(), began, visit)
+    }
+
+    /// Whether the call is left to another gateway. That is settled before it is judged, so it is logged only once.
+    fn passes_on(&self, visit: &Visit) -> bool {
+        visit.can_fail_over && self.siblings.do_better()
     }
 
     /// A round has a task of its own, so that no client ends it by hanging up.

@@ -8,6 +8,7 @@ use std::{convert::Infallible, path::PathBuf, pin::pin, sync::Arc};
 use cluster::{
     Node,
     config::{self, NO_TOKEN, SiftedTokens, Token},
+    retry::Failures,
 };
 use parking_lot::RwLock;
 use tokio::{
@@ -17,7 +18,8 @@ use tokio::{
 
 use super::request::{Permissions, Rejection};
 use crate::{
-    limits::{TOKENS_REFRESH, TOKENS_SECOND_LOOK, TOKENS_TIMEOUT},
+    allowances::{Allowances, AllowancesFile},
+    limits::{ALLOWANCES_WRITTEN_EVERY, TOKENS_REFRESH, TOKENS_SECOND_LOOK, TOKENS_TIMEOUT},
     quota::Account,
 };
 
@@ -33,6 +35,7 @@ pub struct Tokens {
     file: PathBuf,
     /// Pays for every request that has no valid token.
     pub strangers: &'static Account,
+    allowances: AllowancesFile,
     known: RwLock<Known>,
 }
 
@@ -42,6 +45,8 @@ struct Known {
     holders: Vec<(blake3::Hash, Holder)>,
     /// One for each name that the file has ever had, so that a new token does not bring a new quota.
     accounts: Vec<&'static Account>,
+    /// What an earlier process knew of the names that have no account yet.
+    earlier: Allowances,
     is_unreadable: bool,
     /// What was wrong with the file when it was last read, so that the log says it only once.
     faults: Vec<String>,
@@ -49,10 +54,11 @@ struct Known {
 
 impl Tokens {
     pub fn read(node: Arc<Node>, file: PathBuf) -> anyhow::Result<Self> {
-        let mut known = Known::default();
+        let (allowances, earlier) = AllowancesFile::open(&node);
+        let mut known = Known { earlier, ..Known::default() };
         let strangers = known.account(&node, NO_TOKEN);
         known.replace(&node, config::Tokens::read(&file)?);
-        Ok(Self { node, file, strangers, known: RwLock::new(known) })
+        Ok(Self { node, file, strangers, allowances, known: RwLock::new(known) })
     }
 
     pub fn holder(&self, token: &[u8]) -> Result<Holder, Rejection> {
@@ -64,6 +70,20 @@ impl Tokens {
 
     pub fn are_readable(&self) -> bool {
         !self.known.read().is_unreadable
+    }
+
+    pub async fn keep_allowances(&self) -> Infallible {
+        let mut failures = Failures::default();
+        loop {
+            sleep(ALLOWANCES_WRITTEN_EVERY).await;
+            failures.note(self.write_allowances().await, "cannot remember what the tokens have used");
+        }
+    }
+
+    pub fn write_allowances(&self) -> impl Future<Output = anyhow::Result<()>> {
+        let known = self.known.read();
+        let open = known.accounts.iter().filter_map(|it| Some((it.name.clone(), it.used()?)));
+        self.allowances.write(known.earlier.clone().into_iter().chain(open).collect())
     }
 
     pub async fn watch(&self) -> Infallible {
@@ -112,6 +132,7 @@ impl Known {
         for Token { name, token, permissions, quota_factor } in tokens {
             let account = self.account(node, &name);
             account.set_factor(quota_factor.unwrap_or(1.0));
+            self.earlier.remove(&name).into_iter().for_each(|used| account.resume(used));
             let holder = Holder { account, permissions: Permissions::of(&permissions) };
             self.holders.push((blake3::hash(token.as_bytes()), holder));
         }

@@ -50,6 +50,7 @@ impl<const HAS_PLAIN_PATH: bool> Site for Echo<HAS_PLAIN_PATH> {
     fn respond_plainly<'a>(
         &'a self,
         credentials: &[u8],
+        _: bool,
         body: &[u8],
         _: &Arc<Caller>,
     ) -> Option<impl Future<Output = (StatusCode, Vec<u8>)> + use<'a, HAS_PLAIN_PATH>> {

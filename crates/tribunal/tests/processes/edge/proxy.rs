@@ -217,16 +217,67 @@ async fn the_largest_batch_stays_off_the_disk_even_in_chunks_of_one_byte() {
     assert!(reply.ends_with("scored"), "{reply}");
 }
 
+/// While the file `CUT` is there, no connection can be made to `PORTS`.
+const CUT_LINE: &str = r#"
+#define _DEFAULT_SOURCE
+#include <errno.h>
+#include <netinet/in.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int connect(int socket, const struct sockaddr *to, socklen_t size) {
+    int ports[] = PORTS, port = to->sa_family == AF_INET ? ntohs(((struct sockaddr_in *)to)->sin_port) : 0;
+    if ((port == ports[0] || port == ports[1]) && !access(CUT, F_OK)) return errno = ENETUNREACH, -1;
+    return syscall(SYS_connect, socket, to, size);
+}"#;
+
+/// C5.
 #[tokio::test]
-#[should_panic(expected = "open bug C5")]
 async fn nginx_leaves_a_gateway_that_degrades_every_answer() {
-    let nginx = without_tls([r#"{"status":"degraded"}"#, r#"{"status":"certified"}"#].map(answering), "");
-    let (mut degraded, mut certified) = (0, 0);
-    for _ in 0..200 {
-        let reply = exchange(&nginx, "/v1/score", "content-length: 2", "{}").await;
-        degraded += usize::from(reply.contains("degraded"));
-        certified += usize::from(reply.contains("certified"));
+    let mut scene = Scene::up().await;
+    let cut = scene.cluster.dir.join("cut");
+    let [a, b] = [0, 1].map(|at| config_of(&scene.nodes("telecom-embedder")[at]).listen.port());
+    let code = format!("#define CUT {:?}\n#define PORTS {{{a}, {b}}}{CUT_LINE}", text(&cut));
+    let preload = scene.preload("cut-line", &code);
+    std::fs::write(&cut, "").unwrap();
+    scene.stop("gateway-0").await;
+    scene.run_under("gateway-0", &["env", &preload]);
+    scene.start("gateway-0");
+    let (token, customer) = (scene.cluster.token.clone(), scene.customers()[0]);
+    let calls = [("/v1/score", single(customer, false)), ("/v1/score/batch", batch(&[customer], false))];
+    let count = async |nginx: &Nginx, words: &str| {
+        let mut count = 0;
+        for (path, body) in calls.iter().cycle().take(40) {
+            let framing = format!("authorization: Bearer {token}\r\ncontent-length: {}", body.len());
+            let reply = exchange(nginx, path, &framing, str::from_utf8(body).unwrap()).await;
+            count += usize::from(reply.starts_with("HTTP/1.1 200") && reply.contains(words));
+        }
+        count
+    };
+    // On a busy machine, a slow answer must not be what sends a request to the other gateway.
+    let start = |names: [&str; 2]| {
+        let config = plain_config(names.map(|it| address(&scene, it)), "");
+        Nginx::start(&config.replace("timeout 50ms", "timeout 15s")).unwrap()
+    };
+    let (both, alone) = (start(["gateway-0", "gateway-1"]), start(["gateway-0"; 2]));
+    eventually("its line is cut", async || count(&alone, "degraded").await == 40).await;
+    let is_full = async || count(&both, r#""missing":[]"#).await == 40;
+    let left = tokio::time::timeout(PATIENCE / 10, eventually("it is left", is_full)).await;
+    left.expect("answers through nginx stay degraded");
+    assert_eq!(count(&alone, "degraded").await, 40, "a degraded answer is better than none");
+
+    std::fs::remove_file(cut).unwrap();
+    eventually("it is whole again", async || count(&alone, r#""missing":[]"#).await == 40).await;
+}
+
+/// C30.
+#[tokio::test]
+async fn a_token_has_one_share_however_bearer_is_spelt() {
+    let config = plain_config([(); 2].map(|()| answering("scored")), "");
+    let config = config.replace("rate=150000r/s", "rate=1r/m").replace("burst=4096 nodelay", "");
+    let nginx = Nginx::start(&config).unwrap();
+    for (credentials, status) in [("Bearer a", 200), ("bEARER a", 429), ("Bearer A", 200)] {
+        let framing = format!("authorization: {credentials}\r\ncontent-length: 2");
+        let reply = exchange(&nginx, "/v1/score", &framing, "{}").await;
+        assert!(reply.starts_with(&format!("HTTP/1.1 {status}")), "{credentials}: {reply}");
     }
-    assert!(certified > 0, "nginx never reached the sound gateway");
-    assert!(degraded < 30, "open bug C5: {degraded} of 200 answers through nginx were degraded");
 }

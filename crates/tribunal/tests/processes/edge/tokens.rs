@@ -60,6 +60,28 @@ async fn a_token_that_logs_more_than_an_honest_day_is_named_before_it_is_refused
     assert!(is_known().await);
 }
 
+/// K39.
+#[tokio::test]
+async fn a_restart_does_not_renew_a_tokens_allowance() {
+    let mut consortium = serving(|_| ()).await;
+    consortium.flooder = Some("greedy");
+    // It is named after 50,000 decisions, and earns 40 a second.
+    add_tokens(&consortium, [Token { quota_factor: Some(0.001), ..token("decisions") }]);
+    let breaches = r#"tribunal_quota_breaches_total{token="decisions greedy",resource="decisions"}"#;
+    let body = batch(&vec![consortium.customers()[0]; 10_000], false);
+    for is_named in [false, true] {
+        consortium.stop("gateway").await;
+        consortium.start("gateway");
+        consortium.ready("gateway").await;
+        let greedy =
+            Client::new(Gateways { token: token("decisions").token, ..consortium.gateways() }).unwrap();
+        for _ in 0..4 {
+            assert_eq!(status(&greedy, "/v1/score/batch", body.clone()).await, 200);
+        }
+        assert_eq!(consortium.nodes("gateway")[0].metric(breaches).await > Some(0.0), is_named);
+    }
+}
+
 #[tokio::test]
 async fn a_token_that_floods_is_refused_and_named_and_another_is_answered() {
     let mut consortium = serving(|_| ()).await;
