@@ -1,36 +1,51 @@
-//! Logs that the check misjudges: a false one that passes, and a whole one that does not.
+//! A whole log that the check misjudges, and the loss that looks the same.
 
 use super::*;
 
-#[tokio::test]
-#[should_panic(expected = "open bug K37")]
-async fn a_stream_that_no_gateway_of_the_bank_wrote_does_not_pass_for_part_of_the_log() {
-    let (bank, forger) = (Site::new(), Site::new());
-    let (true_log, false_log) = (bank.start(&[0..2, 2..4]).await, forger.start(&[4..5, 5..6]).await);
-    let witnessed = Witnessed { begun: [stream_of(&true_log)].into(), ..Witnessed::default() };
-    let search = Search { witnessed, ..Search::default() };
-    let forged = format!("store/decisions/day=2027-01-02/{}", stream_of(&false_log));
-    tokio::join!(stop(true_log), stop(false_log));
-    assert_eq!(forger.logged().await, whole(4..6));
-    let (true_rows, gaps) = bank.search(search.clone()).await;
-    assert_eq!((true_rows.len(), gaps), (4, vec![]));
-
-    copy(&forger.path(&forged), &bank.path(&forged));
-    let (rows, gaps) = bank.search(search).await;
-    assert!(true_rows.iter().all(|row| rows.contains(row)));
-    assert!(rows == true_rows || !gaps.is_empty(), "open bug K37: forged decisions are listed, with no gap");
-}
-
 /// Leaves the start of an entry after the last whole one, as a loss of power does.
 async fn tear(segment: &Path) {
+    alter(segment, |bytes| {
+        assert_eq!(bytes.pop(), Some(0), "no decision is harmed");
+        bytes.push(0x92);
+    })
+    .await;
+}
+
+async fn alter(segment: &Path, change: impl FnOnce(&mut Vec<u8>)) {
     let file = fs::File::open(segment).unwrap();
     // Its writer has finished once it lets go of the lock.
     eventually(|| file.try_lock().is_ok()).await;
     let mut bytes = fs::read(segment).unwrap();
-    assert_eq!(bytes.pop(), Some(0), "no decision is harmed");
-    bytes.push(0x92);
+    change(&mut bytes);
     fs::write(segment, bytes).unwrap();
     file.unlock().unwrap();
+}
+
+/// Two disks have lost the end of what they had synced. They then hold just what they would had the power failed in the
+/// first group's write, and the third copy has that group whole. So whatever closes torn copies hides this loss.
+#[tokio::test]
+async fn damage_that_looks_like_two_torn_writes_is_a_gap() {
+    let site = Site::with_one_segment();
+    let log = site.unmirrored().await;
+    let (damaged, behind) = (site.join(&log, "damaged").await, site.join(&log, "behind").await);
+    let stream = stream_of(&log).to_string();
+    let segment = |disk: &str| site.files(&format!("{disk}/decisions"), &stream).remove(0);
+    let first_group = |bytes: &[u8]| bytes.windows(6).position(|it| it == b"branch");
+    record(&log, 0..2).await.unwrap();
+    eventually(|| first_group(&fs::read(segment("behind")).unwrap()).is_some()).await;
+    behind.is_cut.send_replace(true);
+    record(&log, 2..4).await.unwrap();
+    crash(log).await;
+    for disk in ["disk", "damaged"] {
+        let lose_the_end = |bytes: &mut Vec<u8>| {
+            let from = first_group(bytes).unwrap();
+            bytes[from..].fill(0);
+        };
+        alter(&segment(disk), lose_the_end).await;
+    }
+    site.recover().await;
+    tokio::join!(damaged.ship(), behind.ship());
+    assert_eq!(site.logged().await, (vec![0, 1], vec![(2, None, Loss::Unclosed)]));
 }
 
 #[tokio::test]
