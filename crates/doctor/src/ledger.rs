@@ -28,7 +28,7 @@ pub async fn servers(config: &LedgerConfig, identity: &Identity) -> Vec<Finding>
         };
         let fix = "start or resume this server. If its disk is lost or in doubt, see docs/etcd-and-s3.md";
         with_grace(async || match ask().await {
-            Ok(Some(release)) if FORKING_RELEASES.contains(&release.as_str()) => subject.failed(
+            Ok(Some(release)) if FORKING_RELEASES.contains(&release.as_str()) => subject.warning(
                 format!("it runs etcd {release}, which can drop a write when it restarts"),
                 "upgrade etcd; see docs/etcd-and-s3.md",
             ),

@@ -16,10 +16,7 @@ use cluster::config::Permission;
 
 use self::output::Output;
 use super::{Edge, body::Share, request::Rejection, rounds::Answers, visit::Visit};
-use crate::{
-    answer::{Answer, Refusal},
-    application::Applications,
-};
+use crate::{answer::Refusal, application::Applications};
 
 /// Of the server, its one model, and that model's platform.
 pub const NAME: &str = "tribunal";

@@ -207,7 +207,7 @@ async fn doctor_finds_a_store_that_is_older_than_a_rollback() {
 }
 
 #[tokio::test]
-async fn doctor_fails_an_etcd_that_can_fork() {
+async fn doctor_warns_of_an_etcd_that_can_fork() {
     let mut etcd = None;
     let world = data::synth::Settings { members: 3, ..small_world() };
     let consortium = Consortium::up_with(world, |settings| {
@@ -216,5 +216,5 @@ async fn doctor_fails_an_etcd_that_can_fork() {
     })
     .await;
     let report = doctor(consortium.command(&["doctor", "--json"])).await;
-    assert_finds(&report, Severity::Failed, &[(Check::Ledger, "etcd://", "etcd 3.5.1")]);
+    assert_finds(&report, Severity::Warning, &[(Check::Ledger, "etcd://", "etcd 3.5.1")]);
 }
