@@ -8,18 +8,12 @@ what an independent attempt to break the fix found, and what the fix cost. A *ca
 These faults have been seen, and have no test:
 
 - At 250 million customers, [a switch](../the-number-at-the-target.md#the-second-visit) missed 3,102 requests, and changed rows then took up to 44 s. With no fault, an embedder twice found updates missing from a busy Garage, and put them back from its journal.
-- A writer that dies together with its SeaweedFS server may leave its folder unmended, and so out of listings (S15). One paused SeaweedFS server stalls updates for 80 to 90 s.
-- An election in etcd during a switch costs answers, and a feed that leaves no gap between entries may delay a switch on a slow ledger.
-- Batches that a thief made up still need a repair after a new key, if the member took a submission meanwhile, or has over 12 streams.
+- A column with no name vanishes in silence, and a rare `Y` draws no warning. `review fairness` takes `NA` for unstated, Python's `score_frame` drops an index of `application_id`, and a JSON array gets a misleading error.
+- Two sound files are refused: one in GBK whose only letter beyond ASCII is 女, and one with the code `-99.9` among percentages. So is a grader's feed of 1,000 customers who are all alike. A grader passes a column of booleans that has become all `false`.
+- Two of 46 `replay` alerts from 4.0.0 were gone after the upgrade, two rollbacks and a training. There was no control.
+- A run of 4.0.0's that is upgraded in mid-training halts, and says falsely that the store lost the labels.
+- Four tries saw no join of the decision log's files within 8 s.
 - In ten minutes at 15,000 requests a second on an overloaded machine, 4.7% got no answer, and some refreshes have taken minutes there. Nobody has looked for another cause than the load.
-- A candidate's book lists a withdrawn customer whom no served version ever knew.
-- If the bank's backup is taken before the members' during a training, and all are restored, nothing is scored until a new training. Take the bank's last.
-- After the upgrade from 5.0.0, `reasons` can say that a member was missing for a returned customer whom that release had sealed.
-- A customer whom a table leaves out can get a `replay` against its honest member (K23).
-- A backup within a minute of a restore under running nodes can fail, since it waits 30 s and they mend the log every 60 s.
-- If only one trainer has withdrawn its consent, restarting the other undoes that for about 7 s (W10).
-- The tests run etcd 3.5.1, whose three servers once differed after a restart.
-- A bank's worker on a bare mount point writes there, which costs terms, and `doctor --config` passes it.
 - `one_missing_member_degrades_answers_and_two_refuse_them` and `the_check_fails_once_both_copies_are_gone_although_the_gateway_lives` each failed once at a load average of about 200. Their messages were lost.
 
 These leads were read from the code, or seen only in passing:
@@ -27,36 +21,36 @@ These leads were read from the code, or seen only in passing:
 - A row of the bank's that is acknowledged just while a repair makes that customer's erasure again may be ended by it. The two overlap in time, so either order is allowed.
 - If lost updates come back between a repair's check and its commit, and the newest file was left out, an older one may still be served (E12). A note that is lost before any journal has it still passes for a lost update (B7).
 - An alert that is raised after a run has examined, on a customer who is withdrawn before the switch, is kept only by the coordinators (E4).
+- [K12](6-K12-lost-peaks-end-a-replay.md)'s fix leaves two windows, which its entry names.
+- Debezium's placeholder for an unchanged value is taken for a value, and members are asked for codes on declines within the grace.
 - A backup that overlaps the end of a run puts off that run's clean-up until the next has ended (B8).
-- The swap set uses a logged cut-off that the candidate's charter forbids.
 - An alert on a withdrawal that a good row follows often ends at the next update or version.
-- Charters and their signatures seem to be written without a sync.
 
 These have no test, or have not been tried:
 
-- The intake's 503 while a restore fills an empty store.
 - Withholding a stranger's row under a version that lacks a loss which was repaired with `--in-table`.
 - The container image and the systemd units, as installed.
 - The fence and seniority in the simulator.
 
 ## Open in 6.0.0
 
-Each entry says what has been tried. [K15](6-K15-a-fast-clock-passed-an-erased-row.md) and [C5](6-C5-gateway-that-degrades-everything.md) are also open in part.
+Some are open only in part. Each entry says what has been tried.
 
-- [E13](6-E13-a-stray-replay-returns-after-a-rollback.md). A `replay` that only a broken table raised returns after a rollback.
-- [K6](6-K6-a-loss-while-the-gateways-are-away.md). An update that no gateway has heard of is lost in silence.
+- [A30](6-A30-a-lie-across-a-gap.md). A leap across a version that lacks the customer raises no alert.
+- [A32](6-A32-a-risky-table-after-a-clearing.md). After a clearing, a table's risky row set no peak.
+- [F3](6-F3-new-customers-count-as-unchanged.md). `max_changed_actions` counted new customers as unchanged.
 - [K7](6-K7-batches-missing-from-a-busy-garage.md). Batches went missing from a busy Garage.
-- [K12](6-K12-lost-peaks-end-a-replay.md). A `replay` ends if the bank's store and every coordinator's disk lose its peak.
-- [K13](6-K13-a-repair-loses-a-return.md). A repair that is given everything still loses a customer's return.
 - [K14](6-K14-the-witness-misread-a-stand-in.md). The witness took a missing member's stand-in for a stale row.
-- [K21](6-K21-an-erasure-lost-with-the-banks-secret.md). An erasure that is lost with the bank's secret does not count.
-- [K24](6-K24-a-half-written-batch-is-served.md). A batch whose put never ended can be served, and then vanish.
+- [K15](6-K15-a-fast-clock-passed-an-erased-row.md). A fast clock brought back a row from before an erasure.
+- [K17](6-K17-rows-waited-after-a-switch.md). Changed rows waited 44 s after a switch.
+- [K18](6-K18-a-frozen-seaweedfs-server.md). One frozen SeaweedFS server stalled all writes.
+- [K22](6-K22-a-folder-out-of-listings.md). A folder may stay out of SeaweedFS's listings.
 - [K27](6-K27-two-torn-copies-leave-a-stream-unclosed.md). A stream stays `unclosed` after two torn copies, although nothing is missing (open).
+- [K30](6-K30-late-answers-with-no-fault.md). Answers were late or refused with no explanation.
 - [K31](6-K31-a-slow-ledger-stopped-the-coordinators.md). A slow ledger stopped the coordinators.
 - [K32](6-K32-a-rollback-beside-a-hung-store.md). After a rollback, a member whose store hangs is missing.
-- [K37](6-K37-a-whole-stream-can-be-forged.md). Whoever can write to the bank's store can add a whole stream (open).
-- [U40 again](6-U40-a-late-journal-erased-a-return-again.md). A late journal erases a customer whom the bank has added since the repair.
-- [U88 again](6-U88-a-cache-outlived-a-thinning.md). A standby can serve a dropped row for 10 s.
+- [K49](6-K49-small-steps-on-a-busy-machine.md). Trainings outlasted their waits on a busy machine.
+- [T30](6-T30-a-float-id-went-to-another-customer.md). The JSON number `4711.0` updated customer 47110.
 
 ## Fixed in 6.0.0
 
@@ -66,6 +60,7 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [A3](6-A3-lifting-a-threshold-ends-replays.md). A few updates towards decline ended `replay` alerts.
 - [A20](6-A20-a-rollback-lost-a-replay-that-a-later-table-had-ended.md). A rollback lost a `replay` that a later table had ended.
 - [A21](6-A21-a-rollback-brought-customers-back-without-their-replay.md). A rollback brought customers back without their `replay`.
+- [A31](6-A31-a-withheld-row-ended-a-replay.md). A member ended a `replay` by leaving an added customer out for two nights.
 - [B1](6-B1-a-backup-lacked-answered-decisions.md). A backup lacked decisions that were answered before it began.
 - [B2](6-B2-receipts-after-the-upgrade.md). The upgrade from 4.0.0 lost the receipts of updated customers.
 - [B3](6-B3-a-damaged-file-over-a-sound-one.md). `restore` put a damaged file over a sound one.
@@ -77,6 +72,9 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [B9](6-B9-another-consortiums-backup.md). `restore` took another consortium's backup.
 - [B20](6-B20-a-hold-undid-restore-ledger.md). A backup's hold undid a step of `repair restore-ledger`.
 - [B21](6-B21-a-stray-file-stopped-every-backup.md). A stray file stopped every backup.
+- [B22](6-B22-backups-of-a-training-stopped-scoring.md). Backups made during a training restored to a consortium that refused everything.
+- [B23](6-B23-reasons-for-a-return-after-the-upgrade.md). After the upgrade, `reasons` said that a member was missing for a returned customer.
+- [B24](6-B24-a-backup-just-after-a-restore.md). A backup within a minute of a restore failed.
 - [C2](6-C2-a-decimal-id-went-to-another-customer.md). A `Decimal` ID updated another customer.
 - [C3](6-C3-plain-http-went-to-a-web-proxy.md). Raw rows and tokens went to a web proxy in the clear.
 - [C4](6-C4-nginx-passes-on-refused-batches.md). nginx passed on batches that a cut-off gateway refused.
@@ -93,6 +91,7 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [C15](6-C15-streamed-submissions-deadlock.md). Streamed submissions on one connection stalled each other.
 - [C16](6-C16-busy-tokens-take-all-buffers.md). Busy tokens took all of a gateway's buffers.
 - [C20](6-C20-python-erased-a-frames-column-names.md). Python erased a frame's column names.
+- [C30](6-C30-each-spelling-of-bearer-had-a-share.md). nginx gave a token one share for each spelling of `Bearer`.
 - [E1](6-E1-a-second-return-lost-members-rows.md). A customer who had once been erased lost the members' rows on coming back a second time.
 - [E2](6-E2-rollback-ends-replays-of-new-customers.md). A rollback ended the `replay` of a customer whom its version lacked.
 - [E3](6-E3-a-stale-export-discarded-updates.md). A stale export with a fresh date discarded acknowledged updates.
@@ -105,12 +104,14 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [E10](6-E10-a-repaired-file-from-before-the-gap.md). A repair served a row from before an erasure.
 - [E11](6-E11-a-guessed-position-in-a-repair.md). The repair advised a made-up position, and then believed it.
 - [E12](6-E12-a-gap-that-closes-during-a-repair.md). A journal that returned during a repair was outranked by older files.
+- [E13](6-E13-a-stray-replay-returns-after-a-rollback.md). A `replay` that only a broken table raised returns after a rollback.
 - [E14](6-E14-a-pack-that-came-back-unseen.md). An embedder reported a loss that its peer had put back.
 - [E20](6-E20-an-unread-journal-was-deleted.md). A journal that could not be read for a moment was deleted.
 - [E21](6-E21-an-older-file-outranked-a-later-one.md). A file that was called `older` outranked a later one that was never lost.
+- [E30](6-E30-a-repair-took-a-revision-for-a-position.md). A repair took a revision for a position.
+- [E31](6-E31-an-undated-file-outranked-a-later-row.md). A repaired file with no position outranked a later row that was never lost.
 - [F1](6-F1-first-history-waives-the-gates.md). The first history waived every gate that compares.
 - [F2](6-F2-other-customers-waive-the-auc-gate.md). A history of other customers waived `max_auc_drop`.
-- [F3](6-F3-new-customers-count-as-unchanged.md). `max_changed_actions` counted new customers as unchanged.
 - [F4](6-F4-gate-invents-swaps.md). `max_changed_actions` rejected a refresh that changed nothing.
 - [F5](6-F5-new-application-field-is-not-logged.md). A new application field was not logged, so the gate blocked the change.
 - [F6](6-F6-one-failed-training-made-every-night-train.md). One rejected training made every later night train towers.
@@ -126,6 +127,9 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [F16](6-F16-a-lower-limit-took-codes-back.md). Lowering `daily_limit` took back codes that had been released.
 - [F17](6-F17-audit-omits-a-rollbacks-run.md). A member's `audit` omitted a rollback's run.
 - [F18](6-F18-withdrawn-customers-were-listed.md). A candidate's book and `export customers` listed a withdrawn customer.
+- [F30](6-F30-the-swap-set-used-a-forbidden-cutoff.md). The swap set used a cut-off that the candidate's charter forbids.
+- [F31](6-F31-a-book-listed-a-customer-whom-no-version-knew.md). A candidate's book listed a withdrawn customer whom no served version knew.
+- [F40](6-F40-a-refresh-cancelled-an-amendments-training.md). A refresh cancelled the training that an amendment causes.
 - [H1](6-H1-one-mirror-counted-as-two-disks.md). One mirror under two addresses counted as two disks.
 - [H2](6-H2-a-damaged-file-was-never-sent-again.md). A damaged file of decisions was never replaced from the nodes' copies.
 - [H3](6-H3-slow-reads-stopped-scoring.md). A store that was slow to read stopped scoring.
@@ -137,22 +141,28 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [K3](6-K3-a-put-cut-short-is-no-loss.md). A leader that died in a put caused a false loss.
 - [K4](6-K4-a-repair-took-one-erasure-for-another.md). A repair served a row from between two lost erasures.
 - [K5](6-K5-ended-or-served.md). A test could not tell an ended row from a served one.
+- [K6](6-K6-a-loss-while-the-gateways-are-away.md). An update that no gateway has heard of is lost in silence.
 - [K8](6-K8-a-switch-that-nobody-finished.md). A gateway refused after every coordinator had died in a switch.
 - [K9](6-K9-check-after-a-loss.md). `check` faulted right answers after the bank's store was put back.
 - [K11](6-K11-two-bodies-under-one-id.md). Two bodies under one ID both applied.
-- [K15](6-K15-a-fast-clock-passed-an-erased-row.md). A fast clock brought back a row from before an erasure.
+- [K12](6-K12-lost-peaks-end-a-replay.md). A `replay` ends if the bank's store and every coordinator's disk lose its peak.
+- [K13](6-K13-a-repair-loses-a-return.md). A repair that is given everything still loses a customer's return.
 - [K16](6-K16-the-relays-false-alarms.md). The relay cut off live servers on a saturated disk.
 - [K20](6-K20-bugs-that-had-lost-their-tests.md). Past bugs had lost their tests, and others' had been changed.
+- [K21](6-K21-an-erasure-lost-with-the-banks-secret.md). An erasure that is lost with the bank's secret does not count.
 - [K23](6-K23-a-table-left-out-an-updated-customer.md). A table that left a customer out dropped their update.
+- [K24](6-K24-a-half-written-batch-is-served.md). A batch whose put never ended can be served, and then vanish.
 - [K24](6-K24-a-proxys-page-passed-for-a-put.md). A proxy's page passed for a put.
 - [K25](6-K25-restore-takes-a-run-from-the-audit.md). A restore took a signed run from a member's `audit`.
 - [K26](6-K26-never-made-dates-of-amounts-and-slow-drift-passed.md). Amounts became dates, and a slow change of unit passed.
 - [K33](6-K33-a-trainer-that-answers-only-pings.md). A trainer that answered only pings kept its seat.
+- [K37](6-K37-a-whole-stream-can-be-forged.md). Whoever can write to the bank's store can add a whole stream (open).
 - [K38](6-K38-an-older-charter-passed-for-the-newest.md). A node took an older charter than it had run under.
 - [K39](6-K39-one-token-filled-the-logs-disk.md). One token could fill the log's disk, and stop every other.
 - [K44](6-K44-garages-syncs-were-off-in-a-test.md). The test of two sites turned Garage's syncs off.
 - [K46](6-K46-two-tests-failed-under-load.md). Two tests failed on a busy machine.
 - [K47](6-K47-a-trial-lost-its-ports.md). A trial whose nodes were all down lost its ports to another.
+- [K48](6-K48-three-fixes-without-a-proven-cause.md). Three fixes without a proven cause.
 - [R65](6-R65-an-entry-from-a-lost-record.md). No full answer for three minutes after the ledger and the bank's store were put back.
 - [R66](6-R66-new-secret-after-a-restore.md). After a restore and a new secret, the bank could neither train nor repair.
 - [T1](6-T1-a-dotted-id-went-to-another-customer.md). An update with a dotted ID went to another customer.
@@ -175,7 +185,12 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [T18](6-T18-a-history-in-another-unit.md). A history in another unit was published.
 - [T19](6-T19-a-renamed-column-proved-an-update.md). A stale export with a renamed column passed as containing an update.
 - [T20](6-T20-days-pass-for-codes.md). Dates as days before 1997 passed for codes.
+- [T31](6-T31-thousands-in-a-column-of-cents.md). In a column of cents, `5.700` was served as 5.7.
+- [T32](6-T32-a-grader-took-renamed-categories.md). Behind a grader, renamed categories were published.
+- [U40 again](6-U40-a-late-journal-erased-a-return-again.md). A late journal erases a customer whom the bank has added since the repair.
 - [U56 again](6-U56-a-late-put-made-an-update-fresh-again.md). A put that is answered late makes an overdue update fresh.
+- [U88 again](6-U88-a-cache-outlived-a-thinning.md). A standby can serve a dropped row for 10 s.
+- [V50](6-V50-an-etcd-that-can-fork.md). An etcd that can fork was accepted in silence.
 - [W1](6-W1-a-trainer-on-an-empty-store.md). A trainer on an empty store signed a version, and skipped the check of its data.
 - [W2](6-W2-an-unreadable-table-beside-a-standby.md). One trainer's unreadable table halted every run.
 - [W3](6-W3-workers-cut-from-each-other.md). Workers that could not reach each other stalled the run.
@@ -187,6 +202,12 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [W9](6-W9-errors-showed-the-bank-a-secret-and-a-cell.md). A member's errors showed the bank a secret and a cell.
 - [W10](6-W10-embedders-ignored-a-withdrawn-consent.md). Embedders went on embedding raw rows after the consent was withdrawn.
 - [W20](6-W20-a-damaged-count-waived-a-check.md). A damaged count waived the check of the labels.
+- [W30](6-W30-a-standby-undid-a-withdrawal.md). A standby's restart undid another trainer's withdrawal of consent.
+- [W31](6-W31-withheld-rows-were-never-sent.md). Rows that were withheld stayed so after the consent returned.
+- [W32](6-W32-charters-and-keys-were-not-synced.md). Charters, signatures and keys were written without a sync.
+- [W33](6-W33-a-worker-wrote-under-its-mount-point.md). A bank's worker wrote under its bare mount point.
+- [W34](6-W34-a-run-waited-for-an-unfit-standby.md). A run waited for good for a standby that would never lead.
+- [W40](6-W40-unlimited-trainings-did-not-count.md). Trainings under `"unlimited"` counted as none.
 
 ## Updates and restores
 - [U1](U1-forked-log.md). After a store was put back, the log forked, and a repair was silently lost.

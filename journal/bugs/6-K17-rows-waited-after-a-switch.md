@@ -1,0 +1,16 @@
+# K17. Changed rows waited 44 s after a switch (not reproduced)
+
+**Found by** [our run at 250 million customers](../the-number-at-the-target.md), on separate machines and Garage.
+
+**What we tried.** `CUSTOMERS=20000000 RUN_SECONDS=75 bench/switch.sh`, which refreshes under 30,000 applications and 5,000 changed rows a second. All 25 nodes and both generators shared one quiet machine of 32 cores, with folders for stores. The releases ran alternately. This was before K6's fix.
+
+| | 5.0.0 | 6.0.0 |
+|---|---|---|
+| the longest until a row was served, s | 2.8, 1.1, 1.0 | 1.0, 1.1, 1.1 |
+| submissions that failed or were shed, of 375,000 | 18,024, 1,158, 507 | 82, 2,367, 606 |
+| applications not answered on time, of 2,250,000 | 357,542, 28,114, 37,084 | 11,939, 38,599, 27,794 |
+| the refresh, s | 46, 29, 28 | 32, 28, 32 |
+
+No row was wrong, and none waited as at full size. So the wait needs a larger size or the busy store of that run.
+
+**What is left.** Both releases missed applications and shed submissions. The five members' refreshes took the same cores, but we did not record when the misses fell, so we cannot say how many the switch cost.
