@@ -49,6 +49,8 @@ pub struct Replica {
     manifests: BTreeMap<Version, charter::Manifest>,
     /// Whether the version that is rolling out is a rollback.
     is_rollback: bool,
+    /// See [`Self::trust_converted_logs`].
+    trusted: ExaminedLogs,
 }
 
 struct Following {
@@ -81,6 +83,7 @@ impl Replica {
             replaced,
             manifests,
             is_rollback: false,
+            trusted: ExaminedLogs::default(),
         }
     }
 
@@ -94,6 +97,13 @@ impl Replica {
     /// Whether no entry may be written yet. See [`Replaced::is_awaited`].
     pub fn awaits_peaks(&self) -> bool {
         self.replaced.is_awaited()
+    }
+
+    /// Release 1's updates are collected anew, although nothing was lost. That must not put them in doubt.
+    pub fn trust_converted_logs(&mut self) {
+        for member in &self.charter.members {
+            self.trusted.advance(&member.name, &charter::LogCursor::converted(u64::MAX));
+        }
     }
 
     pub fn clear(&mut self) {
@@ -230,6 +240,7 @@ impl Replica {
         // The active version, once the loop has come to a rollback that is rolling out.
         let mut outgoing = None;
         let mut examined = self.replaced.examined.clone();
+        examined.merge(&self.trusted);
         let mut files = Vec::new();
         // If the active version cannot be loaded, its file speaks for it. A run has taken those peaks in, and a rollback has not.
         let mut unloaded = None;

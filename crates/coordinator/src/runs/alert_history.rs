@@ -226,7 +226,17 @@ impl Attempt<'_> {
         let mut owed = Legacy { alerts: peaks.clone(), peaks, ..Legacy::default() };
         let behind: Option<MemberSet> = track.and_then(|it| it.tally().behind);
         let behind = behind.unwrap_or_else(|| head.summary.below_floors(&origin, &origin.cursors));
-        for earlier in replaced::by_rollbacks(&record) {
+        let mut replaced = replaced::by_rollbacks(&record);
+        // A version's history has the alerts on the updates of the one before it, and they are lost with it.
+        let mut later = served;
+        for earlier in record.serving.past.iter().rev() {
+            if KeptHistory::open(self.store(), &later.manifest).await?.is_some() {
+                break;
+            }
+            replaced.push(earlier);
+            later = earlier;
+        }
+        for earlier in replaced {
             let Legacy { peaks, alerts, .. } = replaced::legacy_of(
                 (&hub.overlay.cache, self.charter(), &folder),
                 (earlier, head),

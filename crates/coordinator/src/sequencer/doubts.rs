@@ -53,5 +53,9 @@ fn catching_up(State { sequencer, tracks, barred, .. }: &State, served: &Publica
         track.signed[it.index()].is_some() && bars.all(|(version, _)| *version != served.version)
     };
     let behind = if is_untold { MemberSet::all(origin.members.len()) } else { told.behind(origin) };
+    // The others' rows wait for the bank's additions and erasures.
+    if behind.contains(origin.bank) && !can(&origin.bank) {
+        return MemberSet::EMPTY;
+    }
     behind.iter().filter(can).collect()
 }

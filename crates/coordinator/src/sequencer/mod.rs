@@ -153,6 +153,9 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
         if is_lost {
             tracing::error!("the bank's store has lost updates, so the members will be asked for them again");
         }
+        if is_outdated {
+            replica.trust_converted_logs();
+        }
         if is_lost || is_outdated {
             replica.clear();
         }

@@ -413,7 +413,12 @@ impl Watch {
         }
         // The earlier version began with every other ending, so a peak that it has must have come after that.
         let outlasts_ending = !(switch.is_successor && ours.just_ended.contains(&row));
-        Some(Inherited { peak, outlasts_ending, is_raised })
+        // No update makes an unknown peak, so it cannot have come after the ending.
+        (outlasts_ending || peak != super::UNKNOWN_PEAK).then_some(Inherited {
+            peak,
+            outlasts_ending,
+            is_raised,
+        })
     }
 
     /// Takes over what [`Self::inheritance`] gave, unless that alert has ended in this version.

@@ -260,7 +260,13 @@ async fn nginx_leaves_a_gateway_that_degrades_every_answer() {
     };
     let (both, alone) = (start(["gateway-0", "gateway-1"]), start(["gateway-0"; 2]));
     eventually("its line is cut", async || count(&alone, "degraded").await == 40).await;
-    let is_full = async || count(&both, r#""missing":[]"#).await == 40;
+    let is_full = async || {
+        let mut full = 0;
+        for _ in 0..5 {
+            full += count(&both, r#""missing":[]"#).await;
+        }
+        full == 200
+    };
     let left = tokio::time::timeout(PATIENCE / 10, eventually("it is left", is_full)).await;
     left.expect("answers through nginx stay degraded");
     assert_eq!(count(&alone, "degraded").await, 40, "a degraded answer is better than none");

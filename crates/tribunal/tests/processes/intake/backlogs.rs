@@ -399,6 +399,7 @@ async fn a_waiting_erasure_refuses_only_its_own_row_of_an_inference_call() {
         (&reply["model_version"], &reply["outputs"][1]["data"]),
         (&json!("1"), &json!([revision, revision]))
     );
+    assert_eq!(infer(&[erased]).await["outputs"][0]["data"], json!(["too few members"]));
     let application =
         client::Application { application_id: Some("A-1"), ..client::Application::new(erased, false) };
     let answer = consortium.client().decide(&application).await.unwrap();

@@ -840,3 +840,60 @@ async fn a_table_that_turns_risky_after_a_clearing_sets_a_peak() {
 async fn so_does_one_whose_risky_row_only_comes_to_outrank_the_cleared_update() {
     assert!(leaps_again_after_a_clearing(false).await, "open bug A32: the row that was served set no peak");
 }
+
+#[tokio::test]
+async fn the_bank_can_clear_an_unknown_peak_although_the_table_is_safer_than_the_update() {
+    let mut consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
+    consortium.train().await;
+    let ([customer, bystander, _], risky) = consortium.safe_and_risky().await;
+    consortium.update_with("payroll", customer, risky).await;
+    consortium.stop("coordinator").await;
+    fs::remove_dir_all(consortium.cluster.store("bank").join("overlay/entries")).unwrap();
+    fs::remove_dir_all(consortium.cluster.store("bank").join("handed-peaks")).ok();
+    consortium.nodes("coordinator").iter().for_each(|it| fs::remove_dir_all(&it.data_dir).unwrap());
+    consortium.start("coordinator");
+    consortium.update_with("payroll", bystander, bystander).await;
+    assert!(consortium.has_a_replay(customer).await);
+    success(consortium.command(&["repair", "clear-alerts", "--member", "payroll", "--all"]).await);
+    assert!(!consortium.has_a_replay(customer).await);
+}
+
+#[tokio::test]
+async fn an_alert_on_an_update_outlasts_the_loss_of_the_next_versions_history() {
+    let consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
+    consortium.train().await;
+    let ([leaper, honest, _], risky) = consortium.safe_and_risky().await;
+    for (customer, donor) in [(leaper, risky), (leaper, leaper), (honest, honest)] {
+        consortium.update_with("payroll", customer, donor).await;
+    }
+    consortium.state_all_updates("payroll").await;
+    success(consortium.command(&["refresh"]).await);
+    fs::remove_dir_all(consortium.cluster.store("bank").join("sealed/2/alert-history")).unwrap();
+    success(consortium.command(&["refresh"]).await);
+    assert!(consortium.has_a_replay(leaper).await && !consortium.has_a_replay(honest).await);
+}
+
+#[tokio::test]
+async fn a_run_waits_for_no_rows_that_the_banks_lost_erasure_holds_up() {
+    let mut consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
+    consortium.train().await;
+    success(consortium.command(&["erase", consortium.customers()[0].as_str()]).await);
+    let other = consortium.customers()[1];
+    consortium.update_with("payroll", other, other).await;
+    for part in ["coordinator", "bank-embedder"] {
+        consortium.stop(part).await;
+        consortium.nodes(part).iter().for_each(|it| fs::remove_dir_all(&it.data_dir).unwrap());
+    }
+    for folder in ["overlay/entries", "updates", "handed-peaks"] {
+        fs::remove_dir_all(consortium.cluster.store("bank").join(folder)).ok();
+    }
+    consortium.start("coordinator");
+    consortium.start("bank-embedder");
+    let give_up = ["repair", "lost-updates", "--member", "bank", "--give-up"];
+    eventually("the loss is given up", async || consortium.command(&give_up).await.status.success()).await;
+    consortium.state_all_updates("bank").await;
+    let training = tokio::spawn(consortium.command(&["train", "--epochs", "1"]));
+    let said = training.await.unwrap();
+    assert!(!String::from_utf8_lossy(&said.stderr).contains("waits for the embedders to send"), "{said:?}");
+    success(said);
+}
