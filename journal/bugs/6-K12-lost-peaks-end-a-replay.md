@@ -21,3 +21,14 @@ So that an ordinary restore doubts nobody, a coordinator keeps the files of all 
 **Cost.** After such a loss, every customer whom a member has updated since its table is referred, with a `replay` against that member, for 30 versions or until the bank clears it. A coordinator that returns later with the peaks does not lift that. Files of peaks have a second kind of record, of about 150 bytes an entry. Older files are read whole, and account for no update until their entries have been read once more.
 
 **What is left**, by reading. A run gives up waiting after 300 s on a member that answers and cannot catch up. A leader that takes over just after a member has reached its floor does not doubt the rows that it still owes for added customers.
+
+**What the fix broke.** The suite, the case of R66 and a tester (a model) of the fixes found these.
+
+| fault | outcome | test |
+|---|---|---|
+| Release 1's updates are collected anew, so each got a `replay`. | They are trusted. | `what_release_1_stored_gives_the_same_answers` |
+| After the bank gave up its own lost updates, a run waited 300 s for rows that those held up. | It waits for nobody if the bank cannot catch up. Such rows are then not doubted if a table contains them. | `a_run_waits_for_no_rows_that_the_banks_lost_erasure_holds_up` |
+| A clearing left the alert on an update that was riskier than its table. | An unknown peak is not inherited past an ending. | `the_bank_can_clear_an_unknown_peak_although_the_table_is_safer_than_the_update` |
+| A coordinator that had missed one update led first after a restore, and doubted all of that member's. | Unchanged. It cannot know that a better disk will return, so the manual says to start the last leader first. | |
+
+That tester also found an older gap. A restore from before a night's run lost the alerts on the updates before it. A run now reads them from the earlier version, which `an_alert_on_an_update_outlasts_the_loss_of_the_next_versions_history` checks.

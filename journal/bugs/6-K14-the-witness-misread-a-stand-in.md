@@ -17,7 +17,12 @@
 
 In both records, a planted chance fit alarms only the old rule, and a planted stale row only the new. Our first version missed that stale row in one record, where the member's "no record" was itself all zeros.
 
-**What is left.** Nobody else has checked the copy. It does not check that such an answer's figures follow from its bytes. The records of the earlier alarms were not checked again.
-On 6.0.0 the witness must also accept a data change in its first training, since [its tables are unlike its history](6-T18-a-history-in-another-unit.md).
+**The first independent check did not pass it.** A reviewer (a model) planted stale figures beside correct logged bytes in 40 answers. The old rule caught 33, and the copy none.
+So the copy now also works out each such answer's risk, bounds, offer and prediction from its bytes and the twin's heads, in NumPy. A second reviewer (a model) planted 17 kinds of fault, and found none that only the old rule catches. Of 2,927 stale figures, the copy caught all and the old rule 2,570.
 
-**The independent check did not pass it.** A reviewer (a model) planted stale figures beside correct logged bytes in 40 answers. The old rule caught 33, and the copy none. It must recompute the figures from the bytes before these alarms count as false, so K14 stays open.
+| family and seed | with a stand-in | wrong |
+|---|---|---|
+| `expel`, 640201 | 7,803 | 0 |
+| `member-store`, 640202 | 12,803 | 0 |
+
+**What is left.** The old rule raised no alarm in those two runs, and the records in which it did are gone. Both rules miss 8% to 17% of stand-ins that are named wrongly.

@@ -27,3 +27,5 @@
 - A stream that was forged before the adoption is like a true one of that age. So is one that is put in as the ledger, a gateway's disk and every voucher are lost together.
 - A stream of an earlier release that first appears after the adoption, unknown to the ledger and to the store's index until then, is `unvouched`. Its files stay readable as Parquet.
 - The sample for `max_changed_actions`, and the look-up in `reasons`, still read the store without this rule.
+
+**A cost that a tester (a model) of the fixes found.** The bank loses its ledger, its disks and its keys, serves from Monday's backup, and only then restores Tuesday's. Nothing that it still trusts vouches for Tuesday's streams, so they are stated as `unvouched` and left out. Their files remain, but no command takes them in. It has no test.

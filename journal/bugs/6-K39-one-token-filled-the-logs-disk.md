@@ -21,3 +21,5 @@ The first used to fail writes on a disk that still claimed to be empty, which no
 **What is left.** Segments count against the room but against no token until they are converted, so a disk needs a fifth of its room to hold a few seconds of them. After a restart a token's share is undercounted until the outbox has been read. A gateway whose own disk has failed has no outbox, and limits nobody. A client with no token can still take a gateway's core with handshakes. A token comes only after the handshake, so until then a flood through a shared address cannot be told from the honest clients there. Nothing new was tried for it.
 
 **A looser test.** A reviewer (a model) noted that the flood now waits for its segments to be converted. So nothing tests a flood that fills the disk with segments alone.
+
+**Copies in `sent` filled the disk too.** On a busy machine the case broke in five runs of five, one of them on the build before the restart's fix. The gateway's 100 MB held 77 MB of `sent`, which was sorted out only once a minute. That round now begins as soon as those files take a third of their room. The test is `only_files_that_crowd_the_disk_call_for_an_early_round`.

@@ -11,3 +11,5 @@
 **Test.** `a_round_amount_with_a_point_for_its_thousands_is_refused_in_a_column_of_cents`, in `data`.
 
 **Cost.** A sound update that pads small amounts to three decimals, where its table does not, needs `csv.decimal = "."`.
+
+**After an upgrade.** A tester (a model) of the fixes found that `4.990` is refused under bins from 5.0.0, even if the table pads so too. Those bins do not say whether it does, so nothing tells that cell from 4,990. It is taken once the description has `csv.decimal`, or after a training. The changelog has the step.

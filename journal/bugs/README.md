@@ -12,6 +12,7 @@ These faults have been seen, and have no test:
 - Two sound files are refused: one in GBK whose only letter beyond ASCII is 女, and one with the code `-99.9` among percentages. So is a grader's feed of 1,000 customers who are all alike. A grader passes a column of booleans that has become all `false`.
 - Two of 46 `replay` alerts from 4.0.0 were gone after the upgrade, two rollbacks and a training. There was no control.
 - A run of 4.0.0's that is upgraded in mid-training halts, and says falsely that the store lost the labels.
+- After the bank loses its keys and its ledger, a newer backup that is restored second is left out of the decision log as `unvouched` ([K37](6-K37-a-whole-stream-can-be-forged.md)).
 - Four tries saw no join of the decision log's files within 8 s.
 - In ten minutes at 15,000 requests a second on an overloaded machine, 4.7% got no answer, and some refreshes have taken minutes there. Nobody has looked for another cause than the load.
 - `one_missing_member_degrades_answers_and_two_refuse_them` and `the_check_fails_once_both_copies_are_gone_although_the_gateway_lives` each failed once at a load average of about 200. Their messages were lost.
@@ -22,7 +23,7 @@ These leads were read from the code, or seen only in passing:
 - If lost updates come back between a repair's check and its commit, and the newest file was left out, an older one may still be served (E12). A note that is lost before any journal has it still passes for a lost update (B7).
 - An alert that is raised after a run has examined, on a customer who is withdrawn before the switch, is kept only by the coordinators (E4).
 - [K12](6-K12-lost-peaks-end-a-replay.md)'s fix leaves two windows, which its entry names.
-- Debezium's placeholder for an unchanged value is taken for a value, and members are asked for codes on declines within the grace.
+- Debezium's placeholder for an unchanged value is taken for a value, and a decline within the grace never gets the absent member's codes.
 - A backup that overlaps the end of a run puts off that run's clean-up until the next has ended (B8).
 - An alert on a withdrawal that a good row follows often ends at the next update or version.
 

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
 use cluster::store::{Store, StoreError};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::{
     file::{self, folder_of},
@@ -43,7 +43,7 @@ pub(crate) async fn keep_mending(store: &Store, sent: &Sent) -> Infallible {
         if let Err(error) = mender.round().await {
             tracing::warn!(%error, "cannot see whether the store still has the decisions that it was sent");
         }
-        sleep(ROUND_EVERY).await;
+        timeout(ROUND_EVERY, sent.until_crowded()).await.ok();
     }
 }
 

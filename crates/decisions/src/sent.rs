@@ -3,6 +3,10 @@
 use std::{
     fs, io,
     path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant, SystemTime},
 };
 
@@ -10,6 +14,7 @@ use cluster::{
     blocking,
     store::{Store, StoreConfig, StoreError},
 };
+use tokio::sync::Notify;
 
 use crate::{
     disk,
@@ -32,6 +37,9 @@ pub struct Sent {
     dir: PathBuf,
     disk: Store,
     clock: Clock,
+    /// About how much the files take.
+    bytes: Arc<AtomicU64>,
+    crowded: Arc<Notify>,
 }
 
 /// The files are dated by this clock, which goes on only while the node runs. So no leap of the date ages them.
@@ -50,7 +58,8 @@ pub struct Kept {
 
 impl Sent {
     pub fn open(dir: PathBuf) -> Result<Self, StoreError> {
-        Ok(Self { disk: Store::open(&StoreConfig::folder(&dir))?, clock: Clock::in_folder(&dir), dir })
+        let (disk, clock) = (Store::open(&StoreConfig::folder(&dir))?, Clock::in_folder(&dir));
+        Ok(Self { disk, clock, dir, bytes: Arc::default(), crowded: Arc::default() })
     }
 
     /// Keeps this file under the name that the store has for it.
@@ -59,11 +68,23 @@ impl Sent {
         let keep = move || {
             kept.parent().map_or(Ok(()), fs::create_dir_all)?;
             clock.date(&file);
-            fs::rename(file, kept)
+            let (bytes, (free, all)) = (fs::metadata(&file)?.len(), disk::room(&file)?);
+            fs::rename(file, kept).map(|()| (bytes, if all > 0 { free } else { u64::MAX }))
         };
-        if let Err(error) = blocking(keep).await {
-            tracing::warn!(%error, name, "cannot keep a copy of decisions that the store has taken");
+        match blocking(keep).await {
+            Ok((bytes, free)) if self.bytes.fetch_add(bytes, Relaxed) + bytes > free / 2 => {
+                self.crowded.notify_one()
+            }
+            Ok(_) => {}
+            Err(error) => {
+                tracing::warn!(%error, name, "cannot keep a copy of decisions that the store has taken")
+            }
         }
+    }
+
+    /// Returns once the files take a third of their room, so that they must be sorted out before a flood fills the disk.
+    pub async fn until_crowded(&self) {
+        self.crowded.notified().await;
     }
 
     /// Keeps a file that another node has sent.
@@ -119,7 +140,9 @@ impl Sent {
             both.iter_mut().for_each(|files| files.sort_unstable_by(|a, b| a.name.cmp(&b.name)));
             both
         };
-        Ok(blocking(sort_out).await)
+        let both = blocking(sort_out).await;
+        self.bytes.store(both[0].iter().map(|it| it.bytes).sum(), Relaxed);
+        Ok(both)
     }
 }
 
@@ -195,6 +218,18 @@ mod tests {
         assert_eq!(kept().await, [name]);
         set_date(&dir.join(CLOCK), long_ago + MAX_AGE).unwrap();
         assert!(kept().await.is_empty());
+    }
+
+    #[tokio::test]
+    async fn only_files_that_crowd_the_disk_call_for_an_early_round() {
+        let (folder, name) = (tempfile::tempdir().unwrap(), "decisions/day=2027-01-02/2027-01-02-a/file");
+        let (sent, posted) = (Sent::open(folder.path().join("sent")).unwrap(), folder.path().join("posted"));
+        for (bytes, crowds) in [(1, false), (disk::room(folder.path()).unwrap().0, true)] {
+            // It has only a length, and takes no room.
+            fs::File::create(&posted).unwrap().set_len(bytes).unwrap();
+            sent.keep(posted.clone(), name).await;
+            assert_eq!(futures::FutureExt::now_or_never(sent.until_crowded()).is_some(), crowds);
+        }
     }
 
     #[test]

@@ -160,9 +160,10 @@ async fn a_trainer_dies_halfway_through_writing_a_table_a_checkpoint_and_a_seal(
     // All that a member stores of a seal is a short note of its digests.
     for (bytes, next) in [(4096, Call::Train), (4096, Call::Seal), (64, Call::Sign)] {
         let seated = trial.sprung().await;
-        // The standby shares the store, and would sweep the torn file away before it had been seen.
+        // The standby and the embedders share the store, and would sweep the torn file away before it had been seen.
         let standby = trial.nodes("telecom-trainer").into_iter().find(|it| it.name != seated.name).unwrap();
-        trial.signal(&standby.name, Signal::STOP);
+        let others = [&standby.name, "telecom-embedder"];
+        others.iter().for_each(|it| trial.signal(it, Signal::STOP));
         limit_files(&seated, Some(bytes));
         trial.set(Trap::Call(next));
         trial.until("the write kills it", async || seated.running().is_none()).await;
@@ -172,7 +173,7 @@ async fn a_trainer_dies_halfway_through_writing_a_table_a_checkpoint_and_a_seal(
             file.parent().unwrap().ends_with(".drafts") && file.metadata().unwrap().len() == bytes
         };
         assert_ne!(written.iter().filter(is_torn).count(), 0, "no write was cut short before {next:?}");
-        trial.signal(&standby.name, Signal::CONT);
+        others.iter().for_each(|it| trial.signal(it, Signal::CONT));
         trial.revive(&[&seated.name]).await;
     }
     trial.finish(train).await;
