@@ -1037,3 +1037,86 @@ fn members_with_no_record_dispute_nobodys_favourites() {
     let (found, if_all_had_records) = (alerted(&holds), alerted(&|_, _| true));
     assert!(found < ROWS / 200 && if_all_had_records > ROWS / 10, "{found} and {if_all_had_records}");
 }
+
+/// The victims' sealed `replay` is in the third of its five versions.
+fn with_an_old_alert(victims: &[usize]) -> (World<'static>, Watch) {
+    let mut world = World::published().next().unwrap();
+    world.terms.lifetime = 5;
+    world.set(LIAR, victims, |_| 2.5);
+    world.publish();
+    world.set(LIAR, victims, |_| GOOD);
+    world.publish();
+    world.publish();
+    let watch = world.watch();
+    (world, watch)
+}
+
+impl World<'_> {
+    fn send_each(&mut self, watch: &mut Watch, rows: &[usize], opinions: &[f32]) {
+        for &opinion in opinions {
+            self.set(LIAR, rows, |_| opinion);
+            self.send(watch, LIAR, rows, true);
+        }
+    }
+
+    fn more_versions_with_a_replay(&mut self, watch: &Watch, rows: &[usize]) -> usize {
+        self.take_in(watch);
+        (0..6).filter(|_| replayed(&self.publish(), rows) == 1.0).count()
+    }
+}
+
+/// A34. The member takes its leap back wholly, by half, or not at all, and then sends the good row again.
+#[test]
+#[should_panic(expected = "open bug A34")]
+fn a_leap_that_is_made_again_between_versions_starts_its_count_again() {
+    let versions = [2.5, 0.6, GOOD].map(|between| {
+        let victims = victims(5);
+        let (mut world, mut watch) = with_an_old_alert(&victims);
+        world.send_each(&mut watch, &victims, &[between, GOOD]);
+        world.more_versions_with_a_replay(&watch, &victims)
+    });
+    assert_eq!(versions, [4, 4, 2], "open bug A34: the new leap has the old one's age");
+}
+
+#[test]
+#[should_panic(expected = "open bug A34")]
+fn so_does_one_that_is_made_again_after_the_candidate_was_examined() {
+    let victims = victims(5);
+    let (mut world, mut active) = with_an_old_alert(&victims);
+    let mut next = world.watch();
+    world.send_each(&mut active, &victims, &[2.5, GOOD]);
+    world.send(&mut next, LIAR, &victims, true);
+    hand_over(&active, &mut next, &victims, REFRESH);
+    let versions = world.more_versions_with_a_replay(&next, &victims);
+    assert!(versions >= 3, "open bug A34: no history hears of the new leap");
+}
+
+/// A35. So many safe customers get the forged view too that the seal's test finds it unremarkable.
+#[test]
+#[should_panic(expected = "open bug A35")]
+fn an_anomaly_on_an_update_outlasts_a_table_with_the_same_rows() {
+    let mut world = World::published().next().unwrap();
+    world.terms.lifetime = 3;
+    let (mut watch, table) = (world.watch(), world.opinions.clone());
+    let all_find = |range: std::ops::Range<f32>, count| {
+        Vec::from_iter((0..ROWS).filter(|&row| table.iter().all(|it| range.contains(&it[row]))).take(count))
+    };
+    let (forged, safe) = (all_find(1.0..9.0, 5), all_find(-9.0..0.0, 400));
+    let anomalies = |alerts: &[Alerts]| share(alerts, &forged, |it| it.anomaly.contains(LIAR));
+    world.send_each(&mut watch, &[&forged[..], &safe].concat(), &[STRONGEST]);
+    assert_eq!(anomalies(&watched(&watch)), 1.0);
+    world.take_in(&watch);
+    let mut watch = world.watch();
+    assert_eq!(anomalies(&watched(&watch)), 1.0, "open bug A35: the seal has ended it");
+
+    world.send(&mut watch, LIAR, &forged, true);
+    let stored = History::from_bytes(&world.history.into_bytes(), MEMBERS, ROWS).unwrap();
+    world.history = stored.reordered(&Vec::from_iter((0..ROWS as u32).map(|row| Some(Row(row)))));
+    world.take_in(&watch);
+    let [mut cleared, mut taken_back, mut borne_out] = [(); 3].map(|()| world.clone());
+    cleared.history.clear_alerts(LIAR, |_| true);
+    taken_back.set(LIAR, &forged, |_| GOOD);
+    [0, 1, 3, 4].into_iter().for_each(|member| borne_out.set(MemberId(member), &forged, |_| 0.0));
+    assert_eq!([cleared, taken_back, borne_out].map(|mut it| anomalies(&it.publish())), [0.0; 3]);
+    assert_eq!([(); 4].map(|()| anomalies(&world.publish())), [1.0, 1.0, 0.0, 0.0]);
+}

@@ -363,3 +363,31 @@ async fn a_replay_outlasts_the_versions_in_which_its_member_withholds_an_added_c
     publish(consortium, "refresh").await;
     assert!(scene.has_a_replay(added).await, "the alert has ended");
 }
+
+/// A33. Payroll's old table finds both customers risky, and the candidate's only one of them.
+#[tokio::test]
+#[should_panic(expected = "open bug A33")]
+async fn a_seal_leaps_from_the_row_of_a_customer_who_was_added_while_it_waited() {
+    let scene = Scene::new(&["gates.approval = true"]).await;
+    let (consortium, both) = (&scene.consortium, [scene.absent, scene.listed[0]]);
+    let honest = fs::read(consortium.file("payroll")).unwrap();
+    consortium.export("payroll", &both.map(|it| (it, scene.risky)));
+    scene.refresh_without(&both).await;
+    fs::write(consortium.file("payroll"), honest).unwrap();
+    consortium.export("payroll", &[(both[1], scene.risky)]);
+    scene.export_without(&[]).await;
+    let run = consortium.order("refresh").await;
+    for customer in both {
+        scene.add(customer).await;
+    }
+    assert_eq!(scene.replays(&both).await, [false, false]);
+    success(consortium.command(&["approve"]).await);
+    success(run.await.unwrap());
+    assert_eq!(
+        scene.replays(&both).await,
+        [true, false],
+        "open bug A33: the row that was served set no peak"
+    );
+    publish(consortium, "refresh").await;
+    assert_eq!(scene.replays(&both).await, [true, false], "in the next version");
+}

@@ -1,0 +1,9 @@
+# A33. A customer who was added while a candidate waited leapt with no `replay`
+
+**Found by** a tester (a model) of the core.
+
+**How it showed.** A candidate sealed ten customers with good rows from payroll. While it waited, the bank added them by update, and payroll's old, risky rows were served. After the switch none had a `replay`, and all were certified approvals.
+
+**Cause.** The peaks came after the candidate's history was made. Such peaks crossed a switch only with an update, and payroll had answered from its table.
+
+**Test.** `a_seal_leaps_from_the_row_of_a_customer_who_was_added_while_it_waited` is expected to fail.
