@@ -64,6 +64,8 @@ pub struct Trace {
     pub(super) view: Steps,
     pub(super) sealed_view: Steps,
     pub(super) is_replay: bool,
+    /// A leap has come after the version's sealed alert.
+    pub(super) has_leapt_again: bool,
     pub(super) is_anomaly: bool,
     pub(super) has_record: bool,
     pub(super) has_held: bool,
@@ -167,7 +169,10 @@ impl History {
             past.ages.remove(&row);
         }
         match past.ages.get_mut(&row).filter(|age| !age.has_ended()) {
-            Some(age) if trace.is_replay && age.view.saturating_sub(view) <= past.threshold => {}
+            Some(age)
+                if trace.is_replay
+                    && !trace.has_leapt_again
+                    && age.view.saturating_sub(view) <= past.threshold => {}
             _ if trace.is_replay => _ = past.ages.insert(row, Age { versions: 1, view }),
             // An alert does not age while an update has taken its row's place.
             Some(age) if !trace.is_anomaly => age.versions = 1,

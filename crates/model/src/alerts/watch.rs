@@ -111,6 +111,8 @@ struct Past {
     fallen: HashMap<Row, Steps>,
     /// The rows that have taken over the peak of a `replay`, which this version's towers or threshold may have ended.
     came_raised: BTreeSet<Row>,
+    /// The rows with a sealed alert in which an update has made a leap of its own. Their last view need not show that.
+    leapt_again: BTreeSet<Row>,
     threshold: Threshold,
     safest: Safest,
 }
@@ -170,6 +172,7 @@ impl WatchBuilder {
             outlying: Records::none(rows),
             fallen: HashMap::new(),
             came_raised: BTreeSet::new(),
+            leapt_again: BTreeSet::new(),
             threshold: Threshold::new(0, heads.own_head(member).scale, rows, count),
             safest: Safest::among(&Counts::default(), count),
         };
@@ -294,8 +297,13 @@ impl Watch {
     }
 
     fn set(&mut self, id: MemberId, row: Row, (view, has_record): (Steps, bool), is_outlying: bool) {
-        let (mut peak, at) = (self.peak(id, row), row.0 as usize);
+        let (Marks { view: before, mut peak }, at) = (self.marks(id.index(), row), row.0 as usize);
+        let has_an_age = self.sealed(at).is_some_and(|it| it.replay.contains(id) || it.anomaly.contains(id));
         let past = &mut self.pasts[id.index()];
+        let falls = |from: Steps, to| from.saturating_sub(to) > past.threshold.sealed;
+        if has_an_age && (falls(before, view) || falls(peak, view) && !falls(peak, before)) {
+            past.leapt_again.insert(row);
+        }
         past.records.set(at, has_record);
         past.held.set(at, has_record || past.held.holds(at));
         past.changed.set(at, true);
@@ -453,6 +461,7 @@ impl Watch {
                 view,
                 sealed_view: self.sealed_marks(id.index(), Row(at as u32)).map_or(Steps::MAX, |it| it.view),
                 is_replay: replay.contains(id),
+                has_leapt_again: past.leapt_again.contains(&Row(at as u32)),
                 is_anomaly: anomaly.contains(id),
                 has_record: past.records.holds(at),
                 has_held: past.held.holds(at),

@@ -1067,7 +1067,6 @@ impl World<'_> {
 
 /// A34. The member takes its leap back wholly, by half, or not at all, and then sends the good row again.
 #[test]
-#[should_panic(expected = "open bug A34")]
 fn a_leap_that_is_made_again_between_versions_starts_its_count_again() {
     let versions = [2.5, 0.6, GOOD].map(|between| {
         let victims = victims(5);
@@ -1075,7 +1074,7 @@ fn a_leap_that_is_made_again_between_versions_starts_its_count_again() {
         world.send_each(&mut watch, &victims, &[between, GOOD]);
         world.more_versions_with_a_replay(&watch, &victims)
     });
-    assert_eq!(versions, [4, 4, 2], "open bug A34: the new leap has the old one's age");
+    assert_eq!(versions, [4, 4, 2], "the new leap has the old one's age");
 }
 
 #[test]
