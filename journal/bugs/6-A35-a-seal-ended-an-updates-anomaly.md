@@ -6,4 +6,10 @@
 
 **Cause.** An update is ranked among the served version's views, and a seal among its own, which include all those updates. The history carried no `anomaly` over.
 
-**Test.** `an_anomaly_on_an_update_outlasts_a_table_with_the_same_rows` is expected to fail.
+**Fix.** The history keeps each updated view that was disputed. A seal keeps the alert while it is a favourite, is no more than the threshold riskier than that view, and most of the others find the customer risky. The alert ages and is cleared like any other.
+
+**Test.** `an_anomaly_on_an_update_outlasts_a_table_with_the_same_rows`, seen to fail without the fix.
+
+**Cost.** An honest customer's disputed update can stay alerted for all 30 versions, where a shift in the ranks might have ended that sooner. A history that has such rows stores one more bit for each member and customer.
+
+**Not covered.** An update's `anomaly` for towers that contradict each other is still judged anew by each seal. So is an update that the table lacks, or that came after the candidate was examined.

@@ -45,6 +45,8 @@ pub(super) struct MemberHistory {
     /// The rows that had no alert when its table first lacked the record that its latest update has. As a rule it serves that
     /// update or withholds the row, so the seal is no view of the customer.
     pub left_out: BTreeSet<Row>,
+    /// The updated views that the other members disputed, for as long as the seals keep that `anomaly` up.
+    pub disputed: BTreeMap<Row, Steps>,
     /// Its `replay` and `anomaly` alerts.
     pub ages: BTreeMap<Row, Age>,
     /// The same, as they would be if no member had ever sent an update.
@@ -67,6 +69,8 @@ pub struct Trace {
     /// A leap has come after the version's sealed alert.
     pub(super) has_leapt_again: bool,
     pub(super) is_anomaly: bool,
+    /// The update has an `anomaly` of its own, because the other members dispute it.
+    pub(super) is_disputed: bool,
     pub(super) has_record: bool,
     pub(super) has_held: bool,
 }
@@ -97,6 +101,7 @@ impl MemberHistory {
         sealed.ages.clone_from(&self.sealed_ages);
         sealed.updated.clear();
         sealed.left_out.clear();
+        sealed.disputed.clear();
         sealed
     }
 
@@ -148,6 +153,7 @@ impl History {
                     withdrawn,
                     on_updates: Records::none(rows),
                     left_out: BTreeSet::new(),
+                    disputed: BTreeMap::new(),
                     ages,
                     sealed_ages,
                     just_ended,
@@ -178,6 +184,7 @@ impl History {
             Some(age) if !trace.is_anomaly => age.versions = 1,
             _ => {}
         }
+        past.disputed.extend(trace.is_disputed.then_some((row, view)));
         let is_sealed = trace.has_record && past.records.holds(at);
         let record = (trace.has_held && !is_sealed).then_some(trace.has_record);
         if record.is_some() {
@@ -286,6 +293,7 @@ impl History {
                 new.on_updates.set(row, old.on_updates.holds(was));
             }
             new.sealed_peaks.extend(moved(old.sealed_peaks.range(span.clone()), later));
+            new.disputed.extend(moved(old.disputed.range(span.clone()), later));
             new.ages.extend(moved(old.ages.range(span.clone()), later));
             new.sealed_ages.extend(moved(old.sealed_ages.range(span.clone()), later));
             new.just_ended.extend(old.just_ended.range(span.clone()).filter_map(later));
@@ -336,11 +344,14 @@ impl History {
                     &Vec::from_iter(member.updated.values().flat_map(entry)),
                 );
             }
-            if !member.sealed_peaks.is_empty() {
-                writer.vector(&format!("{index}.raised"), &bitmap(member.sealed_peaks.keys(), rows).0);
-                let peaks = Vec::from_iter(member.sealed_peaks.into_values());
-                writer.vector(&format!("{index}.sealed_peaks"), &peaks);
-            }
+            let mut write_by_row = |which, what, by_row: BTreeMap<Row, Steps>| {
+                if !by_row.is_empty() {
+                    writer.vector(&format!("{index}.{which}"), &bitmap(by_row.keys(), rows).0);
+                    writer.vector(&format!("{index}.{what}"), &Vec::from_iter(by_row.into_values()));
+                }
+            };
+            write_by_row("raised", "sealed_peaks", member.sealed_peaks);
+            write_by_row("disputed", "disputed_views", member.disputed);
         }
         writer.finish()
     }
@@ -356,13 +367,14 @@ impl History {
         let rows_in =
             |set: Records| Vec::from_iter((0..rows as u32).filter(|&row| set.holds(row as usize)).map(Row));
         let read = |index| {
-            let sealed_peaks = match records(format!("{index}.raised")).map(rows_in) {
-                Ok(raised) => {
-                    let peaks = reader.vector(&format!("{index}.sealed_peaks"), raised.len())?;
-                    raised.into_iter().zip(peaks).collect()
-                }
-                Err(_) => BTreeMap::new(),
+            let read_by_row = |which, what| -> Result<BTreeMap<Row, Steps>, WeightsError> {
+                let Ok(rows) = records(format!("{index}.{which}")).map(rows_in) else {
+                    return Ok(BTreeMap::new());
+                };
+                let values = reader.vector(&format!("{index}.{what}"), rows.len())?;
+                Ok(rows.into_iter().zip(values).collect())
             };
+            let sealed_peaks = read_by_row("raised", "sealed_peaks")?;
             let read_ages = |prefix| -> Result<BTreeMap<_, _>, WeightsError> {
                 let aged = rows_in(records(format!("{index}.{prefix}aged"))?);
                 let ages = reader.vector(&format!("{index}.{prefix}ages"), 2 * aged.len())?;
@@ -385,6 +397,7 @@ impl History {
                 on_updates: records(format!("{index}.ever_updated"))
                     .unwrap_or_else(|_| bitmap(sealed_peaks.keys(), rows)),
                 sealed_peaks,
+                disputed: read_by_row("disputed", "disputed_views")?,
                 ages: read_ages("")?,
                 just_ended: records(format!("{index}.just_ended")).into_iter().flat_map(rows_in).collect(),
                 left_out: records(format!("{index}.left_out")).into_iter().flat_map(rows_in).collect(),

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Alerts, Counts, Examined, History, Raised, Records, Steps, Terms, Warning,
-    favourites::{Disputes, Favourites},
+    favourites::{Disputes, Favourites, is_still_disputed},
     history::{MemberHistory, TROUGH_ROWS},
     leaps::{self, Crowds, Leaps, Limits, Rank, Rises},
     lifetime::Age,
@@ -147,8 +147,12 @@ impl Rules {
         let leaps = leaps::find(members, (&mut history.members, first), &self.limits, terms);
         for (index, (past, mut sealed)) in history.members.iter_mut().zip(sealed).enumerate() {
             let (member, Examined { views, outliers, .. }) = (MemberId(index as u8), &members[index]);
-            let anomalies = [&self.disputes[index].among(members, index)[..], outliers].concat();
+            let mut anomalies = [&self.disputes[index].among(members, index)[..], outliers].concat();
             count_version(&mut sealed, views, (&sealed_leaps[index], &anomalies), terms);
+            past.disputed.retain(|row, view| {
+                is_still_disputed(members, (index, row.0 as usize), *view, leaps[index].threshold)
+            });
+            anomalies.extend(past.disputed.keys());
             let updated = std::mem::replace(&mut past.on_updates, Records::none(views.len()));
             for (row, Found { replay, anomaly }) in
                 count_version(past, views, (&leaps[index], &anomalies), terms)
@@ -158,6 +162,7 @@ impl Rules {
                 let add = |named: MemberSet, is_found| if is_found { named.with(member) } else { named };
                 (alerts.replay, alerts.anomaly) = (add(alerts.replay, replay), add(alerts.anomaly, anomaly));
             }
+            past.disputed.retain(|row, _| past.ages.get(row).is_some_and(|age| !age.has_ended()));
             past.updated.clear();
             past.keep_beside(sealed);
         }

@@ -463,6 +463,7 @@ impl Watch {
                 is_replay: replay.contains(id),
                 has_leapt_again: past.leapt_again.contains(&Row(at as u32)),
                 is_anomaly: anomaly.contains(id),
+                is_disputed: self.is_disputed(id.index(), at, &self.all_marks(Row(at as u32))),
                 has_record: past.records.holds(at),
                 has_held: past.held.holds(at),
             };
@@ -470,9 +471,19 @@ impl Watch {
         })
     }
 
+    fn all_marks(&self, row: Row) -> ArrayVec<Marks, MAX_MEMBERS> {
+        (0..self.pasts.len()).map(|at| self.marks(at, row)).collect()
+    }
+
+    fn is_disputed(&self, member: usize, row: usize, marks: &[Marks]) -> bool {
+        let views =
+            ByMember::of_views(marks.len(), |at| self.pasts[at].records.holds(row).then_some(marks[at].view));
+        self.pasts[member].safest.is_disputed(marks[member].view, views.others_view(member))
+    }
+
     pub fn alerts(&self, row: Row) -> Alerts {
         let count = self.pasts.len();
-        let marks: ArrayVec<_, MAX_MEMBERS> = (0..count).map(|at| self.marks(at, row)).collect();
+        let marks = self.all_marks(row);
         let row = row.0 as usize;
         let sealed = self.sealed(row);
         let mut alerts = sealed.unwrap_or_default();
@@ -489,8 +500,6 @@ impl Watch {
             .map(|named| named.iter().filter(|it| !is_unserved(&self.pasts[it.index()])).collect());
         let changed = those(&|at| self.pasts[at].changed.holds(row));
         let falls = ByMember::from_fn(count, |at| known_fall(marks[at].peak, marks[at].view).max(0));
-        let views =
-            ByMember::of_views(count, |at| self.pasts[at].records.holds(row).then_some(marks[at].view));
         alerts.replay = those(&|at| {
             let (member, fallen) = (MemberId(at as u8), self.pasts[at].fallen.get(&Row(row as u32)));
             let fall = marks[at].peak.saturating_sub(marks[at].view);
@@ -502,7 +511,7 @@ impl Watch {
         // The seal's test looks at whole bands of customers, which one row cannot repeat. So its finding stands.
         alerts.anomaly = those(&|at| {
             let (member, past) = (MemberId(at as u8), &self.pasts[at]);
-            let is_disputed = || past.safest.is_disputed(marks[at].view, views.others_view(at));
+            let is_disputed = || self.is_disputed(at, row, &marks);
             alerts.anomaly.contains(member)
                 || changed.contains(member) && (past.outlying.holds(row) || is_disputed())
         });

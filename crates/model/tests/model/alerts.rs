@@ -1092,7 +1092,6 @@ fn so_does_one_that_is_made_again_after_the_candidate_was_examined() {
 
 /// A35. So many safe customers get the forged view too that the seal's test finds it unremarkable.
 #[test]
-#[should_panic(expected = "open bug A35")]
 fn an_anomaly_on_an_update_outlasts_a_table_with_the_same_rows() {
     let mut world = World::published().next().unwrap();
     world.terms.lifetime = 3;
@@ -1106,7 +1105,7 @@ fn an_anomaly_on_an_update_outlasts_a_table_with_the_same_rows() {
     assert_eq!(anomalies(&watched(&watch)), 1.0);
     world.take_in(&watch);
     let mut watch = world.watch();
-    assert_eq!(anomalies(&watched(&watch)), 1.0, "open bug A35: the seal has ended it");
+    assert_eq!(anomalies(&watched(&watch)), 1.0, "the seal has ended it");
 
     world.send(&mut watch, LIAR, &forged, true);
     let stored = History::from_bytes(&world.history.into_bytes(), MEMBERS, ROWS).unwrap();
