@@ -111,6 +111,8 @@ struct Past {
     fallen: HashMap<Row, Steps>,
     /// The rows that have taken over the peak of a `replay`, which this version's towers or threshold may have ended.
     came_raised: BTreeSet<Row>,
+    /// The rows with a sealed alert in which an update has made a leap of its own. Their last view need not show that.
+    leapt_again: BTreeSet<Row>,
     threshold: Threshold,
     safest: Safest,
 }
@@ -170,6 +172,7 @@ impl WatchBuilder {
             outlying: Records::none(rows),
             fallen: HashMap::new(),
             came_raised: BTreeSet::new(),
+            leapt_again: BTreeSet::new(),
             threshold: Threshold::new(0, heads.own_head(member).scale, rows, count),
             safest: Safest::among(&Counts::default(), count),
         };
@@ -294,8 +297,13 @@ impl Watch {
     }
 
     fn set(&mut self, id: MemberId, row: Row, (view, has_record): (Steps, bool), is_outlying: bool) {
-        let (mut peak, at) = (self.peak(id, row), row.0 as usize);
+        let (Marks { view: before, mut peak }, at) = (self.marks(id.index(), row), row.0 as usize);
+        let has_an_age = self.sealed(at).is_some_and(|it| it.replay.contains(id) || it.anomaly.contains(id));
         let past = &mut self.pasts[id.index()];
+        let falls = |from: Steps, to| from.saturating_sub(to) > past.threshold.sealed;
+        if has_an_age && (falls(before, view) || falls(peak, view) && !falls(peak, before)) {
+            past.leapt_again.insert(row);
+        }
         past.records.set(at, has_record);
         past.held.set(at, has_record || past.held.holds(at));
         past.changed.set(at, true);
@@ -458,7 +466,9 @@ impl Watch {
                 view,
                 sealed_view: self.sealed_marks(id.index(), Row(at as u32)).map_or(Steps::MAX, |it| it.view),
                 is_replay: replay.contains(id),
+                has_leapt_again: past.leapt_again.contains(&Row(at as u32)),
                 is_anomaly: anomaly.contains(id),
+                is_disputed: self.is_disputed(id.index(), at, &self.all_marks(Row(at as u32))),
                 has_record: past.records.holds(at),
                 has_held: past.held.holds(at),
             };
@@ -466,9 +476,19 @@ impl Watch {
         })
     }
 
+    fn all_marks(&self, row: Row) -> ArrayVec<Marks, MAX_MEMBERS> {
+        (0..self.pasts.len()).map(|at| self.marks(at, row)).collect()
+    }
+
+    fn is_disputed(&self, member: usize, row: usize, marks: &[Marks]) -> bool {
+        let views =
+            ByMember::of_views(marks.len(), |at| self.pasts[at].records.holds(row).then_some(marks[at].view));
+        self.pasts[member].safest.is_disputed(marks[member].view, views.others_view(member))
+    }
+
     pub fn alerts(&self, row: Row) -> Alerts {
         let count = self.pasts.len();
-        let marks: ArrayVec<_, MAX_MEMBERS> = (0..count).map(|at| self.marks(at, row)).collect();
+        let marks = self.all_marks(row);
         let row = row.0 as usize;
         let sealed = self.sealed(row);
         let mut alerts = sealed.unwrap_or_default();
@@ -485,8 +505,6 @@ impl Watch {
             .map(|named| named.iter().filter(|it| !is_unserved(&self.pasts[it.index()])).collect());
         let changed = those(&|at| self.pasts[at].changed.holds(row));
         let falls = ByMember::from_fn(count, |at| known_fall(marks[at].peak, marks[at].view).max(0));
-        let views =
-            ByMember::of_views(count, |at| self.pasts[at].records.holds(row).then_some(marks[at].view));
         alerts.replay = those(&|at| {
             let (member, fallen) = (MemberId(at as u8), self.pasts[at].fallen.get(&Row(row as u32)));
             let fall = marks[at].peak.saturating_sub(marks[at].view);
@@ -498,7 +516,7 @@ impl Watch {
         // The seal's test looks at whole bands of customers, which one row cannot repeat. So its finding stands.
         alerts.anomaly = those(&|at| {
             let (member, past) = (MemberId(at as u8), &self.pasts[at]);
-            let is_disputed = || past.safest.is_disputed(marks[at].view, views.others_view(at));
+            let is_disputed = || self.is_disputed(at, row, &marks);
             alerts.anomaly.contains(member)
                 || changed.contains(member) && (past.outlying.holds(row) || is_disputed())
         });
