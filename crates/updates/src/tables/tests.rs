@@ -1,3 +1,5 @@
+mod moving_on;
+
 use std::{
     fs::{self, File},
     path::Path,
@@ -7,6 +9,7 @@ use std::{
 use charter::{CustomerKey, Erasure, ErasureBounds, LogCursor, Secret};
 use cluster::store::{Store, StoreConfig};
 use data::{Description, RowBinner};
+use parking_lot::Mutex;
 use tempfile::TempDir;
 
 use super::*;
@@ -28,6 +31,14 @@ struct Member {
     signed: Option<Contains>,
     /// How far the next export's date lies behind the present.
     age: Duration,
+    /// Every table that a run has taken.
+    archive: Mutex<Vec<EarlierTable>>,
+}
+
+impl EarlierTables for Vec<EarlierTable> {
+    async fn next(&mut self, _: &[CustomerKey], _: &[Digest]) -> anyhow::Result<Earlier> {
+        Ok(self.pop().map_or(Earlier::NoMore, |it| Earlier::Table(it.into())))
+    }
 }
 
 impl Member {
@@ -45,6 +56,7 @@ impl Member {
             floor: LogCursor::EMPTY,
             signed: None,
             age: Duration::ZERO,
+            archive: Mutex::default(),
         }
     }
 
@@ -72,8 +84,15 @@ impl Member {
         fs::write(&description, format!("source = 'table.csv'\n{line}")).unwrap();
         let source = Source::at(&description).unwrap();
         let (digest, preprocessing) = (source.digest().unwrap(), self.binner.preprocessing.clone());
-        let table = Table { source, digest, preprocessing, is_label_holder: self.is_bank };
-        find(&self.log().await, table.into(), self.signed.as_ref()).await
+        let customers = (1..10).map(|it| CustomerKey::of(&it.to_string()));
+        let rows = source.cells_of(&preprocessing, customers).unwrap();
+        let table =
+            Table { source, digest, preprocessing: preprocessing.clone(), is_label_holder: self.is_bank };
+        let earlier = self.archive.lock().clone();
+        let found = find(&self.log().await, table.into(), self.signed.as_ref(), earlier).await?;
+        let contains = found.contains.clone();
+        self.archive.lock().push(EarlierTable { files: vec![digest], contains, preprocessing, rows });
+        Ok(found)
     }
 
     async fn export(&self, rows: &str) -> Result<Contains, TableError> {
