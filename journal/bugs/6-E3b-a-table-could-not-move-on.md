@@ -31,6 +31,6 @@ Heeding only the rows that are still kept would end the first two, and would let
 - A row that was only in a table which wrongly stated that it had the update.
 - An earlier row in which a column that moves by itself has reached the update's bin, so that it seems to keep part of the update.
 
-**Test.** `intake::moving_on`, on real processes, and `tables::tests::moving_on`, which has seeded nights with stale exports. The schedules in `schedules/` have no cells to compare, so they are unchanged.
+**Test.** `intake::moving_on`, on real processes, was seen to fail without the fix. `tables::tests::moving_on` has seeded nights with stale exports. The schedules in `schedules/` have no cells to compare, so they are unchanged.
 
 **Cost.** None on a night when no row differs. Otherwise the trainer reads the log again, the shards and patches that have those customers, and tonight's table once more for each set of bins. It does so on every night with a changed table, while any row differs.
