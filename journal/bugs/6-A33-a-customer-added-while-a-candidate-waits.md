@@ -6,4 +6,8 @@
 
 **Cause.** The peaks came after the candidate's history was made. Such peaks crossed a switch only with an update, and payroll had answered from its table.
 
-**Test.** `a_seal_leaps_from_the_row_of_a_customer_who_was_added_while_it_waited` is expected to fail.
+**Fix.** When the bank's row for such a customer reaches the new version, or a member answers for them while that rolls out, every member's sealed row takes its peak over. It is then judged as an update would be. A row that already has a `replay`, whose alert has ended, or that its table left out stays as it is.
+
+**Test.** `a_seal_leaps_from_the_row_of_a_customer_who_was_added_while_it_waited`, seen to fail without the fix.
+
+**Cost.** An entry's peaks have one more field. While a version rolls out, each of the bank's changed rows takes a look-up for every member.

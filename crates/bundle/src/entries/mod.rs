@@ -63,7 +63,7 @@ pub struct Entry {
     pub peaks: Vec<Peak>,
 }
 
-/// The view that a member has leapt from, in one of the rows that it has changed.
+/// The view that a member has leapt from in one row.
 pub type Peak = (MemberId, Row, Inherited);
 
 #[derive(Debug, thiserror::Error)]
@@ -346,14 +346,22 @@ fn check(
             }
             let known = added.len();
             added.extend(base.additions(&changes.changes.roster_changes));
-            for wire::InheritedPeak { member: named, row, peak, outlasts_ending, is_raised } in part.peaks {
+            for wire::InheritedPeak {
+                member: named,
+                row,
+                peak,
+                outlasts_ending,
+                is_raised,
+                judges_the_seal,
+            } in part.peaks
+            {
                 let owner = member.or(named.try_into().ok().map(MemberId));
                 let owner = owner.filter(|it| it.index() < cursors.len())?;
                 base.customers([added, &[]])(Row(row))?;
                 peaks.push((
                     owner,
                     Row(row),
-                    Inherited { peak: peak.try_into().ok()?, outlasts_ending, is_raised },
+                    Inherited { peak: peak.try_into().ok()?, outlasts_ending, is_raised, judges_the_seal },
                 ));
             }
             signed.push((member, changes, known));

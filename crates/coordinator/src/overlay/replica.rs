@@ -231,6 +231,7 @@ impl Replica {
         let mut outgoing = None;
         let mut examined = self.replaced.examined.clone();
         let mut files = Vec::new();
+        let mut answered = Vec::new();
         // If the active version cannot be loaded, its file speaks for it. A run has taken those peaks in, and a rollback has not.
         let mut unloaded = None;
         if let Some((_, file)) =
@@ -258,13 +259,16 @@ impl Replica {
             let mut changes: Vec<_> =
                 offers.filter_map(|offer| Some((offer.question.member, offer.changes.clone()?))).collect();
             changes.sort_by_key(|&(member, _)| member != following.track.base.origin.bank);
-            if !changes.is_empty() || !following.late.is_empty() {
+            let answered = mem::replace(&mut answered, following.track.added_among(&changes));
+            // A version that has no entry yet is still to be sent the bank's rows for those customers.
+            let may_inherit = !answered.is_empty() && summary.firsts.contains_key(version);
+            if !changes.is_empty() || !following.late.is_empty() || may_inherit {
                 (following.applied, following.in_doubt) = (revision, true);
                 let file = self.peak_files[version].clone();
                 let mut owed = self.replaced.owed_to(*version, self.is_rollback);
                 owed.extend(unloaded.clone());
                 let owed = (owed, on_disk.clone(), outgoing.clone());
-                let news = (changes, mem::take(&mut following.late), doubted);
+                let news = (changes, mem::take(&mut following.late), answered, doubted);
                 batches.push((following.track.clone(), news, earlier.clone(), file, owed));
             }
             earlier.push(following.track.clone());
@@ -272,7 +276,8 @@ impl Replica {
         }
         let (is_rollback, erasures) = (self.is_rollback, self.erasures.clone());
         blocking(move || {
-            let parts = batches.iter().flat_map(|(track, (changes, late, doubted), earlier, file, owed)| {
+            let parts = batches.iter().flat_map(|(track, news, earlier, file, owed)| {
+                let (changes, late, answered, doubted) = news;
                 let ((owed, on_disk, outgoing), everyone) = (owed, MemberSet::all(track.signed.len()));
                 let mut lost = owed.clone();
                 lost.push((on_disk().peaks, everyone));
@@ -281,7 +286,7 @@ impl Replica {
                 }
                 let (parts, rises) = track.examine(
                     revision,
-                    (changes, late),
+                    (changes, late, answered),
                     (earlier, &lost, *doubted, is_rollback),
                     &erasures,
                     &secret,

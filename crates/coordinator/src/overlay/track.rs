@@ -37,6 +37,9 @@ use crate::{
 static EXAMINERS: LazyLock<ThreadPool> =
     LazyLock::new(|| ThreadPoolBuilder::new().num_threads(2).build().expect("two threads can be started"));
 
+/// [`Watch::inheritance`] or [`Watch::inheritance_of_seal`].
+type Inherit = fn(&Watch, (MemberId, Row), (&Watch, MemberId, Row), Switch) -> Option<Inherited>;
+
 /// One version's overlay, without the embeddings.
 pub struct Track {
     pub base: Arc<Base>,
@@ -266,11 +269,11 @@ impl Track {
         rows.filter_map(|row| Some((customers(row)?, row))).collect()
     }
 
-    /// The peaks that these changed rows have fallen from under the earlier version. Two rosters share only
+    /// The peaks that these rows have fallen from under the earlier version. Two rosters share only
     /// their stable keys. Two customers who have the same one can thus share a peak, which can only refer one more.
     fn inheritance(
         &self,
-        changes: &[(MemberId, VerifiedChanges)],
+        (rows, inherit): (&[(MemberId, &[Row])], Inherit),
         earlier: &Self,
         is_rollback: bool,
         erasures: &Erasures,
@@ -279,22 +282,41 @@ impl Track {
         let (theirs, ours) = (earlier.tally(), self.tally());
         let (customers, mut peaks) = (self.base.customers([&ours.added, &[]]), Vec::new());
         let is_successor = !is_rollback && earlier.base.origin.version < self.base.origin.version;
-        for (member, changes) in changes {
+        for (member, rows) in rows {
             let name = &self.base.origin.members[member.index()];
             let Some(place) = earlier.base.origin.place(name) else { continue };
             let other_towers = self.towers[member.index()] != earlier.towers[place.index()];
             let switch = Switch { is_successor, other_towers };
-            peaks.extend(changes.rows.iter().filter_map(|&row| {
+            peaks.extend(rows.iter().filter_map(|&row| {
                 let customer = customers(row)?;
                 let rows = earlier.places(&theirs, customer.stable()).into_values();
                 let rows = rows
                     .filter(|&it| !self.has_ended(&ours, customer, earlier.life_of(&theirs, it), erasures));
                 let from =
-                    |their_row| watch.inheritance((*member, row), (&their_watch, place, their_row), switch);
+                    |their_row| inherit(&watch, (*member, row), (&their_watch, place, their_row), switch);
                 Some((*member, row, rows.filter_map(from).max()?))
             }));
         }
         peaks
+    }
+
+    /// The stable keys of the added customers whom these changes are of. It leaves out those whom they add themselves.
+    pub(super) fn added_among(&self, changes: &[(MemberId, VerifiedChanges)]) -> Vec<u64> {
+        let (tally, rows) = (self.tally(), changes.iter().flat_map(|(_, changes)| &changes.rows));
+        let added = |row: &Row| tally.added.get((row.0 as usize).checked_sub(self.base.roster.len())?);
+        rows.filter_map(added).map(Fingerprint::stable).collect()
+    }
+
+    /// The rows whose seals may have a peak to take over. The update that added a customer to the earlier version comes to this
+    /// one as a row of the bank's, and the other members may have `answered` for them there before that or after.
+    fn seals_to_judge(&self, changes: &[(MemberId, VerifiedChanges)], answered: &[u64]) -> Vec<Row> {
+        let tally = self.tally();
+        let banks = changes
+            .iter()
+            .filter(|it| it.0 == self.base.origin.bank)
+            .flat_map(|it| it.1.rows.iter().copied());
+        let answered = answered.iter().flat_map(|&stable| self.places(&tally, stable).into_values());
+        Vec::from_iter(BTreeSet::from_iter(banks.chain(answered)))
     }
 
     /// The peaks that these changed rows had reached in entries that are lost, under a version that is gone, or in an earlier
@@ -316,7 +338,7 @@ impl Track {
             (peak > watch.peak(member, row)).then_some((
                 member,
                 row,
-                Inherited { peak, outlasts_ending: true, is_raised: true },
+                Inherited { peak, outlasts_ending: true, is_raised: true, judges_the_seal: false },
             ))
         };
         rows.filter_map(recall).collect()
@@ -407,27 +429,40 @@ impl Track {
 
     /// This version's parts of a new entry. `earlier` has the active version, if this one is rolling out, and any track
     /// whose entries are lost. `lost` is for [`Self::recalled`], and `late` is from [`Self::missed`]. Nobody knows what the
-    /// `doubted` members' updates have fallen from.
+    /// `doubted` members' updates have fallen from. `answered` is the active version's [`Self::added_among`] for this entry.
     pub(super) fn examine(
         &self,
         revision: Revision,
-        (changes, late): (&[(MemberId, VerifiedChanges)], &[Peak]),
+        (changes, late, answered): (&[(MemberId, VerifiedChanges)], &[Peak], &[u64]),
         (earlier, lost, doubted, is_rollback): (&[Arc<Self>], &[PeaksFor], MemberSet, bool),
         erasures: &Erasures,
         secret: &Secret,
     ) -> (Vec<wire::EntryPart>, Vec<Rise>) {
         let (mut touched, mut rises) = self.apply(changes, late);
-        touched.extend(late.iter().map(|&(_, row, _)| row));
         // A track that has been set aside as lost stays loaded until the next `follow`.
         let earlier = earlier.iter().filter(|earlier| !std::ptr::eq(Arc::as_ptr(earlier), self));
-        let mut peaks = Vec::from_iter(
-            earlier.flat_map(|earlier| self.inheritance(changes, earlier, is_rollback, erasures)),
-        );
-        rises.extend(self.apply(&[], &peaks).1);
+        let (mut peaks, mut of_seals) = (Vec::new(), Vec::new());
+        for earlier in earlier {
+            let changed =
+                Vec::from_iter(changes.iter().map(|(member, changes)| (*member, &changes.rows[..])));
+            peaks.extend(self.inheritance((&changed, Watch::inheritance), earlier, is_rollback, erasures));
+            let rows = self.seals_to_judge(changes, answered);
+            let sealed = Vec::from_iter(MemberSet::all(self.signed.len()).iter().map(|it| (it, &rows[..])));
+            of_seals.extend(self.inheritance(
+                (&sealed, Watch::inheritance_of_seal),
+                earlier,
+                is_rollback,
+                erasures,
+            ));
+        }
+        rises.extend(self.apply(&[], &[&peaks[..], &of_seals].concat()).1);
+        let late = [late, &of_seals].concat();
+        touched.extend(late.iter().map(|&(_, row, _)| row));
         let rows =
             changes.iter().flat_map(|(member, changes)| changes.rows.iter().map(|&row| (*member, row)));
         let mut recalled = self.recalled(rows, lost, erasures);
-        let unknown = Inherited { peak: UNKNOWN_PEAK, outlasts_ending: true, is_raised: true };
+        let unknown =
+            Inherited { peak: UNKNOWN_PEAK, outlasts_ending: true, is_raised: true, judges_the_seal: false };
         for (member, changes) in changes.iter().filter(|(member, _)| doubted.contains(*member)) {
             let updates = changes.iter().filter(|it| it.position != TABLE);
             recalled.extend(updates.map(|it| (*member, it.row, unknown)));
@@ -443,12 +478,15 @@ impl Track {
             self.base.sign_alerts(revision, &alerts, self.base.customers([&tally.added, &[]]), secret);
         let mut alerts = alerts.expect("only verified rows are touched");
         let sent =
-            |&(member, row, Inherited { peak, outlasts_ending, is_raised }): &Peak| wire::InheritedPeak {
-                member: member.0.into(),
-                row: row.0,
-                peak: peak.into(),
-                outlasts_ending,
-                is_raised,
+            |&(member, row, Inherited { peak, outlasts_ending, is_raised, judges_the_seal }): &Peak| {
+                wire::InheritedPeak {
+                    member: member.0.into(),
+                    row: row.0,
+                    peak: peak.into(),
+                    outlasts_ending,
+                    is_raised,
+                    judges_the_seal,
+                }
             };
         if let Some(first) = alerts.first_mut() {
             first.peaks = late.iter().map(sent).collect();

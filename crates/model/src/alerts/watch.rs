@@ -74,6 +74,8 @@ pub struct Inherited {
     pub outlasts_ending: bool,
     /// A `replay` may have been raised on it already, so no threshold that updates have lifted counts for it.
     pub is_raised: bool,
+    /// The member has sent this version no such row, so its sealed one is judged by the peak, as an update would be.
+    pub judges_the_seal: bool,
 }
 
 /// Which of a version's `replay` alerts are meant.
@@ -421,7 +423,25 @@ impl Watch {
         }
         // The earlier version began with every other ending, so a peak that it has must have come after that.
         let outlasts_ending = !(switch.is_successor && ours.just_ended.contains(&row));
-        Some(Inherited { peak, outlasts_ending, is_raised })
+        Some(Inherited { peak, outlasts_ending, is_raised, judges_the_seal: false })
+    }
+
+    /// The same for a sealed row, whose customer was added to the earlier version. The member answered that from its old
+    /// table, so it has no update to send this version, whose history may be from before the answer.
+    pub fn inheritance_of_seal(
+        &self,
+        (id, row): (MemberId, Row),
+        theirs @ (earlier, _, their_row): (&Self, MemberId, Row),
+        switch: Switch,
+    ) -> Option<Inherited> {
+        let (past, sealed) = (&self.pasts[id.index()], self.sealed(row.0 as usize)?);
+        let is_settled =
+            sealed.replay.contains(id) || past.ended.contains_key(&row) || past.left_out.contains_key(&row);
+        if !switch.is_successor || !earlier.is_added(their_row) || self.is_changed(id, row) || is_settled {
+            return None;
+        }
+        let inherited = self.inheritance((id, row), theirs, switch)?;
+        (inherited.peak > self.peak(id, row)).then_some(Inherited { judges_the_seal: true, ..inherited })
     }
 
     /// Takes over what [`Self::inheritance`] gave, unless that alert has ended in this version.
@@ -429,8 +449,13 @@ impl Watch {
         &mut self,
         id: MemberId,
         row: Row,
-        Inherited { peak, outlasts_ending, is_raised }: Inherited,
+        Inherited { peak, outlasts_ending, is_raised, judges_the_seal }: Inherited,
     ) {
+        if judges_the_seal {
+            let Past { changed, peaked, .. } = &mut self.pasts[id.index()];
+            changed.set(row.0 as usize, true);
+            peaked.set(row.0 as usize, true);
+        }
         let (Marks { view, peak: present }, is_added) = (self.marks(id.index(), row), self.is_added(row));
         let past = &mut self.pasts[id.index()];
         if is_added {

@@ -366,7 +366,6 @@ async fn a_replay_outlasts_the_versions_in_which_its_member_withholds_an_added_c
 
 /// A33. Payroll's old table finds both customers risky, and the candidate's only one of them.
 #[tokio::test]
-#[should_panic(expected = "open bug A33")]
 async fn a_seal_leaps_from_the_row_of_a_customer_who_was_added_while_it_waited() {
     let scene = Scene::new(&["gates.approval = true"]).await;
     let (consortium, both) = (&scene.consortium, [scene.absent, scene.listed[0]]);
@@ -383,11 +382,7 @@ async fn a_seal_leaps_from_the_row_of_a_customer_who_was_added_while_it_waited()
     assert_eq!(scene.replays(&both).await, [false, false]);
     success(consortium.command(&["approve"]).await);
     success(run.await.unwrap());
-    assert_eq!(
-        scene.replays(&both).await,
-        [true, false],
-        "open bug A33: the row that was served set no peak"
-    );
+    assert_eq!(scene.replays(&both).await, [true, false], "the row that was served set no peak");
     publish(consortium, "refresh").await;
     assert_eq!(scene.replays(&both).await, [true, false], "in the next version");
 }
