@@ -1116,5 +1116,6 @@ fn an_anomaly_on_an_update_outlasts_a_table_with_the_same_rows() {
     taken_back.set(LIAR, &forged, |_| GOOD);
     [0, 1, 3, 4].into_iter().for_each(|member| borne_out.set(MemberId(member), &forged, |_| 0.0));
     assert_eq!([cleared, taken_back, borne_out].map(|mut it| anomalies(&it.publish())), [0.0; 3]);
-    assert_eq!([(); 4].map(|()| anomalies(&world.publish())), [1.0, 1.0, 0.0, 0.0]);
+    // The version that was updated was the first of its three.
+    assert_eq!([(); 4].map(|()| anomalies(&world.publish())), [1.0, 0.0, 0.0, 0.0]);
 }
