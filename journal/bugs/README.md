@@ -13,6 +13,7 @@ These faults have been seen, and have no test:
 - Two of 46 `replay` alerts from 4.0.0 were gone after the upgrade, two rollbacks and a training. There was no control.
 - A run of 4.0.0's that is upgraded in mid-training halts, and says falsely that the store lost the labels.
 - After the bank loses its keys and its ledger, a newer backup that is restored second is left out of the decision log as `unvouched` ([K37](6-K37-a-whole-stream-can-be-forged.md)).
+- Once, on a busy machine, a gateway refused for 40 s after a rollback without a member and the loss of the coordinators' disks.
 - Four tries saw no join of the decision log's files within 8 s.
 - In ten minutes at 15,000 requests a second on an overloaded machine, 4.7% got no answer, and some refreshes have taken minutes there. Nobody has looked for another cause than the load.
 - `one_missing_member_degrades_answers_and_two_refuse_them` and `the_check_fails_once_both_copies_are_gone_although_the_gateway_lives` each failed once at a load average of about 200. Their messages were lost.
@@ -24,6 +25,7 @@ These leads were read from the code, or seen only in passing:
 - An alert that is raised after a run has examined, on a customer who is withdrawn before the switch, is kept only by the coordinators (E4).
 - [K12](6-K12-lost-peaks-end-a-replay.md)'s fix leaves two windows, which its entry names.
 - Debezium's placeholder for an unchanged value is taken for a value, and a decline within the grace never gets the absent member's codes.
+- A repair's complete list of files may be refused if a customer also has a row from after the loss (E31). A grader compares categories with its first fit, so it may in the end refuse ones that change slowly (T32).
 - A backup that overlaps the end of a run puts off that run's clean-up until the next has ended (B8).
 - An alert on a withdrawal that a good row follows often ends at the next update or version.
 
@@ -39,9 +41,11 @@ Some are open only in part. Each entry says what has been tried.
 
 - [A30](6-A30-a-lie-across-a-gap.md). A leap across a version that lacks the customer raises no alert.
 - [A32](6-A32-a-risky-table-after-a-clearing.md). After a clearing, a table's risky row set no peak.
+- [A34](6-A34-a-new-leap-took-an-old-age.md). A new leap took the age of an alert that was taken back.
+- [A36](6-A36-a-rollback-from-a-lost-version.md). A rollback from a lost version ends a `replay`.
+- [E3b](6-E3b-a-table-could-not-move-on.md). A table could not move on from an update that it had once had.
 - [F3](6-F3-new-customers-count-as-unchanged.md). `max_changed_actions` counted new customers as unchanged.
 - [K7](6-K7-batches-missing-from-a-busy-garage.md). Batches went missing from a busy Garage.
-- [K14](6-K14-the-witness-misread-a-stand-in.md). The witness took a missing member's stand-in for a stale row.
 - [K15](6-K15-a-fast-clock-passed-an-erased-row.md). A fast clock brought back a row from before an erasure.
 - [K17](6-K17-rows-waited-after-a-switch.md). Changed rows waited 44 s after a switch.
 - [K18](6-K18-a-frozen-seaweedfs-server.md). One frozen SeaweedFS server stalled all writes.
@@ -50,6 +54,8 @@ Some are open only in part. Each entry says what has been tried.
 - [K30](6-K30-late-answers-with-no-fault.md). Answers were late or refused with no explanation.
 - [K31](6-K31-a-slow-ledger-stopped-the-coordinators.md). A slow ledger stopped the coordinators.
 - [K32](6-K32-a-rollback-beside-a-hung-store.md). After a rollback, a member whose store hangs is missing.
+- [K46](6-K46-a-torn-draft-was-swept.md). A test lost the torn file that it looked for.
+- [K46](6-K46-two-tests-failed-under-load.md). Two tests failed on a busy machine.
 - [K49](6-K49-small-steps-on-a-busy-machine.md). Trainings outlasted their waits on a busy machine.
 - [T30](6-T30-a-float-id-went-to-another-customer.md). The JSON number `4711.0` updated customer 47110.
 
@@ -62,6 +68,8 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [A20](6-A20-a-rollback-lost-a-replay-that-a-later-table-had-ended.md). A rollback lost a `replay` that a later table had ended.
 - [A21](6-A21-a-rollback-brought-customers-back-without-their-replay.md). A rollback brought customers back without their `replay`.
 - [A31](6-A31-a-withheld-row-ended-a-replay.md). A member ended a `replay` by leaving an added customer out for two nights.
+- [A33](6-A33-a-customer-added-while-a-candidate-waits.md). A customer who was added while a candidate waited leapt with no `replay`.
+- [A35](6-A35-a-seal-ended-an-updates-anomaly.md). An `anomaly` on an update ended once the table had the same row.
 - [B1](6-B1-a-backup-lacked-answered-decisions.md). A backup lacked decisions that were answered before it began.
 - [B2](6-B2-receipts-after-the-upgrade.md). The upgrade from 4.0.0 lost the receipts of updated customers.
 - [B3](6-B3-a-damaged-file-over-a-sound-one.md). `restore` put a damaged file over a sound one.
@@ -148,6 +156,7 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [K11](6-K11-two-bodies-under-one-id.md). Two bodies under one ID both applied.
 - [K12](6-K12-lost-peaks-end-a-replay.md). A `replay` ends if the bank's store and every coordinator's disk lose its peak.
 - [K13](6-K13-a-repair-loses-a-return.md). A repair that is given everything still loses a customer's return.
+- [K14](6-K14-the-witness-misread-a-stand-in.md). The witness took a missing member's stand-in for a stale row.
 - [K16](6-K16-the-relays-false-alarms.md). The relay cut off live servers on a saturated disk.
 - [K20](6-K20-bugs-that-had-lost-their-tests.md). Past bugs had lost their tests, and others' had been changed.
 - [K21](6-K21-an-erasure-lost-with-the-banks-secret.md). An erasure that is lost with the bank's secret does not count.
@@ -161,7 +170,6 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [K38](6-K38-an-older-charter-passed-for-the-newest.md). A node took an older charter than it had run under.
 - [K39](6-K39-one-token-filled-the-logs-disk.md). One token could fill the log's disk, and stop every other.
 - [K44](6-K44-garages-syncs-were-off-in-a-test.md). The test of two sites turned Garage's syncs off.
-- [K46](6-K46-two-tests-failed-under-load.md). Two tests failed on a busy machine.
 - [K47](6-K47-a-trial-lost-its-ports.md). A trial whose nodes were all down lost its ports to another.
 - [K48](6-K48-three-fixes-without-a-proven-cause.md). Three fixes without a proven cause.
 - [R65](6-R65-an-entry-from-a-lost-record.md). No full answer for three minutes after the ledger and the bank's store were put back.

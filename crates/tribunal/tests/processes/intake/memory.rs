@@ -858,8 +858,8 @@ async fn the_bank_can_clear_an_unknown_peak_although_the_table_is_safer_than_the
     assert!(!consortium.has_a_replay(customer).await);
 }
 
-#[tokio::test]
-async fn an_alert_on_an_update_outlasts_the_loss_of_the_next_versions_history() {
+/// Version 2's table contains a leap that version 1 was sent as an update.
+async fn with_a_leap_sealed() -> (Consortium, [CustomerId; 2]) {
     let consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
     consortium.train().await;
     let ([leaper, honest, _], risky) = consortium.safe_and_risky().await;
@@ -868,6 +868,26 @@ async fn an_alert_on_an_update_outlasts_the_loss_of_the_next_versions_history() 
     }
     consortium.state_all_updates("payroll").await;
     success(consortium.command(&["refresh"]).await);
+    (consortium, [leaper, honest])
+}
+
+#[tokio::test]
+#[should_panic(expected = "open bug A36")]
+async fn an_alert_on_an_update_outlasts_a_rollback_from_a_version_that_the_store_has_lost() {
+    let (mut consortium, [leaper, honest]) = with_a_leap_sealed().await;
+    assert!(consortium.has_a_replay(leaper).await);
+    consortium.stop("coordinator").await;
+    fs::remove_dir_all(consortium.cluster.store("bank").join("sealed/2")).unwrap();
+    consortium.nodes("coordinator").iter().for_each(|it| _ = fs::remove_dir_all(it.data_dir.join("cache")));
+    consortium.start("coordinator");
+    success(consortium.command(&["rollback"]).await);
+    consortium.update_with("payroll", honest, honest).await;
+    assert!(consortium.has_a_replay(leaper).await, "open bug A36: the alert has ended");
+}
+
+#[tokio::test]
+async fn an_alert_on_an_update_outlasts_the_loss_of_the_next_versions_history() {
+    let (consortium, [leaper, honest]) = with_a_leap_sealed().await;
     fs::remove_dir_all(consortium.cluster.store("bank").join("sealed/2/alert-history")).unwrap();
     success(consortium.command(&["refresh"]).await);
     assert!(consortium.has_a_replay(leaper).await && !consortium.has_a_replay(honest).await);
