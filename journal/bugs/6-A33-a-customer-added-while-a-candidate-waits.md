@@ -11,3 +11,5 @@
 **Test.** `a_seal_leaps_from_the_row_of_a_customer_who_was_added_while_it_waited`, seen to fail without the fix.
 
 **Cost.** An entry's peaks have one more field. While a version rolls out, each of the bank's changed rows takes a look-up for every member.
+
+**Still open, with no test.** A tester (a model) of the fixes refreshed once more, and then rolled back to that version. All ten alerts were gone until the next run. By reading, the alert is only in that version's entries, and no update carries its peak into the rollback.

@@ -13,3 +13,5 @@
 **Cost.** An honest customer's disputed update can stay alerted for all 30 versions, where a shift in the ranks might have ended that sooner. A history that has such rows stores one more bit for each member and customer.
 
 **Not covered.** An update's `anomaly` for towers that contradict each other is still judged anew by each seal. So is an update that the table lacks, or that came after the candidate was examined.
+
+**What the fix broke.** A tester (a model) of the fixes found that a clearing missed such an `anomaly` until a run had sealed it, since it had no age. `an_updates_anomaly_can_be_cleared_before_it_is_sealed` checks the mend.

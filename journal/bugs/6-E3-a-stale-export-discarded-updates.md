@@ -12,6 +12,6 @@ We weighed two other ways. Demanding the line after a member's first update woul
 
 **Test.** `no_date_decides_which_updates_a_table_contains`, on real processes, and `a_table_that_lacks_an_update_which_the_last_one_had_must_state_its_position_whatever_its_date`. Tests that let a table move on from an update without a statement now require the halt, and then state the position.
 
-**Cost.** A table whose row has changed since that customer's last update, with no update for the change, now halts the run until it states its position. [That was narrowed later](6-E3b-a-table-could-not-move-on.md). While a member states none, its log and its embedders' index keep one row for each customer who was ever updated, and each run reads those rows.
+**Cost.** A table whose row has changed since that customer's last update, with no update for the change, now halts the run until it states its position. While a member states none, its log and its embedders' index keep one row for each customer who was ever updated, and each run reads those rows.
 
 **After an upgrade.** A tester (a model) of the fixes to updates found that a member which had never stated a position halts every night after the upgrade. Release 5.0.0 let go of updates that tables had only been compared with. Those rows are gone, so nothing can prove that a table has them, and the halt stays. The changelog has the step, and the manual now names this case too. The tests of `FollowsDroppedRows` pin the halt.

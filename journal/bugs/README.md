@@ -14,6 +14,7 @@ These faults have been seen, and have no test:
 - A run of 4.0.0's that is upgraded in mid-training halts, and says falsely that the store lost the labels.
 - After the bank loses its keys and its ledger, a newer backup that is restored second is left out of the decision log as `unvouched` ([K37](6-K37-a-whole-stream-can-be-forged.md)).
 - Once, on a busy machine, a gateway refused for 40 s after a rollback without a member and the loss of the coordinators' disks.
+- Sending unchanged rows again after a training raised honest members' `replay` alerts from 21 to 39. A `replay` ends one version early if the table lacks the latest update.
 - Four tries saw no join of the decision log's files within 8 s.
 - In ten minutes at 15,000 requests a second on an overloaded machine, 4.7% got no answer, and some refreshes have taken minutes there. Nobody has looked for another cause than the load.
 - `one_missing_member_degrades_answers_and_two_refuse_them` and `the_check_fails_once_both_copies_are_gone_although_the_gateway_lives` each failed once at a load average of about 200. Their messages were lost.
@@ -41,7 +42,9 @@ Some are open only in part. Each entry says what has been tried.
 
 - [A30](6-A30-a-lie-across-a-gap.md). A leap across a version that lacks the customer raises no alert.
 - [A32](6-A32-a-risky-table-after-a-clearing.md). After a clearing, a table's risky row set no peak.
+- [A33](6-A33-a-customer-added-while-a-candidate-waits.md). A customer who was added while a candidate waited leapt with no `replay`.
 - [A34](6-A34-a-new-leap-took-an-old-age.md). A new leap took the age of an alert that was taken back.
+- [A35](6-A35-a-seal-ended-an-updates-anomaly.md). An `anomaly` on an update ended once the table had the same row.
 - [A36](6-A36-a-rollback-from-a-lost-version.md). A rollback from a lost version ends a `replay`.
 - [E3b](6-E3b-a-table-could-not-move-on.md). A table could not move on from an update that it had once had.
 - [F3](6-F3-new-customers-count-as-unchanged.md). `max_changed_actions` counted new customers as unchanged.
@@ -68,8 +71,6 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [A20](6-A20-a-rollback-lost-a-replay-that-a-later-table-had-ended.md). A rollback lost a `replay` that a later table had ended.
 - [A21](6-A21-a-rollback-brought-customers-back-without-their-replay.md). A rollback brought customers back without their `replay`.
 - [A31](6-A31-a-withheld-row-ended-a-replay.md). A member ended a `replay` by leaving an added customer out for two nights.
-- [A33](6-A33-a-customer-added-while-a-candidate-waits.md). A customer who was added while a candidate waited leapt with no `replay`.
-- [A35](6-A35-a-seal-ended-an-updates-anomaly.md). An `anomaly` on an update ended once the table had the same row.
 - [B1](6-B1-a-backup-lacked-answered-decisions.md). A backup lacked decisions that were answered before it began.
 - [B2](6-B2-receipts-after-the-upgrade.md). The upgrade from 4.0.0 lost the receipts of updated customers.
 - [B3](6-B3-a-damaged-file-over-a-sound-one.md). `restore` put a damaged file over a sound one.

@@ -84,15 +84,15 @@ impl Comparison {
         self.latest.remove(customer);
     }
 
-    /// The customers for whom the table has something else than their latest update. It is read only if there is one.
-    pub fn differing(mut self, table: &Source) -> Result<Vec<CustomerKey>, DataError> {
+    /// For how many customers the table has something else than their latest update. It is read only if there is one.
+    pub fn differing(mut self, table: &Source) -> Result<usize, DataError> {
         if self.latest.is_empty() {
-            return Ok(Vec::new());
+            return Ok(0);
         }
         // At the label holder, any row that is not deleted makes a customer, even one of nulls.
         let roster_differs =
             |update: &Update, has_row| self.is_label_holder && has_row == update.is_withdrawn;
-        let mut differing = Vec::new();
+        let mut differing = 0;
         table.scan(&Vec::from_iter(self.columns.iter().map(|it| it.name.as_str())), |batch| {
             let keys = batch.live();
             let (places, updates): (Vec<_>, Vec<_>) =
@@ -107,16 +107,13 @@ impl Comparison {
                     let shared = columns.iter().zip(&self.shapes[update.shape]).filter(|(_, has)| **has);
                     Some(shared.fold(NULL, |row, (cells, _)| row ^ cells[way][at])) != update.hash
                 };
-                if differs(0) && differs(1) || roster_differs(update, true) {
-                    differing.push(batch.ids.keys[places[at]]);
-                }
+                differing += usize::from(differs(0) && differs(1) || roster_differs(update, true));
             }
             Ok(())
         })?;
         // A row that is absent or deleted is one of nulls.
-        let needs_row = |it: &Update| it.hash != Some(NULL) || roster_differs(it, false);
-        differing.extend(self.latest.iter().filter(|(_, it)| needs_row(it)).map(|(customer, _)| customer));
-        Ok(differing)
+        let needs_row = |it: &&Update| it.hash != Some(NULL) || roster_differs(it, false);
+        Ok(differing + self.latest.values().filter(needs_row).count())
     }
 }
 

@@ -216,8 +216,12 @@ impl History {
 
     /// Ends the member's `replay` and `anomaly` alerts on the rows that are chosen, and returns those that had one.
     pub fn clear_alerts(&mut self, member: MemberId, is_chosen: impl Fn(Row) -> bool) -> Vec<Row> {
-        let MemberHistory { ages, peaks, sealed_ages, sealed_peaks, cleared, .. } =
+        let MemberHistory { ages, peaks, sealed_ages, sealed_peaks, cleared, disputed, .. } =
             &mut self.members[member.index()];
+        // An update's anomaly has no age until a seal has kept it up.
+        for (&row, &view) in disputed.iter().filter(|(row, _)| is_chosen(**row)) {
+            ages.entry(row).or_insert(Age { versions: 1, view });
+        }
         for (&row, age) in sealed_ages.iter_mut().filter(|(row, _)| is_chosen(**row)) {
             age.end(sealed_peaks.entry(row).or_insert(peaks[row.0 as usize]));
         }
@@ -431,4 +435,11 @@ fn bitmap<'a>(chosen: impl Iterator<Item = &'a Row>, rows: usize) -> Records {
     let mut bitmap = Records::none(rows);
     chosen.for_each(|row| bitmap.set(row.0 as usize, true));
     bitmap
+}
+
+#[test]
+fn an_updates_anomaly_can_be_cleared_before_it_is_sealed() {
+    let mut history = History::empty_shard(1, 0..2);
+    history.members[0].disputed.extend([(Row(0), -90), (Row(1), -90)]);
+    assert_eq!(history.clear_alerts(MemberId(0), |row| row == Row(0)), [Row(0)]);
 }

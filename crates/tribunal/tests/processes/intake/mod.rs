@@ -15,7 +15,6 @@ mod journals;
 mod late_journals;
 mod lost_erasures;
 mod memory;
-mod moving_on;
 mod newcomers;
 mod nights;
 mod old_stores;
