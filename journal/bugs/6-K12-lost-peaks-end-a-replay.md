@@ -32,3 +32,5 @@ So that an ordinary restore doubts nobody, a coordinator keeps the files of all 
 | A coordinator that had missed one update led first after a restore, and doubted all of that member's. | Unchanged. It cannot know that a better disk will return, so the manual says to start the last leader first. | |
 
 That tester also found an older gap. A restore from before a night's run lost the alerts on the updates before it. A run now reads them from the earlier version, which `an_alert_on_an_update_outlasts_the_loss_of_the_next_versions_history` checks.
+
+`a_run_waits_for_no_rows_that_the_banks_lost_erasure_holds_up` failed once in CI, with its message lost, and in none of 17 runs at a load of 400. By reading, a run that begins before the leader has heard that the bank cannot catch up rightly says for a moment that it waits. The test now begins its run once `status` shows that the leader has heard.

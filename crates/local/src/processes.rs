@@ -122,7 +122,8 @@ impl LocalCluster {
         ensure!(down.len() + servers.len() > 0, "no node of this cluster is down on {host}");
         down.iter().try_for_each(LocalNode::consent_unless_stated)?;
         self.start_servers(&servers, lifetime).await?;
-        self.start_together(&down, &[], lifetime).await
+        self.start_together(&down, &[], lifetime).await?;
+        self.refill_servers(&servers).await
     }
 
     /// Waits until they are ready, or only until they run if their role is among the `unready`.

@@ -11,6 +11,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use cluster::{files, store::StoreConfig};
 use ed25519_dalek::SigningKey;
+use futures::future::try_join_all;
 use serde_json::{Value, json};
 use tokio::{process::Command, time::sleep};
 
@@ -19,6 +20,8 @@ use crate::{found::write_toml, random, write};
 
 const SAMPLE: &str = include_str!("../../../../deploy/garage.toml");
 const BUCKET: &str = "tribunal";
+/// Bytes that a server has failed to fetch so often are taken to be on no other.
+const FETCHES: usize = 3;
 /// Becomes the server, beside a relay that ends with it.
 const WITH_RELAY: &str = r#""$0" relay --listen "$1" --to "$2" --parent $$ & shift 2; exec "$@""#;
 
@@ -119,32 +122,55 @@ pub async fn found(servers: &[LocalServer]) -> Result<()> {
 /// A read asks two servers, and one of them must have the last write. So before a server returns that may have forgotten
 /// some, the other two are brought level. Either then makes up for it.
 pub async fn level(servers: &[LocalServer]) -> Result<()> {
-    for server in servers {
-        let ask = || async {
-            connect(server).await?;
-            let repair = json!({"node": "self", "body": {"repairType": "tables"}});
-            call(server, "LaunchRepairOperation", repair).await
-        };
-        server.until(ask).await?;
-    }
-    for server in servers {
-        let has_finished = || async {
-            // A worker that has just been woken still looks idle.
-            for _ in 0..2 {
-                sleep(POLL).await;
-                let reply = call(server, "ListWorkers", json!({"node": "self", "body": {}})).await?;
-                let workers = reply["success"][id(server)?].as_array().context("it lists no workers")?;
-                let is_behind = |it: &Value| {
-                    ["object sync", "version sync", "block_ref sync"].iter().any(|name| it["name"] == *name)
-                        && it["queueLength"] != 0
-                };
-                ensure!(!workers.iter().any(is_behind), "it is not level with its peers");
+    let is_behind = |worker: &Value| {
+        ["object sync", "version sync", "block_ref sync"].iter().any(|name| worker["name"] == *name)
+            && worker["queueLength"] != 0
+    };
+    try_join_all(servers.iter().map(|server| repair(server, "tables", is_behind))).await.map(drop)
+}
+
+/// Returns once the servers that have `returned` have every object, so that any other can be lost.
+///
+/// Names are sent by those who have them. Bytes are fetched by whoever has the name, but by itself only at leisure.
+pub async fn refill(returned: &[LocalServer], running: &[LocalServer]) -> Result<()> {
+    level(running).await?;
+    let is_fetching = |worker: &Value| {
+        let name = worker["name"].as_str().unwrap_or_default();
+        (name == "Block repair worker" && worker["state"] != "done")
+            || (name.starts_with("Block resync worker") && worker["state"] != "idle")
+    };
+    for server in returned {
+        for _ in 0..FETCHES {
+            server.until(|| call(server, "RetryBlockResync", for_itself(json!({"all": true})))).await?;
+            let workers = repair(server, "blocks", is_fetching).await?;
+            if workers.iter().all(|it| it["persistentErrors"].as_u64().unwrap_or(0) == 0) {
+                break;
             }
-            Ok(())
-        };
-        server.until(has_finished).await?;
+        }
     }
     Ok(())
+}
+
+/// Returns the server's workers, once none is busy with the repair.
+async fn repair(server: &LocalServer, kind: &str, is_busy: impl Fn(&Value) -> bool) -> Result<Vec<Value>> {
+    let ask = || async {
+        connect(server).await?;
+        call(server, "LaunchRepairOperation", for_itself(json!({"repairType": kind}))).await
+    };
+    server.until(ask).await?;
+    let look = || async {
+        sleep(POLL).await;
+        let reply = call(server, "ListWorkers", for_itself(json!({}))).await?;
+        let workers = reply["success"][id(server)?].as_array().context("it lists no workers")?;
+        ensure!(!workers.iter().any(&is_busy), "it is not level with its peers");
+        Ok(workers.clone())
+    };
+    // A worker that has just been woken still looks idle.
+    server.until(|| async { look().await.and(look().await) }).await
+}
+
+fn for_itself(body: Value) -> Value {
+    json!({"node": "self", "body": body})
 }
 
 /// By itself, a server that started before its peers looks for them again only after a minute.

@@ -248,4 +248,18 @@ impl LocalCluster {
         }
         write(&founded, "")
     }
+
+    /// Waits until those of the store's servers that have returned have all that their peers do.
+    pub(crate) async fn refill_servers(&self, returned: &[LocalServer]) -> Result<()> {
+        let stores = |servers: &[LocalServer]| {
+            Vec::from_iter(
+                servers.iter().filter(|it| it.kind == ServerKind::S3 && it.running().is_some()).cloned(),
+            )
+        };
+        let returned = stores(returned);
+        if returned.is_empty() {
+            return Ok(());
+        }
+        garage::refill(&returned, &stores(&self.servers)).await
+    }
 }

@@ -2,9 +2,10 @@
 
 use std::{
     fs,
+    io::Write,
     path::{Path, PathBuf},
     process::Output,
-    sync::LazyLock,
+    sync::{LazyLock, Once},
     time::{Duration, Instant},
 };
 
@@ -46,7 +47,18 @@ pub async fn outlast_presence() {
 static TURNS: LazyLock<Semaphore> =
     LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2)));
 
+/// A failure's message goes beside its test's name too, since a log that is cut short loses it among the nodes' lines.
+fn tell_failures_at_once() {
+    let captured = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |failure| {
+        writeln!(std::io::stderr(), "{:.600}", failure.to_string().replace('\n', " ")).ok();
+        captured(failure);
+    }));
+}
+
 pub async fn turn() -> SemaphorePermit<'static> {
+    static FIRST: Once = Once::new();
+    FIRST.call_once(tell_failures_at_once);
     TURNS.acquire().await.unwrap()
 }
 

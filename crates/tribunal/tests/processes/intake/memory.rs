@@ -912,8 +912,15 @@ async fn a_run_waits_for_no_rows_that_the_banks_lost_erasure_holds_up() {
     let give_up = ["repair", "lost-updates", "--member", "bank", "--give-up"];
     eventually("the loss is given up", async || consortium.command(&give_up).await.status.success()).await;
     consortium.state_all_updates("bank").await;
-    let training = tokio::spawn(consortium.command(&["train", "--epochs", "1"]));
-    let said = training.await.unwrap();
+    // Until the leader has heard that, it is right to wait.
+    eventually("the leader knows that the bank cannot catch up", async || {
+        let status = consortium.operator().status().await;
+        status.is_ok_and(|it| {
+            it.lagging.get("bank").is_some_and(|lag| lag.contains("only a table that states"))
+        })
+    })
+    .await;
+    let said = consortium.command(&["train", "--epochs", "1"]).await;
     assert!(!String::from_utf8_lossy(&said.stderr).contains("waits for the embedders to send"), "{said:?}");
     success(said);
 }

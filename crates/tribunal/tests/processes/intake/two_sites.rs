@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, path::Path, process::Command};
 
+use cluster::store::Store;
 use local::{Lifetime, LocalServer, ServerKind};
 use rustix::process::Signal;
 
@@ -139,6 +140,10 @@ async fn each_site_is_lost_in_turn_and_returns_with_old_or_empty_disks_and_nothi
 
         let host = site.servers[0].address.ip().to_string();
         consortium.cluster.start_all(&host, Lifetime::Tethered).await.unwrap();
+    }
+    let store = Store::open(&consortium.cluster.operator_config().unwrap().store).unwrap();
+    for name in store.list("").await.unwrap() {
+        store.get(&name).await.expect("an object has its name and not its bytes");
     }
     consortium.passes_the_checker().await;
 }
