@@ -8,6 +8,6 @@
 
 **Fix.** `start` repairs the names on every server, has the returned one fetch the bytes, and waits for both. The manual has the second step too.
 
-**Test.** That test now ends by reading every object of the bank's store.
+**Test.** That test now looks on each returned site's disk for an object that it had missed, and ends by reading every object of the bank's store. The second check alone passed without the fix.
 
 **Cost.** `start` returns later, by the time that it takes to copy what the site lacks, and fails if one step of that takes over five minutes. The site's nodes are started before that.

@@ -72,7 +72,7 @@ async fn no_answer_is_lost_to_a_stop_or_a_crash_and_two_destroyed_disks_are_a_ga
     consortium.lose("telecom").await;
     let outage = StoreOutage::begin(&consortium.cluster.store("bank")).unwrap();
     let burst = consortium.client().score_all(&consortium.customers(), false).await.unwrap();
-    assert!(burst.iter().all(|answer| answer.status == Status::Degraded));
+    assert_eq!(burst.iter().find(|answer| answer.status != Status::Degraded), None);
     told.extend(burst);
     consortium.kill(GATEWAY).await;
     outage.end().unwrap();

@@ -3,37 +3,36 @@
 use std::sync::Arc;
 
 use axum::http::StatusCode;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 use updates::{Appended, Looked, Submission};
 
 use super::{
     Intake,
     headroom::{NoRoom, Reservation},
+    line::Line,
     request::{Posted, Refusal, conflict, unavailable},
 };
 use crate::embedder::Home;
 
 type Waiting = (Vec<Submission>, Option<Looked>, oneshot::Sender<Result<Vec<Appended>, String>>);
 
-/// The queue needs no bound of its own, since each waiting call holds some of the room for bodies.
-pub struct Committer(mpsc::UnboundedSender<Waiting>);
+pub struct Committer(Arc<Line<Waiting>>);
 
 impl Committer {
     pub fn start(home: Arc<Home>) -> Self {
-        let (queue, waiting) = mpsc::unbounded_channel();
-        tokio::spawn(cluster::vital(commit(home, waiting)));
-        Self(queue)
+        let line = Arc::new(Line::default());
+        tokio::spawn(cluster::vital(commit(home, line.clone())));
+        Self(line)
     }
 }
 
-async fn commit(home: Arc<Home>, mut waiting: mpsc::UnboundedReceiver<Waiting>) {
-    let mut group = Vec::new();
-    while waiting.recv_many(&mut group, usize::MAX).await > 0 {
-        group.retain(|(.., reply)| !reply.is_closed());
+async fn commit(home: Arc<Home>, line: Arc<Line<Waiting>>) {
+    loop {
+        let group = line.take(usize::MAX).await;
         let looks: Option<Vec<_>> = group.iter().map(|&(_, looked, _)| looked).collect();
         let looked = looks.and_then(|it| it.into_iter().max());
         let (mut submissions, mut replies) = (Vec::new(), Vec::new());
-        for (some, _, reply) in group.drain(..) {
+        for (some, _, reply) in group {
             replies.push((submissions.len()..submissions.len() + some.len(), reply));
             submissions.extend(some);
         }
@@ -91,7 +90,7 @@ impl Intake {
     ) -> Vec<Result<u64, Refusal>> {
         let rows = Vec::from_iter(submissions.iter().map(Submission::rows));
         let (reply, appended) = oneshot::channel();
-        self.committer.0.send((submissions, looked, reply)).ok();
+        let _place = self.committer.0.join((submissions, looked, reply));
         let appended = appended.await.unwrap_or_else(|error| Err(error.to_string()));
         let outcome = |(at, rows): (usize, usize)| match appended.as_ref().map_err(unavailable)?[at] {
             Appended::At(position) => {

@@ -10,7 +10,7 @@ use data::{Doubt, LoneRow, Rows};
 use futures::future::join_all;
 use serde_json::Value;
 use tokio::{
-    sync::{mpsc, oneshot},
+    sync::oneshot,
     time::{Instant, sleep_until},
 };
 use updates::{Looked, Submission};
@@ -24,8 +24,6 @@ use crate::timers;
 const MAX_GROUP: usize = 2048;
 /// A group that cannot be read together is halved, but only so often, since the next one is waiting.
 const MAX_HALVINGS: usize = 16;
-
-pub type Queue = mpsc::UnboundedSender<Waiting>;
 
 pub struct Waiting {
     row: LoneRow,
@@ -48,7 +46,8 @@ impl Intake {
     pub async fn take_lone_row(&self, posted: &Posted<'_>) -> Option<Result<Value, Refusal>> {
         let row = LoneRow::of(&posted.body).filter(|_| posted.repair_after.is_none())?;
         let (body, (reply, replied)) = (Digest::of(&posted.body), oneshot::channel());
-        self.feed.send(Waiting { row, id: posted.id, body, made_after: posted.made_after, reply }).ok()?;
+        let _place =
+            self.feed.join(Waiting { row, id: posted.id, body, made_after: posted.made_after, reply });
         let (position, Read { rows, line, warnings }) = replied.await.ok()?;
         Some(match position {
             Ok(position) => {
@@ -62,12 +61,11 @@ impl Intake {
         })
     }
 
-    pub async fn take_feed(self: Arc<Self>, mut queue: mpsc::UnboundedReceiver<Waiting>) {
-        let mut group = Vec::new();
-        while queue.recv_many(&mut group, MAX_GROUP).await > 0 {
+    pub async fn take_feed(self: Arc<Self>) {
+        loop {
+            let group = self.feed.take(MAX_GROUP).await;
             let began = Instant::now();
-            group.retain(|it| !it.reply.is_closed());
-            if let Some((read, looked)) = self.read_group(std::mem::take(&mut group)).await {
+            if let Some((read, looked)) = self.read_group(group).await {
                 // The next group is read while this one is being stored.
                 tokio::spawn(self.clone().commit_group(read, looked));
             }
@@ -103,7 +101,15 @@ impl Intake {
             }
         }
         let ids = Vec::from_iter(admitted.iter().map(Submission::id));
-        let positions = self.append(admitted, looked).await;
+        let all_have_left = async {
+            for (reply, _) in &mut replies {
+                reply.closed().await;
+            }
+        };
+        let positions = tokio::select! {
+            positions = self.append(admitted, looked) => positions,
+            () = all_have_left => return,
+        };
         drop(reserved);
         let committed = ids.into_iter().zip(&positions).filter(|(_, it)| it.is_ok()).map(|(id, _)| id);
         let committed = Vec::from_iter(committed);

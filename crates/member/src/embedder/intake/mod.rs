@@ -7,6 +7,7 @@ mod description;
 mod erasures;
 mod feed;
 mod headroom;
+mod line;
 mod repairs;
 mod request;
 mod rows;
@@ -28,11 +29,7 @@ use cluster::{
 };
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tokio::{
-    runtime::Handle,
-    sync::{Semaphore, mpsc},
-    time::Instant,
-};
+use tokio::{runtime::Handle, sync::Semaphore, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 use updates::{Known, Looked};
 
@@ -58,7 +55,7 @@ struct Intake {
     parsers: Arc<Semaphore>,
     /// The last token that the file had, and when that reading began.
     good_token: Mutex<Option<(Digest, Instant)>>,
-    feed: feed::Queue,
+    feed: line::Line<feed::Waiting>,
     committer: Committer,
     headroom: Headroom,
 }
@@ -73,9 +70,8 @@ pub async fn serve(home: Arc<Home>, config: IntakeConfig) -> Result<()> {
         runtimes: vec![Handle::current()],
         runtime_for_floods: None,
     };
-    let (feed, lone_rows) = mpsc::unbounded_channel();
     let intake = Arc::new(Intake {
-        feed,
+        feed: <_>::default(),
         good_token: Mutex::default(),
         committer: Committer::start(home.clone()),
         home,
@@ -87,7 +83,7 @@ pub async fn serve(home: Arc<Home>, config: IntakeConfig) -> Result<()> {
         parsers: Semaphore::new(PARSERS).into(),
         headroom: Headroom::default(),
     });
-    let _feeding = AbortOnDropHandle::new(tokio::spawn(cluster::vital(intake.clone().take_feed(lone_rows))));
+    let _feeding = AbortOnDropHandle::new(tokio::spawn(cluster::vital(intake.clone().take_feed())));
     listener.serve(Calls(intake), node.stopping.clone()).await;
     Ok(())
 }

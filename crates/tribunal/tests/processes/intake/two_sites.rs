@@ -55,6 +55,13 @@ impl Site {
     }
 }
 
+fn has_bytes(path: &Path, wanted: &[u8]) -> bool {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().any(|it| has_bytes(&it.path(), wanted)),
+        Err(_) => fs::read(path).is_ok_and(|bytes| bytes.windows(wanted.len()).any(|it| it == wanted)),
+    }
+}
+
 /// What clients have been told, all of which must stay true.
 #[derive(Default)]
 struct Told {
@@ -117,6 +124,7 @@ async fn each_site_is_lost_in_turn_and_returns_with_old_or_empty_disks_and_nothi
 
     let [donor, _] = consortium.opposites().await;
     let [north, south, third] = ["north", "south", "third"].map(|name| Site::of(&consortium, name));
+    let store = Store::open(&consortium.cluster.operator_config().unwrap().store).unwrap();
     north.take_images();
     for site in [north, south, third] {
         eprintln!("losing {}", site.name);
@@ -138,10 +146,14 @@ async fn each_site_is_lost_in_turn_and_returns_with_old_or_empty_disks_and_nothi
         told.version = refreshed.version.0;
         told.holds(&consortium).await;
 
+        // Noise lies on a server's disk as it is, since it cannot be compressed.
+        let missed = Vec::from_iter((0..500).flat_map(|at| charter::Digest::of_json(&(site.name, at)).0));
+        store.save("noise", missed.clone().into()).await.unwrap();
         let host = site.servers[0].address.ip().to_string();
         consortium.cluster.start_all(&host, Lifetime::Tethered).await.unwrap();
+        let server = site.servers.iter().find(|it| it.kind == ServerKind::S3).unwrap();
+        assert!(has_bytes(&server.data_dir.join("data"), &missed), "{} lacks what it has missed", site.name);
     }
-    let store = Store::open(&consortium.cluster.operator_config().unwrap().store).unwrap();
     for name in store.list("").await.unwrap() {
         store.get(&name).await.expect("an object has its name and not its bytes");
     }
