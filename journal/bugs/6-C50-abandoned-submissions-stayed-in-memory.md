@@ -8,6 +8,6 @@
 
 **Fix.** A submission leaves the queue with its caller (`intake/line.rs`), and a feed's group with the last of its callers.
 
-**Test.** `what_a_caller_has_given_up_is_freed_although_nothing_is_taken`.
+**Test.** `what_a_caller_has_given_up_is_freed_although_nothing_is_taken` covers the new queue. The tester's script now sees it grow by 78 MB, against 72 on a sound disk.
 
 **Cost.** None.

@@ -6,7 +6,8 @@
 
 **Cause.** Garage sends names from the server that has them, and `start` ran its last repair only on the one that had returned, although the manual says all three. The manual did not wait for the objects' bytes either, which a server fetches only some time after it has their names.
 
-**Fix.** `start` repairs the names on every server, has the returned one fetch the bytes, and waits for both. The manual has the second step too.
+**Fix.** `start` repairs the names on every server, until the returned one counts as many as its peers. It then has that one fetch the bytes. The manual has both steps.
+Our first try trusted the workers' empty queues, and left an empty server with 11 names of 264: it had refused the rest while it lacked the layout, and a repair is done once two servers agree.
 
 **Test.** That test now looks on each returned site's disk for an object that it had missed, and ends by reading every object of the bank's store. The second check alone passed without the fix.
 

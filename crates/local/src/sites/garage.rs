@@ -20,6 +20,7 @@ use crate::{found::write_toml, random, write};
 
 const SAMPLE: &str = include_str!("../../../../deploy/garage.toml");
 const BUCKET: &str = "tribunal";
+const NAME_TABLES: [&str; 3] = ["object", "version", "block_ref"];
 /// Bytes that a server has failed to fetch so often are taken to be on no other.
 const FETCHES: usize = 3;
 /// Becomes the server, beside a relay that ends with it.
@@ -123,50 +124,86 @@ pub async fn found(servers: &[LocalServer]) -> Result<()> {
 /// some, the other two are brought level. Either then makes up for it.
 pub async fn level(servers: &[LocalServer]) -> Result<()> {
     let is_behind = |worker: &Value| {
-        ["object sync", "version sync", "block_ref sync"].iter().any(|name| worker["name"] == *name)
+        NAME_TABLES.iter().any(|table| worker["name"] == format!("{table} sync"))
             && worker["queueLength"] != 0
     };
-    try_join_all(servers.iter().map(|server| repair(server, "tables", is_behind))).await.map(drop)
+    for server in servers {
+        begin_repair(server, "tables").await?;
+    }
+    for server in servers {
+        until_workers(server, |all| !all.iter().any(is_behind)).await?;
+    }
+    Ok(())
 }
 
-/// Returns once the servers that have `returned` have every object, so that any other can be lost.
-///
-/// Names are sent by those who have them. Bytes are fetched by whoever has the name, but by itself only at leisure.
-pub async fn refill(returned: &[LocalServer], running: &[LocalServer]) -> Result<()> {
-    level(running).await?;
-    let is_fetching = |worker: &Value| {
-        let name = worker["name"].as_str().unwrap_or_default();
-        (name == "Block repair worker" && worker["state"] != "done")
-            || (name.starts_with("Block resync worker") && worker["state"] != "idle")
+/// Returns once a server has every object that those `running` do, so that any other can be lost.
+pub async fn refill(server: &LocalServer, running: &[LocalServer]) -> Result<()> {
+    // A repair counts as done once two servers agree, even if this one was not yet ready for it.
+    let has_every_name = || async {
+        let theirs = try_join_all(running.iter().map(count_names)).await?;
+        let own = count_names(server).await?;
+        level(running).await?;
+        ensure!(theirs.iter().all(|&it| it <= own), "it has fewer names than its peers");
+        Ok(())
     };
-    for server in returned {
-        for _ in 0..FETCHES {
-            server.until(|| call(server, "RetryBlockResync", for_itself(json!({"all": true})))).await?;
-            let workers = repair(server, "blocks", is_fetching).await?;
-            if workers.iter().all(|it| it["persistentErrors"].as_u64().unwrap_or(0) == 0) {
-                break;
-            }
+    server.until(has_every_name).await?;
+    for _ in 0..FETCHES {
+        if fetch_bytes(server).await? {
+            break;
         }
     }
     Ok(())
 }
 
-/// Returns the server's workers, once none is busy with the repair.
-async fn repair(server: &LocalServer, kind: &str, is_busy: impl Fn(&Value) -> bool) -> Result<Vec<Value>> {
+/// By itself, a server fetches the bytes for its names only at leisure. Returns whether it got them all.
+async fn fetch_bytes(server: &LocalServer) -> Result<bool> {
+    // A repair is not listed until it has taken its first step.
+    let repairs = |all: &[Value]| {
+        all.iter().filter(|it| it["name"] == "Block repair worker" && it["state"] == "done").count()
+    };
+    let earlier = repairs(&server.until(|| workers(server)).await?);
+    server.until(|| call(server, "RetryBlockResync", for_itself(json!({"all": true})))).await?;
+    begin_repair(server, "blocks").await?;
+    let fetches = |it: &&Value| it["name"].as_str().is_some_and(|it| it.starts_with("Block resync worker"));
+    let is_done =
+        |all: &[Value]| repairs(all) > earlier && all.iter().filter(fetches).all(|it| it["state"] == "idle");
+    let all = until_workers(server, is_done).await?;
+    Ok(all.iter().filter(fetches).all(|it| it["persistentErrors"].as_u64().unwrap_or(0) == 0))
+}
+
+/// It counts those of deleted objects too. Garage tells this only in a text for people.
+async fn count_names(server: &LocalServer) -> Result<u64> {
+    let reply = call(server, "GetNodeStatistics", for_itself(Value::Null)).await?;
+    let text = reply["success"][id(server)?]["freeform"].as_str().context("it gives no statistics")?;
+    let items =
+        |table: &str| text.split_whitespace().skip_while(|&it| it != table).nth(1)?.parse::<u64>().ok();
+    NAME_TABLES.into_iter().map(items).sum::<Option<_>>().context("its statistics lack a table")
+}
+
+async fn begin_repair(server: &LocalServer, kind: &str) -> Result<()> {
     let ask = || async {
         connect(server).await?;
         call(server, "LaunchRepairOperation", for_itself(json!({"repairType": kind}))).await
     };
-    server.until(ask).await?;
+    server.until(ask).await.map(drop)
+}
+
+async fn workers(server: &LocalServer) -> Result<Vec<Value>> {
+    let reply = call(server, "ListWorkers", for_itself(json!({}))).await?;
+    reply["success"][id(server)?].as_array().cloned().context("it lists no workers")
+}
+
+async fn until_workers(server: &LocalServer, are_done: impl Fn(&[Value]) -> bool) -> Result<Vec<Value>> {
     let look = || async {
         sleep(POLL).await;
-        let reply = call(server, "ListWorkers", for_itself(json!({}))).await?;
-        let workers = reply["success"][id(server)?].as_array().context("it lists no workers")?;
-        ensure!(!workers.iter().any(&is_busy), "it is not level with its peers");
-        Ok(workers.clone())
+        Some(workers(server).await?).filter(|all| are_done(all)).context("it is not level with its peers")
     };
     // A worker that has just been woken still looks idle.
-    server.until(|| async { look().await.and(look().await) }).await
+    let look_twice = || async {
+        look().await?;
+        look().await
+    };
+    server.until(look_twice).await
 }
 
 fn for_itself(body: Value) -> Value {

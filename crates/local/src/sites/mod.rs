@@ -256,10 +256,9 @@ impl LocalCluster {
                 servers.iter().filter(|it| it.kind == ServerKind::S3 && it.running().is_some()).cloned(),
             )
         };
-        let returned = stores(returned);
-        if returned.is_empty() {
-            return Ok(());
+        for server in stores(returned) {
+            garage::refill(&server, &stores(&self.servers)).await?;
         }
-        garage::refill(&returned, &stores(&self.servers)).await
+        Ok(())
     }
 }
