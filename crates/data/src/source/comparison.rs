@@ -30,6 +30,13 @@ pub struct Comparison {
     latest: HashMap<CustomerKey, Update>,
 }
 
+/// A [`Comparison`] that says which cells differ. It holds a hash of each cell, so it is for fewer customers.
+pub struct CellComparison {
+    rows: Comparison,
+    /// By column. Only those that the update has mean anything.
+    cells: HashMap<CustomerKey, Vec<u64>>,
+}
+
 struct Column {
     name: String,
     /// It says whether `NA` is a category or a null, and which number `1.250` is.
@@ -84,15 +91,15 @@ impl Comparison {
         self.latest.remove(customer);
     }
 
-    /// For how many customers the table has something else than their latest update. It is read only if there is one.
-    pub fn differing(mut self, table: &Source) -> Result<usize, DataError> {
+    /// The customers for whom the table has something else than their latest update. It is read only if there is one.
+    pub fn differing(mut self, table: &Source) -> Result<Vec<CustomerKey>, DataError> {
         if self.latest.is_empty() {
-            return Ok(0);
+            return Ok(Vec::new());
         }
         // At the label holder, any row that is not deleted makes a customer, even one of nulls.
         let roster_differs =
             |update: &Update, has_row| self.is_label_holder && has_row == update.is_withdrawn;
-        let mut differing = 0;
+        let mut differing = Vec::new();
         table.scan(&Vec::from_iter(self.columns.iter().map(|it| it.name.as_str())), |batch| {
             let keys = batch.live();
             let (places, updates): (Vec<_>, Vec<_>) =
@@ -107,13 +114,56 @@ impl Comparison {
                     let shared = columns.iter().zip(&self.shapes[update.shape]).filter(|(_, has)| **has);
                     Some(shared.fold(NULL, |row, (cells, _)| row ^ cells[way][at])) != update.hash
                 };
-                differing += usize::from(differs(0) && differs(1) || roster_differs(update, true));
+                if differs(0) && differs(1) || roster_differs(update, true) {
+                    differing.push(batch.ids.keys[places[at]]);
+                }
             }
             Ok(())
         })?;
         // A row that is absent or deleted is one of nulls.
-        let needs_row = |it: &&Update| it.hash != Some(NULL) || roster_differs(it, false);
-        Ok(differing + self.latest.values().filter(needs_row).count())
+        let needs_row = |it: &Update| it.hash != Some(NULL) || roster_differs(it, false);
+        differing.extend(self.latest.iter().filter(|(_, it)| needs_row(it)).map(|(customer, _)| customer));
+        Ok(differing)
+    }
+}
+
+impl CellComparison {
+    pub fn new(table: &Source, preprocessing: &Preprocessing, is_label_holder: bool) -> Self {
+        Self { rows: Comparison::new(table, preprocessing, is_label_holder), cells: HashMap::new() }
+    }
+
+    pub fn update(&mut self, rows: &Rows) {
+        self.rows.update(rows);
+        let (columns, lines) = (&self.rows.columns, Vec::from_iter(0..rows.len()));
+        let found = columns.iter().zip(rows.columns(columns.iter().map(|it| &*it.name)));
+        let hashes = Vec::from_iter(found.map(|(column, cells)| Some(column.hashes(&cells?, &lines))));
+        let row = |line: usize| hashes.iter().map(|it| it.as_ref().map_or(NULL, |it| it[line])).collect();
+        self.cells.extend(rows.customers().enumerate().map(|(line, customer)| (customer.key(), row(line))));
+    }
+
+    /// The table's features.
+    pub fn columns(&self) -> Vec<String> {
+        self.rows.columns.iter().map(|it| it.name.clone()).collect()
+    }
+
+    /// For each customer, the places of the [columns](Self::columns) in which the table differs from their update. A
+    /// customer is left out unless both are live rows that can be compared.
+    pub fn differing(self, table: &Source) -> Result<HashMap<CustomerKey, Vec<usize>>, DataError> {
+        let (Comparison { columns, shapes, mut latest, .. }, mut differing) = (self.rows, HashMap::new());
+        latest.retain(|_, update| update.hash.is_some() && !update.is_withdrawn);
+        table.scan(&Vec::from_iter(columns.iter().map(|it| it.name.as_str())), |batch| {
+            let (places, customers): (Vec<_>, Vec<&CustomerKey>) =
+                batch.live().filter(|(_, key)| latest.contains_key(key)).unzip();
+            let found = columns.par_iter().zip(&batch.columns);
+            let found: Vec<_> = found.map(|(column, cells)| column.both_ways(cells, &places)).collect();
+            for (at, customer) in customers.into_iter().enumerate() {
+                let (has, update) = (&shapes[latest[customer].shape], &self.cells[customer]);
+                let differs = |&it: &usize| has[it] && found[it].iter().all(|way| way[at] != update[it]);
+                differing.insert(*customer, (0..columns.len()).filter(differs).collect());
+            }
+            Ok(())
+        })?;
+        Ok(differing)
     }
 }
 

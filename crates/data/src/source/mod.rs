@@ -57,7 +57,7 @@ pub(crate) use self::{
     stretch::slab_rows,
 };
 pub use self::{
-    comparison::Comparison,
+    comparison::{CellComparison, Comparison},
     description::{Description, S3Access, members_in},
     helpers::{Helpers, Question},
     shape::Shape,

@@ -373,7 +373,7 @@ fn deleted_rows_are_left_out_of_a_table() {
         for (row, differing) in [((7, "contract", false), 0), ((7, "", true), 1), ((ROWS, "", true), 0)] {
             let mut comparison = data::Comparison::new(&source, bins, false);
             comparison.update(&take(&table, &binner, csv(&[row])).unwrap()[0]);
-            assert_eq!(comparison.differing(&source).unwrap(), differing, "{row:?}");
+            assert_eq!(comparison.differing(&source).unwrap().len(), differing, "{row:?}");
         }
     }
     // In an update, nothing says which of the two came last.

@@ -434,7 +434,7 @@ fn differing(table: &Export, rows: String) -> usize {
     let update = Description::find(table.0.path(), "bank").unwrap().open_rows(Path::new("rows"), rows.into());
     let mut comparison = data::Comparison::new(&source, &binner.preprocessing, true);
     update.unwrap().whole_rows(true, &binner, 100).unwrap().iter().for_each(|rows| comparison.update(rows));
-    comparison.differing(&source).unwrap()
+    comparison.differing(&source).unwrap().len()
 }
 
 #[test]

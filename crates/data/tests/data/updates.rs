@@ -31,7 +31,7 @@ fn an_update_in_csv_is_compared_with_a_table_in_parquet_by_its_values() {
         let mut comparison = Comparison::new(&table, &binner.preprocessing, false);
         let update = open(format!("customer_id,plan,debt,extra\n{rows}\n"));
         comparison.update(&update.whole_rows(false, &binner, 10).unwrap()[0]);
-        comparison.differing(&table).unwrap()
+        comparison.differing(&table).unwrap().len()
     };
     assert_eq!(differing("0,01,0.1,7\n1,gold,2,7\n2,gold,,7"), 0);
     assert_eq!(differing("0,1,0.1,7\n1,gold,2.001,7\n2,gold,0,7\n3,gold,,7"), 4);
@@ -43,7 +43,7 @@ fn differing(table: &str, update: &str, is_label_holder: bool) -> usize {
     let fit = |source| Preprocessing::fit(source, is_label_holder).unwrap();
     let mut comparison = Comparison::new(&table, &fit(&table), is_label_holder);
     comparison.update(&update.whole_rows(is_label_holder, &RowBinner::new(fit(&update)), 10).unwrap()[0]);
-    comparison.differing(&table).unwrap()
+    comparison.differing(&table).unwrap().len()
 }
 
 #[test]
@@ -74,7 +74,7 @@ fn a_large_f32_equals_the_digits_that_it_is_written_with() {
         let mut comparison = Comparison::new(&table, &binner.preprocessing, false);
         let update = open(format!("customer_id,debt\n0,{debt}\n2,\n"));
         comparison.update(&update.whole_rows(false, &binner, 10).unwrap()[0]);
-        assert_eq!(comparison.differing(&table).unwrap(), differing, "{debt}");
+        assert_eq!(comparison.differing(&table).unwrap().len(), differing, "{debt}");
     }
 }
 

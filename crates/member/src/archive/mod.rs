@@ -4,6 +4,7 @@
 //! [`patch`] that holds only the rows that differ. So the newest table is whole, each older one leans on
 //! the next, and the oldest can be deleted with no work.
 
+mod earlier;
 mod patch;
 mod snapshot;
 mod whole;
@@ -23,6 +24,7 @@ use cluster::{
 
 use self::patch::Patch;
 pub use self::{
+    earlier::SignedTables,
     snapshot::{Sample, Snapshot},
     whole::TableId,
 };

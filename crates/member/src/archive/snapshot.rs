@@ -59,9 +59,8 @@ impl Snapshot {
     /// Whether the table was made from the file with this [digest](data::Source::digest), and from no other.
     /// Release 1 kept no note of that.
     pub async fn was_read_from(&self, source: Digest) -> Result<Option<bool>> {
-        let folder = self.table.sources();
-        let notes = Some(self.store.list(&folder).await?).filter(|it| !it.is_empty());
-        Ok(notes.map(|it| it == [format!("{folder}/{}", Digest::of(&wire::json(&source)))]))
+        let notes = Some(self.store.list(&self.table.sources()).await?).filter(|it| !it.is_empty());
+        Ok(notes.map(|it| it == [self.table.note_of_source(source)]))
     }
 
     /// The rows of these customers, and of the version's peers.
@@ -83,11 +82,7 @@ impl Snapshot {
             Some((_, patch)) => (patch.peers.clone(), patch.twins.clone()),
             None => (whole.peers(), whole.twins().await?),
         };
-        let mut entries: BTreeMap<_, _> = keys.iter().chain(&peers).map(|&key| (key, Vec::new())).collect();
-        for (&key, entry) in &mut entries {
-            whole.skip_to(key);
-            whole.read(key, entry).await?;
-        }
+        let mut entries = whole.entries(&[keys, &peers].concat()).await?;
         let mut owners = BTreeMap::new();
         for (table, patch) in patches.iter().rev() {
             patch.apply(&self.store, *table, &mut entries, &mut owners).await?;

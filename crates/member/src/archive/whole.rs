@@ -1,5 +1,7 @@
 //! Reading a table that is stored whole, by the customers' [stable keys](Roster::stable_keys).
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use charter::{Contents, CustomerId, Digest, Fingerprint, RosterSalt, Row, RunId};
@@ -30,6 +32,10 @@ impl TableId {
     /// may give the same table.
     pub fn sources(self) -> String {
         format!("{}/{}", folders::sealed(self.run, "source"), self.listing)
+    }
+
+    pub fn note_of_source(self, file: Digest) -> String {
+        format!("{}/{}", self.sources(), Digest::of(&wire::json(&file)))
     }
 
     /// Fails unless the store has this table's listing, and every shard of its rows and its roster. The shards are not read.
@@ -105,6 +111,15 @@ impl<'a> Whole<'a> {
     /// The *peers* are a sample of customers to compare with. A roster is in hash order, so its first rows are fair.
     pub fn peers(&self) -> Vec<u64> {
         self.roster.fingerprints().iter().take(PEERS).map(|customer| customer.stable()).collect()
+    }
+
+    pub async fn entries(&mut self, keys: &[u64]) -> Result<BTreeMap<u64, Vec<u8>>> {
+        let mut entries: BTreeMap<_, _> = keys.iter().map(|&key| (key, Vec::new())).collect();
+        for (&key, entry) in &mut entries {
+            self.skip_to(key);
+            self.read(key, entry).await?;
+        }
+        Ok(entries)
     }
 
     pub async fn twins(&mut self) -> Result<Twins> {

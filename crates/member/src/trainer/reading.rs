@@ -21,7 +21,7 @@ use super::{
     binning::{Reading, Sorted},
     table,
 };
-use crate::{described, error::TrainerError, signed, waiting};
+use crate::{archive::SignedTables, described, error::TrainerError, signed, waiting};
 
 /// What a run wants read.
 #[derive(Clone, Copy, PartialEq)]
@@ -161,9 +161,10 @@ impl Home {
         described::note(&store, wanted.run, &table.source).await?;
         // This may read the table again, so it keeps the turn until it has ended, even if nobody waits for it.
         let preprocessing = table.preprocessing.clone();
+        let earlier = SignedTables::new(store, self.node.identity.name(), &self.node.charter.label_holder);
         let find = async move {
             let _turn = turn;
-            let found = tables::find(&log, table.clone(), signed.as_ref().map(|(it, _)| it)).await?;
+            let found = tables::find(&log, table.clone(), signed.as_ref().map(|(it, _)| it), earlier).await?;
             if is_label_holder {
                 return Ok((found, WithheldReturns::new(), LeftOut::new()));
             }

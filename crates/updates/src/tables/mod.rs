@@ -5,10 +5,10 @@
 //!
 //! 1. The table's description states a position.
 //! 2. An earlier run read the same bytes, and found what they contain.
-//! 3. The table has each customer's latest update. It then contains the batches that were compared. What the table
-//!    before it contained proves nothing, since this one may come from a stale replica. So no update may be lost, even
-//!    if a repair has made up for it, and the log may have let go of none. It keeps each customer's latest until every
-//!    kept table [states](Contains::by_statement) that it contains it.
+//! 3. The table has each customer's latest update, or has [moved on](moved_on) from it. It then contains the batches that
+//!    were compared. What the table before it contained is not enough, since this one may come from a stale replica. So
+//!    no update may be lost, even if a repair has made up for it, and the log may have let go of none. It keeps each
+//!    customer's latest until every kept table [states](Contains::by_statement) that it contains it.
 //! 4. Otherwise the run halts. A row that differs from its update may be older or newer, and only its owner knows.
 //!
 //! A stated position must be 0, or lie among those that the log has given out or reported as lost. A run also halts on
@@ -18,6 +18,7 @@
 mod dropped;
 mod error;
 mod left_out;
+mod moved_on;
 mod pending;
 mod readings;
 mod roster;
@@ -33,6 +34,7 @@ use self::readings::Reading;
 pub use self::{
     dropped::{require_later_updates, will_drop},
     error::TableError,
+    moved_on::{Earlier, EarlierTable, EarlierTables},
     pending::MembersLog,
     roster::Erased,
 };
@@ -59,15 +61,21 @@ pub async fn find(
     log: &MembersLog,
     table: Arc<Table>,
     signed: Option<&Contains>,
+    earlier: impl EarlierTables,
 ) -> Result<Found, TableError> {
     let store = log.store();
     let readings = Reading::all(store).await?;
     let known = readings.iter().find(|it| it.digest == table.digest);
+    let plainly = |contains| Found { contains, warning: None };
     let found = match (table.source.stated_position()?, known) {
-        (Some(stated), _) => check_statement(log, &table, stated, &readings, signed).await?,
-        (None, Some(known)) => Found { contains: known.contains(), warning: None },
-        (None, None) => Found { contains: compare(log, &table).await?, warning: None },
+        (Some(stated), _) => check_statement(log, &table, stated, &readings, signed).await,
+        (None, Some(known)) => Ok(plainly(known.contains())),
+        (None, None) => compare(log, &table, &readings, earlier).await.map(plainly),
     };
+    if found.is_err() && known.is_none() {
+        moved_on::note_refusal(store, table.digest, &readings).await?;
+    }
+    let found = found?;
     // One that is too old is remembered too, since the next export may be made from it.
     // So is one that is already the last, or a put that failed in an earlier run could yet come after it.
     Reading::of(&table, &found.contains).remember(store).await?;
@@ -104,7 +112,7 @@ async fn check_statement(
     let is_repeated = known.is_none() && stated > 0 && signed == Some(&contains);
     let put_back =
         known.filter(|&known| readings.last() != Some(known)).map(|it| it.contains().highest_position());
-    let warning = if is_repeated && log.differing(table, &contains).await? > 0 {
+    let warning = if is_repeated && !log.differing(table, &contains).await?.is_empty() {
         Some(format!(
             "its table has changed, but still states `contains_updates = {stated}`, so the later updates outrank its \
              rows; raise that if the table was exported after them"
@@ -120,14 +128,20 @@ async fn check_statement(
     Ok(Found { contains, warning })
 }
 
-async fn compare(log: &MembersLog, table: &Arc<Table>) -> Result<Contains, TableError> {
+async fn compare(
+    log: &MembersLog,
+    table: &Arc<Table>,
+    readings: &[Reading],
+    earlier: impl EarlierTables,
+) -> Result<Contains, TableError> {
     let head = log.position();
     if let Some(dropped) = dropped::lacked_by(log.store(), &Contains::NOTHING).await? {
         return Err(TableError::FollowsDroppedRows { dropped, head });
     }
     log.require_no_loss()?;
-    match log.differing(table, &Contains::NOTHING).await? {
-        0 => Ok(log.with_every_row()),
-        differing => Err(TableError::InDoubt { head, differing }),
+    let differing = log.differing(table, &Contains::NOTHING).await?;
+    if differing.is_empty() || log.have_moved_on(&differing, table, readings, earlier).await? {
+        return Ok(log.with_every_row());
     }
+    Err(TableError::InDoubt { head, differing: differing.len() })
 }

@@ -1,6 +1,10 @@
 //! A run's view of the log, and of the updates in it that a table lacks.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::Result;
 use charter::{CursorSet, CustomerKey, Digest, LogCursor, PublicKey, StreamMark};
@@ -75,6 +79,13 @@ impl MembersLog {
         Self::read(&self.store, &self.member, self.key.as_ref(), self.floor.clone()).await
     }
 
+    /// The log as it is now, in which these customers' histories also have the rows that were replaced.
+    pub(super) async fn with_dead_rows(&self, customers: &HashSet<CustomerKey>) -> Result<Self> {
+        let known = self.view.index().cursor().clone();
+        let view = LogView::read(&self.store, &known).await?.with_dead_rows(customers, 0).await?;
+        Ok(Self { view: view.into(), ..self.clone() })
+    }
+
     pub(super) fn store(&self) -> &Store {
         &self.store
     }
@@ -136,12 +147,12 @@ impl MembersLog {
         Ok(())
     }
 
-    /// For how many customers the table lacks the latest update, of those outside `left_out`.
+    /// The customers for whom the table lacks the latest update, of those outside `left_out`.
     pub(super) async fn differing(
         &self,
         table: &Arc<Table>,
         left_out: &Contains,
-    ) -> Result<usize, TableError> {
+    ) -> Result<Vec<CustomerKey>, TableError> {
         let comparison = Comparison::new(&table.source, &table.preprocessing, table.is_label_holder);
         let (comparison, table) =
             (self.fold_pending(left_out, comparison, Comparison::update).await?, table.clone());

@@ -1,3 +1,5 @@
+mod moving_on;
+
 use std::{
     fs::{self, File},
     path::Path,
@@ -7,6 +9,7 @@ use std::{
 use charter::{CustomerKey, Erasure, ErasureBounds, LogCursor, Secret};
 use cluster::store::{Store, StoreConfig};
 use data::{Description, RowBinner};
+use parking_lot::Mutex;
 use tempfile::TempDir;
 
 use super::*;
@@ -28,6 +31,14 @@ struct Member {
     signed: Option<Contains>,
     /// How far the next export's date lies behind the present.
     age: Duration,
+    /// Every table that a run has taken.
+    archive: Mutex<Vec<EarlierTable>>,
+}
+
+impl EarlierTables for Vec<EarlierTable> {
+    async fn next(&mut self, _: &[CustomerKey], _: &[Digest]) -> anyhow::Result<Earlier> {
+        Ok(self.pop().map_or(Earlier::NoMore, |it| Earlier::Table(it.into())))
+    }
 }
 
 impl Member {
@@ -45,6 +56,7 @@ impl Member {
             floor: LogCursor::EMPTY,
             signed: None,
             age: Duration::ZERO,
+            archive: Mutex::default(),
         }
     }
 
@@ -59,8 +71,11 @@ impl Member {
     }
 
     fn rows(&self, rows: &str) -> Submission {
-        let source = Description::default().open_rows(Path::new("rows"), csv(rows).into()).unwrap();
-        let id = Digest::of(rows.as_bytes());
+        self.submission(Digest::of(rows.as_bytes()), csv(rows))
+    }
+
+    fn submission(&self, id: Digest, body: String) -> Submission {
+        let source = Description::default().open_rows(Path::new("rows"), body.into()).unwrap();
         Submission::of_rows(id, id, &source.whole_rows(false, &self.binner, PART_ROWS).unwrap())
     }
 
@@ -72,8 +87,15 @@ impl Member {
         fs::write(&description, format!("source = 'table.csv'\n{line}")).unwrap();
         let source = Source::at(&description).unwrap();
         let (digest, preprocessing) = (source.digest().unwrap(), self.binner.preprocessing.clone());
-        let table = Table { source, digest, preprocessing, is_label_holder: self.is_bank };
-        find(&self.log().await, table.into(), self.signed.as_ref()).await
+        let customers = (1..10).map(|it| CustomerKey::of(&it.to_string()));
+        let rows = source.cells_of(&preprocessing, customers).unwrap_or_default();
+        let table =
+            Table { source, digest, preprocessing: preprocessing.clone(), is_label_holder: self.is_bank };
+        let earlier = self.archive.lock().clone();
+        let found = find(&self.log().await, table.into(), self.signed.as_ref(), earlier).await?;
+        let contains = found.contains.clone();
+        self.archive.lock().push(EarlierTable { files: vec![digest], contains, preprocessing, rows });
+        Ok(found)
     }
 
     async fn export(&self, rows: &str) -> Result<Contains, TableError> {
@@ -123,7 +145,8 @@ impl Member {
 }
 
 fn csv(rows: &str) -> String {
-    format!("customer_id,debt\n{}\n", rows.replace(' ', "\n"))
+    let has_days = rows.split(' ').any(|row| row.matches(',').count() > 1);
+    format!("customer_id,debt{}\n{}\n", if has_days { ",days" } else { "" }, rows.replace(' ', "\n"))
 }
 
 fn erasure(customer: &str) -> Submission {
@@ -157,7 +180,8 @@ async fn a_table_that_is_copied_or_put_back_contains_what_it_did_whatever_its_da
     assert_eq!(member.position("1,1 2,2").await, Some(0));
     assert_eq!(member.position("1,7 2,3").await, Some(update));
     assert_eq!(member.position("1,7 2,4").await, Some(update));
-    assert_eq!(member.position("1,8 2,3").await, None, "it may be older than the update, or newer");
+    assert_eq!(member.position("1,8 2,3").await, Some(update));
+    assert_eq!(member.position("1,1 2,3").await, None, "it may be older than the update, or newer");
     assert_eq!(member.position("1,1 2,2").await, Some(0));
 }
 
@@ -422,12 +446,11 @@ async fn a_table_that_is_read_again_gets_a_list_that_outranks_a_failed_put() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "open bug E3b")]
 async fn a_table_may_move_on_from_an_update_that_an_earlier_one_had() {
     let member = Member::new();
     assert_eq!(member.position("1,1 2,2").await, Some(0));
     let update = append(&member.embedder("disk").await, member.rows("1,7")).await;
     assert_eq!(member.position("1,1 2,2").await, Some(0));
     assert_eq!(member.position("1,7 2,3").await, Some(update));
-    assert_eq!(member.position("1,8 2,3").await, Some(update), "open bug E3b: the run halts");
+    assert_eq!(member.position("1,8 2,3").await, Some(update));
 }

@@ -15,6 +15,7 @@ mod journals;
 mod late_journals;
 mod lost_erasures;
 mod memory;
+mod moving_on;
 mod newcomers;
 mod nights;
 mod old_stores;

@@ -1,0 +1,252 @@
+//! Whether a row that differs from its customer's latest update has moved on from it, or may be from before it.
+//!
+//! It has moved on if an earlier table was proved to have the update, and **each cell in which it differs from the update
+//! is shown to differ from that cell in every row that the customer had until that proof**. Another bin shows that, and
+//! the same bin shows nothing. Nor does a row that is gone, or a column that its bins lack, so all doubt means "no".
+//!
+//! The earlier rows are looked up where they are kept anyway, in the signed versions' tables and in the log. So there is
+//! no second copy to erase.
+
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
+
+use anyhow::Result;
+use charter::{CustomerKey, Digest, LogCursor, Version};
+use cluster::{
+    blocking,
+    store::{Store, StoreError, unless_lost},
+    wire,
+};
+use data::{CellComparison, MISSING, Preprocessing, RowBinner};
+
+use super::{MembersLog, Table, readings::Reading};
+use crate::{
+    LoggedRow,
+    rule::{Contains, Verdict},
+};
+
+/// For each table on which a run halted before it had a reading, its digest and what had been proved by then.
+const REFUSED: &str = "tables/refused";
+/// No more than this are compared one by one, since each takes memory.
+const MAX_CELLS: usize = 1 << 24;
+
+/// The tables that a member has signed for.
+pub trait EarlierTables: Send {
+    /// The next table, with its rows for these customers, and which of these files gave it. Every call asks the same.
+    fn next(
+        &mut self,
+        customers: &[CustomerKey],
+        files: &[Digest],
+    ) -> impl Future<Output = Result<Earlier>> + Send;
+}
+
+pub enum Earlier {
+    Table(Box<EarlierTable>),
+    /// The store has lost or damaged it.
+    Lost,
+    NoMore,
+}
+
+#[derive(Clone)]
+pub struct EarlierTable {
+    pub files: Vec<Digest>,
+    pub contains: Contains,
+    pub preprocessing: Preprocessing,
+    /// No row counts as one of nulls. A customer is left out if nobody can tell what the table had.
+    pub rows: Binned,
+}
+
+type Binned = HashMap<CustomerKey, Vec<u8>>;
+
+/// The cells in which tonight's table differs from the latest updates.
+struct Changes {
+    table: Arc<Table>,
+    columns: Vec<String>,
+    /// Places among `columns`. Each customer has at least one.
+    cells: HashMap<CustomerKey, Vec<usize>>,
+}
+
+/// Those cells under some bins, each with its place in a row. A customer is left out if the bins lack one of theirs.
+struct BinnedChanges(HashMap<CustomerKey, Vec<(usize, u8)>>);
+
+impl Changes {
+    async fn under(self: &Arc<Self>, bins: &Preprocessing) -> BinnedChanges {
+        let (changes, bins) = (self.clone(), bins.clone());
+        let bin = move || {
+            let rows = changes.table.source.cells_of(&bins, changes.cells.keys().copied());
+            let rows = rows.inspect_err(|error| tracing::warn!(%error, "cannot compare with earlier rows"));
+            let places = changes.columns.iter().map(|name| bins.columns().position(|it| it == name));
+            let places = Vec::from_iter(places);
+            let changed = |(customer, row): (CustomerKey, Vec<u8>)| {
+                let cells = changes.cells[&customer].iter().map(|&it| places[it].map(|at| (at, row[at])));
+                Some((customer, cells.collect::<Option<_>>()?))
+            };
+            BinnedChanges(rows.unwrap_or_default().into_iter().filter_map(changed).collect())
+        };
+        blocking(bin).await
+    }
+}
+
+impl BinnedChanges {
+    fn are_unlike(&self, customer: &CustomerKey, former: &[u8]) -> bool {
+        self.0.get(customer).is_some_and(|cells| cells.iter().all(|&(at, cell)| former[at] != cell))
+    }
+}
+
+/// Notes that a run has seen rows which nothing keeps. They may be from before any update that has yet to be proved.
+pub(super) async fn note_refusal(
+    store: &Store,
+    table: Digest,
+    readings: &[Reading],
+) -> Result<(), StoreError> {
+    let proved = readings.iter().map(|it| it.contains().compared).max_by_key(LogCursor::position);
+    store.save(REFUSED, wire::json(&(table, proved.unwrap_or_default()))).await.map(drop)
+}
+
+/// `None` if a note is damaged.
+async fn refusals(store: &Store) -> Result<Option<Vec<(Digest, LogCursor)>>> {
+    let mut notes = Vec::new();
+    for name in store.list(REFUSED).await? {
+        let json = store.get(&name).await?.filter(|it| name.ends_with(&Digest::of(it).to_string()));
+        let Some(json) = json else { return Ok(None) };
+        notes.push(wire::document(&json)?);
+    }
+    Ok(Some(notes))
+}
+
+impl MembersLog {
+    /// Whether all of these customers' rows have.
+    pub(super) async fn have_moved_on(
+        &self,
+        customers: &[CustomerKey],
+        table: &Arc<Table>,
+        readings: &[Reading],
+        earlier: impl EarlierTables,
+    ) -> Result<bool> {
+        let cells = customers.len() * table.source.features(table.is_label_holder).len();
+        if cells > MAX_CELLS || self.may_have_been_thinned().await? {
+            return Ok(false);
+        }
+        let (log, wanted, read) = (self.clone(), customers.iter().copied().collect(), readings.to_vec());
+        let updates = blocking(move || log.proved_updates(&wanted, &read)).await;
+        if updates.len() < customers.len() {
+            return Ok(false);
+        }
+        let Some(changes) = self.changes(table, &updates).await? else { return Ok(false) };
+        Ok(self.are_unlike_earlier_updates(&changes, &updates).await?
+            && self.are_unlike_earlier_tables(&changes, &updates, readings, earlier).await?)
+    }
+
+    /// These customers' latest updates, if some table was proved to have them. Anyone who was ever erased is left out,
+    /// since the erasure took their earlier rows.
+    fn proved_updates(&self, customers: &HashSet<CustomerKey>, readings: &[Reading]) -> Vec<LoggedRow> {
+        let proofs = Vec::from_iter(readings.iter().rev().map(|it| it.contains().compared));
+        let mut updates = Vec::new();
+        self.each_history(&self.view.index(), |customer, history| {
+            if customers.contains(&customer)
+                && history.life().is_empty()
+                && let Some(update) = history.winner(&Contains::NOTHING)
+                && history.judge(update) == Verdict::Good
+                && proofs.iter().any(|it| it.contains(update.batch))
+            {
+                updates.push(*update);
+            }
+        });
+        updates
+    }
+
+    async fn may_have_been_thinned(&self) -> Result<bool> {
+        Ok(unless_lost(crate::expired_below(self.store()).await)?.is_none_or(|it| it > Version(1)))
+    }
+
+    /// `None` unless each row differs by its cells. One that is absent, or was withdrawn, does not.
+    async fn changes(&self, table: &Arc<Table>, updates: &[LoggedRow]) -> Result<Option<Arc<Changes>>> {
+        let comparison = CellComparison::new(&table.source, &table.preprocessing, table.is_label_holder);
+        let comparison = self.fold_rows(updates.to_vec(), comparison, CellComparison::update).await?;
+        let (columns, source) = (comparison.columns(), table.source.clone());
+        let mut cells = blocking(move || comparison.differing(&source)).await?;
+        cells.retain(|_, columns| !columns.is_empty());
+        Ok((cells.len() == updates.len()).then(|| Changes { table: table.clone(), columns, cells }.into()))
+    }
+
+    async fn are_unlike_earlier_updates(
+        &self,
+        changes: &Arc<Changes>,
+        updates: &[LoggedRow],
+    ) -> Result<bool> {
+        let log = self.with_dead_rows(&updates.iter().map(|it| it.customer).collect()).await?;
+        if log.require_no_loss().is_err() {
+            return Ok(false);
+        }
+        let mut replaced = Vec::new();
+        for update in updates {
+            let is_another = |it: &LoggedRow| (it.batch, it.row) != (update.batch, update.row);
+            let rows = log.view.index().history(&update.customer).into_iter().filter(is_another);
+            replaced.extend(rows.filter(|it| it.position <= update.position));
+        }
+        let all = [updates, &replaced].concat();
+        let count =
+            |whole: &mut usize, rows: &data::Rows| *whole += rows.len() * usize::from(rows.has_every_line());
+        if all.len() != log.fold_rows(all, 0, count).await? {
+            return Ok(false);
+        }
+        if replaced.is_empty() {
+            return Ok(true);
+        }
+        let (bins, wanted) = (&changes.table.preprocessing, replaced.len());
+        let state = (RowBinner::new(bins.clone()), changes.under(bins).await, 0);
+        let found = log.fold_rows(replaced, state, |(binner, changes, unlike), rows| {
+            let (cells, unreadable) = binner.bin_each(rows);
+            let nulls = vec![MISSING; binner.preprocessing.columns().len()];
+            for (at, customer) in rows.customers().enumerate() {
+                let former = match rows.is_withdrawn(at) {
+                    true => Some(&nulls[..]),
+                    false => unreadable[at].is_none().then(|| &cells[at * nulls.len()..][..nulls.len()]),
+                };
+                *unlike += usize::from(former.is_some_and(|it| changes.are_unlike(&customer.key(), it)));
+            }
+        });
+        Ok(found.await?.2 == wanted)
+    }
+
+    async fn are_unlike_earlier_tables(
+        &self,
+        changes: &Arc<Changes>,
+        updates: &[LoggedRow],
+        readings: &[Reading],
+        mut tables: impl EarlierTables,
+    ) -> Result<bool> {
+        let customers = Vec::from_iter(updates.iter().map(|it| it.customer));
+        let files = Vec::from_iter(readings.iter().map(|it| it.digest));
+        // Each file that a run has read and no signed table has yet been found for, with the updates that it came after.
+        let Some(mut unseen) = refusals(self.store()).await? else { return Ok(false) };
+        unseen.extend(readings.iter().map(|it| (it.digest, it.contains().compared)));
+        let mut compared = HashSet::new();
+        let mut binned = None::<(Preprocessing, BinnedChanges)>;
+        loop {
+            let EarlierTable { files, contains, preprocessing, rows } =
+                match tables.next(&customers, &files).await? {
+                    Earlier::Table(earlier) => *earlier,
+                    Earlier::Lost => return Ok(false),
+                    Earlier::NoMore => break,
+                };
+            let mut proofs = Vec::from_iter(unseen.extract_if(.., |it| files.contains(&it.0)).map(|it| it.1));
+            proofs.push(contains.compared);
+            for update in updates.iter().filter(|row| !proofs.iter().all(|it| it.contains(row.batch))) {
+                if binned.as_ref().is_none_or(|(bins, _)| *bins != preprocessing) {
+                    binned = Some((preprocessing.clone(), changes.under(&preprocessing).await));
+                }
+                let known = binned.as_ref().zip(rows.get(&update.customer));
+                if !known.is_some_and(|((_, changes), former)| changes.are_unlike(&update.customer, former)) {
+                    return Ok(false);
+                }
+                compared.insert(update.customer);
+            }
+        }
+        // Some table came before each update, even if its reading is lost.
+        Ok(compared.len() == updates.len()
+            && unseen.iter().all(|(_, proved)| updates.iter().all(|row| proved.contains(row.batch))))
+    }
+}
