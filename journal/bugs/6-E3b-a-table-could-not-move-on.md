@@ -1,18 +1,29 @@
-# E3b. A table cannot move on from an update that it has once had (open)
+# E3b. A table could not move on from an update that it had once had
 
 **Found by** an older case, which [E3's fix](6-E3-a-stale-export-discarded-updates.md) broke.
 
-**How it showed.** Payroll states no position. One export has an update's row, and a later one has a new row for that customer. Release 5.0.0 served it. The night now halts until payroll states its position.
+**How it showed.** Payroll states no position. One export has an update's row, and a later one has a new row for that customer. Release 5.0.0 served it. The night now halted until payroll stated its position.
 
-**Cause.** Every changed table is compared with each customer's latest update, and a row that differs may be older or newer.
+**Cause.** Every row that differed from its customer's latest update counted as in doubt, since nothing said which rows that update had replaced.
 
-**Fix.** One was built in 9d1c3c90, 7162c38e and 4542a949, and undone. It let a row pass if its update had once been proved, and the row went back to none in an earlier table or update. The case then held, and so did those of E3 and T19. But a tester (a model) of the fixes had a stale export discard acknowledged rows in two ways, and each gave ten certified approvals:
+**Fix.** `tables/moved_on.rs` has the rule. A row passes if an earlier table was proved to have the update, and each cell in which it differs from the update is shown to differ from that cell in every row that the customer had until then. The row is compared with the update as parsed, and with each earlier row by bins. Another bin shows a difference. The same bin, a column that the bins lack and a row that is gone show nothing, so they halt the run. The earlier rows come from the archive that serves reasons, and from the log's dead rows.
 
-- The export had an earlier line of the same NDJSON submission. Only the last line reaches the log.
-- The update had stayed within one of the old table's bins, and another cell had moved.
+**What failed.** The first fix (9d1c3c90, undone in 858ca72b) asked whether a row could be shown to go *back*, so whatever it could not see passed. A tester (a model) of the fixes had it discard acknowledged rows in two ways:
 
-A halt is better than that loss. To try again, halt if the update is binned like the former row, and have a batch say that it has dropped earlier lines. A stale row that no table or update ever showed would still pass, and that fix gave up once any version had expired.
+- The update had stayed within one of the old table's bins, and another cell had moved. Halting if the update is binned like the former row would not do, since the update may have moved that other cell too. The rule now goes cell by cell.
+- The export had an earlier line of the same NDJSON submission. Stored rows now say that their submission had no such line. Those of a grader, or of a release before 6.0.0, do not, and so halt.
 
-**Test.** `a_table_may_move_on_from_an_update_that_an_earlier_one_had` is expected to fail.
+It also took the bank's rows that were off the roster for nulls, and forgot most rows of a table on which a run had halted. Both now count as unknown. `tables/refused` keeps such a table's digest, and nothing of any customer
 
-**Cost.** None.
+**Test.** `a_table_may_move_on_from_an_update_that_an_earlier_one_had` failed before. `tables::tests::moving_on` has each kind of doubt, and seeded nights. `intake::moving_on` runs on real processes. The older case, those of E3 and T19, and both of the tester's scripts hold.
+
+**Cost.** None on a night when no row differs. Otherwise the trainer reads the log again, those customers' rows in every signed table, and tonight's table once more, and again for each set of bins.
+
+**What can pass wrongly, and why no rule can stop it.** Let the source have 0.2, which a run reads, then 2.5, which nothing shows, and then -0.1, which is sent and exported. A stale replica then exports 2.5. Every byte that the member's nodes have seen is as in the older case, where 2.5 came last and must be served. So a stale value that no table or update showed before the proof passes, as any did in 5.0.0. E3's fix alone halted on both. Only a stated position tells them apart.
+
+**What still halts** until the table states its position, as it did before this fix:
+
+- Every row that moves on, once any version has expired. Its rows are then deleted, as promised, and a stale export may have them. Any customer may yet be updated, so remembering enough would mean keeping every bin that every customer ever had.
+- A cell that returns to an earlier bin. In a wide table some cell usually does.
+- A row that is absent, or whose update was a withdrawal.
+- A customer who was ever erased, whom an earlier roster of the bank's own table lacked, or whose update follows a table that became no version.

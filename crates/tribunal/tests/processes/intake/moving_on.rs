@@ -2,44 +2,78 @@
 
 use super::*;
 
+/// A member with one column. Each of the customers 1 to 19 has that debt, and the first one's changes.
+struct Debts {
+    consortium: Consortium,
+    customers: Vec<CustomerId>,
+    member: &'static str,
+}
+
+impl Debts {
+    async fn trained(member: &'static str, debt: usize) -> Self {
+        let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+        let debts = Self { customers: consortium.customers(), consortium, member };
+        debts.export(debt, "");
+        success(debts.consortium.command(&["train"]).await);
+        debts
+    }
+
+    /// No two exports have the same bytes.
+    fn export(&self, debt: usize, line: &str) {
+        let (folder, is_bank) = (&self.consortium.settings.data, self.member == "bank");
+        let row = |(at, customer): (usize, &CustomerId)| {
+            let label = if is_bank { [",0", ",1"][usize::from(at % 20 > 12 + at % 7)] } else { "" };
+            format!("{customer},{}{label}\n", if at == 0 { debt } else { at % 20 })
+        };
+        let rows = String::from_iter(self.customers.iter().enumerate().map(row));
+        let (number, label) = (fs::read_dir(folder).unwrap().count(), if is_bank { ",default" } else { "" });
+        let table = format!("customer_id,debt{label}\n{rows}{}", "\n".repeat(number));
+        fs::write(folder.join(format!("{number}.csv")), table).unwrap();
+        fs::write(folder.join(format!("{}.toml", self.member)), format!("source = '{number}.csv'\n{line}"))
+            .unwrap();
+    }
+
+    async fn update(&self, debt: usize) {
+        let file = self.consortium.cluster.dir.join("debt.csv");
+        fs::write(&file, format!("customer_id,debt\n{},{debt}\n", self.customers[0])).unwrap();
+        success(self.consortium.command(&["update", "--member", self.member, text(&file)]).await);
+    }
+
+    async fn night_serves(&self, debt: usize) {
+        self.export(debt, "");
+        success(self.consortium.command(&["refresh"]).await);
+        let held = self.consortium.held_from(self.member).await;
+        assert_eq!(held[&self.customers[0].key()], held[&self.customers[debt].key()]);
+    }
+
+    async fn night_halts(&self, debt: usize) {
+        self.export(debt, "");
+        assert_fails_naming(
+            self.consortium.command(&["refresh"]).await,
+            &[self.member, "1 of its rows differ"],
+        );
+    }
+}
+
 #[tokio::test]
 async fn an_export_may_move_on_from_an_update_but_not_go_back_to_a_replaced_row() {
-    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
-    consortium.train().await;
-    let (table, mut rows) = (Source::at(&consortium.file("payroll")).unwrap(), HashMap::new());
-    let names = table.features(false);
-    let note = |key, cell: &dyn Fn(usize) -> String| {
-        _ = rows.insert(key, Vec::from_iter((0..names.len()).map(cell)))
-    };
-    table.for_each_row(&names, note).unwrap();
-    let sealed = consortium.held_from("payroll").await;
-    let mut customers = consortium.customers().into_iter().filter(|it| rows.contains_key(&it.key()));
-    let [customer, replaced, latest, spare] = std::array::from_fn(|_| customers.next().unwrap());
-    // Those that are served otherwise than the update, and repeat the fewest cells that it replaced.
-    let mut donors = Vec::from_iter(customers.filter(|it| sealed[&it.key()] != sealed[&latest.key()]));
-    let shared = |one: &CustomerId, other: CustomerId| {
-        rows[&one.key()].iter().zip(&rows[&other.key()]).filter(|(a, b)| a == b).count()
-    };
-    donors
-        .sort_by_key(|it| names.len() + shared(it, customer).max(shared(it, replaced)) - shared(it, latest));
-    let [newer, newest] = donors.as_chunks().0[0];
-    let night_gives = async |donor: CustomerId| {
-        consortium.export("payroll", &[(customer, donor)]);
-        success(consortium.command(&["refresh"]).await);
-        let held = consortium.held_from("payroll").await;
-        assert_eq!(held[&customer.key()], held[&donor.key()]);
-    };
+    let debts = Debts::trained("payroll", 1).await;
+    debts.update(3).await;
+    debts.update(7).await;
+    debts.night_serves(7).await;
+    debts.night_serves(18).await;
+    debts.night_halts(1).await;
+    debts.night_halts(3).await;
+    debts.night_serves(12).await;
+}
 
-    consortium.send_row("payroll", customer, replaced).await;
-    consortium.send_row("payroll", customer, latest).await;
-    // From now on the spare has the customer's first row.
-    consortium.export("payroll", &[(spare, customer)]);
-    night_gives(latest).await;
-    night_gives(newer).await;
-    consortium.train().await;
-    for stale in [spare, replaced] {
-        consortium.export("payroll", &[(customer, stale)]);
-        assert_fails_naming(consortium.command(&["refresh"]).await, &["payroll", "1 of its rows differ"]);
-    }
-    night_gives(newest).await;
+#[tokio::test]
+async fn nor_go_back_to_a_row_of_the_banks_that_a_withdrawal_kept_off_the_roster() {
+    let debts = Debts::trained("bank", 1).await;
+    debts.consortium.delete("bank", debts.customers[0]).await;
+    debts.export(3, "contains_updates = 0");
+    success(debts.consortium.command(&["refresh"]).await);
+    debts.update(18).await;
+    debts.night_serves(18).await;
+    debts.night_halts(3).await;
 }

@@ -134,26 +134,30 @@ async fn a_row_that_is_absent_or_was_only_in_a_refused_table_has_not_moved_on() 
 
 /// Each night's source takes updates or changes by itself, and its export comes from the source or from a stale replica.
 #[tokio::test]
-async fn in_seeded_nights_every_stale_export_halts_and_no_fresh_one_does() {
+async fn in_seeded_nights_every_stale_export_halts_and_a_fresh_one_only_if_earlier_rows_are_unknown() {
     let (mut halts, mut moves) = (0, 0);
-    for seed in 0..16 {
+    for seed in 0..32 {
         let (mut random, mut member) = (ChaCha8Rng::seed_from_u64(seed), Member::new());
         member.train(1);
         member.export("1,0").await.unwrap();
         let log = member.embedder("disk").await;
         let (mut debt, mut updated_to, mut position) = (0, 0, 0);
+        let (mut has_refused, mut is_known) = (false, true);
         for night in 0..8 {
             let updates = random.random::<u32>() % 3;
             for _ in 0..updates {
                 debt += 1;
+                is_known = !has_refused;
                 (updated_to, position) = (debt, append(&log, member.rows(&format!("1,{debt}"))).await);
             }
             debt += u32::from(updates == 0);
-            moves += u32::from(updates == 0 && position > 0);
-            assert_eq!(member.position(&format!("1,{debt}")).await, Some(position), "seed {seed}");
+            moves += u32::from(updates == 0 && position > 0 && is_known);
+            let due = (updates > 0 || is_known).then_some(position);
+            assert_eq!(member.position(&format!("1,{debt}")).await, due, "seed {seed}");
             if let Some(stale) = random.random::<u32>().checked_rem(updated_to) {
                 assert_eq!(member.position(&format!("1,{stale} 2,{night}")).await, None, "seed {seed}");
                 halts += 1;
+                has_refused = true;
             }
         }
     }
