@@ -14,4 +14,6 @@
 
 **Added applicants.** Under the same towers, their served embeddings are tried on the candidate's heads and charter. That shows no change in a member's table, so they are judged as a group of their own, and water nothing down. The test is `a_refresh_that_changes_only_added_applicants_actions_is_rejected`, seen to fail without it.
 
-**Open under new towers.** No member has embedded those customers with them before the version is published, and asking for them would tell the members who has applied. Sealing all added customers too would do, and has not been tried. `so_is_a_training_that_changes_only_added_applicants_actions` is expected to fail.
+**Under new towers.** No member has embedded those customers with them before the version is published, and asking for them would tell the members who has applied. So the gate passes only if it would pass were all their actions to change, overall and for each token. If that alone fails it, it cannot be measured, and only a person can waive it. `so_is_a_training_that_changes_only_added_applicants_actions` failed before.
+
+That can reject a sound training, if the limit is tight or one token's applicants are mostly newer than the bank's table. A fresh export cures it. Failing whenever any applicant is untried would reject nearly every training. Sealing all added customers would be exact, but changes what a version is, and was not built.

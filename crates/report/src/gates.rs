@@ -72,7 +72,8 @@ pub fn check(gates: &Gates, figures: Option<&Figures>, standard: Option<Standard
         .and_then(|it| Some(drop(it.auc?) - (1.0 + gates.max_auc_drop?) * blur(it.outcomes)));
     let certified = figures.map(|it| it.at_cutoff.certified());
     let (has_labels, has_customers) = (auc.is_some(), certified.is_some());
-    let changed = standard.and_then(|it| it.swap_set.map_or(Some(0.0), SwapSet::changed));
+    let changed = standard
+        .and_then(|it| it.swap_set.map_or(Some(0.0), |set| set.changed_against(gates.max_changed_actions?)));
     let measures = [
         (Gate::MinAuc, gates.min_auc, has_labels, auc),
         (Gate::MinCertified, gates.min_certified, has_customers, certified),
@@ -112,7 +113,9 @@ impl Gate {
     /// Why a candidate may have no figure to compare for this gate.
     fn obstacle(self) -> &'static str {
         match self {
-            Self::MaxChangedActions => "too few recent applicants can be scored under both versions",
+            Self::MaxChangedActions => {
+                "too few recent applicants can be scored under both versions, as when the bank's table lacks added customers"
+            }
             _ => {
                 "the served version has answers for too few of the same held-out customers, as with a first history, a \
                  history of other customers, or lost answers"

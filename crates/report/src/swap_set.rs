@@ -1,5 +1,7 @@
 //! Which recent applicants a candidate would treat differently. Lenders call them its swap set.
 
+use std::collections::BTreeMap;
+
 use charter::Version;
 use model::offer::Action;
 use serde::{Deserialize, Serialize};
@@ -24,6 +26,9 @@ pub struct SwapSet {
     pub newcomers: usize,
     #[serde(default)]
     pub changed_newcomers: usize,
+    /// By token, the added customers' applications if the towers are new. Nobody has embedded them with those yet.
+    #[serde(default)]
+    pub untried: BTreeMap<String, usize>,
     /// How many would get a better action. A referral lies between a decline and a limited approval.
     pub better: usize,
     pub worse: usize,
@@ -63,6 +68,7 @@ impl SwapSet {
             left_out: all().filter(|it| it.is_none()).count(),
             newcomers: 0,
             changed_newcomers: 0,
+            untried: BTreeMap::new(),
             better: 0,
             worse: 0,
             swaps: Vec::new(),
@@ -92,7 +98,6 @@ impl SwapSet {
     /// A quiet week counts as [`MIN_APPLICATIONS`], so that a change or two reject nothing. But there is no share if it only
     /// looks quiet, because so many are left out.
     pub fn changed(&self) -> Option<f64> {
-        let share = |changed: usize, among: usize| changed as f64 / among.max(MIN_APPLICATIONS) as f64;
         let tokens = self.tokens.iter().filter(|it| it.applications >= MIN_APPLICATIONS);
         let overall = share(self.better + self.worse, self.applications);
         let newcomers =
@@ -101,6 +106,23 @@ impl SwapSet {
             tokens.map(|it| share(it.changed, it.applications)).chain(newcomers).fold(overall, f64::max)
         })
     }
+
+    /// The same, unless it is within the limit only if some of the untried applications keep their actions.
+    pub fn changed_against(&self, limit: f64) -> Option<f64> {
+        let of_token = |(token, untried): (&String, &usize)| {
+            let tried = self.tokens.iter().find(|it| it.token == *token);
+            let (changed, among) = tried.map_or((0, 0), |it| (it.changed, it.applications));
+            (among + untried >= MIN_APPLICATIONS).then(|| share(changed + untried, among + untried))
+        };
+        let untried: usize = self.untried.values().sum();
+        let overall = share(self.better + self.worse + untried, self.applications + untried);
+        let at_most = self.untried.iter().filter_map(of_token).fold(overall, f64::max);
+        self.changed().filter(|&changed| changed > limit || at_most <= limit)
+    }
+}
+
+fn share(changed: usize, among: usize) -> f64 {
+    changed as f64 / among.max(MIN_APPLICATIONS) as f64
 }
 
 #[cfg(test)]
@@ -128,6 +150,18 @@ mod tests {
         };
         assert_eq!([3000, 40].map(changed), [0.2; 2]);
         assert!(changed(25) < 0.001);
+    }
+
+    #[test]
+    fn a_share_is_unknown_only_if_untried_applications_could_take_it_over_the_limit() {
+        let changed = |limit, token: &str, untried: usize| {
+            let branch = [vec![Some([Approve, Decline]); 100], vec![Some([Approve; 2]); 900]].concat();
+            let set = SwapSet::new(Version(1), &[("branch".into(), branch)]).unwrap();
+            SwapSet { untried: [(token.into(), untried)].into(), ..set }.changed_against(limit)
+        };
+        assert_eq!([0, 200, 201].map(|it| changed(0.25, "branch", it)), [Some(0.1), Some(0.1), None]);
+        assert_eq!([29, 30].map(|it| changed(0.25, "web", it)), [Some(0.1), None]);
+        assert_eq!(changed(0.05, "branch", 500), Some(0.1), "a failure could be waived");
     }
 
     #[test]

@@ -71,9 +71,22 @@ impl Attempt<'_> {
                 inputs.awaited.is_empty().then(|| [&served.latest.bundle, &candidate.bundle].map(under))
             };
             let newcomers = Vec::from_iter(by_token.values().flatten().filter_map(newcomer));
+            let other_towers =
+                served.as_ref().filter(|it| !embed_alike(&it.latest.bundle, &candidate.bundle));
+            let is_untried = |application: &&Application| {
+                other_towers.is_some_and(|served| {
+                    candidate.row(application.customer).is_none()
+                        && served.will_be_added(application.customer)
+                })
+            };
+            let untried = by_token
+                .iter()
+                .map(|(token, sample)| (token.clone(), sample.iter().filter(is_untried).count()));
+            let untried = untried.filter(|&(_, count)| count > 0).collect();
             let by_token =
                 by_token.into_iter().map(|(token, sample)| (token, sample.iter().map(both).collect()));
-            SwapSet::new(version, &Vec::from_iter(by_token)).map(|it| it.with_newcomers(&newcomers))
+            SwapSet::new(version, &Vec::from_iter(by_token))
+                .map(|it| SwapSet { untried, ..it.with_newcomers(&newcomers) })
         })
         .await)
     }

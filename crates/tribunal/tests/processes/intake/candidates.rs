@@ -215,9 +215,9 @@ async fn a_refresh_that_changes_only_added_applicants_actions_is_rejected() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "open bug F3")]
 async fn so_is_a_training_that_changes_only_added_applicants_actions() {
-    let is_published =
-        lower_the_cutoff_for_added_applicants(&["train", "--epochs", "7"]).await.status.success();
-    assert!(!is_published, "open bug F3: new towers are not tried on added applicants");
+    assert_fails_naming(
+        lower_the_cutoff_for_added_applicants(&["train", "--epochs", "7"]).await,
+        &["rejected", "max_changed_actions", "cannot be measured"],
+    );
 }
