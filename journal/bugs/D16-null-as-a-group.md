@@ -15,3 +15,5 @@ Found by the review of 1.0.0.
 **Attacked.** An independent review ran the command on CSV files with nine spellings of a null, in a column of text and one of numbers, and each was unstated. `None` is a group, since the readers do not take it for a null.
 
 **Cost.** In CSV, a group cannot be called `NA`, as no category in a member's table can.
+
+**Reported again** against 5.0.0, by a tester (a model) of a lender's work, and no bug. R writes a null as `NA`, so those bytes cannot tell a group from none, and reading them as a group is this very bug. Such customers are still counted, under `(unstated)`. The manual now says so beside the command.

@@ -95,6 +95,10 @@ impl Source {
     ) -> Result<Vec<Doubt>, DataError> {
         let mut binner = Binner::new(preprocessing, Some(self), extent);
         self.scan(&preprocessing.columns().collect::<Vec<_>>(), |batch| {
+            // A grader that does not say may be reading its very table.
+            if extent == Extent::Unknown && preprocessing.has_dotted_ids == Some(false) {
+                batch.refuse_dotted_ids().map_err(|problem| self.error(problem))?;
+            }
             let columns = binner.bin(&batch).map_err(|problem| self.error(problem))?;
             visit(Binned { cells: transpose(&columns, batch.ids.keys.len()), ids: batch.ids })
         })?;

@@ -89,6 +89,7 @@ impl Binning {
         let unread = preprocessing.unread(&source.features(true));
         doubts.extend(Doubt::merge(unread.into_iter().map(|name| Concern::NewColumn.about(name))));
         doubts.extend(source.doubt_of_default(false));
+        doubts.extend(source.doubts_of_unnamed()?);
         let rows = KeyRange::whole(self.runs, preprocessing.columns().len());
         Ok(UncheckedFile(SortedFile { rows, profile: Profile::of(preprocessing, &self.counts), doubts }))
     }

@@ -31,6 +31,10 @@ pub(crate) enum Concern {
     NewColumn,
     #[error("does not reach the model, because its name is kept for the label")]
     NamedAsLabel,
+    #[error("does not reach the model, because it has no name")]
+    Unnamed,
+    #[error("has a value in row {row} that is too rare to learn from, and is scored like the usual one")]
+    LikeTheUsual { row: u64 },
     #[error("has values that the model was not trained on and cannot tell apart, in row {row} or later")]
     UnknownValues { row: u64 },
     #[error("has numbers far outside those that the model was trained on, first in row {row}")]
@@ -85,6 +89,8 @@ impl Doubt {
             }
             Concern::NewColumn => "train afresh, with the column in any history, or list it under `ignore`",
             Concern::NamedAsLabel => "rename it if it is a feature, and otherwise list it under `ignore`",
+            Concern::Unnamed => "name it in the header, and list it under `ignore` if it is no feature",
+            Concern::LikeTheUsual { .. } => "train afresh once more rows have it",
             Concern::Unlearned => "train afresh once more of its rows differ, or list it under `ignore`",
             Concern::UnknownValues { .. } | Concern::NearMiss { .. } => {
                 "spell them as the table did or, if they are new, train afresh"

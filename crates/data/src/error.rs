@@ -186,6 +186,11 @@ pub enum Problem {
          cannot hold all its digits; export the IDs again, as text or integers"
     )]
     RoundedId { column: String, row: u64 },
+    #[error(
+        "row {row} has an ID like `42.0`, which is `42` as a float but `420` by the table's `id_form`; write it with no \
+         decimal mark"
+    )]
+    DottedId { row: u64 },
     #[error("column `{column}`, row {row}: cannot tell whether the row is deleted; write true or false")]
     BadDeletion { column: String, row: u64 },
     #[error(
@@ -248,6 +253,11 @@ pub enum Problem {
         "row {row} has no `{column}`; an update replaces whole rows, so give every column, with null for an empty one"
     )]
     PartialRow { column: String, row: u64 },
+    #[error(
+        "column `{column}`, row {row}: the cell is Debezium's placeholder for an unchanged value; an update replaces whole \
+         rows, so have the feed send it, as with `REPLICA IDENTITY FULL`"
+    )]
+    Placeholder { column: String, row: u64 },
     #[error("row {row} is not a JSON object in UTF-8; write one whole object on each line")]
     NotJson { row: u64 },
     #[error("column `{0}` is gone, but the model was trained on it; restore it, or train afresh")]
@@ -313,6 +323,7 @@ impl Problem {
             | Self::UnlikeFolder { row, .. }
             | Self::Stray { row, .. }
             | Self::RoundedId { row, .. }
+            | Self::DottedId { row }
             | Self::BadDeletion { row, .. }
             | Self::Ambiguous { row, .. }
             | Self::OtherNotation { row, .. }

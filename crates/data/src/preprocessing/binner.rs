@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     Doubt, ID_COLUMN, Problem, Rows, Source,
-    source::{Batch, Cells, Coded, Stored, first_error},
+    source::{Batch, Cells, Coded, Stored, first_error, first_placeholder},
     transpose::transpose,
 };
 
@@ -227,6 +227,9 @@ impl RowBinner {
     ) -> Result<(), Problem> {
         for ((column, index, cells), shown) in self.columns(rows).zip(shown) {
             let cells = cells.ok_or_else(|| Problem::NotWhole(column.name.clone()))?;
+            if let Some(at) = first_placeholder(&cells) {
+                return Err(Problem::Placeholder { column: column.name.clone(), row: first_row + at as u64 });
+            }
             shown.read((column, index), (&cells, first_row), file)?;
         }
         Ok(())

@@ -86,6 +86,10 @@ pub struct Preprocessing {
     /// Bins from before release 5.0.0 do not say.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) has_whole_ids: Option<bool>,
+    /// Whether the table wrote any ID like `42.0`, if its form makes that `420`. Only then can an update mean it so, and
+    /// not as a float. Bins from before release 6.0.0 do not say.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) has_dotted_ids: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -112,7 +116,13 @@ impl Preprocessing {
         columns.sort_by_key(|column| !column.is_scored());
         // The roster is the label holder's own file. Any other member may lack some of its customers.
         let marks_absent = !is_label_holder && !columns.is_empty();
-        Self { columns, marks_absent, salt: None, has_whole_ids: Some(sample.has_whole_ids) }
+        Self {
+            columns,
+            marks_absent,
+            salt: None,
+            has_whole_ids: Some(sample.has_whole_ids),
+            has_dotted_ids: sample.has_dotted_ids,
+        }
     }
 
     /// Fits bins to the first of some rows of numbers, in which NaN is null, and returns them with every row's cells.

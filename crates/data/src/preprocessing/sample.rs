@@ -23,6 +23,8 @@ pub(crate) struct Sample {
     pub columns: Vec<ColumnSample>,
     /// Whether none of the file's IDs is like `42.0`.
     pub(super) has_whole_ids: bool,
+    /// See [`super::Preprocessing::has_dotted_ids`].
+    pub(super) has_dotted_ids: Option<bool>,
 }
 
 /// The sampled cells that are not null. They are kept both ways, since a column of text can look like numbers
@@ -87,13 +89,14 @@ impl Sample {
     pub fn new(columns: usize) -> Self {
         let empty =
             ColumnSample { numbers: Some(Vec::new()), range: [f64::MAX, f64::MIN], ..Default::default() };
-        Self { rows: 0, columns: vec![empty; columns], has_whole_ids: true }
+        Self { rows: 0, columns: vec![empty; columns], has_whole_ids: true, has_dotted_ids: None }
     }
 
     pub fn draw(source: &Source, names: &[&str]) -> Result<Self, DataError> {
-        let (chosen, has_fractions) = source.sample_rows(SAMPLE_ROWS)?;
+        let (chosen, ids) = source.sample_rows(SAMPLE_ROWS)?;
         let (keys, rows): (Vec<_>, Vec<_>) = chosen.into_iter().unzip();
-        let mut sample = Self { has_whole_ids: !has_fractions, ..Self::new(names.len()) };
+        let has_dotted_ids = source.removes_points_from_ids().then_some(ids.has_dotted);
+        let mut sample = Self { has_whole_ids: !ids.has_fractions, has_dotted_ids, ..Self::new(names.len()) };
         source.pick(names, &rows, |cells, positions| sample.add(cells, positions, &keys))?;
         let mut sample = sample.finish();
         // Parquet's other rows were skipped, and among strings any of them can show that the column does not hold numbers.
@@ -249,7 +252,7 @@ impl ColumnSample {
             return;
         };
         for (at, &number) in numbers.values.iter().enumerate() {
-            if !(0.0..=100.0).contains(&number) && number.fract() == 0.0 && !text.value(at).contains(&b'%') {
+            if may_be_code_among_percentages(number) && !text.value(at).contains(&b'%') {
                 note_distinct(&mut self.codes_among_percentages, number);
             }
         }
@@ -304,6 +307,16 @@ impl ColumnSample {
             && !self.has_punctuation
             && (self.has_leading_zero || are_few())
     }
+}
+
+/// Any other number could be a share, as 0.85 or 85 could.
+fn may_be_code_among_percentages(number: f64) -> bool {
+    let is_of_nines = || {
+        number.abs() > 99.0
+            && number.abs().fract() > 0.89
+            && number.to_string().bytes().all(|it| b"-9.".contains(&it))
+    };
+    !(0.0..=100.0).contains(&number) && (number.fract() == 0.0 || is_of_nines())
 }
 
 fn has_thousandths(cells: &Cells, numbers: &Numbers) -> bool {

@@ -152,10 +152,13 @@ impl Tally {
             && is_common(self.unknown as usize, self.rows as usize);
         let varies = self.unknown > 0 || (1..self.rows).contains(&self.values);
         let is_unlearned = varies && !column.has_inputs() && !column.marks_missing;
+        // The model knows only whether such a column is null.
+        let has_one_name = column.is_flag() && column.categories().is_some_and(|bins| bins.told_apart() == 1);
         (self.mixture.concern())
             .or(self.novelty(column))
             .or(are_rare.then_some(Concern::RareValues))
             .or(is_unlearned.then_some(Concern::Unlearned))
+            .or(self.first_unknown.filter(|_| has_one_name).map(|row| Concern::LikeTheUsual { row }))
     }
 
     /// What these rows have that the bins' table did not.

@@ -114,6 +114,9 @@ impl Source {
         // A grader keeps only each customer's last line too, and its output does not say whether there were others.
         let mut has_every_line = names != [GRADE_COLUMN];
         let mut take = |batch: &Batch| {
+            if binner.preprocessing.has_dotted_ids != Some(true) {
+                batch.refuse_dotted_ids()?;
+            }
             let withdrawn = batch.deleted.clone().map(|it| Cells::Typed(Arc::new(BooleanArray::from(it))));
             let customers = Cells::Typed(Arc::new(batch.ids.text.clone()));
             let ours = withdrawn.iter().map(|cells| (WITHDRAWN, cells)).chain([(ID_COLUMN, &customers)]);

@@ -20,7 +20,15 @@ pub(super) fn text(file: &Window, encoding: Option<&'static Encoding>) -> Box<dy
     let convincing =
         if encoding.is_some_and(Encoding::is_single_byte) { CONVINCING_BYTES } else { usize::MAX };
     let (bytes, file) = (file.cursor(0), file.clone());
-    Box::new(decoder.build(NotUtf8 { bytes, file, unchecked, beyond_ascii: 0, convincing }))
+    Box::new(decoder.build(NotUtf8 {
+        bytes,
+        file,
+        unchecked,
+        beyond_ascii: 0,
+        convincing,
+        encoding,
+        may_have_moved: false,
+    }))
 }
 
 /// Whether a few rows are plain ones in UTF-8, though their table has this encoding. Text in another is valid UTF-8 only if
@@ -48,6 +56,15 @@ struct NotUtf8<R> {
     unchecked: Option<Vec<u8>>,
     beyond_ascii: usize,
     convincing: usize,
+    encoding: Option<&'static Encoding>,
+    /// Whether any letter so far is more than a [chance](is_by_chance).
+    may_have_moved: bool,
+}
+
+/// Whether this letter of UTF-8 is rather one of the encoding's own pairs of bytes, as Ů is 女 in GBK. An export that has
+/// moved to UTF-8 has the letters that it had before, and the encoding cannot write this one.
+fn is_by_chance(letter: char, encoding: &'static Encoding) -> bool {
+    !encoding.is_single_byte() && letter.len_utf8() == 2 && encoding.encode(letter.encode_utf8(&mut [0; 4])).2
 }
 
 impl<R: Read> Read for NotUtf8<R> {
@@ -62,10 +79,14 @@ impl<R: Read> Read for NotUtf8<R> {
             Err(error) if error.error_len().is_none() && count > 0 => error.valid_up_to(),
             Err(_) => return Ok(count),
         };
+        self.may_have_moved = self.may_have_moved
+            || (String::from_utf8_lossy(&bytes[..valid]).chars()).any(|letter| {
+                !letter.is_ascii() && !self.encoding.is_some_and(|it| is_by_chance(letter, it))
+            });
         self.beyond_ascii += bytes.drain(..valid).filter(|byte| !byte.is_ascii()).count();
         self.unchecked = Some(bytes);
         let has_ended = count == 0 && !buffer.is_empty();
-        if self.beyond_ascii >= self.convincing || has_ended && self.beyond_ascii > 0 {
+        if self.beyond_ascii >= self.convincing || has_ended && self.may_have_moved {
             return Err(self.file.fail(Problem::IsUtf8));
         }
         Ok(count)

@@ -26,6 +26,9 @@ use crate::{ID_COLUMN, Problem};
 /// A cell that no line has takes memory too, so a few wide lines among many narrow ones could fill it.
 const MAX_CELLS: usize = 1 << 27;
 
+/// What Debezium sends in place of a large value that has not changed, alone or within an array.
+const PLACEHOLDER: &[u8] = b"__debezium_unavailable_value";
+
 pub(crate) struct Feed {
     columns: BTreeMap<String, BinaryArray>,
     /// The columns that some live lines lack, each with the first of those. They count as absent, since a feed that
@@ -163,6 +166,12 @@ impl Feed {
             columns.iter().map(|at| Cells::Text(cells(at), all[*at].1)).collect()
         }))
     }
+}
+
+/// The position of the first cell that stands in for a value which the feed has left out.
+pub(crate) fn first_placeholder(cells: &Cells) -> Option<usize> {
+    let has_it = |text: &[u8]| memchr::memmem::find(text, PLACEHOLDER).is_some();
+    cells.text().filter(|text| has_it(text.value_data()))?.iter().position(|cell| cell.is_some_and(has_it))
 }
 
 fn shows_point(text: &str) -> bool {

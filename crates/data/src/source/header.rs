@@ -36,6 +36,11 @@ impl CsvLayout {
         let (mut text, mut head) = (BufReader::new(text(file, encoding)), Vec::new());
         text.by_ref().take(HEAD_BYTES).read_to_end(&mut head)?;
         text.take(MAX_ROW_BYTES).read_until(if head.contains(&b'\r') { b'\r' } else { b'\n' }, &mut head)?;
+        let mut marks = head.iter().filter(|byte| !byte.is_ascii_whitespace());
+        if let (Some(b'{'), Some(b'"')) | (Some(b'['), Some(b'{' | b']')) = (marks.next(), marks.next()) {
+            let advice = "export it as CSV or Parquet or, if it is an update, as UTF-8 with one object on each line and no array";
+            return Err(Problem::Foreign("JSON", advice));
+        }
         let lines = head.split_inclusive(|byte| b"\r\n".contains(byte));
         let lines: Vec<_> = lines.take(HEAD_LINES).collect();
 

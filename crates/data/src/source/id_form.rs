@@ -48,7 +48,12 @@ pub(super) struct Rounded;
 impl IdForm {
     /// Whether this number is another ID as a number than as text, as `42.0` is if the point is removed.
     pub(super) fn confuses(&self, number: &str) -> bool {
-        self.remove.contains('.') && without_fraction(number).is_some()
+        let number = number.trim();
+        without_fraction(number).is_some_and(|whole| self.remove.contains(&number[whole.len()..][..1]))
+    }
+
+    pub(super) fn may_confuse(&self) -> bool {
+        self.remove.contains(['.', ','])
     }
 
     pub(super) fn apply(&self, id: &str, formed: &mut String) -> Result<(), Rounded> {

@@ -24,6 +24,8 @@ pub(crate) struct Ids {
     /// The column itself, if the file holds integers there.
     pub(super) integers: Option<ArrayRef>,
     pub keys: Vec<CustomerKey>,
+    /// The position of the first that was written like `42.0`, and that the form has made into `420`.
+    pub first_dotted: Option<usize>,
 }
 
 impl Ids {
@@ -48,10 +50,12 @@ impl Ids {
             return Err(Problem::Totals { row: first_row + 1 + at as u64 });
         }
         let mut is_rewritten = false;
+        let mut first_dotted = None;
         if *form != IdForm::default() {
             let (mut formed, mut id) = (StringBuilder::new(), String::new());
             for (at, written) in ids().enumerate() {
                 form.apply(written, &mut id).map_err(|Rounded| rounded(at))?;
+                first_dotted = first_dotted.or(form.confuses(written).then_some(at));
                 is_rewritten |= id != written;
                 formed.append_value(&id);
             }
@@ -65,12 +69,17 @@ impl Ids {
             Cells::Typed(typed) if typed.data_type().is_integer() && !is_rewritten => Some(typed.clone()),
             _ => None,
         };
-        Ok(Self { keys: positions.map(|at| CustomerKey::of(text.value(at))).collect(), text, integers })
+        Ok(Self {
+            keys: positions.map(|at| CustomerKey::of(text.value(at))).collect(),
+            text,
+            integers,
+            first_dotted,
+        })
     }
 
     pub fn of(customers: impl Iterator<Item = CustomerId>) -> Self {
         let (text, keys): (Vec<_>, _) = customers.map(|it| (it.to_string(), it.key())).unzip();
-        Self { text: text.into(), integers: None, keys }
+        Self { text: text.into(), integers: None, keys, first_dotted: None }
     }
 
     pub fn are_integers(&self) -> bool {

@@ -13,18 +13,26 @@ pub(super) struct Lowest {
     most: usize,
     /// No key with a higher prefix can be among them.
     highest: u64,
-    /// Whether any ID is like `42.0`.
-    has_fractions: bool,
+    ids: OddIds,
+}
+
+/// What any of a file's IDs is like.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct OddIds {
+    /// Like `42.0`, even in its final form.
+    pub has_fractions: bool,
+    /// See [`super::Ids::first_dotted`].
+    pub has_dotted: bool,
 }
 
 impl Lowest {
     pub fn new(most: usize, highest: u64) -> Self {
-        Self { kept: Vec::new(), most, highest, has_fractions: false }
+        Self { kept: Vec::new(), most, highest, ids: OddIds::default() }
     }
 
     /// It leaves out the labels.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let mut bytes = vec![self.has_fractions.into()];
+        let mut bytes = vec![u8::from(self.ids.has_fractions) | u8::from(self.ids.has_dotted) << 1];
         bytes.put_u64(self.highest);
         for (key, row, _) in &self.kept {
             bytes.put_u64(*row);
@@ -34,8 +42,9 @@ impl Lowest {
     }
 
     pub fn from_bytes(most: usize, mut bytes: &[u8]) -> Option<Self> {
-        let has_fractions = bytes.try_get_u8().ok()? == 1;
-        let mut found = Self { has_fractions, ..Self::new(most, bytes.try_get_u64().ok()?) };
+        let flags = bytes.try_get_u8().ok()?;
+        let ids = OddIds { has_fractions: flags & 1 != 0, has_dotted: flags & 2 != 0 };
+        let mut found = Self { ids, ..Self::new(most, bytes.try_get_u64().ok()?) };
         while let Ok(row) = bytes.try_get_u64() {
             found.kept.push((CustomerKey(bytes.split_off(..32)?.try_into().ok()?), row, false));
         }
@@ -56,11 +65,11 @@ impl Source {
         Ok(self.lowest(&[], most)?.kept.into_iter().map(|(key, ..)| key).collect())
     }
 
-    /// The same customers in the file's order, each with its row there, counted from 0, and whether any ID is like `42.0`.
-    pub(crate) fn sample_rows(&self, most: usize) -> Result<(Vec<(CustomerKey, u64)>, bool), DataError> {
-        let Lowest { mut kept, has_fractions, .. } = self.lowest(&[], most)?;
+    /// The same customers in the file's order, each with its row there, counted from 0, and what all its IDs are like.
+    pub(crate) fn sample_rows(&self, most: usize) -> Result<(Vec<(CustomerKey, u64)>, OddIds), DataError> {
+        let Lowest { mut kept, ids, .. } = self.lowest(&[], most)?;
         kept.sort_unstable_by_key(|&(_, row, _)| row);
-        Ok((kept.into_iter().map(|(key, row, _)| (key, row - 1)).collect(), has_fractions))
+        Ok((kept.into_iter().map(|(key, row, _)| (key, row - 1)).collect(), ids))
     }
 
     /// A sample of the customers who have a label, with their labels.
@@ -97,7 +106,8 @@ impl Source {
             for found in first_error(found)? {
                 all.highest = all.highest.min(found.highest);
                 all.kept.extend(found.kept.into_iter().filter(|it| it.0.prefix() <= all.highest));
-                all.has_fractions |= found.has_fractions;
+                all.ids.has_fractions |= found.ids.has_fractions;
+                all.ids.has_dotted |= found.ids.has_dotted;
                 all.trim();
             }
             Ok(())
@@ -130,7 +140,8 @@ impl Source {
                 let mut labels = labels.first_mut().map(|labels| labels.drain(..));
                 for batch in batches {
                     let mut ids = batch.ids.text.iter().flatten();
-                    found.has_fractions |=
+                    found.ids.has_dotted |= batch.ids.first_dotted.is_some();
+                    found.ids.has_fractions |=
                         !batch.ids.are_integers() && ids.any(|id| without_fraction(id).is_some());
                     for (at, &key) in batch.ids.keys.iter().enumerate() {
                         let label = labels.as_mut().map_or(Some(false), |labels| labels.next().flatten());

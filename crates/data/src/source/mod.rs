@@ -49,6 +49,7 @@ pub(crate) use self::{
     cells::{Cells, Misfit, Numbers, YEARS},
     coded::{Coded, Stored},
     deletions::{Deletions, may_mark_deletions},
+    feed::first_placeholder,
     hashing::Leaves,
     ids::{FileIds, Ids, ROWS_PER_TASK},
     names::find_columns,
@@ -157,6 +158,11 @@ impl Batch {
             .zip(self.deleted.iter().flatten())
             .for_each(|(row, &is_deleted)| _ = row.take_if(|_| is_deleted));
         rows
+    }
+
+    /// For rows whose table is not known to write any ID like [these](Ids::first_dotted).
+    pub fn refuse_dotted_ids(&self) -> Result<(), Problem> {
+        self.ids.first_dotted.map_or(Ok(()), |at| Err(Problem::DottedId { row: self.row_number(at) }))
     }
 
     /// Reads one of its columns as labels.
@@ -324,6 +330,14 @@ impl Source {
         is_dropped.then(|| Concern::NamedAsLabel.about(LABEL_COLUMN))
     }
 
+    /// About the columns that have values but no name, going by the first rows of the first file.
+    pub fn doubts_of_unnamed(&self) -> Result<Vec<Doubt>, DataError> {
+        let Some(file) = self.filled().next() else { return Ok(Vec::new()) };
+        let part = self.part(file)?;
+        let places = part.unnamed().map_err(|problem| self.error_in(file, part.file.blame(problem)))?;
+        Ok(Doubt::merge(places.iter().map(|at| Concern::Unnamed.about(&format!("#{}", at + 1)))))
+    }
+
     pub(crate) fn require_labels(&self) -> Result<(), DataError> {
         let lacking = || self.error(Problem::NoLabels(self.description.label_column().into()));
         self.has_labels().then_some(()).ok_or_else(lacking)
@@ -368,6 +382,10 @@ impl Source {
         let mut source = self.clone();
         source.description.id_form.drops_fraction = true;
         source
+    }
+
+    pub(crate) fn removes_points_from_ids(&self) -> bool {
+        self.description.id_form.may_confuse()
     }
 
     /// Its lines, if it is NDJSON.

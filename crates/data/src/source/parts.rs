@@ -200,6 +200,25 @@ impl Part {
         names.map(String::as_str).enumerate().filter(counts).map(|(_, name)| name)
     }
 
+    /// The positions of the columns that have no name, and yet values in their first rows. A first column of whole
+    /// numbers is an index, and an empty one comes from a delimiter at the end of each line.
+    pub fn unnamed(&self) -> Result<Vec<usize>, Problem> {
+        let is_unnamed = |&at: &usize| self.names[at].is_empty() && Some(at) != self.id_column;
+        let places = Vec::from_iter((0..self.names.len()).filter(is_unnamed));
+        let (&Format::Csv(layout), [_, ..]) = (&self.format, &places[..]) else { return Ok(places) };
+        let columns = match CsvReader::open(&self.file, layout, &places)?.with_ids_in(self.id_column).read(1)
+        {
+            // Nothing else reads these columns, so they may be in any encoding.
+            Err(Problem::NotUtf8 { .. } | Problem::OtherEncoding { .. }) => return Ok(places),
+            read => read?.unwrap_or_default(),
+        };
+        let has_values = |(at, cells): &(usize, Cells)| {
+            let mut filled = (0..cells.len()).filter(|&row| !cells.is_null(row));
+            filled.any(|row| *at > 0 || cells.value(row).parse::<u64>().is_err())
+        };
+        Ok(places.into_iter().zip(columns).filter(has_values).map(|(at, _)| at).collect())
+    }
+
     /// For a file that was Parquet when the table was opened.
     pub fn footer(&self) -> Result<&Footer, Problem> {
         if let Format::Parquet(footer) = &self.format { Ok(footer) } else { Err(Problem::Changed) }
@@ -367,7 +386,6 @@ fn header(table: &Description, path: &Path, file: &Window) -> Result<(Vec<String
             let recipe = Recipe::read(file, &path.file_stem().unwrap_or_default().to_string_lossy())?;
             Ok((recipe.names(), Format::World(recipe.into())))
         }
-        [b'{', b'"', ..] | [b'[', b'{', ..] => Err(Problem::Foreign("JSON", "export it as CSV or Parquet")),
         _ => {
             let layout = CsvLayout::find(table, file, if extension == "tsv" { b'\t' } else { b',' })?;
             Ok((CsvReader::open(file, layout, &[])?.names(), Format::Csv(layout)))

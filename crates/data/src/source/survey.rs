@@ -113,6 +113,7 @@ impl Source {
             self.scan_until(&names, deadline, rows, |batch| binner.bin(batch).map(drop))?;
         let mut doubts = binner.finish(self.description.id()).map_err(|problem| self.error(problem))?;
         doubts.extend(self.doubt_of_default(false));
+        doubts.extend(self.doubts_of_unnamed()?);
 
         let [repaid, defaulted] = outcomes;
         let label = match is_label_holder {

@@ -216,21 +216,34 @@ fn a_table_that_only_begins_like_utf8_is_read_and_an_update_that_could_be_either
     let send = |cell: &[u8]| {
         take(&table, &binner, [b"customer_id,x\n1,", cell].concat()).map(|it| binner.bin(&it[0]))
     };
-    assert_refused(send(b"\xc5\xae"), &["is UTF-8"]);
+    // This is 茅 too, and GBK has both letters.
+    assert_refused(send("é".as_bytes()), &["is UTF-8"]);
+    assert_eq!(send(b"\xc5\xae").unwrap(), send("女".as_bytes()).unwrap());
     assert_eq!(send(b"\xc4\xd0").unwrap(), send("男".as_bytes()).unwrap());
     assert_ne!(send("女".as_bytes()).unwrap(), send("男".as_bytes()).unwrap());
 }
 
 #[test]
+fn a_file_has_not_moved_to_utf8_if_that_would_give_only_letters_which_its_encoding_lacks() {
+    let with = |cell: &[u8]| described("csv.encoding = 'gbk'", [b"customer_id,x\n1,M\n2,", cell].concat());
+    training(&with(b"\xc5\xae")).unwrap();
+    for moved in ["女", "é", "Ůé", "Ů한"] {
+        assert_refused(training(&with(moved.as_bytes())), &["is UTF-8"]);
+    }
+}
+
+#[test]
 fn a_few_bare_numbers_do_not_let_fractions_pass_for_percentages() {
     let with = |bare: &str| table(|id| if id == 9 { bare.into() } else { format!("{}%", id % 100) });
-    for code in ["0", "-1", "999"] {
+    for code in ["0", "-1", "999", "-99.9", "999.99"] {
         let table = with(code);
         assert_refused(update_cell(&table, "0.85"), &["`x`, row 1", "with a % sign"]);
         training(&table).unwrap();
         update_cell(&table, code).unwrap();
     }
-    assert_refused(training(&with("0.85")), &["`x`, row 10", "% sign"]);
+    for fraction in ["0.85", "-0.99", "99.9", "-99.5"] {
+        assert_refused(training(&with(fraction)), &["`x`, row 10", "% sign"]);
+    }
     let long = |odd: &str| Export::csv(text(',', 5000, |id| if id == 9 { odd } else { "5%" }.into()));
     assert_refused(night(&long("0.85"), &long("85%").fit().unwrap()), &["`x`, row 10", "% sign"]);
 }
@@ -485,13 +498,18 @@ fn a_feeds_id_that_is_one_customer_as_a_number_and_another_as_text_is_refused() 
 }
 
 #[test]
-#[should_panic(expected = "open bug T30")]
 fn so_is_a_float_in_a_csv_update_if_the_table_writes_no_id_like_it() {
-    let table = described("id_form.remove = '.'", "customer_id,x\n4.711,1\n47.110,2\n");
-    assert!(
-        !first_customer(&table, "4711.0").is_ok_and(|it| it == "47110"),
-        "open bug T30: it is another customer"
-    );
+    let table = described("id_form.remove = '.,'", "customer_id,x\n4.711,1\n47.110,2\n");
+    for float in ["4711.0", "4711.00", "\"4711,0\""] {
+        assert_refused(first_customer(&table, float), &["row 1", "`420`"]);
+    }
+    for (id, meant) in [("4711", "4711"), ("47.110", "47110"), ("47.000", "47000")] {
+        assert_eq!(first_customer(&table, id).unwrap(), meant);
+    }
+    let bins = table.fit().unwrap();
+    let grade = |rows: &Export| rows.source().unwrap().for_each_binned(&bins, |_| Ok(()));
+    grade(&table).unwrap();
+    assert_refused(grade(&described("id_form.remove = '.,'", "customer_id,x\n4711.0,1\n")), &["`420`"]);
 }
 
 #[test]
@@ -499,4 +517,40 @@ fn a_round_amount_with_a_point_for_its_thousands_is_refused_in_a_column_of_cents
     let cents = table(|id| format!("{}.{:02}", 10 * id, id % 100));
     assert_refused(update(&cents, "customer_id,x\n7,2.700"), &["`x`, row 1", "decimal = "]);
     assert!(update(&cents, "customer_id,x\n7,2.70\n8,2700").is_ok());
+}
+
+#[test]
+fn a_feeds_placeholder_for_an_unchanged_value_is_no_value() {
+    let (table, placeholder) = (cycling(&["fixed", "temporary"]), "__debezium_unavailable_value");
+    assert_refused(update_cell(&table, placeholder), &["`x`, row 1", "placeholder"]);
+    let send = |fields: String| update(&table, format!(r#"{{"customer_id": 1, {fields}}}"#));
+    assert_refused(send(format!(r#""x": ["{placeholder}"]"#)), &["`x`, row 1", "placeholder"]);
+    send(format!(r#""x": "{placeholder}", "__deleted": true"#)).unwrap();
+    send(format!(r#""x": "fixed", "notes": "{placeholder}""#)).unwrap();
+}
+
+#[test]
+fn a_rare_yes_that_the_model_cannot_tell_from_no_is_named() {
+    let flags = |yes: u64| table(|id| if id < yes { "Y" } else { ["N", ""][id as usize % 2] }.into());
+    assert!(warnings(&flags(1)).contains("`x` has a value in row 1 that is too rare"));
+    assert_eq!([0, 40].map(|yes| warnings(&flags(yes))), [""; 2]);
+}
+
+#[test]
+fn a_column_with_values_and_no_name_is_named_by_its_place_unless_it_is_an_index() {
+    let said = |rows: &str| {
+        let deadline = std::time::Instant::now() + std::time::Duration::from_secs(86_400);
+        let survey = Export::csv(rows).source().unwrap().survey(false, deadline).unwrap();
+        String::from_iter(survey.doubts.iter().map(ToString::to_string))
+    };
+    assert!(said("customer_id,,x,\n1,,1,\n2,7,2,\n").contains("column `#2` does not reach the model"));
+    assert!(said(",customer_id,x\nfixed,1,1\ntemporary,2,2\n").contains("column `#1`"));
+    assert_eq!(said(",customer_id,x,\n0,1,1,\n5,2,2,\n"), "");
+}
+
+#[test]
+fn a_json_array_is_refused_for_what_it_is_however_it_is_spaced() {
+    for array in [r#"[{"customer_id": 1, "x": 1}]"#, "[\n  {\n    \"customer_id\": 1\n  }\n]", "[]"] {
+        assert_refused(update(&cycling(&["1", "2"]), array), &["is JSON", "one object on each line"]);
+    }
 }
