@@ -11,3 +11,5 @@
 **Test.** `a_column_whose_categories_have_new_names_is_refused_but_one_with_a_few_new_ones_is_not`, in `grade`.
 
 **Cost.** A grader from an earlier release has no such counts, and only warns until it is fitted again.
+
+**Categories that change slowly** are in the end refused too, and that is no bug. A run compares with the night before because it learns new categories at each training. A grader learns none, so by then it scores over a third of the column as unknown, however slowly that came about. The refusal now says to fit it again.

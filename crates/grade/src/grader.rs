@@ -40,7 +40,7 @@ pub struct Applied {
 pub(crate) struct Fullness {
     records: u64,
     values: Vec<u64>,
-    /// How many values each cell of a measurement has, from the lowest. Other columns have no counts.
+    /// How many values each cell of a column has, from the lowest number's.
     #[serde(default)]
     spreads: Vec<Vec<u64>>,
     /// The values but for rare and unseen categories.
@@ -51,7 +51,7 @@ pub(crate) struct Fullness {
 impl Fullness {
     pub fn add(&mut self, cells: &[u8], bins: &Preprocessing) {
         if self.values.is_empty() {
-            self.spreads = bins.measurements().iter().map(|&is| vec![0; if is { 256 } else { 0 }]).collect();
+            self.spreads = vec![vec![0; 256]; bins.columns().len()];
             self.values = vec![0; self.spreads.len()];
             self.recognised = self.values.clone();
         }
@@ -62,28 +62,39 @@ impl Fullness {
                 self.values[at] += 1;
                 self.recognised[at] += u64::from(cell != OTHER || kinds[at] != Kind::Categories);
                 // A number's cell is signed.
-                if let Some(count) = self.spreads[at].get_mut(usize::from(cell ^ 0x80)) {
-                    *count += 1;
-                }
+                self.spreads[at][usize::from(cell ^ 0x80)] += 1;
             }
         }
     }
 
     /// The first column that has lost over a third of its values, with what has become of them.
-    fn collapse_since(&self, earlier: &Self) -> Option<(usize, &'static str)> {
+    fn collapse_since(&self, earlier: &Self, bins: &Preprocessing) -> Option<(usize, &'static str)> {
         let lost = earlier.values.iter().zip(&self.values).position(|(&before, &now)| {
             Fall::of_part((before, earlier.records), (now, self.records)) == Some(Fall::Collapse)
         });
+        let spreads = || earlier.spreads.iter().zip(&self.spreads);
         let moved =
-            earlier.spreads.iter().zip(&self.spreads).position(|(before, now)| has_moved(before, now));
+            spreads().zip(bins.measurements()).position(|((before, now), is)| is && has_moved(before, now));
+        let stuck = spreads().position(|(before, now)| has_lost_a_side(before, now));
+        let stuck = stuck.map(|at| (at, " of one kind, as when every flag turns false,"));
         let moved = moved.map(|at| (at, " to another part of its range, as when a unit changes,"));
         let renamed =
             earlier.recognised.iter().zip(&self.recognised).enumerate().position(|(at, (&before, &now))| {
                 Fall::of_part((before, earlier.values[at]), (now, self.values[at])) == Some(Fall::Collapse)
             });
         let renamed = renamed.map(|at| (at, " to new categories"));
-        lost.map(|at| (at, "")).or(moved).or(renamed).filter(|_| self.records >= MIN_CHECKED_ROWS)
+        lost.map(|at| (at, "")).or(moved).or(renamed).or(stuck)
     }
+}
+
+/// Whether a column had just two values, and one of them has gone where chance cannot explain that.
+fn has_lost_a_side(before: &[u64], now: &[u64]) -> bool {
+    let sides = Vec::from_iter(before.iter().zip(now).filter(|(before, _)| **before > 0));
+    let [all_before, all_now] = [before, now].map(|it| it.iter().sum());
+    let is_gone = |&(&before, &now): &(&u64, &u64)| {
+        now == 0 && Fall::of_part((before, all_before), (0, all_now)).is_some()
+    };
+    sides.len() == 2 && sides.iter().any(is_gone)
 }
 
 /// Whether some stretch of a measurement's range has lost over a third of all its values, which is Kuiper's statistic.
@@ -180,18 +191,30 @@ impl Grader {
 
     /// Writes `customer_id` and `grade` for each of the table's rows, as Parquet, sorted by ID.
     pub fn apply(&self, table: &Source, out: impl Write + Send) -> Result<Applied> {
+        self.grade(table, out, 0)
+    }
+
+    /// The same for changed rows. They may all be alike, as when all have missed a payment, so they are compared with the
+    /// grader's table only if they are at least half as many.
+    pub fn apply_to_update(&self, rows: &Source, out: impl Write + Send) -> Result<Applied> {
+        self.grade(rows, out, self.fullness.records / 2)
+    }
+
+    fn grade(&self, table: &Source, out: impl Write + Send, judged_from: u64) -> Result<Applied> {
         let (mut fullness, mut graded) = (Fullness::default(), Graded::default());
         let doubts = table.for_each_binned(&self.preprocessing, |binned| {
             fullness.add(&binned.cells, &self.preprocessing);
             graded.extend(binned.ids(), self.grades(&binned.cells));
             Ok(())
         })?;
-        if let Some((at, how)) = fullness.collapse_since(&self.fullness)
+        let is_judged = fullness.records >= judged_from.max(MIN_CHECKED_ROWS);
+        if let Some((at, how)) =
+            fullness.collapse_since(&self.fullness, &self.preprocessing).filter(|_| is_judged)
             && let Some(column) = self.preprocessing.columns().nth(at)
         {
             bail!(
                 "column `{column}` has lost more than a third of its values{how} since the grader was fitted; mend the \
-                 table or, if the change is meant, add `--accept-data-change`"
+                 table or, if the change is meant, fit the grader again or add `--accept-data-change`"
             );
         }
         Ok(Applied { rows: graded.write(out)?, doubts })

@@ -380,3 +380,38 @@ fn a_column_whose_categories_have_new_names_is_refused_but_one_with_a_few_new_on
     grader.apply(&renaming(10), Vec::new()).unwrap();
     grader.accepting_change().apply(&renaming(1), Vec::new()).unwrap();
 }
+
+#[test]
+fn a_column_of_booleans_that_has_become_all_false_is_refused() {
+    let member = Member::new();
+    for words in [["false", "true"], ["0", "1"]] {
+        let above = |limit: f64| {
+            let line = |(id, it): (usize, &Person)| {
+                format!("{id},{},{}\n", words[usize::from(it.late > limit)], it.height)
+            };
+            member.file(
+                "table.csv",
+                "in_arrears,height",
+                member.people.iter().enumerate().take(5000).map(line),
+            )
+        };
+        let (grader, _) = grade::fit(above(1.0), &member.labels(|it| it.defaults), &PLAIN).unwrap();
+        let grader = Grader::from_json(&grader.to_json().unwrap()).unwrap();
+        let error = grader.apply(&above(9.0), Vec::new()).expect_err("it is graded").to_string();
+        assert!(error.contains("`in_arrears`"), "{error}");
+        grader.apply(&above(2.0), Vec::new()).unwrap();
+        grader.accepting_change().apply(&above(9.0), Vec::new()).unwrap();
+    }
+}
+
+#[test]
+fn an_update_may_have_many_customers_who_are_alike_unless_they_are_most_of_the_table() {
+    let member = Member::new();
+    let (grader, _) = member.fit(|it| it.defaults, PLAIN);
+    let late = |rows| {
+        member.file("late.csv", "late,income,height,region", (0..rows).map(|id| format!("{id},3,0,0,west\n")))
+    };
+    grader.apply(&late(2000), Vec::new()).expect_err("it is graded as a table");
+    assert_eq!(grader.apply_to_update(&late(2000), Vec::new()).unwrap().rows, 2000);
+    grader.apply_to_update(&late(ROWS), Vec::new()).expect_err("it is graded");
+}

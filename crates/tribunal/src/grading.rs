@@ -142,9 +142,10 @@ impl Fit {
             charter: charter.as_ref(),
         };
         let table = self.raw.open()?;
-        let unread = table.doubt_of_default(self.raw.table != self.labels);
+        let mut unread = table.doubts_of_unnamed()?;
+        unread.extend(table.doubt_of_default(self.raw.table != self.labels));
         let (grader, mut findings) = grade::fit(table, &cluster::tables::at(&self.labels)?, &settings)?;
-        findings.warnings.extend(unread.map(|doubt| doubt.with_advice()));
+        findings.warnings.extend(unread.iter().map(|doubt| doubt.with_advice()));
         write_whole(&self.out, Readers::Owner, async |mut file| Ok(file.write_all(&grader.to_json()?)?))
             .await?;
         findings.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
@@ -206,7 +207,7 @@ impl Apply {
     fn pipe(&self) -> anyhow::Result<()> {
         let (mut out, mut graded) = (io::stdout(), Vec::new());
         out.write_all(MAGIC).and_then(|()| out.flush())?;
-        match self.open().and_then(|(grader, table)| grader.apply(&table, &mut graded)) {
+        match self.open().and_then(|(grader, table)| grader.apply_to_update(&table, &mut graded)) {
             Ok(applied) => warn(&applied),
             Err(error) if error.downcast_ref().is_some_and(DataError::is_empty) => {
                 grade::write_no_grades(&mut graded)?
