@@ -88,6 +88,8 @@ def test_application_ids_come_back(cluster):
         assert client.score(UNKNOWN, application_id="A-0").application_id == "A-0"
         pd.testing.assert_series_equal(client.score_frame(frame)["application_id"], frame["application_id"])
         assert client.score_frame(frame)["decision_id"].notna().tolist() == [True, False]
+        for index in ["application_id"], ["customer_id", "application_id"]:
+            assert client.score_frame(frame.set_index(index))["application_id"].dropna().tolist() == ["A-1"]
         for bad in ["", "x" * 129, "two\nlines", 7]:
             with pytest.raises(Rejected, match=r"applications\[1\].*application_id"):
                 client.score_many([UNKNOWN, UNKNOWN], application_ids=["x" * 128, bad])

@@ -140,7 +140,7 @@ class Client:
     ) -> pandas.DataFrame:
         """Scores the IDs in a column, or in an index of that name. Keeps the frame's index and order.
 
-        A column called `application_id` is sent along, and so are those in `fields`, as application fields.
+        A column or an index called `application_id` is sent along. So are the columns in `fields`.
         """
         from .frames import application_ids, applications, tabulate
 

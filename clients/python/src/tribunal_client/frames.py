@@ -9,9 +9,12 @@ from .answer import Json
 
 
 def application_ids(frame: pandas.DataFrame) -> list[str | None] | None:
-    if "application_id" not in frame.columns:
+    if "application_id" in frame.columns:
+        ids = frame["application_id"]
+    elif "application_id" in frame.index.names:
+        ids = frame.index.get_level_values("application_id").to_series()
+    else:
         return None
-    ids = frame["application_id"]
     # pandas would turn categories that are integers into floats on the way to text, if any ID is null.
     if isinstance(ids.dtype, pandas.CategoricalDtype):
         ids = ids.astype(object)
