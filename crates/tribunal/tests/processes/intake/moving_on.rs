@@ -13,6 +13,7 @@ impl Debts {
     async fn trained(member: &'static str, debt: usize) -> Self {
         let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
         let debts = Self { customers: consortium.customers(), consortium, member };
+        fs::remove_file(debts.consortium.file(member)).unwrap();
         debts.export(debt, "");
         success(debts.consortium.command(&["train"]).await);
         debts
