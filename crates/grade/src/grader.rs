@@ -73,14 +73,17 @@ impl Fullness {
             Fall::of_part((before, earlier.records), (now, self.records)) == Some(Fall::Collapse)
         });
         let spreads = || earlier.spreads.iter().zip(&self.spreads);
-        let moved =
-            spreads().zip(bins.measurements()).position(|((before, now), is)| is && has_moved(before, now));
+        let moved = spreads()
+            .enumerate()
+            .position(|(at, (before, now))| bins.has_a_unit(at) && has_moved(before, now));
         let stuck = spreads().position(|(before, now)| has_lost_a_side(before, now));
         let stuck = stuck.map(|at| (at, " of one kind, as when every flag turns false,"));
         let moved = moved.map(|at| (at, " to another part of its range, as when a unit changes,"));
         let renamed =
             earlier.recognised.iter().zip(&self.recognised).enumerate().position(|(at, (&before, &now))| {
-                Fall::of_part((before, earlier.values[at]), (now, self.values[at])) == Some(Fall::Collapse)
+                bins.tells_apart(at)
+                    && Fall::of_part((before, earlier.values[at]), (now, self.values[at]))
+                        == Some(Fall::Collapse)
             });
         let renamed = renamed.map(|at| (at, " to new categories"));
         lost.map(|at| (at, "")).or(moved).or(renamed).or(stuck)
@@ -97,7 +100,7 @@ fn has_lost_a_side(before: &[u64], now: &[u64]) -> bool {
     sides.len() == 2 && sides.iter().any(is_gone)
 }
 
-/// Whether some stretch of a measurement's range has lost over a third of all its values, which is Kuiper's statistic.
+/// Whether some stretch of a column's range has lost over a third of all its values, which is Kuiper's statistic.
 /// A new unit leaves zeros alone, so this is also asked of the values other than the commonest.
 fn has_moved(before: &[u64], now: &[u64]) -> bool {
     let commonest = (0..before.len()).max_by_key(|&cell| before[cell]);

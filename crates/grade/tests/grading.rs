@@ -415,3 +415,16 @@ fn an_update_may_have_many_customers_who_are_alike_unless_they_are_most_of_the_t
     assert_eq!(grader.apply_to_update(&late(2000), Vec::new()).unwrap().rows, 2000);
     grader.apply_to_update(&late(ROWS), Vec::new()).expect_err("it is graded");
 }
+
+#[test]
+fn a_count_in_another_unit_is_refused_but_a_new_label_for_the_export_is_not() {
+    let member = Member::new();
+    let export = |unit: i32, label: &str| {
+        let line = |(id, it): (usize, &Person)| format!("{id},{},{label}\n", unit * (4.0 - it.late) as i32);
+        member.file("table.csv", "tenure,batch", member.people.iter().enumerate().take(5000).map(line))
+    };
+    let (grader, _) = grade::fit(export(1, "monday"), &member.labels(|it| it.defaults), &PLAIN).unwrap();
+    grader.apply(&export(1, "tuesday"), Vec::new()).unwrap();
+    let error = grader.apply(&export(12, "monday"), Vec::new()).expect_err("it is graded").to_string();
+    assert!(error.contains("`tenure`") && error.contains("unit"), "{error}");
+}

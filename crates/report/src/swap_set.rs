@@ -26,6 +26,8 @@ pub struct SwapSet {
     pub newcomers: usize,
     #[serde(default)]
     pub changed_newcomers: usize,
+    #[serde(default)]
+    pub newcomers_by_token: Vec<TokenChanges>,
     /// By token, the added customers' applications if the towers are new. Nobody has embedded them with those yet.
     #[serde(default)]
     pub untried: BTreeMap<String, usize>,
@@ -68,6 +70,7 @@ impl SwapSet {
             left_out: all().filter(|it| it.is_none()).count(),
             newcomers: 0,
             changed_newcomers: 0,
+            newcomers_by_token: Vec::new(),
             untried: BTreeMap::new(),
             better: 0,
             worse: 0,
@@ -87,31 +90,50 @@ impl SwapSet {
     }
 
     #[must_use]
-    pub fn with_newcomers(self, pairs: &[[Action; 2]]) -> Self {
-        let changed_newcomers = pairs.iter().filter(|[from, to]| from != to).count();
-        Self { newcomers: pairs.len(), changed_newcomers, ..self }
+    pub fn with_newcomers(self, by_token: &[(String, Vec<[Action; 2]>)]) -> Self {
+        let count = |(token, pairs): &(String, Vec<[Action; 2]>)| TokenChanges {
+            token: token.clone(),
+            applications: pairs.len(),
+            changed: pairs.iter().filter(|[from, to]| from != to).count(),
+        };
+        let tokens = Vec::from_iter(by_token.iter().map(count).filter(|it| it.applications > 0));
+        Self {
+            newcomers: tokens.iter().map(|it| it.applications).sum(),
+            changed_newcomers: tokens.iter().map(|it| it.changed).sum(),
+            newcomers_by_token: tokens,
+            ..self
+        }
     }
 
-    /// The share of actions that would change in either direction, among all applications, the newcomers' or any one
-    /// token's, whichever is highest. So no token can water the others' share down.
+    /// How many of a token's compared applications would change, and how many it has.
+    fn of_token(&self, token: &str) -> (usize, usize) {
+        self.tokens.iter().find(|it| it.token == token).map_or((0, 0), |it| (it.changed, it.applications))
+    }
+
+    /// The share of actions that would change in either direction, among all applications, the newcomers', or any one
+    /// token's of either kind or both, whichever is highest. So no token can water the others' share down.
     ///
     /// A quiet week counts as [`MIN_APPLICATIONS`], so that a change or two reject nothing. But there is no share if it only
     /// looks quiet, because so many are left out.
     pub fn changed(&self) -> Option<f64> {
-        let tokens = self.tokens.iter().filter(|it| it.applications >= MIN_APPLICATIONS);
-        let overall = share(self.better + self.worse, self.applications);
-        let newcomers =
-            (self.newcomers >= MIN_APPLICATIONS).then(|| share(self.changed_newcomers, self.newcomers));
-        (self.applications >= MIN_APPLICATIONS || self.left_out < MIN_APPLICATIONS).then(|| {
-            tokens.map(|it| share(it.changed, it.applications)).chain(newcomers).fold(overall, f64::max)
-        })
+        let apart =
+            self.tokens.iter().chain(&self.newcomers_by_token).map(|it| (it.changed, it.applications));
+        let together = self.newcomers_by_token.iter().map(|new| {
+            let (changed, among) = self.of_token(&new.token);
+            (changed + new.changed, among + new.applications)
+        });
+        let groups = apart.chain(together).chain([(self.changed_newcomers, self.newcomers)]);
+        let shares = groups
+            .filter(|&(_, among)| among >= MIN_APPLICATIONS)
+            .map(|(changed, among)| share(changed, among));
+        (self.applications >= MIN_APPLICATIONS || self.left_out < MIN_APPLICATIONS)
+            .then(|| shares.fold(share(self.better + self.worse, self.applications), f64::max))
     }
 
     /// The same, unless it is within the limit only if some of the untried applications keep their actions.
     pub fn changed_against(&self, limit: f64) -> Option<f64> {
         let of_token = |(token, untried): (&String, &usize)| {
-            let tried = self.tokens.iter().find(|it| it.token == *token);
-            let (changed, among) = tried.map_or((0, 0), |it| (it.changed, it.applications));
+            let (changed, among) = self.of_token(token);
             (among + untried >= MIN_APPLICATIONS).then(|| share(changed + untried, among + untried))
         };
         let untried: usize = self.untried.values().sum();
@@ -150,6 +172,19 @@ mod tests {
         };
         assert_eq!([3000, 40].map(changed), [0.2; 2]);
         assert!(changed(25) < 0.001);
+    }
+
+    #[test]
+    fn one_tokens_newcomers_hide_no_change_among_anothers() {
+        let changed = |known: usize, new: usize| {
+            let (swap, same) = ([Approve, Decline], [Approve; 2]);
+            let known =
+                [("broker".into(), vec![Some(swap); known]), ("branch".into(), vec![Some(same); 1000])];
+            let new = [("broker".into(), vec![swap; new]), ("branch".into(), vec![same; 1000])];
+            SwapSet::new(Version(1), &known).unwrap().with_newcomers(&new).changed().unwrap()
+        };
+        assert_eq!([changed(0, 100), changed(15, 15)], [1.0; 2]);
+        assert!(changed(10, 10) < 0.01);
     }
 
     #[test]

@@ -70,7 +70,10 @@ impl Attempt<'_> {
                     |bundle: &Arc<Bundle>| action(bundle, &inputs, application).unwrap_or(Action::Refer);
                 inputs.awaited.is_empty().then(|| [&served.latest.bundle, &candidate.bundle].map(under))
             };
-            let newcomers = Vec::from_iter(by_token.values().flatten().filter_map(newcomer));
+            let newcomers = by_token
+                .iter()
+                .map(|(token, sample)| (token.clone(), sample.iter().filter_map(newcomer).collect()));
+            let newcomers = Vec::from_iter(newcomers);
             let other_towers =
                 served.as_ref().filter(|it| !embed_alike(&it.latest.bundle, &candidate.bundle));
             let is_untried = |application: &&Application| {

@@ -212,13 +212,16 @@ impl Preprocessing {
         self.columns.iter().zip(row).map(cell).collect()
     }
 
-    /// For each column, whether it is a measurement, and not a category, a flag or a count.
-    pub fn measurements(&self) -> Vec<bool> {
-        let is_measurement = |column: &Column| match &column.bins {
-            Bins::Numbers(bins) => bins.bytes().count() >= movement::MANY_VALUES,
-            _ => false,
-        };
-        self.columns.iter().map(is_measurement).collect()
+    /// Whether a column holds a measurement or a count, whose cells a change of unit would move.
+    pub fn has_a_unit(&self, column: usize) -> bool {
+        let column = &self.columns[column];
+        let least = if column.has_amounts() { 3 } else { movement::MANY_VALUES };
+        matches!(&column.bins, Bins::Numbers(bins) if bins.bytes().count() >= least)
+    }
+
+    /// Whether the model can tell a column's values apart.
+    pub fn tells_apart(&self, column: usize) -> bool {
+        self.columns[column].has_inputs()
     }
 
     /// For each column, every cell that it can hold.
