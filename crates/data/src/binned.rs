@@ -1,10 +1,12 @@
 //! A file as it streams past, for tools that work on a member's own machine and need no roster.
 
+use std::collections::HashMap;
+
 use arrow_array::ArrayRef;
 use charter::CustomerKey;
 
 use crate::{
-    DataError, Doubt, Preprocessing, RowBinner, SHARD_ROWS, Source,
+    DataError, Doubt, MISSING, Preprocessing, RowBinner, SHARD_ROWS, Source,
     preprocessing::{Binner, Extent},
     source::Ids,
     transpose::transpose,
@@ -64,6 +66,27 @@ impl Source {
         self.bin_each(preprocessing, Extent::WholeTable, visit)
     }
 
+    /// These customers' rows in a whole table. One that is absent or deleted is a row of nulls.
+    pub fn cells_of(
+        &self,
+        preprocessing: &Preprocessing,
+        customers: impl Iterator<Item = CustomerKey>,
+    ) -> Result<HashMap<CustomerKey, Vec<u8>>, DataError> {
+        let columns = preprocessing.columns().len();
+        let mut rows: HashMap<_, _> = customers.map(|it| (it, vec![MISSING; columns])).collect();
+        self.for_each_of_table(preprocessing, |binned| {
+            for (at, customer) in binned.keys().iter().enumerate() {
+                let cells = &binned.cells[at * columns..][..columns];
+                // A customer who was deleted and made again has a row of nulls too.
+                if let Some(row) = rows.get_mut(customer).filter(|_| crate::has_record(cells)) {
+                    row.copy_from_slice(cells);
+                }
+            }
+            Ok(())
+        })?;
+        Ok(rows)
+    }
+
     fn bin_each(
         &self,
         preprocessing: &Preprocessing,
@@ -72,6 +95,10 @@ impl Source {
     ) -> Result<Vec<Doubt>, DataError> {
         let mut binner = Binner::new(preprocessing, Some(self), extent);
         self.scan(&preprocessing.columns().collect::<Vec<_>>(), |batch| {
+            // A grader that does not say may be reading its very table.
+            if extent == Extent::Unknown && preprocessing.has_dotted_ids == Some(false) {
+                batch.refuse_dotted_ids().map_err(|problem| self.error(problem))?;
+            }
             let columns = binner.bin(&batch).map_err(|problem| self.error(problem))?;
             visit(Binned { cells: transpose(&columns, batch.ids.keys.len()), ids: batch.ids })
         })?;
