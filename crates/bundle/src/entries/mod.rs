@@ -12,7 +12,7 @@ mod tests;
 use std::sync::Arc;
 
 use charter::{
-    Charter, Cursor, Digest, Fingerprint, MemberId, MemberSet, PublicKey, Publication, Revision,
+    Charter, Cursor, CursorSet, Digest, Fingerprint, MemberId, MemberSet, PublicKey, Publication, Revision,
     RosterChange, Row, Secret, Version,
 };
 use cluster::{
@@ -28,7 +28,7 @@ use data::Roster;
 use futures::future::try_join_all;
 use model::{
     Layout,
-    alerts::{Alerts, Inherited},
+    alerts::{Alerts, Bearing, Inherited},
 };
 use rayon::prelude::*;
 
@@ -61,6 +61,8 @@ pub struct Entry {
     pub alerts: Vec<VerifiedChanges>,
     /// What the alerts on those rows have taken over from the version before. Only coordinators need it.
     pub peaks: Vec<Peak>,
+    /// The members whose peaks were lost, each with how far its log had been served.
+    pub unexamined_floors: Vec<(MemberId, CursorSet)>,
 }
 
 /// The view that a member has leapt from in one row.
@@ -170,7 +172,7 @@ impl Base {
                     .derive(&format!("salts of alerts {nth} at version {version}, revision {revision}")),
             };
             let signed = changes.sign(alerts_of(self.manifest), &customers, secret)?;
-            Ok(wire::EntryPart { member: None, changes: Some((&signed).into()), peaks: Vec::new() })
+            Ok(wire::EntryPart { changes: Some((&signed).into()), ..Default::default() })
         };
         alerts.chunks(MAX_ROWS).enumerate().map(part).collect()
     }
@@ -261,6 +263,7 @@ impl Reader {
                 let (cursors, behind) = (origin.cursors.clone(), head.summary.behind(origin));
                 let (changes, alerts, peaks) = Default::default();
                 return Ok(Some(vec![Entry {
+                    unexamined_floors: Vec::new(),
                     revision: head.revision,
                     digest: head.digest,
                     cursors,
@@ -337,12 +340,16 @@ fn check(
         parts.retain(|part| part.changes.as_ref().is_some_and(|it| it.version == origin.version.0));
         parts.sort_by_key(|part| part.member != Some(origin.bank.0.into()));
         let (mut signed, mut peaks) = (Vec::new(), Vec::new());
+        let mut unexamined_floors = Vec::new();
         for part in parts {
             let member = part.member.map(u8::try_from).transpose().ok()?.map(MemberId);
             let changes = SignedChanges::try_from(part.changes?).ok()?;
             if let Some(member) = member {
                 *cursors.get_mut(member.index()).filter(|it| **it == changes.changes.since)? =
                     changes.changes.until.clone();
+                if !part.unexamined_floor.is_empty() {
+                    unexamined_floors.push((member, CursorSet::from_bytes(&part.unexamined_floor).ok()?));
+                }
             }
             let known = added.len();
             added.extend(base.additions(&changes.changes.roster_changes));
@@ -352,7 +359,9 @@ fn check(
                 peak,
                 outlasts_ending,
                 is_raised,
-                judges_the_seal,
+                bearing,
+                has_leapt_again,
+                is_disputed,
             } in part.peaks
             {
                 let owner = member.or(named.try_into().ok().map(MemberId));
@@ -361,7 +370,14 @@ fn check(
                 peaks.push((
                     owner,
                     Row(row),
-                    Inherited { peak: peak.try_into().ok()?, outlasts_ending, is_raised, judges_the_seal },
+                    Inherited {
+                        peak: peak.try_into().ok()?,
+                        outlasts_ending,
+                        is_raised,
+                        has_leapt_again,
+                        is_disputed,
+                        bearing: Bearing::from_number(bearing)?,
+                    },
                 ));
             }
             signed.push((member, changes, known));
@@ -377,6 +393,7 @@ fn check(
                 changes: Vec::new(),
                 alerts: Vec::new(),
                 peaks,
+                unexamined_floors,
             },
             signed,
         ));

@@ -2,11 +2,11 @@
 //!
 //! A member that is asked again for updates that have been served sends only its latest rows. Those can be judged only
 //! by someone who has examined all of its log up to its floor. If nobody at hand has, each row's peak is
-//! [unknown](model::alerts::UNKNOWN_PEAK), which is a `replay`.
+//! [unknown](model::alerts::UNKNOWN_PEAK), which is a `replay`, until someone who has turns up.
 
 use std::collections::BTreeMap;
 
-use charter::{CursorSet, LogCursor};
+use charter::{Cursor, CursorSet, LogCursor, MemberId, MemberSet};
 use commit::overlay::Origin;
 use serde::{Deserialize, Serialize};
 
@@ -50,5 +50,43 @@ impl ExaminedLogs {
             (!known.covers(cursor)).then(|| (member.clone(), LogCursor::new(marks, cursor.omitted())))
         };
         Self(self.0.iter().filter_map(news).collect())
+    }
+}
+
+/// The members whose peaks one version has lost. It follows from the entries, so every leader knows the same.
+#[derive(Clone, Default)]
+pub struct Doubts {
+    /// How far each one's log had been served.
+    floors: BTreeMap<MemberId, CursorSet>,
+    /// Those that are still sending their rows again.
+    pub sending: MemberSet,
+}
+
+impl Doubts {
+    /// Takes in an entry's `unexamined` floors, and where it leaves the members. Returns those whose rows in it are sent again.
+    /// That goes on after a member has reached its floor, until it has answered for all the customers whom the bank adds again.
+    pub fn follow(
+        &mut self,
+        unexamined: &[(MemberId, CursorSet)],
+        (behind, cursors): (MemberSet, &[Cursor]),
+        bank: MemberId,
+    ) -> MemberSet {
+        let mut sending = self.sending;
+        for (member, floor) in unexamined {
+            self.floors.entry(*member).or_default().merge(floor);
+            sending = sending.with(*member);
+        }
+        let answered = |it: MemberId| cursors[it.index()].roster_changes;
+        let owes_rows =
+            |&it: &_| behind.contains(it) || behind.contains(bank) || answered(it) < answered(bank);
+        self.sending = sending.iter().filter(owes_rows).collect();
+        sending
+    }
+
+    /// Those who need no longer be doubted, given what was `examined` before the loss.
+    pub fn ended_by(&self, examined: &ExaminedLogs, origin: &Origin) -> MemberSet {
+        let ended =
+            self.floors.iter().filter(|(it, floor)| examined.covers(&origin.members[it.index()], floor));
+        ended.map(|(&member, _)| member).collect()
     }
 }

@@ -1,8 +1,9 @@
-//! The alerts that a run lists beside its history, by customer and not by row.
+//! What a run lists beside its history, by customer and not by row.
 
 use std::collections::HashSet;
 
 use bytes::Bytes;
+use charter::Digest;
 use cluster::wire;
 
 use super::{absent::AbsentAlerts, erasures::Erasures, peaks::Owner, raised::RaisedAlerts};
@@ -11,29 +12,31 @@ use super::{absent::AbsentAlerts, erasures::Erasures, peaks::Owner, raised::Rais
 pub struct ListedAlerts {
     pub absent: AbsentAlerts,
     pub raised: RaisedAlerts,
+    /// The shards of its [`Leavers`](super::leavers::Leavers).
+    pub leavers: Vec<Digest>,
 }
 
 impl ListedAlerts {
     /// No row would take their peaks, but nor may the bank keep them. This blocks.
     #[must_use]
     pub fn without_the_erased(self, erasures: &Erasures) -> Self {
-        let Self { mut absent, raised } = self;
+        let Self { mut absent, raised, leavers } = self;
         let listed = HashSet::<_>::from_iter(absent.0.keys().chain(raised.owners()).map(|it| it.stable));
         let erased = erasures.lives_among(|stable| listed.contains(&stable));
         let stands =
             |owner: &Owner| erased.get(&owner.stable).is_none_or(|&now| owner.life.stands_for(now, erasures));
         absent.0.retain(|owner, _| stands(owner));
-        Self { absent, raised: raised.filter_map(|owner| Some(owner).filter(stands)) }
+        Self { absent, raised: raised.filter_map(|owner| Some(owner).filter(stands)), leavers }
     }
 
     pub fn to_bytes(&self) -> Bytes {
-        wire::json(&(Vec::from_iter(&self.absent.0), &self.raised))
+        wire::json(&(Vec::from_iter(&self.absent.0), &self.raised, &self.leavers))
     }
 
     /// A version from before 6.0.0 has no bytes, and lists nobody.
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        let (absent, raised): (Vec<_>, _) =
+        let (absent, raised, leavers): (Vec<_>, _, _) =
             if bytes.is_empty() { Default::default() } else { wire::document(bytes).ok()? };
-        Some(Self { absent: AbsentAlerts(absent.into_iter().collect()), raised })
+        Some(Self { absent: AbsentAlerts(absent.into_iter().collect()), raised, leavers })
     }
 }

@@ -1,11 +1,23 @@
 //! What every coordinator keeps of the updates: a [`Replica`] of the wanted versions' overlays, so that a standby can
 //! take over in seconds.
+//!
+//! # The alerts' one rule
+//!
+//! What the bank remembers of a member's view of a customer, its peak and its alert, belongs to that member, customer and
+//! life ([`peaks::Owner`]). It passes to whatever is served for them next, whether or not the versions between have the
+//! customer, and whether or not the member sends a row again. It ends only as `docs/alerts.md` lists.
+//!
+//! So whatever a version's history has not taken in, the version is [owed]. A row takes that over when it is sent, and
+//! once its member has caught up, [`Track::settlements`] judges every other row by it, sealed ones too. What has no row
+//! yet waits beside the next history ([`listed`]).
 
 pub mod absent;
 pub mod erasures;
 pub mod examined;
 mod handover;
+pub mod leavers;
 pub mod listed;
+mod owed;
 pub mod peaks;
 mod raised;
 pub mod replaced;

@@ -61,7 +61,7 @@ pub struct Owner {
 /// Stands for one of a customer's lives. Release 4 knew no lives, so for its versions, entries and peaks this is
 /// the position in the bank's log at which the customer got their place. The highest bit tells the two apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct LifeTag(u64);
+pub struct LifeTag(pub(super) u64);
 
 impl LifeTag {
     const IS_LIFE: u64 = 1 << 63;

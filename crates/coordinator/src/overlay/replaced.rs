@@ -6,10 +6,12 @@
 //!
 //! Other peaks cross with the row that their member sends. But a rollback may switch without one member. When that member
 //! returns it sends only its latest rows, so it is owed those peaks too.
+//!
+//! A version that the store has lost cannot hand on what it took in, so the one before it does.
 
 use std::{collections::BTreeMap, mem, path::Path, sync::Arc};
 
-use charter::{Charter, MAX_MEMBERS, MemberSet, Publication, Revision, RunId, Version};
+use charter::{Charter, Contents, MAX_MEMBERS, MemberSet, Publication, Revision, Version};
 use cluster::{blocking, cache::Cache, retry};
 use commit::{
     Job, Outcome, Record,
@@ -22,7 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     examined::ExaminedLogs,
-    peaks::{self, PeakFile, Peaks, PeaksFor, Recalled},
+    peaks::{self, Owner, PeakFile, Peaks, PeaksFor, Recalled, Rise},
     track::Track,
 };
 use crate::{error::RunError, timers};
@@ -47,33 +49,56 @@ pub struct Legacy {
     pub examined: ExaminedLogs,
 }
 
-/// By the version's `track` if that is at hand, and by this coordinator's disk. The `target` run made the served version.
+/// The kept versions, from this one back to the oldest.
+pub fn back_from(record: &Record, version: Version) -> Vec<Publication> {
+    let line = record.serving.past.iter().chain(&record.serving.active);
+    line.rev().filter(|it| it.version <= version).cloned().collect()
+}
+
+/// What the first version of a `line` leaves to the `heir`: by its `track` if that is at hand, and by this coordinator's disk.
+/// For as long as a version or its history is lost, the next in the line is read too.
 pub async fn legacy_of(
     (cache, charter, folder): (&Cache, &Charter, &Path),
-    (publication, head): (&Publication, &Head),
-    target: RunId,
+    (line, head): (&[Publication], &Head),
+    heir: &Contents,
     mut track: Option<Arc<Track>>,
 ) -> Result<Legacy, RunError> {
-    let version = publication.version;
-    if track.is_none() {
-        track = Track::at(cache, charter, publication, (head.revision, head)).await?;
+    let mut legacy = Legacy::default();
+    for publication in line {
+        let (version, target) = (publication.version, heir.run);
+        if track.is_none() {
+            track = Track::at(cache, charter, publication, (head.revision, head)).await?;
+        }
+        let first = head.summary.firsts.get(&version).copied().filter(|_| track.is_some());
+        let Recalled { peaks, examined } =
+            peaks::read(folder, publication, first.unwrap_or(Revision(u64::MAX))).await;
+        legacy.examined.merge(&examined);
+        if track.is_none() {
+            tracing::error!(%version, "a replaced version or its updates are lost, so its alerts may end");
+            track = Track::sealed(cache, charter, publication).await?;
+        }
+        track.iter().for_each(|track| legacy.examined.merge(&track.tally().examined));
+        let (track, mut peaks) = (track.take(), Arc::unwrap_or_clone(peaks));
+        let has_history = track.as_ref().is_some_and(|it| it.has_history);
+        let read = move || {
+            let Some(track) = track else { return [peaks.clone(), peaks] };
+            let mut alerts = track.owed_to_a_rollback(target, &peaks);
+            peaks::merge(&mut alerts, track.replays(Scope::OnUpdates));
+            peaks::merge(&mut peaks, track.leapt_from());
+            [peaks, alerts]
+        };
+        let reseat = |(owner, peak): Rise| {
+            let member = heir.place(publication.manifest.contents.members.get(owner.member.index())?)?;
+            Some((Owner { member, ..owner }, peak))
+        };
+        for (sum, more) in [&mut legacy.peaks, &mut legacy.alerts].into_iter().zip(blocking(read).await) {
+            peaks::merge(sum, more.into_iter().filter_map(reseat));
+        }
+        if has_history {
+            break;
+        }
     }
-    let first = head.summary.firsts.get(&version).copied().filter(|_| track.is_some());
-    let Recalled { peaks, mut examined } =
-        peaks::read(folder, publication, first.unwrap_or(Revision(u64::MAX))).await;
-    let mut peaks = Arc::unwrap_or_clone(peaks);
-    let Some(track) = track else {
-        tracing::error!(%version, "a replaced version or its updates are lost, so its alerts may end");
-        return Ok(Legacy { alerts: peaks.clone(), peaks, examined });
-    };
-    let read = move || {
-        let mut alerts = track.owed_to_a_rollback(target, &peaks);
-        peaks::merge(&mut alerts, track.replays(Scope::OnUpdates));
-        peaks::merge(&mut peaks, track.leapt_from());
-        examined.merge(&track.tally().examined);
-        Legacy { peaks, alerts, examined }
-    };
-    Ok(blocking(read).await)
+    Ok(legacy)
 }
 
 #[derive(Default)]
@@ -91,16 +116,22 @@ pub struct Replaced {
 }
 
 impl Replaced {
-    /// `take_track` is asked for each version that is needed, and may save reading it again.
+    /// `take_track` is asked for each version that is needed, and may save reading it again. If a rollback that is rolling out
+    /// `leaves_a_lost_version`, the one before that is needed already. Returns whether more peaks have been read.
     pub fn follow(
         &mut self,
         (cache, charter, folder): (&Cache, &Arc<Charter>, &Path),
         (record, head): (&Record, &Head),
+        leaves_a_lost_version: bool,
         mut take_track: impl FnMut(Version) -> BoxFuture<'static, Option<Arc<Track>>>,
-    ) {
-        let replaced = by_rollbacks(record);
-        let Some(active) = record.serving.active.as_ref().filter(|_| !replaced.is_empty()) else {
-            return *self = Self::default();
+    ) -> bool {
+        let serving = &record.serving;
+        let mut replaced =
+            Vec::from_iter(by_rollbacks(record).into_iter().zip(serving.active.iter().cycle()));
+        replaced.extend(serving.past.last().zip(serving.wanted().nth(1)).filter(|_| leaves_a_lost_version));
+        let Some(active) = serving.active.as_ref().filter(|_| !replaced.is_empty()) else {
+            *self = Self::default();
+            return false;
         };
         // This coordinator may have slept through a run, which has taken the peaks over, and perhaps cleared some.
         let served = record.runs.iter().filter(|run| run.outcome == Some(Outcome::Served));
@@ -115,17 +146,15 @@ impl Replaced {
         let unanswered = summary.unanswered(&origin, summary.roster_changes(&origin));
         let unanswered = unanswered.iter().filter(|&member| is_new || self.owed.contains(member));
         self.owed = summary.behind(&origin).iter().chain(unanswered).collect();
-        let target = active.manifest.contents.run;
-        for publication in replaced {
+        for (publication, heir) in replaced {
             self.versions.entry(publication.version).or_insert_with(|| {
                 let (cache, charter, folder) = (cache.clone(), charter.clone(), folder.to_owned());
-                let (track, publication, head) =
-                    (take_track(publication.version), publication.clone(), head.clone());
+                let (track, line) = (take_track(publication.version), back_from(record, publication.version));
+                let (head, heir) = (head.clone(), heir.manifest.contents.clone());
                 let read = async move {
                     let track = track.await;
-                    let read = || {
-                        legacy_of((&cache, &charter, &folder), (&publication, &head), target, track.clone())
-                    };
+                    let read =
+                        || legacy_of((&cache, &charter, &folder), (&line, &head), &heir, track.clone());
                     retry::until_ok_warning(
                         "cannot read a replaced version's alerts yet",
                         timers::LOAD_RETRY,
@@ -136,6 +165,7 @@ impl Replaced {
                 Some((Instant::now(), AbortOnDropHandle::new(tokio::spawn(read))))
             });
         }
+        let mut has_grown = false;
         for reading in self.versions.values_mut() {
             if let Some(read) = reading.as_mut().and_then(|(_, task)| task.now_or_never()) {
                 let Legacy { peaks, alerts, examined } = read.unwrap_or_default();
@@ -143,8 +173,10 @@ impl Replaced {
                 peaks::merge(Arc::make_mut(&mut self.peaks), peaks);
                 peaks::merge(Arc::make_mut(&mut self.alerts), alerts);
                 *reading = None;
+                has_grown = true;
             }
         }
+        has_grown
     }
 
     /// Sends all that the served version is owed to its file, as soon as that has been read.

@@ -12,9 +12,9 @@ use std::{
 
 use bundle::{
     changes::VerifiedChanges,
-    entries::{Peak, ReadError, Reader, Stored},
+    entries::{ReadError, Reader, Stored},
 };
-use charter::{Charter, MAX_MEMBERS, MemberSet, Publication, Revision, Secret, Version};
+use charter::{Charter, CursorSet, MAX_MEMBERS, MemberId, MemberSet, Publication, Revision, Secret, Version};
 use cluster::{blocking, cache::Cache, retry};
 use commit::{
     Job, Record,
@@ -25,10 +25,11 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     erasures::Erasures,
-    examined::ExaminedLogs,
+    examined::{Doubts, ExaminedLogs},
+    owed::{OnDisk, Owed},
     peaks::{self, PeakFile},
     replaced::{self, Replaced},
-    track::Track,
+    track::{News, Track},
 };
 use crate::timers;
 
@@ -51,6 +52,8 @@ pub struct Replica {
     is_rollback: bool,
     /// See [`Self::trust_converted_logs`].
     trusted: ExaminedLogs,
+    /// See [`Handover::files_taken`](super::handover::Handover::files_taken).
+    files_taken: usize,
 }
 
 struct Following {
@@ -60,12 +63,9 @@ struct Following {
     applied: Revision,
     /// Whether the track may hold changes that are in no entry, or half applied. They cannot be taken out again.
     in_doubt: bool,
-    /// [`Handover::files_taken`](super::handover::Handover::files_taken), when `late` was last sought.
-    files_taken: usize,
-    /// For the next entry: lost peaks that have turned up after their rows were sent again.
-    late: Vec<Peak>,
-    /// The members that are sending rows again whose peaks nobody has. See [`super::examined`].
-    doubted: MemberSet,
+    /// The members whose rows have taken over all that the version is known to be owed.
+    settled: MemberSet,
+    doubts: Doubts,
 }
 
 impl Replica {
@@ -84,6 +84,7 @@ impl Replica {
             manifests,
             is_rollback: false,
             trusted: ExaminedLogs::default(),
+            files_taken: 0,
         }
     }
 
@@ -113,6 +114,12 @@ impl Replica {
     /// Brings the versions that are loaded up to the head, and loads the others in the background.
     pub async fn follow(&mut self, record: &Record, head: &Head) -> Result<(), ReadError> {
         self.is_rollback = record.active_run().is_some_and(|run| matches!(run.job, Job::Rollback { .. }));
+        let is_impaired = |active: &Publication| match self.loaded.get(&active.version) {
+            Some(following) => !following.track.has_history,
+            None => self.loading.get(&active.version).is_some_and(|(_, has_failed)| has_failed.load(Relaxed)),
+        };
+        let leaves_a_lost_version =
+            self.is_rollback && record.serving.active.as_ref().is_some_and(is_impaired);
         let take_track = |version| {
             let following = self.loaded.remove(&version).filter(|it| !it.in_doubt);
             let (held, head) = (following.zip(self.peak_files.get(&version).cloned()), head.clone());
@@ -124,7 +131,10 @@ impl Replica {
             };
             catch_up.boxed()
         };
-        self.replaced.follow((&self.cache, &self.charter, &self.peak_folder), (record, head), take_track);
+        let sources = (&self.cache, &self.charter, &*self.peak_folder);
+        if self.replaced.follow(sources, (record, head), leaves_a_lost_version, take_track) {
+            self.unsettle();
+        }
         self.pass_on_late_alerts(record, head).await;
         self.manifests.retain(|&version, manifest| {
             record.serving.wanted().any(|it| it.version == version && it.manifest == *manifest)
@@ -209,27 +219,66 @@ impl Replica {
                     reader,
                     applied: Revision(0),
                     in_doubt: false,
-                    files_taken: 0,
-                    late: Vec::new(),
-                    doubted: MemberSet::EMPTY,
+                    settled: MemberSet::EMPTY,
+                    doubts: Doubts::default(),
                 },
             );
         }
     }
 
-    /// Returns whether another coordinator has handed over peaks that call for an entry.
-    pub async fn find_late_peaks(&mut self, head: &Head, files_taken: usize) -> bool {
-        for (version, following) in self.loaded.iter_mut().filter(|(_, it)| it.files_taken != files_taken) {
-            if let Some(&first) = head.summary.firsts.get(version) {
-                let (track, file) = (following.track.clone(), self.peak_files[version].clone());
-                let erasures = self.erasures.clone();
-                following.late =
-                    blocking(move || track.missed(&file.lost_before(first, files_taken).peaks, &erasures))
-                        .await;
-            }
-            following.files_taken = files_taken;
+    /// More peaks have turned up.
+    fn unsettle(&mut self) {
+        self.loaded.values_mut().for_each(|following| following.settled = MemberSet::EMPTY);
+    }
+
+    /// What each loaded version is owed, oldest first, and how far an active one that is not loaded had examined the logs.
+    /// A version that has no entry in the `summary` would begin with the `next`.
+    async fn owed(&self, summary: &Summary, next: Revision) -> (Vec<Owed>, ExaminedLogs) {
+        // If the active version cannot be loaded, its file speaks for it. A run has taken those peaks in, and a rollback has not.
+        let mut unloaded = None;
+        if let Some((_, file)) =
+            self.peak_files.first_key_value().filter(|it| !self.loaded.contains_key(it.0))
+        {
+            let file = file.clone();
+            unloaded = Some(blocking(move || file.lost_before(Revision(u64::MAX), 0)).await);
         }
-        self.loaded.values().any(|following| !following.late.is_empty())
+        let (mut all, mut outgoing) = (Vec::new(), None);
+        for (version, following) in &self.loaded {
+            let first = summary.firsts.get(version).copied().unwrap_or(next);
+            let on_disk =
+                OnDisk { file: self.peak_files[version].clone(), first, files_taken: self.files_taken };
+            let mut replaced = self.replaced.owed_to(*version, self.is_rollback);
+            let unloaded = unloaded.iter().filter(|_| self.is_rollback);
+            replaced.extend(unloaded.map(|it| (it.peaks.clone(), MemberSet::all(MAX_MEMBERS))));
+            let own = self.is_rollback.then(|| (following.track.clone(), on_disk.clone()));
+            all.push(Owed { replaced, on_disk, outgoing: mem::replace(&mut outgoing, own) });
+        }
+        (all, unloaded.unwrap_or_default().examined)
+    }
+
+    /// Returns whether some rows are owed peaks, which calls for an entry even if no member has sent anything.
+    pub async fn find_late_peaks(&mut self, head: &Head, files_taken: usize) -> bool {
+        if mem::replace(&mut self.files_taken, files_taken) != files_taken {
+            self.unsettle();
+        }
+        if self.loaded.values().all(|following| following.unsettled(&head.summary).is_empty()) {
+            return false;
+        }
+        let (owed, _) = self.owed(&head.summary, head.revision.next()).await;
+        for (following, owed) in self.loaded.values_mut().zip(owed) {
+            let members = following.unsettled(&head.summary);
+            let (track, doubts, erasures) =
+                (following.track.clone(), following.doubts.clone(), self.erasures.clone());
+            let is_owed_some = move || {
+                let vouched = doubts.ended_by(&owed.on_disk.read().examined, &track.base.origin);
+                !track.settlements((members, vouched), &owed.peaks(track.run), &erasures).is_empty()
+            };
+            if !members.is_empty() && blocking(is_owed_some).await {
+                return true;
+            }
+            following.settle(&head.summary);
+        }
+        false
     }
 
     /// Puts the draft's changes through the alerts, and signs the entry. The replica is then of no more use,
@@ -237,71 +286,46 @@ impl Replica {
     pub async fn examine(&mut self, draft: Draft<VerifiedChanges>, secret: Secret) -> Stored {
         let Draft { revision, previous, summary, offers } = draft;
         let (mut batches, mut earlier) = (Vec::new(), Vec::new());
-        // The active version, once the loop has come to a rollback that is rolling out.
-        let mut outgoing = None;
-        let mut examined = self.replaced.examined.clone();
+        let (owed, mut examined) = self.owed(&summary, revision).await;
+        examined.merge(&self.replaced.examined);
         examined.merge(&self.trusted);
         let mut files = Vec::new();
         let mut answered = Vec::new();
-        // If the active version cannot be loaded, its file speaks for it. A run has taken those peaks in, and a rollback has not.
-        let mut unloaded = None;
-        if let Some((_, file)) =
-            self.peak_files.first_key_value().filter(|it| !self.loaded.contains_key(it.0))
-        {
-            let file = file.clone();
-            let recalled = blocking(move || file.lost_before(Revision(u64::MAX), 0)).await;
-            examined.merge(&recalled.examined);
-            unloaded = self.is_rollback.then(|| (recalled.peaks, MemberSet::all(MAX_MEMBERS)));
-        }
-        for (version, following) in &mut self.loaded {
-            let first = summary.firsts.get(version).copied().unwrap_or(revision);
-            let (file, files_taken) = (self.peak_files[version].clone(), following.files_taken);
-            let on_disk = move || file.lost_before(first, files_taken);
-            files.push(on_disk.clone());
+        for ((version, following), owed) in self.loaded.iter_mut().zip(owed) {
+            let track = following.track.clone();
+            let origin = &track.base.origin;
+            files.push(owed.on_disk.clone());
             earlier.extend(self.lost.get(version).cloned());
             let offers = offers.iter().filter(|offer| offer.question.version == *version);
-            earlier.iter().chain([&following.track]).for_each(|it| examined.merge(&it.tally().examined));
-            if !following.unaccounted(offers.clone(), &examined).is_empty() {
+            earlier.iter().chain([&track]).for_each(|it| examined.merge(&it.tally().examined));
+            if !following.unexamined_floors(offers.clone(), &examined).is_empty() {
                 for on_disk in mem::take(&mut files) {
-                    examined.merge(&blocking(on_disk).await.examined);
+                    examined.merge(&blocking(move || on_disk.read()).await.examined);
                 }
             }
-            let doubted = following.doubt(following.unaccounted(offers.clone(), &examined), &summary);
+            let unexamined_floors = following.unexamined_floors(offers.clone(), &examined);
+            let doubted = following.doubt(&unexamined_floors, &summary);
             let mut changes: Vec<_> =
                 offers.filter_map(|offer| Some((offer.question.member, offer.changes.clone()?))).collect();
-            changes.sort_by_key(|&(member, _)| member != following.track.base.origin.bank);
-            let answered = mem::replace(&mut answered, following.track.added_among(&changes));
+            changes.sort_by_key(|&(member, _)| member != origin.bank);
+            let answered = mem::replace(&mut answered, track.added_among(&changes));
             // A version that has no entry yet is still to be sent the bank's rows for those customers.
             let may_inherit = !answered.is_empty() && summary.firsts.contains_key(version);
-            if !changes.is_empty() || !following.late.is_empty() || may_inherit {
+            let settling = following.settle(&summary);
+            if !changes.is_empty() || !settling.is_empty() || may_inherit {
                 (following.applied, following.in_doubt) = (revision, true);
+                let news = News { changes, answered, unexamined_floors, doubted, settling };
                 let file = self.peak_files[version].clone();
-                let mut owed = self.replaced.owed_to(*version, self.is_rollback);
-                owed.extend(unloaded.clone());
-                let owed = (owed, on_disk.clone(), outgoing.clone());
-                let news = (changes, mem::take(&mut following.late), answered, doubted);
-                batches.push((following.track.clone(), news, earlier.clone(), file, owed));
+                batches.push((track.clone(), news, earlier.clone(), file, (owed, following.doubts.clone())));
             }
-            earlier.push(following.track.clone());
-            outgoing = self.is_rollback.then(|| (following.track.clone(), on_disk));
+            earlier.push(track);
         }
         let (is_rollback, erasures) = (self.is_rollback, self.erasures.clone());
         blocking(move || {
-            let parts = batches.iter().flat_map(|(track, news, earlier, file, owed)| {
-                let (changes, late, answered, doubted) = news;
-                let ((owed, on_disk, outgoing), everyone) = (owed, MemberSet::all(track.signed.len()));
-                let mut lost = owed.clone();
-                lost.push((on_disk().peaks, everyone));
-                if let Some((outgoing, on_disk)) = outgoing {
-                    lost.push((outgoing.owed_to_a_rollback(track.run, &on_disk().peaks).into(), everyone));
-                }
-                let (parts, rises) = track.examine(
-                    revision,
-                    (changes, late, answered),
-                    (earlier, &lost, *doubted, is_rollback),
-                    &erasures,
-                    &secret,
-                );
+            let parts = batches.iter().flat_map(|(track, news, earlier, file, (owed, doubts))| {
+                let vouched = doubts.ended_by(&owed.on_disk.read().examined, &track.base.origin);
+                let past = (&earlier[..], &owed.peaks(track.run)[..], vouched, is_rollback);
+                let (parts, rises) = track.examine(revision, news, past, &erasures, &secret);
                 file.note(revision, rises, track.tally().examined.clone());
                 parts
             });
@@ -320,36 +344,46 @@ impl Replica {
 
 impl Following {
     /// The members that were asked for updates which have been served, and which are not among the `examined`.
-    fn unaccounted<'a>(
+    fn unexamined_floors<'a>(
         &self,
         offers: impl Iterator<Item = &'a Offer<VerifiedChanges>>,
         examined: &ExaminedLogs,
-    ) -> MemberSet {
+    ) -> Vec<(MemberId, CursorSet)> {
         let names = &self.track.base.origin.members;
         let questions = offers.map(|offer| &offer.question);
         questions
             .filter(|it| !examined.covers(&names[it.member.index()], &it.floor))
-            .map(|it| it.member)
+            .map(|it| (it.member, it.floor.clone()))
             .collect()
     }
 
-    /// Who is doubted in the entry that has this `summary`. A member that has reached its floor still is, until it has
-    /// answered for all the customers whom the bank adds again.
-    fn doubt(&mut self, unaccounted: MemberSet, summary: &Summary) -> MemberSet {
+    /// Who is doubted in the entry that has this `summary`.
+    fn doubt(&mut self, unexamined: &[(MemberId, CursorSet)], summary: &Summary) -> MemberSet {
         let origin = &self.track.base.origin;
-        for member in unaccounted.iter().filter(|&it| !self.doubted.contains(it)) {
+        for (member, _) in unexamined.iter().filter(|it| !self.doubts.sending.contains(it.0)) {
             let name = &origin.members[member.index()];
             tracing::error!(
                 "the peaks of {name}'s updates are lost, so each that it sends again gets a `replay`"
             );
         }
-        let doubted: MemberSet = self.doubted.iter().chain(unaccounted.iter()).collect();
-        let behind = summary.behind(origin);
-        let unanswered = summary.unanswered(origin, summary.roster_changes(origin));
-        let owes_rows =
-            |&it: &_| behind.contains(it) || behind.contains(origin.bank) || unanswered.contains(it);
-        self.doubted = doubted.iter().filter(owes_rows).collect();
-        doubted
+        self.doubts.follow(unexamined, (summary.behind(origin), summary.cursors(origin)), origin.bank)
+    }
+
+    /// The members that have caught up, and are not yet `settled`. A version that has no entry can be given no peaks.
+    fn unsettled(&self, summary: &Summary) -> MemberSet {
+        let origin = &self.track.base.origin;
+        if !summary.firsts.contains_key(&origin.version) || !summary.cursors.contains_key(&origin.version) {
+            return MemberSet::EMPTY;
+        }
+        let (everyone, behind) = (MemberSet::all(origin.members.len()), summary.behind(origin));
+        everyone.iter().filter(|&it| !behind.contains(it) && !self.settled.contains(it)).collect()
+    }
+
+    /// Returns the same, who now count as settled.
+    fn settle(&mut self, summary: &Summary) -> MemberSet {
+        let members = self.unsettled(summary);
+        self.settled = self.settled.iter().chain(members.iter()).collect();
+        members
     }
 
     async fn catch_up(&mut self, head: &Head, file: &Arc<PeakFile>) -> Result<(), ReadError> {
@@ -357,6 +391,13 @@ impl Following {
             entries.retain(|entry| entry.revision > self.applied);
             let Some(last) = entries.last().map(|entry| entry.revision) else { continue };
             let (track, was_in_doubt) = (self.track.clone(), mem::replace(&mut self.in_doubt, true));
+            for entry in &entries {
+                self.doubts.follow(
+                    &entry.unexamined_floors,
+                    (entry.behind, &entry.cursors),
+                    track.base.origin.bank,
+                );
+            }
             let file = file.clone();
             blocking(move || {
                 let rises = entries.iter().flat_map(|it| track.apply(&it.changes, &it.peaks).1).collect();

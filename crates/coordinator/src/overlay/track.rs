@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
+    ops::RangeInclusive,
     sync::{Arc, LazyLock},
 };
 
@@ -11,19 +12,20 @@ use bundle::{
     entries::{Base, Bases, Peak, ReadError, Reader},
 };
 use charter::{
-    Charter, CustomerKey, Digest, Fingerprint, Life, MemberId, MemberSet, Publication, Revision,
-    RosterChange, Row, RunId, Secret, SignedVersion,
+    Charter, CursorSet, CustomerKey, Digest, Fingerprint, Life, MAX_MEMBERS, MemberId, MemberSet,
+    Publication, Revision, RosterChange, Row, RunId, Secret, SignedVersion,
 };
 use cluster::{blocking, cache::Cache, wire};
 use commit::overlay::Head;
 use futures::TryFutureExt;
-use model::alerts::{Inherited, Scope, Steps, Switch, Trace, UNKNOWN_PEAK, Watch};
+use model::alerts::{Inherited, Scope, Steps, Switch, Trace, Watch};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::{
     erasures::Erasures,
     examined::ExaminedLogs,
+    leavers::Leavers,
     peaks::{self, LifeTag, Owner, Peaks, PeaksFor, Rise},
     raised::RaisedAlerts,
     sealed_lives::SealedLives,
@@ -48,7 +50,9 @@ pub struct Track {
     pub signed: Vec<Option<SignedVersion>>,
     /// The run that made its history. A rollback's version has that of its target.
     pub(super) run: RunId,
+    pub(super) has_history: bool,
     raised_before: RaisedAlerts,
+    pub leavers: Leavers,
     towers: Vec<Digest>,
     sealed_lives: SealedLives,
     tally: RwLock<Tally>,
@@ -78,6 +82,19 @@ pub struct Tally {
     pub lacks_positions: bool,
 }
 
+/// What one entry brings a version.
+pub(super) struct News {
+    /// The bank's come first.
+    pub changes: Vec<(MemberId, VerifiedChanges)>,
+    /// The active version's [`Track::added_among`].
+    pub answered: Vec<u64>,
+    pub unexamined_floors: Vec<(MemberId, CursorSet)>,
+    /// The members whose rows are sent again after a loss of their peaks.
+    pub doubted: MemberSet,
+    /// The members whose [`Track::settlements`] are due.
+    pub settling: MemberSet,
+}
+
 impl Track {
     pub(super) async fn load(
         cache: &Cache,
@@ -90,6 +107,8 @@ impl Track {
             KeptHistory::open(cache.store(), &publication.manifest).err_into(),
         )?;
         let waiting = kept.as_ref().map(|it| it.listed.absent.peaks()).unwrap_or_default();
+        let leavers = kept.as_ref().map_or(&[][..], |it| &it.listed.leavers);
+        let leavers = Leavers::load(cache, publication.manifest.contents.run, leavers).await?;
         let signed = publication.places_in(charter).into_iter().zip(publication.signed_versions());
         let base = Base::of(&bundle);
         let examined = ExaminedLogs::at(&base.origin);
@@ -98,7 +117,9 @@ impl Track {
             customers: publication.manifest.customers.into(),
             signed: signed.map(|(place, signed)| place.map(|_| signed)).collect(),
             run: publication.manifest.contents.run,
+            has_history: kept.is_some(),
             raised_before: kept.as_ref().map(|it| it.listed.raised.clone()).unwrap_or_default(),
+            leavers,
             towers: publication.manifest.contents.towers.clone(),
             sealed_lives,
             tally: Tally { waiting, examined, ..Tally::default() }.into(),
@@ -165,6 +186,29 @@ impl Track {
             Some((found?.1, trace))
         };
         watch.traces(member).filter_map(carry).collect()
+    }
+
+    /// Every member's peak, for each customer with one of these stable `keys` who `is_chosen`.
+    pub fn peaks_among(
+        &self,
+        keys: RangeInclusive<u64>,
+        is_chosen: impl Fn(u64) -> bool,
+    ) -> Vec<(u64, LifeTag, [Steps; MAX_MEMBERS])> {
+        let (watch, tally, sealed) = (self.watch.lock(), self.tally(), self.base.roster.fingerprints());
+        let sealed = sealed[sealed.partition_point(|it| it.stable() < *keys.start())..].iter();
+        let sealed = sealed.map(Fingerprint::stable).take_while(|it| keys.contains(it));
+        let added = tally.places.range((*keys.start(), Row(0))..=(*keys.end(), Row(u32::MAX))).map(|it| it.0);
+        let mut found = Vec::new();
+        for stable in sealed.chain(added).filter(|&it| is_chosen(it)) {
+            for row in self.places(&tally, stable).into_values() {
+                let mut peaks = [Steps::MIN; MAX_MEMBERS];
+                for member in MemberSet::all(self.signed.len()).iter() {
+                    peaks[member.index()] = watch.peak_of_record(member, row).unwrap_or(Steps::MIN);
+                }
+                found.push((stable, self.life_of(&tally, row), peaks));
+            }
+        }
+        found
     }
 
     /// Every peak that a row would take over from this version.
@@ -319,41 +363,52 @@ impl Track {
         Vec::from_iter(BTreeSet::from_iter(banks.chain(answered)))
     }
 
-    /// The peaks that these changed rows had reached in entries that are lost, under a version that is gone, or in an earlier
+    /// The peaks that these rows had reached in entries that are lost, under a version that is gone, or in an earlier
     /// place, if they are higher than the present ones.
     fn recalled(
         &self,
         rows: impl Iterator<Item = (MemberId, Row)>,
-        lost: &[PeaksFor],
+        owed: &[PeaksFor],
         erasures: &Erasures,
     ) -> Vec<Peak> {
         let (watch, tally) = (self.watch.lock(), self.tally());
         let customers = self.base.customers([&tally.added, &[]]);
         let recall = |(member, row)| {
-            let (customer, lost) = (customers(row)?, lost.iter().filter(|it| it.1.contains(member)));
-            let sources = lost.map(|(peaks, _)| &**peaks).chain([&tally.waiting]);
+            let (customer, owed) = (customers(row)?, owed.iter().filter(|it| it.1.contains(member)));
+            let sources = owed.map(|(peaks, _)| &**peaks).chain([&tally.waiting]);
             let found = sources.flat_map(|peaks| peaks::of(peaks, member, customer.stable()));
             let standing = found.filter(|(owner, _)| !self.has_ended(&tally, customer, owner.life, erasures));
-            let peak = standing.map(|(_, &peak)| peak).max()?;
-            (peak > watch.peak(member, row)).then_some((
-                member,
-                row,
-                Inherited { peak, outlasts_ending: true, is_raised: true, judges_the_seal: false },
-            ))
+            let settlement =
+                standing.map(|(_, &peak)| peak).max().and_then(|it| watch.settlement(member, row, it));
+            let left = self.leavers.among(customer.stable()..=customer.stable());
+            let left = left.filter(|it| !self.has_ended(&tally, customer, it.life, erasures));
+            let on_return = left.filter_map(|it| {
+                watch.on_return(member, row, it.peaks[member.index()], it.other_towers.contains(member))
+            });
+            Some([on_return.max(), settlement].into_iter().flatten().map(move |it| (member, row, it)))
         };
-        rows.filter_map(recall).collect()
+        rows.filter_map(recall).flatten().collect()
     }
 
-    /// Those of these lost peaks that [`Self::recalled`] would have given, had they been at hand when their rows came.
-    pub(super) fn missed(&self, lost: &Arc<Peaks>, erasures: &Erasures) -> Vec<Peak> {
-        let changed = {
+    /// All that these `members`' rows have yet to take over, now that they have caught up. Those that are `vouched` for are
+    /// first taken out of doubt, and only then can their true peaks be seen to be missing, so ask until nothing is left.
+    pub(super) fn settlements(
+        &self,
+        (members, vouched): (MemberSet, MemberSet),
+        owed: &[PeaksFor],
+        erasures: &Erasures,
+    ) -> Vec<Peak> {
+        let (mut peaks, mut rows) = (Vec::new(), BTreeSet::new());
+        for member in members.iter() {
             let (watch, tally) = (self.watch.lock(), self.tally());
-            let rows = lost.keys().flat_map(|owner| {
-                self.places(&tally, owner.stable).into_values().map(|row| (owner.member, row))
-            });
-            BTreeSet::from_iter(rows.filter(|&(member, row)| watch.is_changed(member, row)))
-        };
-        self.recalled(changed.into_iter(), &[(lost.clone(), MemberSet::all(self.signed.len()))], erasures)
+            let ends = watch.ends_of_doubt(member).filter(|_| vouched.contains(member));
+            peaks.extend(ends.chain(watch.seals_without_a_peak(member)).map(|(row, it)| (member, row, it)));
+            for owner in owed.iter().flat_map(|(peaks, _)| peaks.keys()).filter(|it| it.member == member) {
+                rows.extend(self.places(&tally, owner.stable).into_values().map(|row| (member, row)));
+            }
+        }
+        peaks.extend(self.recalled(rows.into_iter(), owed, erasures));
+        peaks
     }
 
     pub fn tally(&self) -> RwLockReadGuard<'_, Tally> {
@@ -428,17 +483,16 @@ impl Track {
     }
 
     /// This version's parts of a new entry. `earlier` has the active version, if this one is rolling out, and any track
-    /// whose entries are lost. `lost` is for [`Self::recalled`], and `late` is from [`Self::missed`]. Nobody knows what the
-    /// `doubted` members' updates have fallen from. `answered` is the active version's [`Self::added_among`] for this entry.
+    /// whose entries are lost. The lost peaks of the members that are `vouched` for have turned up, among the `owed`.
     pub(super) fn examine(
         &self,
         revision: Revision,
-        (changes, late, answered): (&[(MemberId, VerifiedChanges)], &[Peak], &[u64]),
-        (earlier, lost, doubted, is_rollback): (&[Arc<Self>], &[PeaksFor], MemberSet, bool),
+        News { changes, answered, unexamined_floors, doubted, settling }: &News,
+        (earlier, owed, vouched, is_rollback): (&[Arc<Self>], &[PeaksFor], MemberSet, bool),
         erasures: &Erasures,
         secret: &Secret,
     ) -> (Vec<wire::EntryPart>, Vec<Rise>) {
-        let (mut touched, mut rises) = self.apply(changes, late);
+        let (mut touched, mut rises) = self.apply(changes, &[]);
         // A track that has been set aside as lost stays loaded until the next `follow`.
         let earlier = earlier.iter().filter(|earlier| !std::ptr::eq(Arc::as_ptr(earlier), self));
         let (mut peaks, mut of_seals) = (Vec::new(), Vec::new());
@@ -456,19 +510,26 @@ impl Track {
             ));
         }
         rises.extend(self.apply(&[], &[&peaks[..], &of_seals].concat()).1);
-        let late = [late, &of_seals].concat();
-        touched.extend(late.iter().map(|&(_, row, _)| row));
         let rows =
             changes.iter().flat_map(|(member, changes)| changes.rows.iter().map(|&row| (*member, row)));
-        let mut recalled = self.recalled(rows, lost, erasures);
-        let unknown =
-            Inherited { peak: UNKNOWN_PEAK, outlasts_ending: true, is_raised: true, judges_the_seal: false };
-        for (member, changes) in changes.iter().filter(|(member, _)| doubted.contains(*member)) {
+        let mut recalled = self.recalled(rows, owed, erasures);
+        for (member, changes) in changes.iter().filter(|it| doubted.contains(it.0) && !vouched.contains(it.0))
+        {
             let updates = changes.iter().filter(|it| it.position != TABLE);
-            recalled.extend(updates.map(|it| (*member, it.row, unknown)));
+            recalled.extend(updates.map(|it| (*member, it.row, Inherited::DOUBT)));
         }
         rises.extend(self.apply(&[], &recalled).1);
         peaks.extend(recalled);
+        let mut unsent = of_seals;
+        loop {
+            let settlements = self.settlements((*settling, vouched), owed, erasures);
+            if settlements.is_empty() {
+                break;
+            }
+            rises.extend(self.apply(&[], &settlements).1);
+            unsent.extend(settlements);
+        }
+        touched.extend(unsent.iter().map(|&(_, row, _)| row));
         touched.sort_unstable();
         touched.dedup();
         let (watch, tally) = (self.watch.lock(), self.tally());
@@ -477,24 +538,28 @@ impl Track {
         let alerts =
             self.base.sign_alerts(revision, &alerts, self.base.customers([&tally.added, &[]]), secret);
         let mut alerts = alerts.expect("only verified rows are touched");
-        let sent =
-            |&(member, row, Inherited { peak, outlasts_ending, is_raised, judges_the_seal }): &Peak| {
-                wire::InheritedPeak {
-                    member: member.0.into(),
-                    row: row.0,
-                    peak: peak.into(),
-                    outlasts_ending,
-                    is_raised,
-                    judges_the_seal,
-                }
-            };
+        let sent = |&(member, row, inherited): &Peak| wire::InheritedPeak {
+            member: member.0.into(),
+            row: row.0,
+            peak: inherited.peak.into(),
+            outlasts_ending: inherited.outlasts_ending,
+            is_raised: inherited.is_raised,
+            bearing: inherited.bearing as u32,
+            has_leapt_again: inherited.has_leapt_again,
+            is_disputed: inherited.is_disputed,
+        };
         if let Some(first) = alerts.first_mut() {
-            first.peaks = late.iter().map(sent).collect();
+            first.peaks = unsent.iter().map(sent).collect();
         }
         let part = |(member, changes): &(MemberId, VerifiedChanges)| wire::EntryPart {
             member: Some(member.0.into()),
             changes: Some(changes.signed().into()),
             peaks: peaks.iter().filter(|(of, ..)| of == member).map(sent).collect(),
+            unexamined_floor: unexamined_floors
+                .iter()
+                .find(|it| it.0 == *member)
+                .map(|it| it.1.to_bytes().into())
+                .unwrap_or_default(),
         };
         (changes.iter().map(part).chain(alerts).collect(), rises)
     }

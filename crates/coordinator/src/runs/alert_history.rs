@@ -8,7 +8,8 @@
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use charter::{
-    CustomerId, CustomerKey, Digest, Manifest, MemberId, MemberSet, Publication, Revision, Row, RunId,
+    Contents, CustomerId, CustomerKey, Digest, Manifest, MemberId, MemberSet, Publication, Revision, Row,
+    RunId,
 };
 use cluster::{
     blocking, folders,
@@ -23,13 +24,14 @@ use data::Roster;
 use futures::{StreamExt, TryStreamExt, stream};
 use model::alerts::{History, Scope, Steps, Trace};
 
-use super::{attempt::Attempt, labels::Pinned};
+use super::{attempt::Attempt, labels::Pinned, leavers::Served};
 use crate::{
     error::RunError,
     kept_history::{KIND, KeptHistory, same_rows},
     overlay::{
         SealedLives, Track,
         absent::{AbsentAlerts, Waiting},
+        leavers::{Leaver, Leavers},
         listed::ListedAlerts,
         peaks::{self, LifeTag, Owner, Peaks},
         replaced::{self, Legacy},
@@ -57,15 +59,19 @@ impl Attempt<'_> {
 
     /// Stores the history to compare this run's seals with in [`carried`], and returns a digest for each shard of this
     /// run's roster, and the alerts to list beside it. Its loss must not stop every later version, so an older one is used, or none, and the operator is warned.
-    pub async fn alert_history(&self, pinned: &Pinned) -> Result<(Vec<Digest>, ListedAlerts), RunError> {
+    pub async fn alert_history(
+        &self,
+        contents: &Contents,
+        pinned: &Pinned,
+    ) -> Result<(Vec<Digest>, ListedAlerts), RunError> {
         let serving = self.leader.record().serving.clone();
-        let (said, listed) = match &serving.active {
-            Some(served) => self.updates(served, pinned).await?,
+        let (said, listed, leavers) = match &serving.active {
+            Some(served) => self.updates(served, contents, pinned).await?,
             None => Default::default(),
         };
         let clearance = self.pinned(|run| run.cleared.clone());
         let chosen = clearance.iter().flat_map(|it| &it.customers).filter_map(|&id| pinned.roster.row(id));
-        let since = Arc::new(Since { said, chosen: chosen.collect(), clearance });
+        let since = Arc::new(Since { said, leavers, chosen: chosen.collect(), clearance });
         let mut found = None;
         for kept in serving.past.iter().chain(&serving.active).rev() {
             if let Some(earlier) = self.earlier(&kept.manifest, pinned).await? {
@@ -106,6 +112,8 @@ impl Attempt<'_> {
     ) -> Result<Option<Vec<(Digest, Vec<Row>)>>, RunError> {
         let (store, folder) = (self.store(), carried(self.run));
         let shard = async |rows: Range<usize>| {
+            let (roster, customers) = (pinned.roster.clone(), pinned.customers.clone());
+            let is_present_life = self.is_present_life(pinned);
             let mut history = History::empty_shard(self.layout.members().len(), rows.clone());
             if let Some(Earlier { kept, places, rows_of }) = earlier {
                 let (rows_of, later) = (rows_of.clone(), rows.clone());
@@ -114,7 +122,13 @@ impl Attempt<'_> {
                 history = found.reseated(places);
             }
             let since = since.clone();
-            let (cleared, file) = blocking(move || (since.apply(&mut history), history.into_bytes())).await;
+            let (cleared, file) = blocking(move || {
+                let cleared = since.apply(&mut history);
+                since
+                    .take_back(&mut history, &roster, |row, it| is_present_life(customers.key(row), it.life));
+                (cleared, history.into_bytes())
+            })
+            .await;
             Ok::<_, RunError>(Some((store.save(&folder, file.into()).await?, cleared)))
         };
         let shards = stream::iter(Vec::from_iter(pinned.roster.shards().into_iter().map(shard)));
@@ -126,8 +140,9 @@ impl Attempt<'_> {
     async fn updates(
         &self,
         served: &Publication,
+        next: &Contents,
         pinned: &Pinned,
-    ) -> Result<(Vec<(Row, MemberId, Said)>, ListedAlerts), RunError> {
+    ) -> Result<(Vec<(Row, MemberId, Said)>, ListedAlerts, Leavers), RunError> {
         let hub = &self.leader.hub;
         if self.pinned(|run| run.examined_through.is_none()) {
             doubts::until_doubts_are_raised(self.leader, served).await;
@@ -154,8 +169,17 @@ impl Attempt<'_> {
         if track.is_none() && contents.roster != pinned.inputs.roster {
             track = Track::sealed(&hub.overlay.cache, self.charter(), served).await?;
         }
-        let ListedAlerts { absent: listed, raised: raised_before } =
-            KeptHistory::open(self.store(), &served.manifest).await?.map(|it| it.listed).unwrap_or_default();
+        let history = KeptHistory::open(self.store(), &served.manifest).await?;
+        let leavers = match (&track, &history) {
+            (Some(track), _) => track.leavers.clone(),
+            (None, Some(it)) => Leavers::load(&hub.overlay.cache, contents.run, &it.listed.leavers).await?,
+            (None, None) => Leavers::default(),
+        };
+        let remembered =
+            Served { contents: contents.clone(), track: track.clone(), leavers: leavers.clone() };
+        let next_leavers = self.list_leavers((remembered, history.as_ref()), (next, &pinned.roster)).await?;
+        let ListedAlerts { absent: listed, raised: raised_before, .. } =
+            history.map(|it| it.listed).unwrap_or_default();
         let kept =
             Vec::from_iter(self.leader.record().serving.past.iter().map(|it| it.manifest.contents.run));
         let (run, oldest) = (self.run, kept.into_iter().fold(contents.run, RunId::min));
@@ -204,8 +228,12 @@ impl Attempt<'_> {
             // What is still owed is higher than any peak that the version has for the same customer, so it comes last.
             let absent = raised.chain(owed).filter(|(owner, _)| rows_of(owner).next().is_none());
             let absent = absent.filter_map(|(owner, it)| Some((reseated(owner)?, it)));
-            let listed = ListedAlerts { absent: AbsentAlerts(absent.collect()), raised: for_rollbacks };
-            (said, listed.without_the_erased(&erasures))
+            let listed = ListedAlerts {
+                absent: AbsentAlerts(absent.collect()),
+                raised: for_rollbacks,
+                leavers: next_leavers,
+            };
+            (said, listed.without_the_erased(&erasures), leavers)
         })
         .await)
     }
@@ -228,19 +256,14 @@ impl Attempt<'_> {
         let behind = behind.unwrap_or_else(|| head.summary.below_floors(&origin, &origin.cursors));
         let mut replaced = replaced::by_rollbacks(&record);
         // A version's history has the alerts on the updates of the one before it, and they are lost with it.
-        let mut later = served;
-        for earlier in record.serving.past.iter().rev() {
-            if KeptHistory::open(self.store(), &later.manifest).await?.is_some() {
-                break;
-            }
-            replaced.push(earlier);
-            later = earlier;
+        if KeptHistory::open(self.store(), &served.manifest).await?.is_none() {
+            replaced.extend(record.serving.past.last());
         }
         for earlier in replaced {
             let Legacy { peaks, alerts, .. } = replaced::legacy_of(
                 (&hub.overlay.cache, self.charter(), &folder),
-                (earlier, head),
-                served.manifest.contents.run,
+                (&replaced::back_from(&record, earlier.version), head),
+                &served.manifest.contents,
                 None,
             )
             .await?;
@@ -308,6 +331,8 @@ struct Earlier {
 struct Since {
     /// In the order of the rows.
     said: Vec<(Row, MemberId, Said)>,
+    /// Those whom the served version lacks, who may be back.
+    leavers: Leavers,
     clearance: Option<Clearance>,
     /// The rows of the customers whom it names.
     chosen: BTreeSet<Row>,
@@ -338,6 +363,20 @@ impl Since {
             history.resume(member, Row(row - first));
         }
         cleared
+    }
+
+    /// Gives the leavers who are in this shard of the `roster` their peaks, if they are in the same life.
+    fn take_back(&self, history: &mut History, roster: &Roster, is_same_life: impl Fn(Row, &Leaver) -> bool) {
+        let rows = history.rows();
+        let customers = &roster.fingerprints()[rows.clone()];
+        let Some((first, last)) = customers.first().zip(customers.last()) else { return };
+        for leaver in self.leavers.among(first.stable()..=last.stable()) {
+            for row in roster.rows_with(leaver.stable).filter(|&row| is_same_life(row, &leaver)) {
+                for (member, peak) in (0..).map(MemberId).zip(leaver.peaks).filter(|it| it.1 > Steps::MIN) {
+                    history.take_back(member, Row(row.0 - rows.start as u32), peak);
+                }
+            }
+        }
     }
 
     fn clear(&self, history: &mut History) -> Vec<Row> {

@@ -12,6 +12,7 @@ mod held_out;
 mod label_checks;
 mod labels;
 mod last_served;
+mod leavers;
 mod lesson;
 mod member_checks;
 mod mounted;

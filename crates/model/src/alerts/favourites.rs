@@ -75,16 +75,10 @@ impl Disputes {
     }
 }
 
-/// Whether a seal keeps up the dispute over an `updated` view. The seal's own test ranks it among all that has been updated
-/// too, so a member could otherwise end the alert by sending many safe customers' rows along with it.
-pub fn is_still_disputed(
-    members: &[Examined],
-    (member, row): (usize, usize),
-    updated: Steps,
-    threshold: Steps,
-) -> bool {
-    let view = members[member].views[row];
-    view < FAVOURITE && view.saturating_sub(updated) <= threshold && others_view(members, member, row) > RISKY
+/// Whether a member's view and the others' keep up the dispute over an `updated` view. A later version ranks it among all
+/// that has been updated too, so a member could otherwise end the alert by sending many safe customers' rows along with it.
+pub fn is_still_disputed((view, others): (Steps, Steps), updated: Steps, threshold: Steps) -> bool {
+    view < FAVOURITE && view.saturating_sub(updated) <= threshold && others > RISKY
 }
 
 /// The same test for one changed row, which is ranked among the views that the member has sealed.

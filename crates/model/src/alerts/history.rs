@@ -55,6 +55,9 @@ pub(super) struct MemberHistory {
     pub just_ended: BTreeSet<Row>,
     /// Those whose alerts the bank has cleared since, which become the next version's `just_ended`.
     pub cleared: BTreeSet<Row>,
+    /// How many further leaps the run has heard of in each row that had a sealed alert. More may come while its candidate
+    /// waits. They are of one version's updates, so no later history takes them over.
+    pub leaps_heard: BTreeMap<Row, i16>,
     /// The rows that it has updated under the served version. They last only until the next is examined.
     pub updated: BTreeMap<Row, Updated>,
 }
@@ -66,8 +69,8 @@ pub struct Trace {
     pub(super) view: Steps,
     pub(super) sealed_view: Steps,
     pub(super) is_replay: bool,
-    /// A leap has come after the version's sealed alert.
-    pub(super) has_leapt_again: bool,
+    /// How many leaps have come after the version's sealed alert.
+    pub(super) leaps_again: i16,
     pub(super) is_anomaly: bool,
     /// The update has an `anomaly` of its own, because the other members dispute it.
     pub(super) is_disputed: bool,
@@ -154,6 +157,7 @@ impl History {
                     on_updates: Records::none(rows),
                     left_out: BTreeSet::new(),
                     disputed: BTreeMap::new(),
+                    leaps_heard: BTreeMap::new(),
                     ages,
                     sealed_ages,
                     just_ended,
@@ -177,13 +181,14 @@ impl History {
         match past.ages.get_mut(&row).filter(|age| !age.has_ended()) {
             Some(age)
                 if trace.is_replay
-                    && !trace.has_leapt_again
+                    && trace.leaps_again == 0
                     && age.view.saturating_sub(view) <= past.threshold => {}
             _ if trace.is_replay => _ = past.ages.insert(row, Age { versions: 1, view }),
             // An alert does not age while an update has taken its row's place.
             Some(age) if !trace.is_anomaly => age.versions = 1,
             _ => {}
         }
+        past.leaps_heard.extend((trace.leaps_again > 0).then_some((row, trace.leaps_again)));
         past.disputed.extend(trace.is_disputed.then_some((row, view)));
         let is_sealed = trace.has_record && past.records.holds(at);
         let record = (trace.has_held && !is_sealed).then_some(trace.has_record);
@@ -201,6 +206,23 @@ impl History {
         if peak > past.peaks[at] {
             past.sealed_peaks.entry(row).or_insert(past.peaks[at]);
             past.peaks[at] = peak;
+        }
+    }
+
+    /// Takes in the peak of a customer who was on an earlier roster, unless an update has already brought it.
+    pub fn take_back(&mut self, member: MemberId, row: Row, peak: Steps) {
+        let past = &mut self.members[member.index()];
+        if past.peaks[row.0 as usize] == Steps::MIN && !is_afresh(past.threshold) {
+            past.peaks[row.0 as usize] = peak;
+        }
+    }
+
+    /// What the next version keeps of the peak of a customer who has no row here. It fares as it would have in one.
+    pub fn faded(&self, member: MemberId, peak: Steps) -> Steps {
+        match &self.members[member.index()] {
+            past if is_afresh(past.threshold) => Steps::MIN,
+            _ if peak == super::UNKNOWN_PEAK => peak,
+            past => peak.saturating_sub(past.fade),
         }
     }
 
@@ -356,6 +378,7 @@ impl History {
             };
             write_by_row("raised", "sealed_peaks", member.sealed_peaks);
             write_by_row("disputed", "disputed_views", member.disputed);
+            write_by_row("leapt_again", "leaps_heard", member.leaps_heard);
         }
         writer.finish()
     }
@@ -402,6 +425,7 @@ impl History {
                     .unwrap_or_else(|_| bitmap(sealed_peaks.keys(), rows)),
                 sealed_peaks,
                 disputed: read_by_row("disputed", "disputed_views")?,
+                leaps_heard: read_by_row("leapt_again", "leaps_heard")?,
                 ages: read_ages("")?,
                 just_ended: records(format!("{index}.just_ended")).into_iter().flat_map(rows_in).collect(),
                 left_out: records(format!("{index}.left_out")).into_iter().flat_map(rows_in).collect(),
@@ -417,6 +441,11 @@ impl History {
         };
         Ok(Self { first: shard.start, members: (0..members).map(read).collect::<Result<_, WeightsError>>()? })
     }
+}
+
+/// Whether a history with this threshold has forgotten the member's earlier views, as it does in an overhaul.
+pub(super) fn is_afresh(threshold: Steps) -> bool {
+    threshold == 0
 }
 
 fn trough_rows(shard: &Range<usize>) -> usize {

@@ -37,7 +37,7 @@ pub use self::{
     own_head::Steps,
     rules::{Rules, Survey, Tally, raise},
     spread::Boundary,
-    watch::{Inherited, Scope, Switch, Watch, WatchBuilder, WatchPart},
+    watch::{Bearing, Inherited, Scope, Switch, Watch, WatchBuilder, WatchPart},
 };
 pub(crate) use self::{own_head::OwnHead, records::RecordRule};
 use crate::Layout;

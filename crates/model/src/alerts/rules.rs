@@ -15,6 +15,7 @@ use super::{
     history::{MemberHistory, TROUGH_ROWS},
     leaps::{self, Crowds, Leaps, Limits, Rank, Rises},
     lifetime::Age,
+    others_view,
     records::{self, Denials},
 };
 
@@ -150,7 +151,8 @@ impl Rules {
             let mut anomalies = [&self.disputes[index].among(members, index)[..], outliers].concat();
             count_version(&mut sealed, views, (&sealed_leaps[index], &anomalies), terms);
             past.disputed.retain(|row, view| {
-                is_still_disputed(members, (index, row.0 as usize), *view, leaps[index].threshold)
+                let at = row.0 as usize;
+                is_still_disputed((views[at], others_view(members, index, at)), *view, leaps[index].threshold)
             });
             anomalies.extend(past.disputed.keys());
             let updated = std::mem::replace(&mut past.on_updates, Records::none(views.len()));

@@ -752,8 +752,7 @@ fn a_leap_between_two_updates_is_alerted_in_thirty_versions() {
         });
         world.send(&mut watch, LIAR, &safe, true);
         earlier.inspect(|earlier| hand_over(earlier, &mut watch, &safe, REFRESH));
-        // The thirtieth accepts the view, and so does any update that brings it again.
-        assert_eq!(replayed(&watched(&watch), &safe), f64::from(version < 30), "version {version}");
+        assert_eq!(replayed(&watched(&watch), &safe), f64::from(version <= 30), "version {version}");
     }
 }
 
@@ -1078,7 +1077,6 @@ fn a_leap_that_is_made_again_between_versions_starts_its_count_again() {
 }
 
 #[test]
-#[should_panic(expected = "open bug A34")]
 fn so_does_one_that_is_made_again_after_the_candidate_was_examined() {
     let victims = victims(5);
     let (mut world, mut active) = with_an_old_alert(&victims);
@@ -1087,7 +1085,7 @@ fn so_does_one_that_is_made_again_after_the_candidate_was_examined() {
     world.send(&mut next, LIAR, &victims, true);
     hand_over(&active, &mut next, &victims, REFRESH);
     let versions = world.more_versions_with_a_replay(&next, &victims);
-    assert!(versions >= 3, "open bug A34: no history hears of the new leap");
+    assert!(versions >= 3, "no history hears of the new leap");
 }
 
 /// A35. So many safe customers get the forged view too that the seal's test finds it unremarkable.
@@ -1118,4 +1116,73 @@ fn an_anomaly_on_an_update_outlasts_a_table_with_the_same_rows() {
     assert_eq!([cleared, taken_back, borne_out].map(|mut it| anomalies(&it.publish())), [0.0; 3]);
     // The version that was updated was the first of its three.
     assert_eq!([(); 4].map(|()| anomalies(&world.publish())), [1.0, 0.0, 0.0, 0.0]);
+}
+
+/// A34. The history has heard of the first new leap, which must not start the count yet again at the switch.
+#[test]
+fn a_switch_starts_the_count_again_only_for_a_leap_that_the_history_has_not_heard_of() {
+    let victims = victims(5);
+    let (mut world, mut active) = with_an_old_alert(&victims);
+    world.send_each(&mut active, &victims, &[2.5, GOOD]);
+    world.take_in(&active);
+    let switch = |world: &World, active: &Watch, clears: bool| {
+        let mut world = world.clone();
+        world.history.clear_alerts(LIAR, |_| clears);
+        world.history = History::from_bytes(&world.history.into_bytes(), MEMBERS, ROWS).unwrap();
+        let mut next = world.watch();
+        world.send(&mut next, LIAR, &victims, true);
+        hand_over(active, &mut next, &victims, REFRESH);
+        world.more_versions_with_a_replay(&next, &victims)
+    };
+    assert_eq!([false, true].map(|clears| switch(&world, &active, clears)), [3, 0]);
+    world.send_each(&mut active, &victims, &[2.5, GOOD]);
+    assert_eq!([false, true].map(|clears| switch(&world, &active, clears)), [4, 4]);
+}
+
+/// A38. So many safe customers fall together that the seal's test excuses them.
+#[test]
+fn a_row_that_is_sent_as_it_was_sealed_keeps_its_excuse_and_one_that_moves_does_not() {
+    let mut world = World::published().next().unwrap();
+    let is_safe = |&row: &usize| world.opinions.iter().all(|it| it[row] < 0.0);
+    let crowd = Vec::from_iter((0..ROWS).filter(is_safe).take(300));
+    world.set(LIAR, &crowd, |_| 0.0);
+    world.publish();
+    world.set(LIAR, &crowd, |_| GOOD);
+    let shares = [&[][..], &[GOOD], &[GOOD - 0.3], &[0.0, GOOD]].map(|opinions| {
+        let mut world = world.clone();
+        let mut watch = world.watch();
+        world.send_each(&mut watch, &crowd, opinions);
+        replayed(&watched(&watch), &crowd)
+    });
+    assert_eq!(shares, [0.0, 0.0, 1.0, 1.0]);
+}
+
+/// A35. The next table lacks the forged rows, and has so many as safe that their rank is unremarkable.
+#[test]
+fn an_anomaly_on_an_update_outlasts_a_table_that_lacks_it_until_it_is_cleared() {
+    let mut world = World::published().next().unwrap();
+    let (mut active, table) = (world.watch(), world.opinions.clone());
+    let all_find = |range: std::ops::Range<f32>, count| {
+        Vec::from_iter((0..ROWS).filter(|&row| table.iter().all(|it| range.contains(&it[row]))).take(count))
+    };
+    let (forged, safe) = (all_find(1.0..9.0, 5), all_find(-9.0..0.0, 400));
+    let anomalies = |watch: &Watch| share(&watched(watch), &forged, |it| it.anomaly.contains(LIAR));
+    world.clone().send_each(&mut active, &forged, &[-2.4]);
+    assert_eq!(anomalies(&active), 1.0);
+    world.set(LIAR, &safe, |_| STRONGEST);
+    let shares = [(false, false), (true, false), (true, true)].map(|(is_heard_of, is_cleared)| {
+        let mut world = world.clone();
+        if is_heard_of {
+            world.take_in(&active);
+        }
+        world.history.clear_alerts(LIAR, |_| is_cleared);
+        let mut next = world.watch();
+        world.send_each(&mut next, &forged, &[-2.4]);
+        hand_over(&active, &mut next, &forged, REFRESH);
+        let share = anomalies(&next);
+        world.send_each(&mut next, &forged, &[1.0]);
+        assert_eq!(anomalies(&next), 0.0, "the member cannot take it back");
+        share
+    });
+    assert_eq!(shares, [1.0, 1.0, 0.0]);
 }

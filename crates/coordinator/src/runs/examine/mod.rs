@@ -73,7 +73,8 @@ impl Attempt<'_> {
             let sealed: Vec<_> = self.spread(shards.iter().map(bundling).collect()).try_collect().await?;
             Ok((sent, sealed))
         };
-        let ((sent, sealed), (histories, listed)) = tokio::try_join!(bundle, self.alert_history(pinned))?;
+        let ((sent, sealed), (histories, listed)) =
+            tokio::try_join!(bundle, self.alert_history(contents, pinned))?;
         let mut seals = Vec::new();
         for (at, member) in sent.iter().enumerate() {
             let (index, seal) = member.sealer.finish(sealed.iter().map(|shard| shard[at].clone()));

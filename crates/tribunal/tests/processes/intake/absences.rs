@@ -334,13 +334,12 @@ async fn so_it_does_if_the_leap_came_after_the_candidate_was_examined() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "open bug A30")]
 async fn a_leap_across_a_version_that_lacks_the_customer_raises_a_replay() {
     let scene = Scene::new(&[]).await;
     scene.refresh_without(&[scene.risky]).await;
     scene.consortium.export("payroll", &[(scene.risky, scene.listed[0])]);
     scene.refresh_without(&[]).await;
-    assert!(scene.has_a_replay(scene.risky).await, "open bug A30: they count as new");
+    assert!(scene.has_a_replay(scene.risky).await, "they count as new");
 }
 
 #[tokio::test]
@@ -385,4 +384,33 @@ async fn a_seal_leaps_from_the_row_of_a_customer_who_was_added_while_it_waited()
     assert_eq!(scene.replays(&both).await, [true, false], "the row that was served set no peak");
     publish(consortium, "refresh").await;
     assert_eq!(scene.replays(&both).await, [true, false], "in the next version");
+    success(consortium.command(&["rollback"]).await);
+    assert_eq!(scene.replays(&both).await, [true, false], "after a rollback");
+}
+
+#[tokio::test]
+async fn a_peak_waits_for_a_return_by_update_or_by_table_until_an_erasure_or_its_last_version() {
+    let scene = Scene::new(&["policy.alert_versions = 3"]).await;
+    let (consortium, [erased, late], by_update) = (&scene.consortium, scene.listed, scene.absent);
+    let (all, honest) =
+        ([by_update, erased, late, scene.risky], fs::read(consortium.file("payroll")).unwrap());
+    consortium.export("payroll", &all.map(|it| (it, scene.risky)));
+    scene.refresh_without(&[]).await;
+    fs::write(consortium.file("payroll"), honest).unwrap();
+    for _ in 0..2 {
+        scene.refresh_without(&all).await;
+    }
+    for customer in [by_update, scene.risky] {
+        scene.add(customer).await;
+    }
+    success(consortium.command(&["erase", erased.as_str()]).await);
+    scene.add(erased).await;
+    consortium.until_payroll_has_the_erasures_of(erased).await;
+    consortium.update_with("payroll", erased, erased).await;
+    assert_eq!(scene.replays(&[by_update, erased, scene.risky]).await, [true, false, false]);
+    for _ in 0..2 {
+        scene.refresh_without(&[late]).await;
+    }
+    scene.refresh_without(&[]).await;
+    assert_eq!(scene.replays(&all).await, [true, false, false, false]);
 }

@@ -607,7 +607,7 @@ async fn with_the_peaks_only_at_a_standby() -> (Consortium, [CustomerId; 2], Str
 }
 
 impl Consortium {
-    async fn until_collected_anew(&self) {
+    pub(super) async fn until_collected_anew(&self) {
         let operator = self.operator();
         let active = operator.record().await.unwrap().serving.active.clone().unwrap();
         let origin = commit::overlay::Origin::of(&active, "bank");
@@ -619,7 +619,7 @@ impl Consortium {
         self.ready("payroll-embedder").await;
     }
 
-    async fn lead_with_no_peaks(&mut self, standby: &str) {
+    pub(super) async fn lead_with_no_peaks(&mut self, standby: &str) {
         let other = self.nodes("coordinator").into_iter().find(|it| it.name != standby).unwrap();
         fs::remove_dir_all(other.data_dir.join("peaks")).ok();
         fs::remove_dir_all(self.cluster.store("bank").join("handed-peaks")).ok();
@@ -836,9 +836,8 @@ async fn a_table_that_turns_risky_after_a_clearing_sets_a_peak() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "open bug A32")]
 async fn so_does_one_whose_risky_row_only_comes_to_outrank_the_cleared_update() {
-    assert!(leaps_again_after_a_clearing(false).await, "open bug A32: the row that was served set no peak");
+    assert!(leaps_again_after_a_clearing(false).await, "the row that was served set no peak");
 }
 
 #[tokio::test]
@@ -872,7 +871,6 @@ async fn with_a_leap_sealed() -> (Consortium, [CustomerId; 2]) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "open bug A36")]
 async fn an_alert_on_an_update_outlasts_a_rollback_from_a_version_that_the_store_has_lost() {
     let (mut consortium, [leaper, honest]) = with_a_leap_sealed().await;
     assert!(consortium.has_a_replay(leaper).await);
@@ -882,7 +880,7 @@ async fn an_alert_on_an_update_outlasts_a_rollback_from_a_version_that_the_store
     consortium.start("coordinator");
     success(consortium.command(&["rollback"]).await);
     consortium.update_with("payroll", honest, honest).await;
-    assert!(consortium.has_a_replay(leaper).await, "open bug A36: the alert has ended");
+    assert!(consortium.has_a_replay(leaper).await, "the alert has ended");
 }
 
 #[tokio::test]

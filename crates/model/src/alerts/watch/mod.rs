@@ -7,23 +7,27 @@
 //! who has had none. For a customer whom the bank's table lacks, a leap just at a switch to other towers must be up to
 //! twice as large. An alert on an update starts to age once the member's table is as safe as that update.
 
+mod inheritance;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use arrayvec::ArrayVec;
 use bytes::Bytes;
 use charter::{MAX_MEMBERS, MemberId, MemberSet, Row};
 
+use self::inheritance::Undoubted;
+pub use self::inheritance::{Bearing, Inherited, Switch};
 use super::{
     Alerts, Boundary, ByMember, Counts, Examined, History, Records, Trace,
-    favourites::Safest,
-    history::MemberHistory,
+    favourites::{Safest, is_still_disputed},
+    history::{MemberHistory, is_afresh},
     leaps::{Threshold, is_leap, known_fall},
     lifetime::Age,
     own_head::Steps,
 };
 use crate::Heads;
 
-/// What it takes to examine updates to one version. Beside its table, that is 7 bits for each member and customer, and
+/// What it takes to examine updates to one version. Beside its table, that is 8 bits for each member and customer, and
 /// the rows that have changed.
 pub struct Watch {
     heads: Heads,
@@ -57,27 +61,6 @@ struct Marks {
     peak: Steps,
 }
 
-/// How a version differs from the one whose peaks it takes over.
-#[derive(Clone, Copy)]
-pub struct Switch {
-    /// Its history was made from that one's, which is not so after a rollback or a loss of entries.
-    pub is_successor: bool,
-    /// The member's towers are not the same in the two.
-    pub other_towers: bool,
-}
-
-/// A peak that a row takes over. A member sends a new version only its latest rows, and not those that it leapt from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Inherited {
-    pub peak: Steps,
-    /// If this version's history has ended an alert on the row, that was an earlier alert.
-    pub outlasts_ending: bool,
-    /// A `replay` may have been raised on it already, so no threshold that updates have lifted counts for it.
-    pub is_raised: bool,
-    /// The member has sent this version no such row, so its sealed one is judged by the peak, as an update would be.
-    pub judges_the_seal: bool,
-}
-
 /// Which of a version's `replay` alerts are meant.
 #[derive(Clone, Copy)]
 pub enum Scope {
@@ -101,8 +84,12 @@ struct Past {
     /// Those of them that this version's own run ended.
     just_ended: BTreeSet<Row>,
     changed: Records,
-    /// See [`MemberHistory::left_out`]. Each says whether the member has withheld the row, and not sent one since.
-    left_out: BTreeMap<Row, bool>,
+    /// The rows whose updates have said something that the seal did not. The others keep any excuse that its fall was given.
+    departed: Records,
+    /// The rows that the member has withheld, and not sent since.
+    withheld: BTreeSet<Row>,
+    /// See [`MemberHistory::left_out`].
+    left_out: BTreeSet<Row>,
     /// The rows whose sealed `replay` an update to an earlier version had a part in.
     on_updates: Records,
     /// The rows in which an update has set a peak, which the next history may never hear of.
@@ -113,8 +100,14 @@ struct Past {
     fallen: HashMap<Row, Steps>,
     /// The rows that have taken over the peak of a `replay`, which this version's towers or threshold may have ended.
     came_raised: BTreeSet<Row>,
-    /// The rows with a sealed alert in which an update has made a leap of its own. Their last view need not show that.
-    leapt_again: BTreeSet<Row>,
+    /// The rows that have taken over an `anomaly`, each with the view that was disputed.
+    came_disputed: BTreeMap<Row, Steps>,
+    doubted: BTreeMap<Row, Undoubted>,
+    /// How many leaps of their own updates have made in each row with a sealed alert. Its last view need not show them.
+    leaps_again: BTreeMap<Row, i16>,
+    /// See [`MemberHistory::leaps_heard`].
+    leaps_heard: BTreeMap<Row, i16>,
+    is_afresh: bool,
     threshold: Threshold,
     safest: Safest,
 }
@@ -168,13 +161,19 @@ impl WatchBuilder {
             ended: BTreeMap::new(),
             just_ended: BTreeSet::new(),
             changed: Records::none(rows),
-            left_out: BTreeMap::new(),
+            departed: Records::none(rows),
+            withheld: BTreeSet::new(),
+            left_out: BTreeSet::new(),
             on_updates: Records::none(rows),
             peaked: Records::none(rows),
             outlying: Records::none(rows),
             fallen: HashMap::new(),
             came_raised: BTreeSet::new(),
-            leapt_again: BTreeSet::new(),
+            came_disputed: BTreeMap::new(),
+            doubted: BTreeMap::new(),
+            leaps_again: BTreeMap::new(),
+            leaps_heard: BTreeMap::new(),
+            is_afresh: true,
             threshold: Threshold::new(0, heads.own_head(member).scale, rows, count),
             safest: Safest::among(&Counts::default(), count),
         };
@@ -190,10 +189,19 @@ impl WatchBuilder {
         let on_roster = |row: Row| Row(first as u32 + row.0);
         for (at, (history, views)) in part.history.members.into_iter().zip(part.views).enumerate() {
             let MemberHistory {
-                threshold, records, withdrawn, on_updates, ages, just_ended, left_out, ..
+                threshold,
+                records,
+                withdrawn,
+                on_updates,
+                ages,
+                just_ended,
+                left_out,
+                leaps_heard,
+                ..
             } = history;
             let past = &mut self.watch.pasts[at];
-            past.left_out.extend(left_out.into_iter().map(|row| (on_roster(row), false)));
+            past.left_out.extend(left_out.into_iter().map(on_roster));
+            past.leaps_heard.extend(leaps_heard.into_iter().map(|(row, leaps)| (on_roster(row), leaps)));
             past.records.place(first..first + rows, &records.0);
             past.on_updates.place(first..first + rows, &on_updates.0);
             past.held.place(first..first + rows, &records.0);
@@ -214,6 +222,7 @@ impl WatchBuilder {
         for (id, past) in watch.heads.layout().members().iter().zip(&mut watch.pasts) {
             let scale = watch.heads.own_head(id).scale;
             past.threshold = Threshold::new(self.thresholds[id.index()], scale, watch.rows, count);
+            past.is_afresh = is_afresh(self.thresholds[id.index()]);
             past.safest = Safest::among(&self.views[id.index()], count);
             past.sealed_records = past.records.clone();
         }
@@ -238,9 +247,14 @@ impl Watch {
     /// Makes room for a new customer, of whom no member has said anything yet.
     pub fn add_row(&mut self) {
         for past in &mut self.pasts {
-            for bitmap in
-                [&mut past.records, &mut past.held, &mut past.changed, &mut past.peaked, &mut past.outlying]
-            {
+            for bitmap in [
+                &mut past.records,
+                &mut past.held,
+                &mut past.changed,
+                &mut past.departed,
+                &mut past.peaked,
+                &mut past.outlying,
+            ] {
                 bitmap.set(self.rows, false);
             }
         }
@@ -285,9 +299,9 @@ impl Watch {
 
     /// The member's sealed embedding counts again. That is an update like any other, so it may be a leap.
     pub fn restore(&mut self, id: MemberId, row: Row) {
-        self.pasts[id.index()].left_out.entry(row).and_modify(|is_withheld| *is_withheld = false);
+        self.pasts[id.index()].withheld.remove(&row);
         let (past, at) = (&self.pasts[id.index()], row.0 as usize);
-        if let Some(sealed) = self.sealed_marks(id.index(), row).filter(|_| past.changed.holds(at)) {
+        if let Some(sealed) = self.sealed_marks(id.index(), row).filter(|_| past.moved.contains_key(&row)) {
             self.set(id, row, (sealed.view, past.sealed_records.holds(at)), false);
             self.judge_fall(id, row, false);
         }
@@ -295,21 +309,25 @@ impl Watch {
 
     /// That says nothing of the customer, so the alerts go on from the row that was served before, if any was.
     pub fn withhold(&mut self, id: MemberId, row: Row) {
-        self.pasts[id.index()].left_out.entry(row).and_modify(|is_withheld| *is_withheld = true);
+        self.pasts[id.index()].withheld.insert(row);
     }
 
     fn set(&mut self, id: MemberId, row: Row, (view, has_record): (Steps, bool), is_outlying: bool) {
         let (Marks { view: before, mut peak }, at) = (self.marks(id.index(), row), row.0 as usize);
         let has_an_age = self.sealed(at).is_some_and(|it| it.replay.contains(id) || it.anomaly.contains(id));
+        let sealed = self.sealed_marks(id.index(), row);
         let past = &mut self.pasts[id.index()];
         let falls = |from: Steps, to| from.saturating_sub(to) > past.threshold.sealed;
         if has_an_age && (falls(before, view) || falls(peak, view) && !falls(peak, before)) {
-            past.leapt_again.insert(row);
+            count_leap(&mut past.leaps_again, row);
+        }
+        if sealed.is_none_or(|it| view < it.view || falls(view, it.view)) || past.left_out.contains(&row) {
+            past.departed.set(at, true);
         }
         past.records.set(at, has_record);
         past.held.set(at, has_record || past.held.holds(at));
         past.changed.set(at, true);
-        past.left_out.entry(row).and_modify(|is_withheld| *is_withheld = false);
+        past.withheld.remove(&row);
         past.outlying.set(at, is_outlying);
         // Only a new peak counts as a rise, so that moving one row up and down lifts no threshold.
         if peak != Steps::MIN {
@@ -320,6 +338,7 @@ impl Watch {
             peak = view;
             past.peaked.set(at, true);
         }
+        past.doubted.entry(row).and_modify(|it| it.peak = it.peak.max(view));
         past.moved.insert(row, Marks { view, peak });
     }
 
@@ -327,10 +346,13 @@ impl Watch {
     fn judge_fall(&mut self, id: MemberId, row: Row, is_raised: bool) {
         let Marks { view, peak } = self.marks(id.index(), row);
         let is_raised = is_raised || self.sealed(row.0 as usize).is_some_and(|it| it.replay.contains(id));
-        let Past { fallen, threshold: Threshold { sealed, now, .. }, .. } = &mut self.pasts[id.index()];
+        let has_sealed_peak = self.sealed_marks(id.index(), row).is_some_and(|it| it.peak == peak);
+        let Past { fallen, departed, threshold: Threshold { sealed, now, .. }, .. } =
+            &mut self.pasts[id.index()];
         let first_exceeded = fallen.remove(&row);
         let threshold = if is_raised { *sealed } else { first_exceeded.unwrap_or(*now) };
-        if peak.saturating_sub(view) > threshold {
+        let is_excused = !is_raised && has_sealed_peak && !departed.holds(row.0 as usize);
+        if peak.saturating_sub(view) > threshold && !is_excused {
             fallen.insert(row, threshold);
         }
     }
@@ -348,12 +370,17 @@ impl Watch {
         self.marks(id.index(), row).peak
     }
 
+    /// The same, if the member has ever held a record of the customer.
+    pub fn peak_of_record(&self, id: MemberId, row: Row) -> Option<Steps> {
+        self.pasts[id.index()].held.holds(row.0 as usize).then(|| self.peak(id, row))
+    }
+
     /// The peak that the member has fallen from, if the row has a `replay`, or may get one from an update's peak.
     pub fn leapt_from(&self, id: MemberId, row: Row) -> Option<Steps> {
         let (past, Marks { view, peak }) = (&self.pasts[id.index()], self.marks(id.index(), row));
         // No history has a customer who is on no roster, and the next version may be sent a table's row in its place.
         let may_leap = past.peaked.holds(row.0 as usize) && (self.is_added(row) || peak > view);
-        (may_leap || self.alerts(row).replay.contains(id)).then_some(peak)
+        (may_leap || self.findings(row).replay.contains(id)).then_some(peak)
     }
 
     /// The same, for every row that has one and that the member may send again. A rollback forgets what only seals have said.
@@ -366,7 +393,7 @@ impl Watch {
         self.rows_in(id, scope).filter_map(move |row| {
             // In an alert's last version, the peak has already come down to the view.
             let Marks { view, peak } = self.marks(id.index(), row);
-            (peak > view && self.alerts(row).replay.contains(id)).then_some((row, peak))
+            (peak > view && self.findings(row).replay.contains(id)).then_some((row, peak))
         })
     }
 
@@ -400,79 +427,6 @@ impl Watch {
         }
     }
 
-    /// What a row that has just been updated takes over from the same member and customer under an earlier version.
-    pub fn inheritance(
-        &self,
-        (id, row): (MemberId, Row),
-        (earlier, their_id, their_row): (&Self, MemberId, Row),
-        switch: Switch,
-    ) -> Option<Inherited> {
-        let (ours, theirs) = (&self.pasts[id.index()], &earlier.pasts[their_id.index()]);
-        // An added customer has no history, so only a peak says that the member has held a record of them.
-        let is_withdrawn =
-            theirs.held.holds(their_row.0 as usize) && !theirs.records.holds(their_row.0 as usize);
-        let if_withdrawn = || (is_withdrawn && self.is_added(row)).then(|| earlier.peak(their_id, their_row));
-        let mut peak = earlier.leapt_from(their_id, their_row).or_else(if_withdrawn)?;
-        // Other towers see an unchanged row differently, and no seal shows that of an added customer. The bank cannot
-        // tell whether the row is unchanged, so the peak follows the view only as far as honest views are known to move.
-        let is_raised = earlier.alerts(their_row).replay.contains(their_id);
-        if switch.other_towers && earlier.is_added(their_row) && !is_raised {
-            let before = earlier.marks(their_id.index(), their_row).view;
-            let drift = before.saturating_sub(self.marks(id.index(), row).view);
-            peak = peak.saturating_sub(drift.clamp(0, ours.threshold.sealed.max(theirs.threshold.sealed)));
-        }
-        // The earlier version began with every other ending, so a peak that it has must have come after that.
-        let outlasts_ending = !(switch.is_successor && ours.just_ended.contains(&row));
-        // No update makes an unknown peak, so it cannot have come after the ending.
-        let inherited = Inherited { peak, outlasts_ending, is_raised, judges_the_seal: false };
-        (outlasts_ending || peak != super::UNKNOWN_PEAK).then_some(inherited)
-    }
-
-    /// The same for a sealed row, whose customer was added to the earlier version. The member answered that from its old
-    /// table, so it has no update to send this version, whose history may be from before the answer.
-    pub fn inheritance_of_seal(
-        &self,
-        (id, row): (MemberId, Row),
-        theirs @ (earlier, _, their_row): (&Self, MemberId, Row),
-        switch: Switch,
-    ) -> Option<Inherited> {
-        let (past, sealed) = (&self.pasts[id.index()], self.sealed(row.0 as usize)?);
-        let is_settled =
-            sealed.replay.contains(id) || past.ended.contains_key(&row) || past.left_out.contains_key(&row);
-        if !switch.is_successor || !earlier.is_added(their_row) || self.is_changed(id, row) || is_settled {
-            return None;
-        }
-        let inherited = self.inheritance((id, row), theirs, switch)?;
-        (inherited.peak > self.peak(id, row)).then_some(Inherited { judges_the_seal: true, ..inherited })
-    }
-
-    /// Takes over what [`Self::inheritance`] gave, unless that alert has ended in this version.
-    pub fn inherit(
-        &mut self,
-        id: MemberId,
-        row: Row,
-        Inherited { peak, outlasts_ending, is_raised, judges_the_seal }: Inherited,
-    ) {
-        if judges_the_seal {
-            let Past { changed, peaked, .. } = &mut self.pasts[id.index()];
-            changed.set(row.0 as usize, true);
-            peaked.set(row.0 as usize, true);
-        }
-        let (Marks { view, peak: present }, is_added) = (self.marks(id.index(), row), self.is_added(row));
-        let past = &mut self.pasts[id.index()];
-        if is_added {
-            past.held.set(row.0 as usize, true);
-            past.peaked.set(row.0 as usize, true);
-        }
-        let is_accepted =
-            past.ended.get(&row).is_some_and(|age| age.still_accepts(view, past.threshold.sealed));
-        if outlasts_ending || !is_accepted {
-            past.moved.insert(row, Marks { view, peak: peak.max(present) });
-            past.came_raised.extend(is_raised.then_some(row));
-            self.judge_fall(id, row, is_raised);
-        }
-    }
-
     pub fn is_changed(&self, id: MemberId, row: Row) -> bool {
         self.pasts[id.index()].changed.holds(row.0 as usize)
     }
@@ -481,14 +435,14 @@ impl Watch {
     pub fn traces(&self, id: MemberId) -> impl Iterator<Item = (Row, Trace)> {
         let past = &self.pasts[id.index()];
         (0..self.rows()).filter(|&at| past.changed.holds(at)).map(move |at| {
-            let Alerts { replay, anomaly, .. } = self.alerts(Row(at as u32));
+            let Alerts { replay, anomaly, .. } = self.findings(Row(at as u32));
             let Marks { view, peak } = self.marks(id.index(), Row(at as u32));
             let trace = Trace {
                 peak,
                 view,
                 sealed_view: self.sealed_marks(id.index(), Row(at as u32)).map_or(Steps::MAX, |it| it.view),
                 is_replay: replay.contains(id),
-                has_leapt_again: past.leapt_again.contains(&Row(at as u32)),
+                leaps_again: past.leaps_again.get(&Row(at as u32)).copied().unwrap_or(0),
                 is_anomaly: anomaly.contains(id),
                 is_disputed: self.is_disputed(id.index(), at, &self.all_marks(Row(at as u32))),
                 has_record: past.records.holds(at),
@@ -505,10 +459,24 @@ impl Watch {
     fn is_disputed(&self, member: usize, row: usize, marks: &[Marks]) -> bool {
         let views =
             ByMember::of_views(marks.len(), |at| self.pasts[at].records.holds(row).then_some(marks[at].view));
-        self.pasts[member].safest.is_disputed(marks[member].view, views.others_view(member))
+        let (past, view, others) = (&self.pasts[member], marks[member].view, views.others_view(member));
+        let stays = |&disputed| is_still_disputed((view, others), disputed, past.threshold.sealed);
+        past.safest.is_disputed(view, others) || past.came_disputed.get(&Row(row as u32)).is_some_and(stays)
     }
 
     pub fn alerts(&self, row: Row) -> Alerts {
+        let mut alerts = self.findings(row);
+        // An alert's last version has already accepted the view, so the tests find nothing in a row that is sent again.
+        for member in self.sealed(row.0 as usize).unwrap_or_default().replay.iter() {
+            if self.has_accepted(member, row) && !self.pasts[member.index()].left_out.contains(&row) {
+                alerts.replay = alerts.replay.with(member);
+            }
+        }
+        alerts
+    }
+
+    /// What the tests find, which is all that another version may take over.
+    fn findings(&self, row: Row) -> Alerts {
         let count = self.pasts.len();
         let marks = self.all_marks(row);
         let row = row.0 as usize;
@@ -519,9 +487,8 @@ impl Watch {
         };
         // The bank cannot know that a row which was left out will not be served, so it is examined like any other.
         let is_unserved = |past: &Past| {
-            past.left_out
-                .get(&Row(row as u32))
-                .is_some_and(|&is_withheld| is_withheld || past.records.holds(row))
+            past.left_out.contains(&Row(row as u32))
+                && (past.withheld.contains(&Row(row as u32)) || past.records.holds(row))
         };
         [alerts.replay, alerts.anomaly] = [alerts.replay, alerts.anomaly]
             .map(|named| named.iter().filter(|it| !is_unserved(&self.pasts[it.index()])).collect());
@@ -554,4 +521,9 @@ impl Watch {
         });
         alerts
     }
+}
+
+/// It wraps, since counts are only ever told apart, and one that stuck could hide the next leap.
+fn count_leap(leaps: &mut BTreeMap<Row, i16>, row: Row) {
+    leaps.entry(row).and_modify(|it| *it = *it % i16::MAX + 1).or_insert(1);
 }
