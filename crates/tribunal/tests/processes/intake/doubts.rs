@@ -1,5 +1,8 @@
 //! Updates whose peaks the bank has lost are in doubt, until a coordinator that has those peaks returns.
 
+use bundle::entries::{Shelf, bank_keys};
+use cluster::store::Store;
+
 use super::*;
 
 impl Consortium {
@@ -19,9 +22,9 @@ impl Consortium {
     }
 }
 
-/// The leader restarts in between, so only the entries tell it what is in doubt.
-#[tokio::test]
-async fn a_coordinator_that_returns_with_the_peaks_ends_the_doubt_and_no_true_alert() {
+/// Payroll leaps for one customer before the loss and for one during the doubt, and is honest about the third. The leader
+/// restarts in between, so only the entries tell it what is in doubt.
+async fn after_a_doubt() -> (Consortium, [CustomerId; 3]) {
     let mut consortium =
         Consortium::up_with(world(), |it| it.amendments.push("privacy.label_epsilon = 'off'".into())).await;
     consortium.train().await;
@@ -48,11 +51,30 @@ async fn a_coordinator_that_returns_with_the_peaks_ends_the_doubt_and_no_true_al
     eventually("the doubt has ended", async || !consortium.has_a_replay(honest).await).await;
     consortium.until_all_have_answered(honest).await;
     assert_eq!(consortium.replays_of(all).await, [true, true, false]);
+    (consortium, all)
+}
+
+#[tokio::test]
+async fn a_coordinator_that_returns_with_the_peaks_ends_the_doubt_and_no_true_alert() {
+    let (consortium, all @ [.., honest]) = after_a_doubt().await;
     for command in ["refresh", "rollback"] {
         success(consortium.command(&[command]).await);
         consortium.until_all_have_answered(honest).await;
         assert_eq!(consortium.replays_of(all).await, [true, true, false], "after a {command}");
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "open bug K12")]
+async fn nor_does_a_second_loss_bring_that_doubt_back() {
+    let (mut consortium, [leaper, _, honest]) = after_a_doubt().await;
+    consortium.stop("coordinator").await;
+    fs::remove_dir_all(consortium.cluster.store("bank").join("overlay/entries")).unwrap();
+    consortium.start("coordinator");
+    consortium.update_with("payroll", leaper, leaper).await;
+    consortium.until_all_have_answered(honest).await;
+    assert!(consortium.has_a_replay(leaper).await, "the alert has ended");
+    assert!(!consortium.has_a_replay(honest).await, "open bug K12: the files still have the unknown peak");
 }
 
 /// Payroll reaches its floor while the bank's embedder is down, so it still owes its row of the added customer.
@@ -70,8 +92,12 @@ async fn a_new_leader_doubts_the_rows_that_a_member_still_owes_for_added_custome
     let operator = consortium.operator();
     let active = operator.record().await.unwrap().serving.active.clone().unwrap();
     let origin = commit::overlay::Origin::of(&active, "bank");
+    // No entry is announced while the bank is behind.
+    let shelf = Shelf(Store::open(&consortium.cluster.operator_config().unwrap().store).unwrap());
+    let charter = consortium.nodes("coordinator")[0].identity().unwrap().charter().clone();
+    let keys = bank_keys(&charter, &charter);
     eventually("payroll has reached its floor", async || {
-        let summary = operator.head().await.unwrap().summary;
+        let summary = shelf.later_than(<_>::default(), &keys).await.unwrap_or_default().summary;
         !summary.restarted.is_empty() && !summary.behind(&origin).contains(origin.place("payroll").unwrap())
     })
     .await;
@@ -101,6 +127,9 @@ async fn a_replay_outlasts_the_loss_of_its_peak_if_its_member_cannot_send_the_ro
     consortium.lose_the_entries_and_the_peaks().await;
     consortium.put_back("payroll", false).await;
     consortium.start("coordinator");
+    consortium.noticed_loss("payroll").await;
+    let give_up = ["repair", "lost-updates", "--member", "payroll", "--give-up"];
+    eventually("the loss is given up", async || consortium.command(&give_up).await.status.success()).await;
     success(consortium.command(&["refresh"]).await);
     consortium.until_all_have_answered(leaper).await;
     assert!(consortium.has_a_replay(leaper).await, "open bug K12: nobody was doubted");
