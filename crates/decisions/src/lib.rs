@@ -74,4 +74,4 @@ pub use record::{Decision, Outcome, Status};
 pub use records::{Records, Ticket, Unavailable};
 pub use search::{Challenger, Search, Witnessed, has_arrived};
 pub use stream::{Origin, Stream};
-pub use vouchers::Vouchers;
+pub use vouchers::{Vouchers, streams_among};

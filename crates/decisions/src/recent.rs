@@ -15,6 +15,7 @@ use cluster::{
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
+    Witnessed,
     columns::{self, APPLICATION, CUSTOMER_ID},
     file::{self, Name},
     joined::Shelf,
@@ -43,9 +44,11 @@ pub struct Application {
 #[derive(Default)]
 struct Sample(BTreeMap<String, BTreeMap<CustomerKey, (Place<String>, Application)>>);
 
-/// By token, at most `most` applications of so many days up to this time. Damaged files are passed over.
+/// By token, at most `most` applications of so many days up to this time. Damaged files are passed over,
+/// and so are streams that are not the log's.
 pub async fn sample(
     store: &Store,
+    witnessed: &Witnessed,
     (unix_ms, days): (u64, usize),
     most: usize,
 ) -> Result<BTreeMap<String, Vec<Application>>, StoreError> {
@@ -55,6 +58,8 @@ pub async fn sample(
     for day in iter::successors(Some(today), NaiveDate::pred_opt).take(days) {
         listed.extend(store.list(&file::folder(day)).await?);
     }
+    let strangers = witnessed.strangers(store, &listed).await?;
+    listed.retain(|name| Name::parse(name).is_some_and(|it| !strangers.contains(&it.stream)));
     let shelf = &Shelf::of(store, listed).await?;
     // The latest day comes first.
     let mut names = shelf.names();

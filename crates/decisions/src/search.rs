@@ -33,7 +33,6 @@ use crate::{
     repeats::Repeats,
     spares,
     stream::Stream,
-    vouchers::Vouchers,
 };
 
 const PARALLEL_STREAMS: usize = 16;
@@ -203,15 +202,7 @@ impl Search {
 
     /// Whether a stream is signed, and known from outside the store. Whoever can write there could have made any other.
     pub async fn vouches_for(&self, store: &Store, stream: &Stream) -> Result<bool> {
-        let Witnessed { begun, lists, .. } = &self.witnessed;
-        let is_known = match lists.get(&stream.day) {
-            Some(&digest) if !begun.contains(stream) => {
-                let listed = index::read_list(store, &index::list(store).await?, stream.day, digest).await?;
-                listed.is_some_and(|listed| listed.contains(stream))
-            }
-            _ => begun.contains(stream),
-        };
-        Ok(is_known && stream.is_signed())
+        Ok(stream.is_signed() && self.witnessed.unknown(store, [stream.clone()].into()).await?.is_empty())
     }
 
     /// Gives `take` one answer for each real application, in no order: its last, if it was [repeated](crate::repeats).
@@ -374,33 +365,12 @@ impl Search {
         streams.retain(|stream, _| is_wanted(stream.day));
         ensure!(!streams.is_empty(), "the bank's store has no decisions under {folder}/");
         streams.retain(|stream, _| self.decision.is_none_or(|id| id.is_in(stream)));
-        self.leave_out_strangers(store, &mut streams).await?;
+        let unknown = streams.values().filter(|it| !it.is_witnessed);
+        let files = Vec::from_iter(unknown.flat_map(|it| &it.names).cloned());
+        for stream in self.witnessed.strangers(store, &files).await? {
+            streams.insert(stream, Inventory { loss: Some(Loss::Unvouched), ..Inventory::default() });
+        }
         Ok(streams)
-    }
-
-    /// By the rule in [`crate::vouchers`].
-    async fn leave_out_strangers(
-        &self,
-        store: &Store,
-        streams: &mut BTreeMap<Stream, Inventory>,
-    ) -> Result<()> {
-        let Some(identity) = self.witnessed.identity.clone() else { return Ok(()) };
-        let (mut vouchers, mut strangers) = (Vouchers::new(store.clone(), identity), Vec::new());
-        let unknown =
-            Vec::from_iter(streams.iter().filter(|(_, it)| !it.is_witnessed && !it.names.is_empty()));
-        for of_one_day in unknown.chunk_by(|a, b| a.0.day == b.0.day) {
-            let vouched = vouchers.streams(Some(of_one_day[0].0.day)).await?;
-            for &(stream, Inventory { names, .. }) in of_one_day {
-                if !vouched.contains(stream) && !vouchers.is_endorsed(stream, names).await? {
-                    strangers.push(stream.clone());
-                }
-            }
-        }
-        if !strangers.is_empty() && (self.witnessed.is_adopted || !vouchers.streams(None).await?.is_empty()) {
-            let unvouched = || Inventory { loss: Some(Loss::Unvouched), ..Inventory::default() };
-            streams.extend(strangers.into_iter().map(|stream| (stream, unvouched())));
-        }
-        Ok(())
     }
 }
 

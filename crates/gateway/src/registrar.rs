@@ -62,7 +62,9 @@ impl Registrar {
         self.recall().await;
         self.counted.extend(own.iter().chain(&in_ledger).chain(&vouched).cloned());
 
-        let is_adopted = self.on_disk > 0 || !vouched.is_empty() || streams::is_adopted(ledger).await?;
+        let is_adopted = self.on_disk > 0
+            || self.vouchers.show_an_adoption().await?
+            || streams::is_adopted(ledger).await?;
         if is_adopted {
             present.extend(self.survey().await?);
         } else if serves_a_version(ledger).await? {

@@ -95,9 +95,14 @@ pub struct Entered {
     pub leaving: Vec<String>,
 }
 
+/// Of the streams that have an entry, the newest first.
+pub async fn names(ledger: &Ledger) -> Result<Vec<String>, LedgerError> {
+    Ok(newest_first(ledger).await?.iter().map(name).collect())
+}
+
 /// Also removes the entries that are far too many.
 pub async fn trim(ledger: &Ledger) -> Result<Entered, LedgerError> {
-    let mut latest = Vec::from_iter(newest_first(ledger).await?.iter().map(name));
+    let mut latest = names(ledger).await?;
     for stream in latest.iter().skip(MAX_ENTRIES) {
         remove(ledger, stream).await?;
     }

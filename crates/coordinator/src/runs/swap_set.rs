@@ -5,8 +5,14 @@ use std::sync::Arc;
 use bundle::{Bundle, BundleError, Inputs, Overlay, Snapshot};
 use charter::{Candidate, CustomerId, FieldValues, MemberSet};
 use cluster::blocking;
-use control::{clock, ledger::keys};
-use decisions::recent::{self, Application};
+use control::{
+    clock,
+    ledger::{keys, streams},
+};
+use decisions::{
+    Witnessed,
+    recent::{self, Application},
+};
 use model::{offer::Action, scoring::Case};
 use report::SwapSet;
 
@@ -27,7 +33,9 @@ impl Attempt<'_> {
         let Some(served) = self.leader.record().serving.active.clone().filter(|_| is_wanted) else {
             return Ok(None);
         };
-        let mut by_token = recent::sample(hub.store(), (clock::unix_ms(), DAYS), MAX_APPLICATIONS).await?;
+        let witnessed = self.witnessed().await?;
+        let mut by_token =
+            recent::sample(hub.store(), &witnessed, (clock::unix_ms(), DAYS), MAX_APPLICATIONS).await?;
         if by_token.is_empty() {
             return Ok(None);
         }
@@ -76,6 +84,16 @@ impl Attempt<'_> {
             SwapSet::new(version, &Vec::from_iter(by_token)).map(|it| it.with_newcomers(&newcomers))
         })
         .await)
+    }
+
+    /// Which streams the ledger knows. A sample can do without their counts, so no gateway is asked.
+    async fn witnessed(&self) -> Result<Witnessed, RunError> {
+        let (ledger, identity) = (&self.leader.hub.ledger, Some(self.leader.hub.node.identity.clone()));
+        let begun = streams::names(ledger).await?.iter().filter_map(|name| name.parse().ok()).collect();
+        // This is read before the lists, since it is written after them.
+        let is_adopted = streams::is_adopted(ledger).await?;
+        let lists = streams::lists(ledger).await?.into_iter().map(|(day, (list, _))| (day, list)).collect();
+        Ok(Witnessed { begun, lists, is_adopted, identity, ..Witnessed::default() })
     }
 
     /// Entries that cannot be read are done without.

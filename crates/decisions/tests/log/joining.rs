@@ -59,7 +59,9 @@ impl Site {
 async fn a_mirror_joins_small_files_and_nobody_sends_them_again() {
     let site = Site::with_files(40).await;
     let before = site.search(Search::default()).await;
-    let sample = async || recent::sample(&site.store, (MIDNIGHT_US as u64 / 1000, 1), 100).await.unwrap();
+    let witnessed = decisions::Witnessed::default();
+    let sample =
+        async || recent::sample(&site.store, &witnessed, (MIDNIGHT_US as u64 / 1000, 1), 100).await.unwrap();
     let sampled = sample().await;
     site.mirror_until("mirror", || site.counts() == (0, 1)).await;
     assert_eq!(site.counts(), (0, 1));

@@ -690,7 +690,7 @@ async fn a_sample_of_recent_applicants_has_each_once_and_no_token_crowds_another
 
     let sample = async |days_later: u64, most| {
         let unix_ms = MIDNIGHT_US as u64 / 1000 + days_later * 86_400_000;
-        recent::sample(&site.store, (unix_ms, 7), most).await.unwrap()
+        recent::sample(&site.store, &Witnessed::default(), (unix_ms, 7), most).await.unwrap()
     };
     let (all, few) = (sample(6, 1000).await, sample(0, 5).await);
     assert_eq!((all.len(), all["branch"].len(), &few["branch"][..]), (2, 500, &all["branch"][..5]));

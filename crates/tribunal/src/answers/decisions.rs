@@ -124,7 +124,7 @@ impl Decisions {
 }
 
 /// The streams that the ledger knows of. If it cannot be read, there is a warning.
-async fn witnessed(cluster: &Target) -> Witnessed {
+pub async fn witnessed(cluster: &Target) -> Witnessed {
     read_ledger(cluster, false)
         .await
         .map_or_else(|error| without_the_ledger(cluster, error), |(witnessed, _)| witnessed)

@@ -17,6 +17,7 @@ use member::reasons::{Notice, notices};
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 
+use super::decisions::witnessed;
 use super::logged::scored_rows;
 use crate::common::{Target, enter_node, read_input, write_file};
 
@@ -86,7 +87,9 @@ impl Slopes {
         let mut banks = None;
         if let Some(revision) = self.revision
             && let Some(record) =
-                (Search { day: self.day, ..Search::default() }).first_at(&store, version, revision).await?
+                (Search { day: self.day, witnessed: witnessed(&self.cluster).await, ..Search::default() })
+                    .first_at(&store, version, revision)
+                    .await?
         {
             let rows = scored_rows(&record, &models::load(&store, version).await?.0)?;
             let Some(as_of) = rows.values().find_map(|it| it.as_of) else {
