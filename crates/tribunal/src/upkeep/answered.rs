@@ -18,16 +18,21 @@ const CALL_AGAIN_AFTER: Duration = Duration::from_secs(5);
 const NAMED_STREAMS: usize = 8;
 
 /// Returns once the store has every decision that was answered before this call. If they do not all come it fails,
-/// unless it `accepts_gaps`, and then returns the rest.
-pub async fn wait(store: &Store, operator: Result<Operator>, accepts_gaps: bool) -> Result<Awaited> {
+/// unless it `accepts_gaps`, and then returns the rest. It also returns the ledger's last word.
+pub async fn wait(
+    store: &Store,
+    operator: Result<Operator>,
+    accepts_gaps: bool,
+) -> Result<(Awaited, Witnessed)> {
     let mut unheard = None;
+    let mut last_heard = Witnessed::default();
     let mut ask = async || {
         let heard = match &operator {
             Ok(operator) => call_gateways(operator, store, true).await.map_err(|error| format!("{error:#}")),
             Err(error) => Err(format!("{error:#}")),
         };
         unheard = heard.as_ref().err().cloned();
-        heard.map_or_else(|_| Witnessed::default(), |(witnessed, _)| witnessed)
+        heard.map(|(witnessed, _)| witnessed).inspect(|it| last_heard.clone_from(it)).unwrap_or_default()
     };
     let mut awaited = Awaited::up_to_now(store, async || ask().await).await?;
     let (began, mut called) = (Instant::now(), Instant::now());
@@ -42,7 +47,7 @@ pub async fn wait(store: &Store, operator: Result<Operator>, accepts_gaps: bool)
 
     let streams = Vec::from_iter(awaited.streams().iter().map(ToString::to_string));
     if streams.is_empty() {
-        return Ok(awaited);
+        return Ok((awaited, last_heard));
     }
     let named = streams[streams.len().saturating_sub(NAMED_STREAMS)..].join(", ");
     let mut lack =
@@ -55,5 +60,5 @@ pub async fn wait(store: &Store, operator: Result<Operator>, accepts_gaps: bool)
         );
     }
     eprintln!("warning: {lack}");
-    Ok(awaited)
+    Ok((awaited, last_heard))
 }

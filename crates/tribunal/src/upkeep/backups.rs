@@ -1,6 +1,7 @@
 //! `backup` and `restore`.
 
 use std::{
+    collections::BTreeSet,
     path::{Path, PathBuf, absolute},
     sync::Arc,
     time::Duration,
@@ -11,13 +12,15 @@ use charter::Charter;
 use clap::Args;
 use cluster::{
     config::{self, NodeConfig, OperatorConfig},
-    ledger::Ledger,
+    identity::Identity,
+    ledger::{Ledger, LedgerConfig},
     store::{
         Store,
         backup::{self, Copied, Owner},
     },
 };
 use control::operator::Operator;
+use decisions::{Stream, Vouchers, Witnessed};
 use indicatif::DecimalBytes;
 use local::LocalCluster;
 
@@ -32,7 +35,7 @@ const LEDGER_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 struct MembersStore {
-    /// The folder that `up` made, or one that holds the configuration of one of the member's nodes. To back up
+    /// The folder that `up` made, or one that holds the configuration of one of the member's nodes. For
     /// the bank, it needs a gateway's, a coordinator's or the operator's
     #[arg(long)]
     dir: PathBuf,
@@ -71,13 +74,19 @@ impl Backup {
     pub async fn run(self) -> anyhow::Result<()> {
         let (folder, dir) = (absolute(&self.out)?, absolute(&self.of.dir)?);
         super::mounted::require(&self.of.member, node_files(&dir)?).await?;
-        let (store, charter) = self.of.open()?;
-        let mut gaps = None;
+        let (store, charter, identity) = self.of.open()?;
+        let mut heard = None;
         if self.of.member == charter.label_holder {
             let answered = answered::wait(&store, operator(&dir, &store), self.accept_gaps);
-            gaps = Some(spinning("waiting for the latest decisions", answered).await?);
+            heard = Some(spinning("waiting for the latest decisions", answered).await?);
         }
-        let backup = backup::Backup::begin(&store, self.of.owner(&charter), &folder).await?;
+        let (gaps, witnessed) = heard.unzip();
+        let mut backup = backup::Backup::begin(&store, self.of.owner(&charter), &folder).await?;
+        if let Some(witnessed) = witnessed {
+            let witnessed = Witnessed { identity: Some(identity), ..witnessed };
+            let strangers = witnessed.strangers(&store, &backup.names()).await?;
+            backup = backup.disowning(strangers.into_iter().map(String::from).collect());
+        }
         let bar = progress_bar().with_message("copying");
         bar.set_length(backup.bytes());
         let copied = backup.checking(OWN_CHECK).finish(move |bytes| bar.inc(bytes)).await?;
@@ -90,13 +99,44 @@ impl Backup {
 
 impl Restore {
     pub async fn run(self) -> anyhow::Result<()> {
-        let folder = absolute(&self.folder)?;
-        let (store, charter) = self.to.open()?;
+        let (folder, dir) = (absolute(&self.folder)?, absolute(&self.to.dir)?);
+        let (store, charter, identity) = self.to.open()?;
         let restore = backup::Restore::begin(&store, self.to.owner(&charter), &folder, self.snapshot).await?;
         let bar = progress_bar().with_message("copying");
         bar.set_length(restore.bytes());
-        let copied = restore.checking(OWN_CHECK).finish(move |bytes| bar.inc(bytes)).await?;
-        self.to.print("Restored", &copied)
+        let disowned = restore.disowned().iter().filter_map(|name| name.parse().ok()).collect();
+        let streams = &decisions::streams_among(&restore.names()) - &disowned;
+        let mut copied = restore.checking(OWN_CHECK).finish(move |bytes| bar.inc(bytes)).await;
+        if self.to.member == charter.label_holder {
+            // A restore that fails for a damaged file has put the others back.
+            let taken_in = take_in(&dir, &store, identity, &streams).await;
+            copied = copied.and_then(|copied| taken_in.map(|()| copied));
+        }
+        self.to.print("Restored", &copied?)
+    }
+}
+
+/// These streams were the log's when the snapshot was made. The ledger and the keys that said so may be gone.
+async fn take_in(
+    dir: &Path,
+    store: &Store,
+    judge: Identity,
+    streams: &BTreeSet<Stream>,
+) -> anyhow::Result<()> {
+    let mut vouchers = Vouchers::new(store.clone(), judge);
+    let lacking = streams - &vouchers.streams(None).await?;
+    if lacking.is_empty() {
+        return Ok(());
+    }
+    match ledgers_client(dir) {
+        Ok((_, _, signer)) => Vouchers::new(store.clone(), signer).take_in(&lacking).await,
+        Err(error) if vouchers.show_an_adoption().await? => Err(error.context(format!(
+            "the snapshot is restored, but {} of its streams of decisions need a signature; restore it again with \
+             another --dir",
+            lacking.len()
+        ))),
+        // The gateways have yet to adopt the log, with all that it then has.
+        Err(_) => Ok(()),
     }
 }
 
@@ -107,7 +147,7 @@ const OWN_CHECK: backup::OwnCheck = |name, bytes| {
 
 impl MembersStore {
     /// Opens it as the member's nodes do, which moves to the folder of their configuration.
-    fn open(&self) -> anyhow::Result<(Store, Arc<Charter>)> {
+    fn open(&self) -> anyhow::Result<(Store, Arc<Charter>, Identity)> {
         let mut members = Vec::new();
         for file in node_files(&absolute(&self.dir)?)? {
             let config = enter_node(&file)?;
@@ -115,7 +155,7 @@ impl MembersStore {
             let (charter, identity) = config.identity.load()?;
             let member = charter.name(identity.peer().member);
             if member == self.member {
-                return Ok((Store::open(store)?, charter));
+                return Ok((Store::open(store)?, charter, identity));
             }
             members.push(member.to_owned());
         }
@@ -140,18 +180,24 @@ impl MembersStore {
     }
 }
 
-/// Reaches the ledger as a gateway or a coordinator in this folder does, or else as the operator.
 fn operator(dir: &Path, store: &Store) -> anyhow::Result<Operator> {
+    let (ledger, charter, identity) = ledgers_client(dir)?;
+    Ok(Operator::over(charter, Ledger::connect(&ledger, &identity)?.patient(LEDGER_PATIENCE), store.clone()))
+}
+
+/// A gateway or a coordinator in this folder, or else the operator.
+fn ledgers_client(dir: &Path) -> anyhow::Result<(LedgerConfig, Arc<Charter>, Identity)> {
     for file in node_files(dir)? {
         let config = enter_node(&file)?;
         if let Some(ledger) = config.role.ledger() {
             let (charter, identity) = config.identity.load()?;
-            let ledger = Ledger::connect(ledger, &identity)?.patient(LEDGER_PATIENCE);
-            return Ok(Operator::over(charter, ledger, store.clone()));
+            return Ok((ledger.clone(), charter, identity));
         }
     }
     let lacks = || format!("{} has no gateway's, coordinator's or operator's configuration", dir.display());
-    Operator::new(&OperatorConfig::in_folder(dir).with_context(lacks)?)
+    let config = OperatorConfig::in_folder(dir).with_context(lacks)?;
+    let (charter, identity) = config.identity.load()?;
+    Ok((config.ledger, charter, identity))
 }
 
 fn node_files(dir: &Path) -> anyhow::Result<Vec<PathBuf>> {

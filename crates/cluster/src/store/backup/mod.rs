@@ -63,6 +63,7 @@ pub struct Backup {
     owner: Owner,
     listed: BTreeMap<String, Listed>,
     own_check: OwnCheck,
+    disowned: Vec<String>,
     number: u64,
     last: BTreeMap<String, Saved>,
     /// The first covers the log of updates too, and ends once that is copied.
@@ -84,13 +85,34 @@ impl Backup {
             bail!("the store {} {lack}; {IS_IT_MOUNTED}", store.url);
         }
         let (store, number) = (store.clone(), newest.unwrap_or(0) + 1);
-        Ok(Self { store, shelf, owner, listed, own_check: |_, _| None, number, last, holds, _lock })
+        Ok(Self {
+            store,
+            shelf,
+            owner,
+            listed,
+            own_check: |_, _| None,
+            disowned: Vec::new(),
+            number,
+            last,
+            holds,
+            _lock,
+        })
     }
 
     /// The same backup, which also checks objects of a format that this crate does not know.
     #[must_use]
     pub fn checking(self, own_check: OwnCheck) -> Self {
         Self { own_check, ..self }
+    }
+
+    /// The same backup, which notes these for [`Restore::disowned`]. Their objects are saved like any other.
+    #[must_use]
+    pub fn disowning(self, disowned: Vec<String>) -> Self {
+        Self { disowned, ..self }
+    }
+
+    pub fn names(&self) -> Vec<String> {
+        self.listed.keys().cloned().collect()
     }
 
     /// What the calls of `progress` will add up to.
@@ -115,7 +137,9 @@ impl Backup {
         let sizes = taken.iter().filter(|it| it.is_new).map(|it| it.saved.bytes).collect();
         let copied = Copied::new(self.number, taken.len(), sizes);
         let objects = taken.iter().map(|it| (it.name.clone(), it.saved.clone())).collect();
-        self.shelf.add(self.number, &Snapshot { owner: self.owner, objects }).await?;
+        self.shelf
+            .add(self.number, &Snapshot { owner: self.owner, objects, disowned: self.disowned })
+            .await?;
 
         let damaged = Vec::from_iter(taken.iter().filter(|it| it.is_damaged));
         let Some(worst) = damaged.iter().min_by_key(|it| it.saved.soundness) else { return Ok(copied) };

@@ -11,7 +11,8 @@ use anyhow::{Context, Result, bail, ensure};
 use charter::Digest;
 
 use super::{
-    Copied, Judge, OwnCheck, Owner, Saved, Shelf, Soundness, each, shows_use, soundness::is_written_once,
+    Copied, Judge, OwnCheck, Owner, Saved, Shelf, Snapshot, Soundness, each, shows_use,
+    soundness::is_written_once,
 };
 use crate::{
     folders,
@@ -25,6 +26,7 @@ pub struct Restore {
     owner: Owner,
     number: u64,
     objects: BTreeMap<String, Saved>,
+    disowned: Vec<String>,
     /// What the store had when the restore began.
     live: BTreeMap<String, Listed>,
     /// The store is a copy from before the snapshot's version, so its notes are too, whatever dates the copying gave them.
@@ -41,7 +43,7 @@ impl Restore {
         let shelf = Shelf::open(folder)?;
         let newest = shelf.newest()?.with_context(unfinished)?;
         let number = snapshot.unwrap_or(newest);
-        let mut objects = shelf.snapshot(number, &owner)?;
+        let Snapshot { mut objects, disowned, .. } = shelf.whole_snapshot(number, &owner)?;
         // Release 5.0.0 made snapshots of bare mount points.
         if snapshot.is_none() && !shows_use(objects.keys()) {
             for earlier in (1..number).rev() {
@@ -61,13 +63,33 @@ impl Restore {
         let live = store.survey("").await?;
         let (hold, store) = (store.hold().await?, store.clone());
         let is_older_copy = signed.is_some() && signed < saved;
-        Ok(Self { store, shelf, owner, number, objects, live, is_older_copy, own_check: |_, _| None, hold })
+        Ok(Self {
+            store,
+            shelf,
+            owner,
+            number,
+            objects,
+            disowned,
+            live,
+            is_older_copy,
+            own_check: |_, _| None,
+            hold,
+        })
     }
 
     /// The same restore, which also checks objects of a format that this crate does not know.
     #[must_use]
     pub fn checking(self, own_check: OwnCheck) -> Self {
         Self { own_check, ..self }
+    }
+
+    pub fn names(&self) -> Vec<String> {
+        self.objects.keys().cloned().collect()
+    }
+
+    /// What the owner did not count as its own when it made the snapshot.
+    pub fn disowned(&self) -> &[String] {
+        &self.disowned
     }
 
     /// What the calls of `progress` will add up to.

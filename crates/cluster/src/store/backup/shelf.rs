@@ -39,6 +39,9 @@ pub struct Snapshot {
     #[serde(flatten)]
     pub owner: Owner,
     pub objects: BTreeMap<String, Saved>,
+    /// What the owner did not count as its own at the time, although the store had it.
+    #[serde(default)]
+    pub disowned: Vec<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -105,18 +108,22 @@ impl Shelf {
     }
 
     pub fn snapshot(&self, number: u64, owner: &Owner) -> Result<BTreeMap<String, Saved>> {
+        Ok(self.whole_snapshot(number, owner)?.objects)
+    }
+
+    pub fn whole_snapshot(&self, number: u64, owner: &Owner) -> Result<Snapshot> {
         let folder = self.0.root().display();
         let json = self.0.get(&snapshot_name(number))?;
         let json = json.with_context(|| format!("{folder} has no snapshot {number}"))?;
         let snapshot: Snapshot = serde_json::from_slice(&json)
             .with_context(|| format!("snapshot {number} in {folder} is damaged"))?;
-        let Owner { member, consortium } = snapshot.owner;
-        ensure!(member == owner.member, "{folder} is a backup of {member}, and not of {}", owner.member);
+        let Owner { member, consortium } = &snapshot.owner;
+        ensure!(*member == owner.member, "{folder} is a backup of {member}, and not of {}", owner.member);
         ensure!(
             consortium.zip(owner.consortium).is_none_or(|(theirs, ours)| theirs == ours),
             "{folder} is a backup from another consortium"
         );
-        Ok(snapshot.objects)
+        Ok(snapshot)
     }
 
     /// Everything that it names must be here already.
