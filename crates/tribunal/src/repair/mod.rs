@@ -3,6 +3,7 @@
 mod alerts;
 mod ledger;
 mod lost_updates;
+mod streams;
 
 use clap::Subcommand;
 
@@ -26,6 +27,8 @@ pub enum Command {
     RedrawLabels(Target),
     /// End alerts on a member that you have looked into, and publish a refresh without them
     ClearAlerts(alerts::ClearAlerts),
+    /// Take into the decision log `unvouched` streams that you have copied back from an archive
+    Vouch(streams::Vouch),
 }
 
 impl Command {
@@ -36,6 +39,7 @@ impl Command {
             Self::LostUpdates(lost) => lost.run().await,
             Self::RedrawLabels(target) => ledger::redraw_labels(&target).await,
             Self::ClearAlerts(clear) => clear.run().await,
+            Self::Vouch(vouch) => vouch.run().await,
         }
     }
 }
