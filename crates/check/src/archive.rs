@@ -5,12 +5,15 @@ use std::collections::{BTreeMap, btree_map::Entry};
 
 use anyhow::{Context, Result};
 use bundle::{Bundle, History, Inputs, Snapshot, Timeline};
-use charter::{Charter, CustomerId, FieldValues, MemberSet, Panel, Publication, Revision, Version};
+use charter::{
+    Charter, CustomerId, FieldValues, LogCursor, MemberSet, Panel, Publication, Revision, Version,
+};
 use client::{Alert, AlertKind, Answer};
 use cluster::{config::OperatorConfig, store::Store};
 use control::operator::Operator;
 use model::{Drivers, alerts::Alerts};
 use tokio::sync::Mutex;
+use updates::LogView;
 
 pub struct Archive {
     operator: Operator,
@@ -122,6 +125,10 @@ impl Archive {
             self.timeline(version).await?;
         }
         Ok(())
+    }
+
+    pub(super) async fn banks_log(&self) -> Result<LogView> {
+        LogView::read(&self.store, &LogCursor::EMPTY).await.context("cannot read the bank's log of updates")
     }
 
     pub(super) async fn newest(&self) -> Result<Option<Version>> {

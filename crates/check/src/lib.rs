@@ -5,6 +5,7 @@
 //! their updates, and the second reading holds each line to the [`promises`].
 
 mod archive;
+mod erasures;
 mod layers;
 mod lines;
 mod promises;
@@ -24,6 +25,7 @@ use bundle::Timeline;
 use charter::{Revision, Version};
 use client::Status;
 use cluster::blocking;
+use erasures::WaitingErasures;
 use lines::{Entry, fold_lines};
 pub use report::{Promise, Report, Violations};
 use survey::Survey;
@@ -38,8 +40,17 @@ pub async fn check(archive: &Archive, histories: &[PathBuf], clock_skew: Duratio
     for &version in surveys.iter().flat_map(|survey| &survey.versions).collect::<BTreeSet<_>>() {
         timelines.extend(archive.timeline(version).await?.map(|found| (version, found)));
     }
+    let (mut erasures, refused) =
+        (BTreeMap::new(), BTreeSet::from_iter(surveys.iter().flat_map(|survey| &survey.refused_for_one)));
+    if !refused.is_empty() {
+        let log = archive.banks_log().await?;
+        for &(version, revision) in refused {
+            let snapshot = timelines.get(&version).and_then(|timeline| timeline.at(revision));
+            erasures.extend(snapshot.map(|it| ((version, revision), WaitingErasures::of(it, &log))));
+        }
+    }
     let newest = archive.newest().await?;
-    let checker = Checker { surveys, timelines, newest, bank: archive.bank().into(), clock_skew };
+    let checker = Checker { surveys, timelines, erasures, newest, bank: archive.bank().into(), clock_skew };
     let paths = histories.to_vec();
     blocking(move || checker.run(&paths)).await
 }
@@ -49,6 +60,8 @@ struct Checker {
     surveys: Vec<Survey>,
     /// Lacks the versions that have been retired, or were never published.
     timelines: BTreeMap<Version, Timeline>,
+    /// Only where a refusal may need one.
+    erasures: BTreeMap<(Version, Revision), WaitingErasures>,
     newest: Option<Version>,
     /// The name of the label holder.
     bank: String,
@@ -107,8 +120,11 @@ impl Checker {
                 report.note(Promise::Recomputed, Err(error), &place)
             }
             Some(Some((reference, is_lost))) => {
+                let waiting = answer.revision.and_then(|it| self.erasures.get(&(version, Revision(it))));
+                let received = line.started_unix + line.received + self.clock_skew.as_secs_f64();
+                let awaits_erasure = waiting.is_some_and(|it| it.has(*customer, received));
                 let [recomputed, unanimous] =
-                    promises::recomputed_and_unanimous(line, answer, *customer, reference);
+                    promises::recomputed_and_unanimous(line, answer, *customer, reference, awaits_erasure);
                 // It was held to the last values that survive, and a lost update may explain the difference.
                 if *is_lost && recomputed.is_err() {
                     return *report.lost.entry(version).or_default() += 1;

@@ -11,6 +11,8 @@ use crate::{
 
 pub type Kept = Result<(), String>;
 
+const TOO_FEW_MEMBERS: &str = "too few members";
+
 macro_rules! require {
     ($holds:expr, $($otherwise:tt)+) => {
         if $holds { Ok(()) } else { Err(format!($($otherwise)+)) }
@@ -46,13 +48,19 @@ pub fn could_go_backwards(line: &Line, horizon: &[(Version, f64)]) -> bool {
 }
 
 /// Whether the answer is what its version gives, and whether all the panels agree if it is certified.
+/// A customer `awaits_erasure` if the bank's log had one for them that the answer's revision lacks.
 pub fn recomputed_and_unanimous(
     line: &Line,
     answer: &Answer,
     customer: CustomerId,
     reference: &Reference,
+    awaits_erasure: bool,
 ) -> [Kept; 2] {
     let reference = &reference.at_cutoff_of(answer);
+    if awaits_erasure && lacks_only(answer, &reference.charter().label_holder) {
+        let refused = plain_refusal(line, answer, customer, Some(reference));
+        return [has_allowed_cutoff(answer, reference).and(refused).and(has_http_status(line, 503)), Ok(())];
+    }
     let scored = Scored::of(line, answer, customer, reference);
     let certified = scored.as_ref().filter(|_| answer.status == Status::Certified);
     [
@@ -85,6 +93,24 @@ pub fn fair_refusal(
     reference: Option<&Reference>,
     bank: &str,
 ) -> Kept {
+    plain_refusal(line, answer, customer, reference)?;
+    let is_on_roster = reference.map(|reference| reference.outputs(customer, FieldValues::NONE).is_some());
+    let (is_true, http_status) = match answer.reason.as_deref() {
+        Some("unknown customer") => (is_on_roster == Some(false), 404),
+        // A gateway that hears none of the bank's embedders names no version, and the bank may be all that it lacks.
+        Some(TOO_FEW_MEMBERS) => {
+            (answer.missing.len() >= 2 || reference.is_none() && lacks_only(answer, bank), 503)
+        }
+        Some("overload") => (reference.is_none(), 429),
+        // The rest are about the gateway's own state, which a history does not show.
+        Some(_) => (reference.is_none(), 503),
+        None => (false, 503),
+    };
+    require!(is_true, "it was refused for a reason that does not hold: {answer:?}")?;
+    has_http_status(line, http_status)
+}
+
+fn plain_refusal(line: &Line, answer: &Answer, customer: CustomerId, reference: Option<&Reference>) -> Kept {
     let Answer { status, action, prediction, risk, risk_bounds, could_flip, alerts, .. } = answer;
     let refuses = (status, action) == (&Status::Refused, &Action::Refer);
     let silent = prediction.is_none() && risk.is_none() && risk_bounds.is_none() && could_flip.is_empty();
@@ -98,22 +124,16 @@ pub fn fair_refusal(
     require!(refuses && silent && unexplained, "it should be a plain refusal: {answer:?}")?;
 
     let true_alerts = reference.map(|reference| reference.alerts(customer, asked(line, reference)));
-    require!(alerts.is_empty() || Some(alerts) == true_alerts.as_ref(), "it has false alerts: {answer:?}")?;
+    require!(alerts.is_empty() || Some(alerts) == true_alerts.as_ref(), "it has false alerts: {answer:?}")
+}
 
-    let is_on_roster = reference.map(|reference| reference.outputs(customer, FieldValues::NONE).is_some());
-    let (is_true, http_status) = match answer.reason.as_deref() {
-        Some("unknown customer") => (is_on_roster == Some(false), 404),
-        // The bank may be all that a gateway lacks: if it hears none of its embedders, or one says that an erasure waits.
-        Some("too few members") => {
-            (answer.missing.len() >= 2 || is_on_roster != Some(false) && answer.missing == [bank], 503)
-        }
-        Some("overload") => (reference.is_none(), 429),
-        // The rest are about the gateway's own state, which a history does not show.
-        Some(_) => (reference.is_none(), 503),
-        None => (false, 503),
-    };
-    require!(is_true, "it was refused for a reason that does not hold: {answer:?}")?;
-    has_http_status(line, http_status)
+fn lacks_only(answer: &Answer, member: &str) -> bool {
+    answer.reason.as_deref() == Some(TOO_FEW_MEMBERS) && answer.missing == [member]
+}
+
+fn has_allowed_cutoff(answer: &Answer, reference: &Reference) -> Kept {
+    let is_allowed = answer.cutoff.is_none_or(|cutoff| reference.charter().policy.allows_cutoff(cutoff));
+    require!(is_allowed, "the charter does not allow its cut-off: {answer:?}")
 }
 
 fn recomputed(
@@ -123,8 +143,7 @@ fn recomputed(
     reference: &Reference,
     scored: Option<&Scored>,
 ) -> Kept {
-    let is_allowed = answer.cutoff.is_none_or(|cutoff| reference.charter().policy.allows_cutoff(cutoff));
-    require!(is_allowed, "the charter does not allow its cut-off: {answer:?}")?;
+    has_allowed_cutoff(answer, reference)?;
     let member =
         |name: &String| reference.charter().member(name).ok_or_else(|| format!("{name} is no member"));
     let missing: MemberSet = answer.missing.iter().map(member).collect::<Result<_, _>>()?;

@@ -7,8 +7,9 @@ use std::{
 };
 
 use anyhow::Result;
-use charter::Version;
-use serde::Deserialize;
+use charter::{Revision, Version};
+use client::Status;
+use serde::{Deserialize, de::IgnoredAny};
 
 use crate::lines::fold_lines;
 
@@ -18,6 +19,8 @@ const MAX_REQUESTS: usize = 1 << 34;
 #[derive(Default)]
 pub struct Survey {
     pub versions: BTreeSet<Version>,
+    /// Those under which a refusal names just one member as missing.
+    pub refused_for_one: BTreeSet<(Version, Revision)>,
     pub roll: Roll,
     started_unix: f64,
     /// When an answer from each version was first received.
@@ -37,6 +40,10 @@ struct Sighting {
 #[derive(Deserialize)]
 struct Versioned {
     version: Option<Version>,
+    revision: Option<Revision>,
+    status: Option<Status>,
+    #[serde(default)]
+    missing: Vec<IgnoredAny>,
 }
 
 impl Survey {
@@ -50,7 +57,10 @@ impl Survey {
     fn note(&mut self, sighting: Sighting) {
         self.roll.call(sighting.request, sighting.requests);
         self.started_unix = sighting.started_unix;
-        if let Some(version) = sighting.answer.and_then(|answer| answer.version) {
+        if let Some(Versioned { version: Some(version), revision, status, missing }) = sighting.answer {
+            if status == Some(Status::Refused) && missing.len() == 1 {
+                self.refused_for_one.extend(revision.map(|revision| (version, revision)));
+            }
             self.versions.insert(version);
             let first = self.first_seen.entry(version).or_insert(f64::INFINITY);
             *first = first.min(sighting.received);

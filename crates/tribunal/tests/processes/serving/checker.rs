@@ -8,7 +8,7 @@ use control::operator::Published;
 use load::Line;
 use serde_json::{json, value::to_raw_value};
 
-use crate::support::{Consortium, assert_fails_naming, small_world, success, text};
+use crate::support::{Consortium, assert_fails_naming, eventually, small_world, success, text};
 
 struct Bench {
     archive: Archive,
@@ -208,4 +208,43 @@ async fn the_checker_takes_no_field_on_trust_and_calls_nothing_kept_without_evid
         missed.push("one version only");
     }
     assert!(missed.is_empty(), "the checker passed {missed:#?}");
+}
+
+#[tokio::test]
+async fn a_refusal_for_want_of_the_bank_alone_is_fair_only_while_that_customers_erasure_waits() {
+    let mut consortium = Consortium::without_standbys().await;
+    consortium.train().await;
+    let archive = Archive::open(&consortium.cluster.operator_config().unwrap()).unwrap();
+    let (file, earlier) = record(&consortium, "history").await;
+    let bench = Bench { archive, file };
+    let [erased, other, returned] = consortium.customers().as_chunks().0[0];
+    success(consortium.command(&["erase", returned.as_str()]).await);
+    let row = consortium.cluster.dir.join("row.parquet");
+    let rows = local::Records::read(&consortium.file("bank")).unwrap();
+    rows.borrowed([(returned, other)].into_iter()).unwrap().write(&row).unwrap();
+    success(consortium.command(&["update", "--member", "bank", text(&row)]).await);
+
+    consortium.kill("coordinator").await;
+    let erasing = tokio::spawn(consortium.command(&["erase", erased.as_str()]));
+    let mut refusal = None;
+    eventually("the customer is refused", async || {
+        refusal = consortium.client().score(erased, false).await.ok();
+        refusal.as_ref().is_some_and(|it| it.version.is_some() && it.risk.is_none() && it.missing == ["bank"])
+    })
+    .await;
+    let now = control::clock::unix_ms() as f64 / 1e3 - earlier[0].started_unix;
+    let broken_by = async |customer: charter::CustomerId, received| {
+        let customer_id = customer.to_string();
+        let answer =
+            to_raw_value(&Answer { customer_id: customer_id.clone(), ..refusal.clone().unwrap() }).ok();
+        let line = Line { request: 0, requests: 1, http_status: Some(503), ..earlier[0].clone() };
+        bench.broken_by(&[&[Line { customer_id, answer, received, ..line }]]).await
+    };
+    assert_eq!(broken_by(erased, now).await, []);
+    consortium.start("coordinator");
+    success(erasing.await.unwrap());
+    assert_eq!(broken_by(erased, now).await, []);
+    assert_eq!(broken_by(other, now).await, [Promise::Recomputed], "they were never erased");
+    assert_eq!(broken_by(returned, now).await, [Promise::Recomputed], "that erasure had been served");
+    assert_eq!(broken_by(erased, earlier[0].received).await, [Promise::Recomputed], "it had yet to be made");
 }
