@@ -4,7 +4,7 @@ use std::{fs, path::PathBuf, time::Duration};
 
 use charter::CustomerId;
 use data::synth;
-use tokio::time::timeout;
+use tokio::time::{MissedTickBehavior, interval};
 
 use super::{revisions::update, scene::Scene};
 use crate::support::{eventually, small_world, text};
@@ -32,8 +32,9 @@ pub const HANG: &str = r#"
     }
 "#;
 
-/// Far longer than an embedder needs to answer for a customer.
+/// Far longer than an embedder needs to stand by a version.
 const GRACE: Duration = Duration::from_secs(8);
+const ROUNDS: u32 = 160;
 
 /// Returns the file that ends the hang, a customer whom the telecom has updated, and one whom the bank has added.
 async fn roll_back_beside_a_hung_store() -> (Scene, PathBuf, [CustomerId; 2]) {
@@ -60,7 +61,8 @@ async fn roll_back_beside_a_hung_store() -> (Scene, PathBuf, [CustomerId; 2]) {
 
     fs::write(&hung, "").unwrap();
     assert_eq!(scene.publish(&["rollback", "--to", "1"]).await.version.0, 3);
-    scene.settle(&[0]).await;
+    let customers = [scene.world.customer(0), known[1]];
+    assert!(are_soon_full(&scene, &customers).await, "the member is missing after the rollback");
     (scene, hung, [known[1], added])
 }
 
@@ -78,11 +80,31 @@ async fn a_member_whose_store_hangs_is_present_after_a_rollback() {
 #[should_panic(expected = "open bug K32")]
 async fn it_is_then_present_for_added_customers_too() {
     let (scene, hung, [_, added]) = roll_back_beside_a_hung_store().await;
-    let is_present = timeout(GRACE, full_risk(&scene, added)).await.is_ok();
+    let is_present = are_soon_full(&scene, &[added]).await;
     fs::remove_file(hung).unwrap();
     // So nothing but its store has kept the member away.
     full_risk(&scene, added).await;
     assert!(is_present, "open bug K32: the member is missing for them until its store returns");
+}
+
+/// Whether that takes no more than the [`GRACE`]. It is counted in rounds, in each of which the nodes concerned must
+/// answer, so a starved machine or a stalled disk uses up only one.
+async fn are_soon_full(scene: &Scene, customers: &[CustomerId]) -> bool {
+    let (mut rounds, mut left) = (interval(GRACE / ROUNDS), customers);
+    rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    for _ in 0..ROUNDS {
+        rounds.tick().await;
+        for node in [scene.nodes("telecom-embedder"), scene.nodes("coordinator")].concat() {
+            node.metric("any").await;
+        }
+        while scene.ask(0, left[0]).await.is_some_and(|it| it.status.is_full()) {
+            left = &left[1..];
+            if left.is_empty() {
+                return true;
+            }
+        }
+    }
+    false
 }
 
 async fn full_risk(scene: &Scene, customer: CustomerId) -> Option<f64> {

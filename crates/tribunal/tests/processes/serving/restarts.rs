@@ -203,12 +203,42 @@ async fn a_crash_of_the_ledger_in_a_switch_costs_no_lease_while_one_of_the_banks
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "open bug K31")]
 async fn an_election_in_the_ledger_during_a_switch_costs_no_answer() {
+    /// Above any sequence number that a leader has reached.
+    const RESTATED: u64 = 1 << 20;
     let scene = Scene::with_the_longest_leases().await;
-    let _switch = stall_a_switch(&scene, &["refresh"]).await;
+    let StalledSwitch { copies, .. } = stall_a_switch(&scene, &["refresh"]).await;
+    // A leader may put the switch off until it dies, and the gateways would then have their leases back.
+    scene.kill("coordinator").await;
+    let ledger = scene.ledger();
+    eventually("the switch stands, and both gateways have yielded to it", async || {
+        let Ok((mut record, revision)) = keys::record(&ledger).await else { return false };
+        if record.sequence < RESTATED {
+            record.enter(Phase::Switching);
+            record.sequence = RESTATED;
+            ledger.put(RECORD, cluster::wire::json(&record), &[(RECORD, revision)]).await.ok();
+        }
+        let entries = ledger.list(keys::GATEWAYS).await.unwrap_or_default();
+        let has_yielded = |entry| keys::gateway_status(entry).registration.yielded_at == Some(RESTATED);
+        entries.len() == BOTH.len() && entries.iter().all(has_yielded)
+    })
+    .await;
+    copies.end().unwrap();
     scene.settle(BOTH).await;
+
     scene.signal("ledger", Signal::STOP);
-    for _ in 0..20 {
-        let answer = scene.ask(0, scene.world.customer(0)).await;
-        assert!(answer.is_some_and(|it| it.risk.is_some()), "open bug K31: the gateway refuses");
-    }
+    let state = format!("/proc/{}/status", scene.nodes("ledger")[0].running().unwrap().as_raw_nonzero());
+    eventually("it has frozen", async || std::fs::read_to_string(&state).unwrap().contains("(stopped)"))
+        .await;
+    // Any other refusal, or none in time, is the machine's doing.
+    let mut is_in_doubt = false;
+    eventually("the gateway decides, or doubts its version", async || {
+        let Some(answer) = scene.ask(0, scene.world.customer(0)).await else { return false };
+        is_in_doubt = answer.reason.is_some_and(|it| it == "no version: this gateway is catching up");
+        is_in_doubt || answer.risk.is_some()
+    })
+    .await;
+    // So it has lacked nothing but the ledger.
+    scene.signal("ledger", Signal::CONT);
+    scene.settle(BOTH).await;
+    assert!(!is_in_doubt, "open bug K31: the gateway refuses");
 }
