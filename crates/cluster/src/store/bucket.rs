@@ -1,7 +1,7 @@
 //! Named objects in an S3 bucket, which any of several servers can reach.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, HashSet},
     error::Error,
     ops::Range,
     time::Duration,
@@ -12,9 +12,9 @@ use futures::{FutureExt, TryFutureExt, TryStreamExt, future::select_ok};
 use object_store::{
     Certificate, ClientOptions, GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum},
+    list::{PaginatedListOptions, PaginatedListStore},
     path::Path as Key,
 };
-use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -38,8 +38,6 @@ const SLOWEST_UPLOAD_BYTES_PER_S: u64 = 2 << 20;
 /// about 20 s after it loses its leading master.
 pub const PERSISTENCE: Duration = Duration::from_secs(45);
 const ROUND_PAUSE: Duration = Duration::from_millis(250);
-/// For this long a folder that was listed is believed to be there, unless a put to it fails.
-const FOLDER_TRUST: Duration = Duration::from_secs(10);
 /// Begins the name of an object that is put only to make its folder, and is then deleted.
 const FOLDER_MAKER: &str = "folder-maker-";
 /// S3's codes for a call to the wrong region, and the client's words for the redirect that Amazon sends.
@@ -57,8 +55,6 @@ pub struct Bucket {
     servers: FailoverList<Server>,
     prefix: Key,
     persistence: Duration,
-    /// When each folder that has been written to was last seen in a listing.
-    listed: Mutex<HashMap<String, Instant>>,
 }
 
 struct Server {
@@ -101,7 +97,7 @@ impl Bucket {
         };
         let servers = endpoints.into_iter().map(server).collect::<Result<_, Failure>>()?;
         let servers = FailoverList::new(servers).ok_or("there is no endpoint")?;
-        Ok(Self { servers, prefix: Key::parse(prefix)?, persistence, listed: Mutex::default() })
+        Ok(Self { servers, prefix: Key::parse(prefix)?, persistence })
     }
 
     pub async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Failure> {
@@ -109,27 +105,23 @@ impl Bucket {
         let patience = SILENCE + Duration::from_secs(bytes.len() as u64 / SLOWEST_UPLOAD_BYTES_PER_S);
         let bytes = &bytes;
         let folder = name.rsplit_once('/').map_or("", |(folder, _)| folder);
-        let put = |server: &AmazonS3| {
-            let server = server.clone();
-            async move { Ok(timeout(patience, server.put(key, bytes.clone().into())).await??) }
-        };
-        let doubt = |_: &Failure| {
-            self.listed.lock().remove(folder);
-        };
-        self.ask(name, |server| put(server).inspect_err(doubt)).await?;
+        self.ask(name, |server| async move {
+            Ok(timeout(patience, server.put(key, bytes.clone().into())).await??)
+        })
+        .await?;
         self.have_listed(folder).await
     }
 
     /// SeaweedFS stores an object's name before its folder, and makes a folder only for a new name. So after a put that
     /// died between the two, the next is acknowledged and is in no listing, until some new name is put beside it.
+    /// No earlier sight of the folder will do, since one that is emptied may be removed at any time.
     async fn have_listed(&self, folder: &str) -> Result<(), Failure> {
-        let is_recent = |at: &Instant| at.elapsed() < FOLDER_TRUST;
-        if self.listed.lock().get(folder).is_some_and(is_recent) {
-            return Ok(());
-        }
-        let key = &self.key(folder);
+        let prefix = &format!("{}/", self.key(folder));
         self.ask(folder, |server| async move {
-            if timeout(SILENCE, server.list(Some(key)).try_next()).await??.is_none() {
+            let first = PaginatedListOptions { max_keys: Some(1), ..PaginatedListOptions::default() };
+            let page = timeout(SILENCE, server.list_paginated(Some(prefix.trim_start_matches('/')), first))
+                .await??;
+            if page.result.objects.is_empty() && page.page_token.is_none() {
                 let fresh = getrandom::u64().map_err(|error| format!("no randomness: {error}"))?;
                 let maker = self.key(&format!("{folder}/{FOLDER_MAKER}{fresh:016x}"));
                 timeout(SILENCE, server.put(&maker, Bytes::new().into())).await??;
@@ -137,11 +129,7 @@ impl Bucket {
             }
             Ok(())
         })
-        .await?;
-        let mut listed = self.listed.lock();
-        listed.retain(|_, at| is_recent(at));
-        listed.insert(folder.into(), Instant::now());
-        Ok(())
+        .await
     }
 
     pub async fn get(&self, name: &str) -> Result<Option<Bytes>, Failure> {

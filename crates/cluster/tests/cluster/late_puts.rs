@@ -252,18 +252,13 @@ async fn whoever_relies_on_an_object_that_is_in_no_listing_makes_its_folder() {
     assert_eq!(store.list("").await.unwrap(), [NAME]);
 }
 
-/// Since this node saw the folder, that was emptied and removed, and another node's put of the same name died.
+/// K22. Since this node saw the folder, that was emptied and removed, and another node's put of the same name died.
 #[tokio::test]
-#[should_panic(expected = "open bug K22")]
 async fn an_object_is_listed_although_its_folder_went_just_after_it_was_seen() {
     let (server, store) = start();
     store.put("log/6", "earlier".into()).await.unwrap();
     *server.objects.lock() = [(NAME.into(), "first".into())].into();
     server.unlisted.lock().push(NAME.into());
     store.put(NAME, "first".into()).await.unwrap();
-    assert_eq!(
-        store.list("").await.unwrap(),
-        [NAME],
-        "open bug K22: an acknowledged object is in no listing"
-    );
+    assert_eq!(store.list("").await.unwrap(), [NAME], "an acknowledged object is in no listing");
 }
