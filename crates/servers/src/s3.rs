@@ -148,6 +148,15 @@ impl S3 {
         self.names.pause(server)
     }
 
+    /// The server whose master leads.
+    pub fn leader(&self) -> Result<usize> {
+        let leads = |server: &Server| {
+            http_get(&server.ports[MASTER].http, "/cluster/status")
+                .is_ok_and(|it| it.contains(r#""IsLeader":true"#))
+        };
+        wait_for("a master to lead", || self.servers.iter().position(leads).context("none does"))
+    }
+
     pub fn resume(&self, server: usize) -> Result<()> {
         self.names.resume(server)?;
         self.servers[server].process.signal(Signal::CONT)

@@ -5,7 +5,7 @@ use charter::Digest;
 use cluster::store::{SequenceFolders, Store, StoreConfig, StoreError};
 use futures::future::join_all;
 use servers::{S3, SERVERS};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// What every store must do. It starts and ends with `store` empty.
 async fn conforms(store: &Store) {
@@ -244,22 +244,35 @@ async fn s3_that_has_lost_an_objects_bytes_names_it_and_has_lost_it_once_it_is_d
     store.load("heads", digest).await.unwrap();
 }
 
-/// Its watchdog is silent too, so only the other servers' own timeouts end the stall.
+/// Its watchdog is silent too, and these servers share an address, so no fence helps. Only the others' own timeouts end
+/// the stall. It is the leader, since writes may happen to need no other server.
 #[tokio::test]
 #[should_panic(expected = "open bug K18")]
 async fn s3_soon_takes_writes_beside_a_whole_machine_that_is_silent() {
+    const SOON: Duration = Duration::from_secs(20);
     let s3 = S3::start(&["bank"]).unwrap();
     let store = Store::open(&s3.config("bank")).unwrap();
     let save =
         async |number| store.save("heads", format!("checkpoint {number}\n").repeat(10_000).into()).await;
-    save(0).await.unwrap();
-    s3.pause(0).unwrap();
-    let save_many = async {
-        for number in 1..200 {
-            while save(number).await.is_err() {}
+    let has_saved = async |number| while save(number).await.is_err() {};
+    timeout(30 * SOON, has_saved(0)).await.unwrap();
+    let leader = s3.leader().unwrap();
+    s3.pause(leader).unwrap();
+    // The bug is one write that hangs, and not many that a busy machine makes slow.
+    let (began, mut stalled) = (Instant::now(), None);
+    for number in 1..200 {
+        let patience = SOON.saturating_sub(began.elapsed()).max(SOON / 2);
+        if timeout(patience, has_saved(number)).await.is_err() {
+            stalled = Some(number);
+            break;
         }
-    };
-    assert!(timeout(Duration::from_secs(20), save_many).await.is_ok(), "open bug K18: the writes stall");
+    }
+    let took = began.elapsed();
+    s3.resume(leader).unwrap();
+    // So nothing but the silent machine has held it up.
+    timeout(30 * SOON, has_saved(stalled.unwrap_or(0))).await.unwrap();
+    assert_eq!(stalled, None, "open bug K18: the writes stall");
+    assert!(took < SOON, "the writes are slow");
 }
 
 #[tokio::test]
