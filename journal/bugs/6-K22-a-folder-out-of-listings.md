@@ -1,4 +1,4 @@
-# K22. A folder may stay out of SeaweedFS's listings (partly open)
+# K22. A folder may stay out of SeaweedFS's listings
 
 **Found by** a review (by a model) of the project's own leads. It has been shown only on a pretend server.
 
@@ -6,8 +6,10 @@
 
 **What is sound.** That put was never acknowledged. Whoever puts the name again, or relies on it through `Store::secure`, makes the folder. `whoever_relies_on_an_object_that_is_in_no_listing_makes_its_folder` shows that, and needed no change.
 
-**What is open.** A node trusts a folder for 10 s after it has seen it. If in that time the folder is emptied and removed, and another node's put dies there, this node's put of the same name is acknowledged and unlisted, until a new name comes beside it.
+**Cause of the rest.** A node trusted a folder for 10 s after it had seen it. If in that time the folder was emptied and removed, and another node's put died there, this node's put of the same name was acknowledged and unlisted, until a new name came beside it.
 
-**Left to try.** List the folder after every put, which adds two listings to each commit of updates. It has not been built.
+**Fix.** Nothing is trusted. Every put is followed by a listing of its folder, which asks for one key instead of a page of 1,000.
 
-**Test.** `an_object_is_listed_although_its_folder_went_just_after_it_was_seen` is expected to fail.
+**Test.** `an_object_is_listed_although_its_folder_went_just_after_it_was_seen`, which was expected to fail.
+
+**Cost.** One more round trip for each put to S3, on any service. That includes each commit of updates, and each answer that waits for the store while a site is away. On SeaweedFS, on a machine at a load of 130 to 190, the median listing took 11 to 16 ms, and a small put 12 to 24 ms.

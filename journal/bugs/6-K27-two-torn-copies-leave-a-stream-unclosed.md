@@ -9,6 +9,8 @@
 **Why no reader can fix it.** `damage_that_looks_like_two_torn_writes_is_a_gap` builds the second history. Two answered decisions are gone, each of two disks ends in half an entry and then zeros, and the third has that entry whole. A loss of power in that entry's write leaves the same, with nothing lost. The check must give both one verdict, and a false alarm is the lesser harm.
 No format helps, since a disk that drops its last writes holds what it held at some earlier moment, and the power might have failed at that moment.
 
+Nor does a witness elsewhere. It tells the histories apart only if every answer waits for it, and an answer that waits for a third place is no longer released by any two. So no fix is possible while one copy may be slow or away.
+
 | option | why not, by reasoning alone |
 |---|---|
 | Take a damaged last entry for a torn one | That is the silent loss. |

@@ -12,10 +12,20 @@
 
 **Cost.** While the whole ledger is silent, each try after the first takes 3 s to fail.
 
-**Still open.** If the ledger crashes and the leader dies just after a decision, while one of the bank's embedders is down, gateways refuse for a lease. `a_crash_of_the_ledger_in_a_switch_costs_no_lease_while_one_of_the_banks_embedders_is_down` shows it. We looked for a shorter wait beside K8, and built none: that embedder may be cut off together with a gateway that the ledger has forgotten, and that pair would go on serving the old version. V7 describes a third record of the activation, which would close it. An election in etcd during a switch also still costs answers.
+**Still open.** If the ledger crashes and the leader dies just after a decision, while one of the bank's embedders is down, gateways refuse for a lease. `a_crash_of_the_ledger_in_a_switch_costs_no_lease_while_one_of_the_banks_embedders_is_down` shows it. An election in etcd during a switch also still costs answers.
+
+**The attempt at the crash.** We had the leader fence only the embedders that it can reach. That test's gateways then answered. But with that embedder running, and cut off together with a gateway that the ledger had forgotten, the pair answered from version 1 straight after another gateway had answered from version 2, in 558 of 558 tries. That was on real processes, under the anchored layer, with the other members' embedders down.
+The leader sees a refused connection in both cases, so it must wait in both. Nor may the gateways go on with the old version, since such a pair may as well have served the new one.
 
 The test of slow calls first had leases of 8 s. A reviewer (a model) thought that too short for a busy machine, so it has the usual ones. The delay of each call, which is the fault, is the same.
 
-**The election** has a test that is expected to fail, `an_election_in_the_ledger_during_a_switch_costs_no_answer`. A gateway that has yielded and cannot read the ledger sees the same whether or not the activation was written just before the election, and served by another gateway. So it may answer from neither version. Only a second channel between the gateways could tell the two apart, and none was built.
+**The election** has a test that is expected to fail, `an_election_in_the_ledger_during_a_switch_costs_no_answer`. A gateway that has yielded and cannot read the ledger sees the same whether or not the activation was written just before the election, and served by another gateway. So it may answer from neither version. The test kills the coordinators and pins the switch, so that no lease can come back by luck. It counts only a refusal for doubt of the version, and sees that answers return with the ledger.
+
+**The attempt at the election.** The store learns of a decision before any client sees the version. So we had a gateway without a lease go on while the store's newest copy shows none. That test's gateway then answered. We did not keep it:
+
+- An election just after the decision was copied still had the gateway refuse, on real processes. So the test would have passed with the bug still there.
+- A store that is put back to that moment would pass for a switch that is undecided, and only the floors would then keep the versions in order. They did in our one try.
+
+No order of the writes closes that window. If a gateway may serve the new version on the ledger's word alone, and the old one on the store's alone, there is a moment between the two writes at which either both are served, or one of the two records must say "ask the other". Doing without either takes a quorum of three records, which is a second consensus beside the ledger.
 
 **A feed with no gaps** waits from one step of a switch to the next, which `u140_a_feed_that_never_rests_waits_from_one_step_of_a_switch_to_the_next_and_no_longer` holds.

@@ -19,3 +19,11 @@
 **Cost.** Two listings every 5 s, and one more roster on the disk of an embedder that has restarted.
 
 **Still open.** Only the store has a version further back, rows that the journal has let go, and all that an embedder needs to start. The member is then missing until the store returns. It is also missing for customers whom the bank has added since the earlier version, since each must be noted in the store before the bank hears of them. `it_is_then_present_for_added_customers_too` is expected to fail.
+
+**The attempt.** We had the embedder, every 5 s, look up the served version's additions in the earlier table, note them there, and keep their rows in memory. The member was then present in that test, once it had had time to prepare. We did not keep it:
+
+- The note of an addition is what lets the bank ask for reasons about that customer under that table (`rows_at`). Written in advance, it would open the earlier table to questions about people who were never added to it, with no rollback and no fault.
+- Written afterwards, the note would be on one disk at most when the bank hears of the row, and a decision's reasons could be lost with that disk.
+- It misses whoever was added in the last 5 s, and it would double every member's look-ups and notes for additions.
+
+**Why no fix is whole.** The member cannot know beforehand whom the bank will add, nor to which kept version it will go back. To answer for anyone without its store, it needs every kept table, and somewhere durable to note what it gave. That is a second store. Until the first returns, it withholds.

@@ -25,7 +25,6 @@
 **What it cannot tell.**
 
 - A stream that was forged before the adoption is like a true one of that age. So is one that is put in as the ledger, a gateway's disk and every voucher are lost together.
-- A stream of an earlier release that first appears after the adoption, unknown to the ledger and to the store's index until then, is `unvouched`. Its files stay readable as Parquet.
-- The sample for `max_changed_actions`, and the look-up in `reasons`, still read the store without this rule.
+- A true stream that is copied back by hand, and that neither the ledger nor a signature speaks for, is like a forged one. It is `unvouched` until an operator takes it in.
 
-**A cost that a tester (a model) of the fixes found.** The bank loses its ledger, its disks and its keys, serves from Monday's backup, and only then restores Tuesday's. Nothing that it still trusts vouches for Tuesday's streams, so they are stated as `unvouched` and left out. Their files remain, but no command takes them in. It has no test.
+[Two faults in this fix](6-K37b-a-late-restore-was-left-out.md) have been mended.
