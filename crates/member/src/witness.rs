@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use charter::{Digest, Version};
+use charter::Digest;
 use cluster::store::{Series, Store, StoreError};
 use commit::{Chain, Link};
 use tokio::sync::Mutex;
 
-use crate::{error::TrainerError, signed};
+use crate::error::TrainerError;
 
 #[derive(Clone)]
 pub struct Witness {
@@ -57,9 +57,9 @@ impl Witness {
     }
 }
 
-/// The head that the member's trainers last stored, and the highest version that they had signed by then.
-pub async fn remembered(store: &Store) -> Result<(Link, Version), StoreError> {
-    Ok((newest(&store.series(Chain::HEADS).list().await?), signed::highest(store).await?))
+/// The head that the member's trainers last stored.
+pub async fn remembered(store: &Store) -> Result<Link, StoreError> {
+    Ok(newest(&store.series(Chain::HEADS).list().await?))
 }
 
 fn newest(heads: &[(u64, Digest)]) -> Link {

@@ -121,10 +121,7 @@ impl Embedder for Service {
         match lie {
             None | Some(Lie::Reticent | Lie::HandingBack(_) | Lie::NeverLevel) => {}
             Some(Lie::Disowning) => reply.stands_by.fill(false),
-            Some(Lie::Ahead) => {
-                reply.head_json = wire::json(&Link { height: u64::MAX, ..Link::default() });
-                reply.highest_signed = u64::MAX;
-            }
+            Some(Lie::Ahead) => reply.head_json = wire::json(&Link { height: u64::MAX, ..Link::default() }),
             Some(Lie::Endless) => reply.cursor = claim(1, (1 << 52) + (1 << 32)),
             Some(Lie::Exhausted) => reply.cursor = claim(1, u64::MAX),
             Some(Lie::Bereft) => reply.lost = claim(1, u64::MAX),

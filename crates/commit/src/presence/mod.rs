@@ -73,8 +73,6 @@ pub struct Reply {
     pub stands_by: Vec<Version>,
     /// The newest link of the ledger's chain that the member remembers.
     pub head: Link,
-    /// The highest version that it had signed by then, if it can tell.
-    pub highest_signed: Option<Version>,
     /// The versions that lack an overdue update, each with the [`Backlog::listed`] that the ping stated.
     pub overdue: BTreeMap<Version, LogCursor>,
     /// For how long the embedder had not read the member's log in its store.
@@ -139,8 +137,6 @@ pub struct Presence {
 #[derive(Default)]
 struct LedgerRead {
     chain: Chain,
-    /// The oldest of the versions to serve.
-    version: Option<Version>,
     began: Moment,
 }
 
@@ -179,7 +175,7 @@ impl Presence {
         for &version in versions {
             self.versions.entry(version).or_insert_with(|| vec![Standing::default(); self.embedders.len()]);
         }
-        self.ledger = LedgerRead { chain, version: versions.iter().min().copied(), began };
+        self.ledger = LedgerRead { chain, began };
         for embedder in self.embedders.iter_mut().flat_map(BTreeMap::values_mut) {
             embedder.memory.compare_with(&self.ledger);
         }

@@ -183,7 +183,6 @@ async fn ping(
     let stays =
         Some(&reply.stays_json).filter(|it| !it.is_empty()).map(|it| wire::stays(it)).transpose().ok()?;
     let head = wire::document(&reply.head_json).ok()?;
-    let highest_signed = (reply.highest_signed > 0).then_some(charter::Version(reply.highest_signed));
     let told = Told {
         cursor: wire::signed_cursor(&reply.cursor).ok()?,
         lost: wire::signed_cursor(&reply.lost).ok()?,
@@ -218,7 +217,7 @@ async fn ping(
             member,
             address,
             told,
-            &Reply { sent, stands_by, head, highest_signed, overdue, unseen, cursor },
+            &Reply { sent, stands_by, head, overdue, unseen, cursor },
             now,
         );
     });

@@ -157,9 +157,7 @@ const AWAITING_THE_STORE: &str = "not answering until the member's store does";
 
 /// Follows the member's memory of the ledger. It returns once it has read that and the stored floor, since an embedder that
 /// remembered nothing would stand by any old version. A store that goes down later does not make the member absent.
-async fn recall(
-    store: Store,
-) -> (watch::Receiver<(Link, charter::Version)>, Floor, Option<Declaration>, AbortOnDropHandle<()>) {
+async fn recall(store: Store) -> (watch::Receiver<Link>, Floor, Option<Declaration>, AbortOnDropHandle<()>) {
     let read = || {
         try_join3(
             witness::remembered(&store),
@@ -189,7 +187,7 @@ struct Home {
     bank_key: PublicKey,
     secret: Secret,
     is_bank: bool,
-    head: watch::Receiver<(Link, charter::Version)>,
+    head: watch::Receiver<Link>,
     verified: Mutex<VecDeque<SignedVersion>>,
     /// The two cursors in the latest reply to a ping.
     last_signed: Mutex<[SignedCursor; 2]>,

@@ -53,11 +53,9 @@ impl Home {
 
         let [cursor, lost] = self.signed_cursors();
         let (_, kept) = self.gateways().kept();
-        let (head, highest_signed) = *self.head.borrow();
         let mut reply = PresenceReply {
             served: remembered.as_ref().map(Into::into),
-            head_json: wire::json(&head),
-            highest_signed: highest_signed.0,
+            head_json: wire::json(&*self.head.borrow()),
             cursor: cursor.to_bytes().into(),
             lost: lost.to_bytes().into(),
             kept: kept.0,
