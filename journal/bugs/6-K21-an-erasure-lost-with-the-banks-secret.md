@@ -6,9 +6,11 @@
 
 **Cause.** The exchange of registers carried only records under the bank's present key, since a thief may have made the others.
 
-**Fix.** A replaced key's erasures count for as long as the served version is one that it signed (`sequencer/replaced_key.rs`). The coordinator asks every member for them, checks them against the earlier charter, and signs them again. The next training waits for that, and the key is worthless from its version on.
-A state in which such a customer is refused until an operator decides was rejected. Callers would see the same refusal, a thief could cause it just as well, and it needs a second register at every gateway. Adding the customer again is that decision.
+**What failed.** The first fix signed again whatever any member had under the replaced key, until the next version. A review (by a model) found that this broke the promise that a replaced secret is worthless: one member with the stolen key could erase anyone, and so end every member's rows for them.
 
-**Tests.** `a_customer_whose_erasure_was_lost_with_the_banks_key_is_not_scored`, `after_a_new_key_the_bank_signs_what_it_has_again_and_what_it_had_lost`, and for the end of that time `from_the_first_version_under_a_new_key_the_old_one_erases_nobody_and_status_counts_what_it_signed`.
+**Fix.** The former key's signature decides nothing (`sequencer/replaced_key.rs`). An honest member takes only records under the bank's present key, so one that two members have is from before the amendment, and the coordinator signs it again. Any `erase` that has returned had reached two.
+A record that only one member has could be a thief's, byte for byte. The training then pauses until the bank names those whom it erased, with `repair former-erasures`, and the record counts for them alone. Meanwhile the bank and that member are both missing for its customers, so the panels refuse them.
 
-**Cost.** A member that holds the bank's stolen key can erase customers until that training ends, where it could until the amendment. That training needs an embedder of every member. An erasure that no store has then, and that a later restore brings back, is still only counted: it has the very bytes that a thief would send.
+**Tests.** `one_member_with_the_banks_former_key_erases_nobody_whom_the_bank_does_not_name`, which fails on the first fix. Also `a_customer_whose_erasure_was_lost_with_the_banks_key_is_not_scored`, `after_a_new_key_the_bank_signs_what_it_has_again_and_what_it_had_lost` and `from_the_first_version_under_a_new_key_the_old_one_erases_nobody_and_status_counts_what_it_signed`.
+
+**Cost.** That training needs an embedder of every member, and for a lone record the operator. The exchange has one more field. An erasure that no store has then, and that a later restore brings back, is only counted.

@@ -44,9 +44,14 @@ pub fn handed_back(reply: &ExchangeReply, bank: &PublicKey) -> Result<Vec<Erasur
     verified(&reply.erasures, slice::from_ref(bank))
 }
 
-/// Asks for a page of the records that a member has only under these keys of the bank's. It is no part of an [`Exchange`].
-pub fn ask_for_replaced(keys: &[PublicKey]) -> ExchangeRequest {
-    ExchangeRequest { replaced_keys: keys.iter().map(wire::json).collect(), ..ExchangeRequest::default() }
+/// Asks for a page of the records that a member has only under these keys of the bank's, from beyond the one with this
+/// digest. It is no part of an [`Exchange`].
+pub fn ask_for_replaced(keys: &[PublicKey], after: Option<Digest>) -> ExchangeRequest {
+    ExchangeRequest {
+        replaced_keys: keys.iter().map(wire::json).collect(),
+        replaced_after: after.map(wire::bytes).unwrap_or_default(),
+        ..ExchangeRequest::default()
+    }
 }
 
 /// The records that a member has given in reply to that.
@@ -75,8 +80,9 @@ pub fn answer(register: &Register, request: &ExchangeRequest) -> ExchangeReply {
         reply.buckets = register.bucket_digests().into_iter().flat_map(shortened).collect();
     }
     if !request.replaced_keys.is_empty() {
-        let asked =
-            register.under_old_keys().filter(|it| request.replaced_keys.contains(&wire::json(&it.signer)));
+        let after = digests(&request.replaced_after).pop_first();
+        let later = register.under_old_keys().skip_while(|it| Some(it.digest()) <= after);
+        let asked = later.filter(|it| request.replaced_keys.contains(&wire::json(&it.signer)));
         reply.under_replaced_keys = take_page(&mut asked.take(PAGE_RECORDS).cloned().collect());
     }
     let mut theirs = digests(&request.held);
@@ -263,8 +269,11 @@ mod tests {
         member.insert(erasure(8, &older));
         let genuine = Erasure::clone(&erasure(7, &replaced));
         assert_eq!(
-            under_replaced(&answer(&member, &ask_for_replaced(&keys)), &keys),
+            under_replaced(&answer(&member, &ask_for_replaced(&keys, None)), &keys),
             Ok(vec![genuine.clone()])
+        );
+        assert!(
+            answer(&member, &ask_for_replaced(&keys, Some(genuine.digest()))).under_replaced_keys.is_empty()
         );
 
         let widened = Erasure { customers: vec![CustomerId::from(2).key()], ..genuine };

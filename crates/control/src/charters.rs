@@ -20,6 +20,12 @@ async fn intact(store: &Store, charter: Digest) -> Result<Option<SignedCharter>,
     Ok(filed.filter(|it| Digest::of(it.text.as_bytes()) == charter))
 }
 
+/// Whether the bank signed this version with another key than it has now.
+pub fn is_under_a_replaced_key(version: &Publication, charter: &Charter) -> bool {
+    version.manifest.contents.charter != charter.digest()
+        && !version.places_in(charter).contains(&Some(charter.bank()))
+}
+
 /// The keys that the bank has replaced since the served version was made.
 pub async fn banks_replaced_keys(
     store: &Store,

@@ -4,6 +4,7 @@
 pub mod blanks;
 pub mod charters;
 pub mod conduct;
+pub mod former_erasures;
 pub mod last_served;
 pub mod ledger;
 pub mod models;

@@ -100,6 +100,16 @@ impl Operator {
         crate::charters::before(&self.store, &self.charter, served).await
     }
 
+    /// See [`former_erasures`](crate::former_erasures).
+    pub async fn confirm_former_erasures(&self, customers: Vec<charter::CustomerKey>) -> anyhow::Result<()> {
+        let served = self.record().await?.serving.active;
+        anyhow::ensure!(
+            served.is_some_and(|it| crate::charters::is_under_a_replaced_key(&it, &self.charter)),
+            "the bank has not replaced its key since the served version; use `tribunal erase`"
+        );
+        Ok(crate::former_erasures::confirm(&self.store, &self.charter, customers).await?)
+    }
+
     pub fn reports(&self) -> Reports {
         Reports::new(self.ledger.clone(), self.store.clone())
     }

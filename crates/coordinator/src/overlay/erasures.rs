@@ -29,8 +29,16 @@ pub struct Erasures {
     held: watch::Sender<Held>,
     /// What the latest whole pass with each member found.
     members: watch::Sender<BTreeMap<MemberId, Level>>,
-    /// The members from which every erasure under a key that the bank has just replaced has been taken back.
-    pub taken_back: parking_lot::Mutex<MemberSet>,
+    pub taken_back: parking_lot::Mutex<TakenBack>,
+}
+
+/// What has become of the erasures under a key that the bank has just replaced.
+#[derive(Default)]
+pub struct TakenBack {
+    /// The members that have shown all of theirs.
+    pub shown_by: MemberSet,
+    /// By their digests, those that only one member has shown, and on which the bank has yet to give its word.
+    pub in_doubt: BTreeMap<Digest, MemberId>,
 }
 
 struct Held {
@@ -111,6 +119,10 @@ impl Erasures {
     fn take_in(&self, reply: &ExchangeReply) -> Result<(), exchange::BadExchange> {
         exchange::handed_back(reply, bank_key(&self.charter))?.into_iter().for_each(|it| self.insert(it));
         Ok(())
+    }
+
+    pub fn has(&self, erasure: &Erasure) -> bool {
+        self.held.borrow().register.has(erasure)
     }
 
     /// The record must be under the bank's present key.

@@ -1,44 +1,66 @@
 //! Taking back the erasures that the bank had lost when it replaced its key.
 //!
-//! The replaced key's erasures count for as long as the served version is one that it signed, and the next version is not
-//! made until every member has handed them back. So none is lost, and from then on the key is worthless.
+//! That key's signature proves nothing, since a member may have stolen it. But an honest member takes only what comes under
+//! the bank's present key, so a record that two members have is from before the amendment, and is signed again. One that a
+//! single member has counts only for the customers whom [the bank says](control::former_erasures) that it erased.
 //!
-//! Nothing tells a lost erasure from a thief's, and in doubt the customer is unknown. A thief gains only time by that:
-//! until the amendment any member could hand its erasures in, and since then no honest member takes one.
+//! The next version is not made until every member has shown its records, and none is in doubt. After that nobody is asked.
 
-use std::convert::Infallible;
+use std::{collections::BTreeSet, convert::Infallible};
 
 use bundle::exchange;
-use charter::{MemberId, MemberSet, PublicKey, Publication};
+use charter::{CustomerKey, Digest, Erasure, MemberId, MemberSet, PublicKey, Publication};
 use cluster::{blocking, quota::Resource, wire};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use super::asker::embedder_in_turn;
-use crate::{leader::Leader, overlay::Trouble, timers};
+use crate::{hub::Hub, leader::Leader, overlay::Trouble, timers};
+
+/// So many of one member's records can be in doubt at once. Its others wait for a later pass.
+const MOST_IN_DOUBT: usize = 1 << 18;
+
+const NOT_SHOWN: &str =
+    "an embedder must hand back any erasures under the bank's former key; start one with the new charter";
+const IN_DOUBT: &str = "nobody else has some of its erasures under the bank's former key, so they may be a thief's; \
+    the bank must name those whom it has erased, with `tribunal repair former-erasures`";
+
+/// One reading of a member's records, in the order of their digests.
+#[derive(Default)]
+struct Pass {
+    last: Option<Digest>,
+    in_doubt: BTreeSet<Digest>,
+}
 
 /// The served version, if the bank signed it with another key than it has now.
 fn served_under_a_replaced_key(leader: &Leader) -> Option<Publication> {
     let (record, charter) = (leader.record(), leader.hub.charter());
-    let served = record.serving.active.as_ref().filter(|it| it.manifest.contents.charter != charter.digest());
-    served.filter(|it| !it.places_in(charter).contains(&Some(charter.bank()))).cloned()
+    record
+        .serving
+        .active
+        .as_ref()
+        .filter(|it| control::charters::is_under_a_replaced_key(it, charter))
+        .cloned()
 }
 
-/// Returns once the bank's log has every erasure that any member has under the replaced key.
+/// Returns once the bank's log has every erasure under the replaced key that counts.
 pub async fn until_erasures_are_back(leader: &Leader) {
     let (charter, erasures, mut hold) = (leader.hub.charter(), &leader.hub.overlay.erasures, None);
     while served_under_a_replaced_key(leader).is_some() {
-        let taken_back = *erasures.taken_back.lock();
+        let (shown_by, doubted): (_, MemberSet) = {
+            let taken_back = erasures.taken_back.lock();
+            (taken_back.shown_by, taken_back.in_doubt.values().copied().collect())
+        };
         let is_awaited = |&member: &MemberId| {
-            !taken_back.contains(member)
+            !shown_by.contains(member)
                 || member == charter.bank() && erasures.are_lacked_by(&charter.label_holder)
         };
         let awaited: MemberSet = charter.everyone().iter().filter(is_awaited).collect();
-        if awaited.is_empty() {
+        let (members, reason) = if awaited.is_empty() { (doubted, IN_DOUBT) } else { (awaited, NOT_SHOWN) };
+        if members.is_empty() {
             return;
         }
-        let reason = "an embedder must hand back any erasures under the bank's former key; start one with the new charter";
-        leader.progress.keep_holding(&mut hold, awaited, reason.into());
+        leader.progress.keep_holding(&mut hold, members, reason.into());
         sleep(timers::BEAT).await;
     }
 }
@@ -46,11 +68,13 @@ pub async fn until_erasures_are_back(leader: &Leader) {
 pub(super) async fn take_erasures_back(leader: &Leader) -> Infallible {
     let hub = &leader.hub;
     let keep_asking = async |member| {
+        let mut pass = Pass::default();
         for turn in 0.. {
             if let Some(served) = served_under_a_replaced_key(leader)
                 && let Ok(keys) =
                     control::charters::banks_replaced_keys(hub.store(), hub.charter(), &served).await
-                && ask(leader, member, turn, keys).await.is_err_and(|trouble| trouble.is_lie())
+                && let Ok(named) = control::former_erasures::named(hub.store(), hub.charter()).await
+                && ask(leader, member, turn, keys, named, &mut pass).await.is_err_and(|it| it.is_lie())
             {
                 hub.node.identity.accounts().of(member).breach(Resource::BadChanges);
             }
@@ -61,22 +85,65 @@ pub(super) async fn take_erasures_back(leader: &Leader) -> Infallible {
     std::future::pending().await
 }
 
-/// Signs one page again. The member's [`Asker`](super::asker::Asker) hands that on, and the next reply has the next page.
-async fn ask(leader: &Leader, member: MemberId, turn: usize, keys: Vec<PublicKey>) -> Result<(), Trouble> {
+/// Takes one page. The members' [`Asker`](super::asker::Asker)s hand on whatever is signed again.
+async fn ask(
+    leader: &Leader,
+    member: MemberId,
+    turn: usize,
+    keys: Vec<PublicKey>,
+    named: Option<BTreeSet<CustomerKey>>,
+    pass: &mut Pass,
+) -> Result<(), Trouble> {
     let (hub, erasures) = (leader.hub.clone(), &leader.hub.overlay.erasures);
     let mut embedder = embedder_in_turn(&hub, member, turn).await.ok_or(Trouble::Silent)?;
-    let call = embedder.exchange(exchange::ask_for_replaced(&keys));
+    let call = embedder.exchange(exchange::ask_for_replaced(&keys, pass.last));
     let reply = timeout(timers::LONGEST_ASK, call).await??.into_inner();
-    // An earlier leader may have signed some again, which only this member has stored.
-    if reply.under_replaced_keys.is_empty() && reply.register == wire::bytes(erasures.digest()) {
-        let mut taken_back = erasures.taken_back.lock();
-        *taken_back = taken_back.with(member);
-    }
-    blocking(move || {
-        for erasure in exchange::under_replaced(&reply, &keys)? {
-            hub.overlay.erasures.insert(erasure.signed_again(&hub.secret));
+    if reply.under_replaced_keys.is_empty() {
+        let in_doubt = std::mem::take(pass).in_doubt;
+        // An earlier leader may have signed some again, which only this member has stored.
+        if reply.register == wire::bytes(erasures.digest()) && in_doubt.len() < MOST_IN_DOUBT {
+            let mut taken_back = erasures.taken_back.lock();
+            taken_back.in_doubt.retain(|digest, &mut by| by != member || in_doubt.contains(digest));
+            taken_back.shown_by = taken_back.shown_by.with(member);
         }
-        Ok(())
-    })
-    .await
+        return Ok(());
+    }
+    let page = blocking(move || {
+        let records = exchange::under_replaced(&reply, &keys)?;
+        let own =
+            hub.overlay.erasures.taken_back.lock().in_doubt.values().filter(|&&by| by == member).count();
+        let mut page = Pass { last: records.last().map(Erasure::digest), ..Pass::default() };
+        for erasure in records {
+            let digest = erasure.digest();
+            if !settle(&hub, member, erasure, named.as_ref()) {
+                page.in_doubt.insert(digest);
+                if own < MOST_IN_DOUBT {
+                    hub.overlay.erasures.taken_back.lock().in_doubt.entry(digest).or_insert(member);
+                }
+            }
+        }
+        Ok::<_, Trouble>(page)
+    });
+    let Pass { last, in_doubt } = page.await?;
+    pass.in_doubt.extend(in_doubt.into_iter().take(MOST_IN_DOUBT - pass.in_doubt.len()));
+    pass.last = last;
+    Ok(())
+}
+
+/// Signs as much of a record again as counts, unless that is still in doubt.
+fn settle(hub: &Hub, member: MemberId, mut erasure: Erasure, named: Option<&BTreeSet<CustomerKey>>) -> bool {
+    let (erasures, digest, whole) =
+        (&hub.overlay.erasures, erasure.digest(), erasure.signed_again(&hub.secret));
+    let has_a_witness = erasures.taken_back.lock().in_doubt.get(&digest).is_some_and(|&by| by != member);
+    if has_a_witness || member == hub.charter().bank() || erasures.has(&whole) {
+        erasures.insert(whole);
+    } else {
+        let Some(named) = named else { return false };
+        erasure.customers.retain(|customer| named.contains(customer));
+        if !erasure.customers.is_empty() {
+            erasures.insert(erasure.signed_again(&hub.secret));
+        }
+    }
+    erasures.taken_back.lock().in_doubt.remove(&digest);
+    true
 }

@@ -1,6 +1,7 @@
 //! `tribunal repair`: what an operator does after a loss, or a false alarm.
 
 mod alerts;
+mod former_erasures;
 mod ledger;
 mod lost_updates;
 
@@ -22,6 +23,8 @@ pub enum Command {
     RestoreLedger(Target),
     /// Hand in again the updates and erasures that a member's store has lost
     LostUpdates(LostUpdates),
+    /// After the bank has replaced its secret, say whom it had erased under the former one
+    FormerErasures(former_erasures::FormerErasures),
     /// Give up noisy labels that are lost, and spend the label epsilon again on new ones
     RedrawLabels(Target),
     /// End alerts on a member that you have looked into, and publish a refresh without them
@@ -34,6 +37,7 @@ impl Command {
             Self::Forget { target, address } => ledger::forget(&target, &address).await,
             Self::RestoreLedger(target) => ledger::restore_ledger(&target).await,
             Self::LostUpdates(lost) => lost.run().await,
+            Self::FormerErasures(erased) => erased.run().await,
             Self::RedrawLabels(target) => ledger::redraw_labels(&target).await,
             Self::ClearAlerts(clear) => clear.run().await,
         }

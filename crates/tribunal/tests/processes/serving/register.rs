@@ -28,22 +28,46 @@ impl Scene {
         self.ask(0, customer).await.is_some_and(|it| it.reason.as_deref() == Some("unknown customer"))
     }
 
-    /// Erases a customer, and then takes away every trace of that but payroll's log. All nodes are left down.
-    async fn forget_an_erasure_but_at_payroll(&self, customer: CustomerId) {
-        let others = ["insurer", "retailer", "telecom"].map(|member| self.cluster.store(member));
+    /// Erases some customers, and then takes away every trace of that but these members' logs. All nodes are left down.
+    async fn forget_an_erasure_but_at(&self, keepers: &[&str], customers: &[CustomerId]) {
+        let others = MEMBERS[1..].iter().filter(|it| !keepers.contains(it));
+        let others = Vec::from_iter(others.map(|member| self.cluster.store(member)));
         self.signal("", rustix::process::Signal::STOP);
         others.iter().for_each(|store| disk::snapshot(store).unwrap());
         let ledger = self.back_up_the_bank();
         self.signal("", rustix::process::Signal::CONT);
-        success(self.command(&["erase", customer.as_str()]).await);
-        eventually("payroll has it", async || self.has_stored_the_erasure("payroll", customer).await).await;
+        let erase = Vec::from_iter(["erase"].into_iter().chain(customers.iter().map(|it| it.as_str())));
+        success(self.command(&erase).await);
+        for keeper in keepers {
+            eventually("it is stored", async || self.has_stored_the_erasure(keeper, customers[0]).await)
+                .await;
+        }
         self.kill("").await;
         self.wipe("");
         self.put_the_bank_back(ledger);
         others.iter().for_each(|store| Damage::Old.befall(store).unwrap());
-        for floors in ["served", "declared"] {
-            fs::remove_dir_all(self.cluster.store("payroll").join(floors)).ok();
+        for keeper in keepers {
+            for floors in ["served", "declared"] {
+                fs::remove_dir_all(self.cluster.store(keeper).join(floors)).ok();
+            }
         }
+    }
+
+    /// The training must wait until the bank has said that it erased this customer.
+    async fn train_and_confirm(&self, erased: CustomerId) {
+        let mut training = std::pin::pin!(self.train());
+        let asks = async || {
+            self.status().await.training.reason.is_some_and(|it| it.contains("repair former-erasures"))
+        };
+        tokio::select! {
+            _ = &mut training => panic!("one member's word for the former key was enough"),
+            () = eventually("the run waits for the bank's word", asks) => {}
+        }
+        assert!(!self.has_stored_the_erasure("bank", erased).await);
+        assert!(self.ask(0, erased).await.is_none_or(|it| it.risk.is_none()), "they are scored meanwhile");
+        success(self.command(&["repair", "former-erasures", erased.as_str()]).await);
+        training.await;
+        self.settle(BOTH).await;
     }
 }
 
@@ -51,7 +75,7 @@ impl Scene {
 async fn one_member_hands_back_an_erasure_that_no_floor_remembers_and_everyone_stores_it() {
     let mut scene = Scene::with_short_leases().await;
     let erased = scene.world.customer(1);
-    scene.forget_an_erasure_but_at_payroll(erased).await;
+    scene.forget_an_erasure_but_at(&["payroll"], &[erased]).await;
     scene.start("");
     eventually("the customer is erased again", async || scene.is_unknown(erased).await).await;
     for member in MEMBERS {
@@ -67,7 +91,7 @@ async fn after_a_new_key_the_bank_signs_what_it_has_again_and_what_it_had_lost()
     let mut scene = Scene::with_short_leases().await;
     let [kept, lost] = [1, 2].map(|it| scene.world.customer(it));
     success(scene.command(&["erase", kept.as_str()]).await);
-    scene.forget_an_erasure_but_at_payroll(lost).await;
+    scene.forget_an_erasure_but_at(&["payroll", "telecom"], &[lost]).await;
     replace_secret(&mut scene, "bank").await;
     scene.reconnect();
     for member in MEMBERS {
@@ -86,7 +110,7 @@ async fn after_a_new_key_the_bank_signs_what_it_has_again_and_what_it_had_lost()
 async fn from_the_first_version_under_a_new_key_the_old_one_erases_nobody_and_status_counts_what_it_signed() {
     let mut scene = Scene::with_short_leases().await;
     let (lost, log) = (scene.world.customer(2), scene.cluster.store("payroll").join("updates"));
-    scene.forget_an_erasure_but_at_payroll(lost).await;
+    scene.forget_an_erasure_but_at(&["payroll"], &[lost]).await;
     let hidden = scene.cluster.dir.join("hidden");
     fs::rename(&log, &hidden).unwrap();
     replace_secret(&mut scene, "bank").await;
@@ -129,13 +153,30 @@ async fn a_bank_that_has_lost_served_updates_and_replaced_its_secret_can_train()
 async fn a_customer_whose_erasure_was_lost_with_the_banks_key_is_not_scored() {
     let mut scene = Scene::with_short_leases().await;
     let erased = scene.world.customer(2);
-    scene.forget_an_erasure_but_at_payroll(erased).await;
+    scene.forget_an_erasure_but_at(&["payroll"], &[erased]).await;
     replace_secret(&mut scene, "bank").await;
     scene.reconnect();
-    scene.train().await;
-    scene.settle(BOTH).await;
-    let answer = scene.client().score(erased, false).await.unwrap();
-    assert!(answer.risk.is_none(), "an erased customer is scored");
+    scene.train_and_confirm(erased).await;
+    assert!(scene.is_unknown(erased).await, "an erased customer is scored");
+    for member in MEMBERS {
+        eventually("it is stored", async || scene.has_stored_the_erasure(member, erased).await).await;
+    }
+    assert!(scene.status().await.lost_erasures.is_empty());
+}
+
+/// Payroll's record is just what it would make with the stolen key.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_member_with_the_banks_former_key_erases_nobody_whom_the_bank_does_not_name() {
+    let mut scene = Scene::with_short_leases().await;
+    let [erased, victim] = [2, 3].map(|it| scene.world.customer(it));
+    scene.forget_an_erasure_but_at(&["payroll"], &[erased, victim]).await;
+    replace_secret(&mut scene, "bank").await;
+    scene.reconnect();
+    scene.train_and_confirm(erased).await;
+    assert!(scene.is_unknown(erased).await);
+    assert!(!scene.has_stored_the_erasure("bank", victim).await);
+    let is_scored = async || scene.ask(0, victim).await.is_some_and(|it| it.risk.is_some());
+    eventually("the victim is scored", is_scored).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
