@@ -11,3 +11,5 @@
 **Test.** `a_journal_that_returns_during_a_repair_is_not_outranked_by_an_older_file`.
 
 **Cost.** The operator runs the repair again.
+
+**The same between the check and the commit.** The gap could still close after a file's position was chosen. The file now carries the gap's start into the commit, which refuses it if that has moved. `a_file_is_refused_if_the_loss_comes_back_between_the_choice_of_its_position_and_its_commit` fails without that.

@@ -11,3 +11,5 @@
 **Test.** `a_file_with_no_position_does_not_outrank_a_later_row_that_was_never_lost`.
 
 **Cost.** A file that really was sent again, after another had replaced its rows, needs its position or `newer`.
+
+**A needless refusal.** The check also refused a file whose customer had been sent a new row since the loss, although the file could change nothing for them. Any row at or above the file's position now excuses it. `a_repair_takes_a_file_whose_rows_have_all_been_replaced_since_the_loss` failed before.

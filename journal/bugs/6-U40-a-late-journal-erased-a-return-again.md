@@ -11,4 +11,9 @@ Comparing positions was rejected, since after a second restore a clock would the
 
 **Tests.** `a_late_journal_does_not_erase_a_customer_who_has_returned_since_the_repair` and `an_erasure_that_was_lost_when_a_later_one_was_made_ends_no_life_when_it_comes_back`.
 
-**Cost.** A new record has one more field, and old ones keep their digests. A late erasure still counts if 5.0.0 made it, or if the repair left it out. That errs towards an unknown customer.
+**Cost.** A new record has one more field, and old ones keep their digests.
+
+**Open.** A late erasure still ends a later return in two cases. The customer is then unknown and listed, until the bank sends their row again. Neither has been tried.
+
+- Release 5.0.0 made it, so it does not record its batch: `a_late_erasure_that_release_5_made_ends_no_return`. The bank could sign a copy that does.
+- The repair left it out: `a_late_erasure_that_the_repair_left_out_ends_no_return`. The erasure must still end the members' earlier rows. The bank's row could count, but it may be a feed's routine update that knew of no erasure.

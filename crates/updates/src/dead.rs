@@ -109,6 +109,8 @@ pub(crate) fn dead_rows(index: &Index, needs: &Needs, waits: &Waits, customer: &
             }
             _ if is_settled => (None, false),
             Verdict::Ended => (None, false),
+            // Its cells have the ID by which each version adds the customer.
+            Verdict::Withheld if is_bank && history.adds_in_either_order(row) => continue,
             Verdict::Withheld => (Some(Keep::Head), true),
             // Its cells are only the ID.
             Verdict::Good if is_bank && was_erased && row.kind == RowKind::Withdrawn => {

@@ -29,7 +29,7 @@ const RIVAL_STREAMS: usize = 8;
 /// The highest bits of the random number, in a stream of notes and in no other.
 pub(crate) const NOTES: u64 = 0xff << 56;
 
-/// A member other than the bank writes its notes, and its copies of the bank's erasures, in streams apart from its
+/// A member writes its notes, and unless it is the bank its write-offs and its copies of erasures, in streams apart from its
 /// submissions. All of those can be made again, so the name of a lost batch shows that no update went with it.
 pub(crate) fn has_only_notes(stream: StreamId) -> bool {
     stream.random >= NOTES
@@ -137,6 +137,11 @@ impl<'a> Draft<'a> {
         }
     }
 
+    /// The lowest position that it gives out itself.
+    pub fn first(&self) -> u64 {
+        self.first
+    }
+
     pub fn is_empty(&self) -> bool {
         self.next == self.first && self.parts.is_empty()
     }
@@ -171,6 +176,12 @@ impl<'a> Draft<'a> {
             None if self.rivals_of(submission).any(|it| it.body != body) => return Appended::IdTaken,
             None if made_after.is_some_and(|position| position < self.ids_lost_through) => {
                 return Appended::MayBeLost { through: self.ids_lost_through };
+            }
+            None if repair
+                .and_then(|it| it.lost_from)
+                .is_some_and(|it| Some(it) != self.start.repairs_from) =>
+            {
+                return Appended::GapHasMoved;
             }
             None => {}
         }

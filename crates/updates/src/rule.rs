@@ -132,7 +132,7 @@ pub enum Value<'a, R> {
     Table,
     /// At the bank, this is an unknown customer.
     NoRecord,
-    /// The member is missing for them. At the bank, they stay unknown.
+    /// The member is missing for them. At the bank, it adds nobody unless it [must](History::adds_in_either_order).
     Withheld,
 }
 
@@ -285,9 +285,14 @@ impl<'a, R: Logged> History<'a, R> {
 
     /// Whether nothing but a clock puts this row after another that says something else.
     pub fn is_unordered(&self, row: &R) -> bool {
+        self.is_parted_from(row, |_| true)
+    }
+
+    fn is_parted_from(&self, row: &R, is_meant: impl Fn(&R) -> bool) -> bool {
         let were_parted = |one: &R, other: &R| self.batches.were_parted(one.batch(), other.batch());
         let is_rival = |other: &&R| {
             were_parted(row, other)
+                && is_meant(other)
                 && !other.is_repaired()
                 && !other.has_body_of(row)
                 && self.copies(row).all(|own| self.copies(other).all(|theirs| were_parted(own, theirs)))
@@ -295,6 +300,15 @@ impl<'a, R: Logged> History<'a, R> {
         };
         let mut lower = self.rows.iter().take_while(|it| it.position() <= row.position());
         self.rows.len() > 1 && !row.is_repaired() && lower.any(is_rival)
+    }
+
+    /// At the bank: whether this row is withheld only because it [is unordered](Self::is_unordered), and its customer is
+    /// known in either order.
+    pub fn adds_in_either_order(&self, row: &R) -> bool {
+        self.is_unordered(row)
+            && self.follows_the_erasures(row)
+            && !row.is_withdrawal()
+            && !self.is_parted_from(row, R::is_withdrawal)
     }
 
     /// The rows that have come back from the loss for which this one was handed in undated.

@@ -38,6 +38,8 @@ pub(crate) enum Change {
 pub(crate) struct Repair {
     pub position: u64,
     pub dating: Dating,
+    /// See [`Submission::while_lost_from`].
+    pub lost_from: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +50,8 @@ pub enum Appended {
     IdTaken,
     /// It may be a retry of one that was lost, at or below this position.
     MayBeLost { through: u64 },
+    /// It is a repair whose position was chosen for another gap than the log has now.
+    GapHasMoved,
 }
 
 impl Submission {
@@ -93,13 +97,19 @@ impl Submission {
     #[must_use]
     pub fn repaired_at(self, position: u64, is_undated: bool) -> Self {
         let dating = if is_undated { Dating::Undated } else { Dating::Exact };
-        Self { repair: Some(Repair { position, dating }), ..self }
+        Self { repair: Some(Repair { position, dating, lost_from: None }), ..self }
     }
 
     /// Likewise, at a position that was chosen only to put the rows before or after what has survived.
     #[must_use]
     pub fn repaired_about(self, position: u64) -> Self {
-        Self { repair: Some(Repair { position, dating: Dating::Estimated }), ..self }
+        Self { repair: Some(Repair { position, dating: Dating::Estimated, lost_from: None }), ..self }
+    }
+
+    /// The repair's position was chosen for a gap that began here. It would outrank what has come back from there since.
+    #[must_use]
+    pub fn while_lost_from(self, lost_from: Option<u64>) -> Self {
+        Self { repair: self.repair.map(|it| Repair { lost_from, ..it }), ..self }
     }
 
     pub fn erases(&self) -> bool {

@@ -6,7 +6,8 @@
 //! position, and it then makes no difference which of the two puts lands, or when.
 //!
 //! The same goes for any two commits. So each batch names those that it has [overlapped](Head::overlapped), and two that
-//! know nothing of each other were parted by a restore.
+//! know nothing of each other were parted by a restore. A claim may also be all that a restore has left of a commit that
+//! was acknowledged long ago, so a batch is numbered above all that its first listing finds.
 
 use std::collections::BTreeMap;
 
@@ -90,7 +91,9 @@ impl UpdateLog {
                 round == ROUNDS && own.body == other.body && all.contains(own)
             };
             if conflicts.iter().all(follows_the_first) {
-                return Ok(Claimed::Won { name, overlapped: overlapped(head, writer, &index) });
+                let overlapped = overlapped(head, writer, &index);
+                writer.overlapped.clone_from(&overlapped);
+                return Ok(Claimed::Won { name, overlapped });
             }
         }
         self.reader.store.discard(&name).await?;
@@ -131,13 +134,19 @@ impl UpdateLog {
     }
 }
 
-/// The commits whose claims were listed, or whose batches have come since this one was made.
+/// The commits whose claims were listed, now or before, or whose batches have come since this one was made.
 fn overlapped(head: &Head, writer: &Writer, index: &Index) -> BTreeMap<StreamId, u64> {
     let unseen = index.held().spans().filter(|it| !head.seen.contains(it.last()));
     let stored = unseen.map(|it| (it.stream, it.through.position));
     let claimed = writer.claims.keys().filter_map(|name| shelf::claimed_by(name));
+    let earlier = writer.overlapped.iter().map(|(&stream, &position)| (stream, position));
+    let earlier = earlier.filter(|&(stream, position)| {
+        position > index.forgotten() && head.seen.mark(stream).is_none_or(|it| it.position < position)
+    });
     let mut highest = BTreeMap::new();
-    for (stream, position) in stored.chain(claimed).filter(|&(_, position)| position > head.seen.omitted()) {
+    for (stream, position) in
+        stored.chain(claimed).chain(earlier).filter(|&(_, position)| position > head.seen.omitted())
+    {
         let known = highest.entry(stream).or_insert(position);
         *known = position.max(*known);
     }

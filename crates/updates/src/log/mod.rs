@@ -22,7 +22,7 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use charter::{BatchId, Digest, Erasure, LogCursor, PublicKey, Register};
+use charter::{BatchId, Digest, Erasure, LogCursor, PublicKey, Register, StreamId};
 use futures::future::{BoxFuture, try_join_all};
 use parking_lot::{Mutex, RwLockReadGuard};
 use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
@@ -113,6 +113,8 @@ struct Writer {
     missed: Option<(String, LogCursor)>,
     /// The claims of other commits that the last listing had, by their names.
     claims: BTreeMap<String, Claims>,
+    /// How far each stream was claimed, as the last commit knew it. A restore may take the claims, and yet their batches land.
+    overlapped: BTreeMap<StreamId, u64>,
 }
 
 /// A group of submissions, just before its put.
@@ -307,24 +309,36 @@ impl UpdateLog {
     /// Makes a batch of those that are new, and [claims](claims) their IDs.
     async fn number(&self, writer: &mut Writer, group: &[Submission], unix_us: u64) -> Result<Numbered> {
         let mut rivals = Rivals::new();
+        // A repair brings its own positions.
+        let mut is_above_the_earlier = group[0].repair.is_some();
         for _ in 0..ATTEMPTS {
             let repairs_from = self.index().gap().filter(|_| group[0].repair.is_some()).map(|gap| gap.first);
             let start = Start { rivals: rivals.clone(), ..self.start(writer, unix_us, repairs_from) };
             let (index, group) = (self.reader.index.clone(), group.to_vec());
-            let (batch, appended, repeated) = work(group.iter().map(Submission::work).sum(), move || {
-                let index = index.read();
-                let mut draft = Draft::new(&index, start);
-                let appended = draft.take_all(&group);
-                // A retry's first attempt may be a peer's, or may have failed at the journal.
-                let repeated =
-                    BTreeSet::from_iter(group.iter().filter_map(|it| Some(index.submission(it.id)?.batch)));
-                ((!draft.is_empty()).then(|| draft.finish()), appended, repeated)
-            })
-            .await;
+            let (first, batch, appended, repeated) =
+                work(group.iter().map(Submission::work).sum(), move || {
+                    let index = index.read();
+                    let mut draft = Draft::new(&index, start);
+                    let appended = draft.take_all(&group);
+                    // A retry's first attempt may be a peer's, or may have failed at the journal.
+                    let repeated = BTreeSet::from_iter(
+                        group.iter().filter_map(|it| Some(index.submission(it.id)?.batch)),
+                    );
+                    (draft.first(), (!draft.is_empty()).then(|| draft.finish()), appended, repeated)
+                })
+                .await;
             let Some(mut batch) = batch else { return Ok(Numbered { claimed: None, appended, repeated }) };
             writer.given = batch.head.position;
             match self.claim(writer, &batch.head).await? {
                 Claimed::Won { name, overlapped } => {
+                    let highest = overlapped.values().copied().max().unwrap_or(0);
+                    // Whatever a second listing adds was still under way when these submissions had arrived.
+                    if highest >= first && !std::mem::replace(&mut is_above_the_earlier, true) {
+                        self.number_above(highest);
+                        self.reader.store.discard(&name).await?;
+                        continue;
+                    }
+                    writer.overlapped.insert(batch.head.id.stream, batch.head.position);
                     Arc::make_mut(&mut batch.head).overlapped = Some(overlapped);
                     return Ok(Numbered { claimed: Some((batch, name)), appended, repeated });
                 }
@@ -415,7 +429,12 @@ impl UpdateLog {
         let batch = {
             let index = self.index();
             let mut start = self.start(writer, self.clock.unix_us(), None);
-            if !index.is_banks() {
+            // The bank's copy of an erasure may be the last, and its write-off may give one up.
+            if !index.is_banks()
+                || !contents
+                    .iter()
+                    .any(|it| matches!(it, Content::Erasure { .. } | Content::WrittenOff { .. }))
+            {
                 (start.end, start.random) = (writer.notes.clone(), start.random | NOTES);
             }
             let mut draft = Draft::new(&index, start);

@@ -9,6 +9,7 @@ mod joining;
 mod journals;
 mod late_journals;
 mod parted;
+mod repairs;
 mod restores;
 mod storeless;
 mod tally;

@@ -56,6 +56,19 @@ async fn rows_that_merely_overlapped_are_served_although_a_restore_falls_between
     assert!(before.is_some() && served(&peer, "ann").await == before);
 }
 
+/// K15. The copy was made in the middle of the first commit, so it has that one's claim and not its batch.
+#[tokio::test]
+async fn a_row_follows_a_hidden_one_whose_claim_a_plain_copy_has_whatever_the_clocks_say() {
+    let member = Member::default();
+    *member.clock.unix_us.lock() = EPOCH_UNIX_US + 9000;
+    let hidden = member.cut_short(&member.embedder().await, rows("ann,1")).await;
+    *member.clock.unix_us.lock() = EPOCH_UNIX_US + 1000;
+    let peer = member.embedder().await;
+    let later = send(&peer, rows("ann,2")).await;
+    member.copy_in(&hidden);
+    assert_eq!(served(&peer, "ann").await, Some(later));
+}
+
 /// K7. The batch is on one of the store's servers, so the second listing lacks it unless it has been put again.
 #[tokio::test]
 async fn a_batch_that_is_still_being_put_is_not_taken_for_lost_by_the_next_listing() {

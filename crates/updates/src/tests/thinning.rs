@@ -145,7 +145,7 @@ async fn an_empty_disk_reads_no_packs_heads_and_can_do_without_the_saved_index()
 async fn omitted_rows_are_read_again_when_an_older_batch_turns_up_or_their_successor_is_lost() {
     let member = Member::default();
     let log = member.embedder().await;
-    let late = member.cut_short(&log, rows("ann,1")).await;
+    let late = member.hold_up(&log, rows("ann,1")).await;
     let older = send(&log, rows("ann,2 added,1")).await;
     let contains = Contains { stated: 0, compared: cursor(&log) };
     send(&log, rows("added,2")).await;

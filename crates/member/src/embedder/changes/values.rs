@@ -122,7 +122,14 @@ impl Draft<'_> {
         rows: &[LoggedRow],
     ) -> Option<Decision> {
         let contribution = self.home.contribution(index, self.table, customer, rows);
-        let is_known = matches!(contribution, Contribution::Logged(_) | Contribution::Kept(_));
+        let is_known = match contribution {
+            Contribution::Logged(_) | Contribution::Kept(_) => true,
+            Contribution::Withheld => {
+                let history = self.home.history(index, customer, rows);
+                history.winner(&self.table.contains).is_some_and(|row| history.adds_in_either_order(row))
+            }
+            _ => false,
+        };
         match place.filter(|it| !it.has_ended) {
             // A sealed place outlasts the bank's withdrawal of its record, since the members' seals are for that place.
             Some(place) if is_known || self.is_sealed(place) => self.give(place, contribution, rows),

@@ -102,6 +102,9 @@ impl Intake {
                 StatusCode::UNPROCESSABLE_ENTITY,
                 "another submission has had this ID; give each its own".into(),
             )),
+            Appended::GapHasMoved => Err(conflict(
+                "some of the updates are no longer lost, or more have been lost, since this call began; run the repair again",
+            )),
             Appended::MayBeLost { through } => Err(self.may_be_lost(through)),
         };
         rows.into_iter().enumerate().map(outcome).collect()

@@ -102,7 +102,8 @@ impl Intake {
             return Err(malformed("the log has not come as far as the position in `Repair-After`"));
         }
         let (home, id, first_at) = (self.home.clone(), posted.id, posted.first_at);
-        let position = self.place(first_at, after, digest, &pieces).await?;
+        let gap = self.home.log.index().gap().filter(|gap| gap.first <= after);
+        let position = self.place(first_at, gap, after, digest, &pieces).await?;
         let submission = blocking(move || {
             // The files of one repair share a position, and the newest comes first.
             let is_first = |index: &Index, key| index.history(&key).iter().all(|it| it.position != position);
@@ -112,10 +113,14 @@ impl Intake {
             };
             let pieces = Vec::from_iter(pieces.iter().map(unrepaired).filter(|it| it.len() > 0));
             let submission = Submission::of_rows(id, digest, &pieces);
+            let lost_from = gap.map(|gap| gap.first);
             match first_at {
                 Some(FirstAt::Position(_)) => submission.repaired_at(position, false),
-                Some(FirstAt::Older | FirstAt::Newer) => submission.repaired_about(position),
-                Some(FirstAt::BeforeRecovered) | None => submission.repaired_at(position, true),
+                Some(FirstAt::Older | FirstAt::Newer) => {
+                    submission.repaired_about(position).while_lost_from(lost_from)
+                }
+                Some(FirstAt::BeforeRecovered) => submission.repaired_at(position, true),
+                None => submission.repaired_at(position, true).while_lost_from(lost_from),
             }
         });
         match submission.await {
@@ -128,11 +133,11 @@ impl Intake {
     async fn place(
         &self,
         first_at: Option<FirstAt>,
+        gap: Option<Loss>,
         after: u64,
         body: Digest,
         pieces: &[Rows],
     ) -> Result<u64, Refusal> {
-        let gap = self.home.log.index().gap().filter(|gap| gap.first <= after);
         match (first_at, gap) {
             (Some(FirstAt::Position(position)), _) => self.require_given_out(position).map(|()| position),
             (Some(FirstAt::BeforeRecovered), _) => Ok(after + 1),
@@ -192,8 +197,8 @@ impl Intake {
             let copy = home.log.index().first_position_of(body)?;
             let mut later = home.with_index(pieces.iter().flat_map(Rows::customers), |index, id| {
                 let rows = index.history(&id.key());
-                // A later file of this repair then has the place, and this row is left out.
-                let is_taken = rows.iter().any(|it| it.position == position);
+                // A later file of this repair then has the place, or a later row outranks it, so this one changes nothing.
+                let is_taken = rows.iter().any(|it| it.position >= position);
                 rows.into_iter().find(|it| !is_taken && (copy + 1..position).contains(&it.position))
             });
             later.next().map(|row| (copy, row.position))

@@ -106,38 +106,60 @@ async fn an_update_is_acknowledged_only_once_its_loss_would_be_reported() {
     assert_eq!(consortium.noticed_loss("payroll").await.last, last.position);
 }
 
+impl Consortium {
+    /// Hands in two rows for the customer, with a restore between them that leaves no sign of the first.
+    async fn part_two_rows(&mut self, member: &str, customer: CustomerId, [first, second]: [CustomerId; 2]) {
+        let [embedder, standby] = [0, 1].map(|replica| format!("{member}-embedder-{replica}"));
+        self.update_with(member, first, first).await;
+        for part in ["coordinator", &standby] {
+            self.kill(part).await;
+        }
+        let (intake, updates) = (self.intake(member), self.cluster.store(member).join("updates"));
+        disk::snapshot(&updates).unwrap();
+        intake.update("first", self.lent(member, &[(customer, first)])).await.unwrap();
+
+        for part in ["gateway", &embedder] {
+            self.kill(part).await;
+        }
+        Damage::Old.befall(&updates).unwrap();
+        for gateway in self.nodes("gateway") {
+            fs::remove_file(gateway.data_dir.join("heard.json")).ok();
+        }
+        ["gateway", &standby].into_iter().for_each(|part| self.start(part));
+        intake.update("second", self.lent(member, &[(customer, second)])).await.unwrap();
+
+        ["coordinator", &embedder].into_iter().for_each(|part| self.start(part));
+        eventually("they are listed", async || intake.new_customers().await.is_ok_and(|it| it == [customer]))
+            .await;
+    }
+}
+
 /// K15.
 #[tokio::test]
 async fn two_rows_that_a_restore_hid_from_each_other_are_withheld_and_listed() {
     let mut consortium = Consortium::up_with(world(), |_| ()).await;
     consortium.train().await;
     let [customer, first, second] = consortium.customers().as_chunks().0[0];
-    consortium.update_with("payroll", first, first).await;
-    for part in ["coordinator", "payroll-embedder-1"] {
-        consortium.kill(part).await;
-    }
-    let (intake, updates) =
-        (consortium.intake("payroll"), consortium.cluster.store("payroll").join("updates"));
-    disk::snapshot(&updates).unwrap();
-    intake.update("first", consortium.lent("payroll", &[(customer, first)])).await.unwrap();
-
-    for part in ["gateway", "payroll-embedder-0"] {
-        consortium.kill(part).await;
-    }
-    Damage::Old.befall(&updates).unwrap();
-    for gateway in consortium.nodes("gateway") {
-        fs::remove_file(gateway.data_dir.join("heard.json")).ok();
-    }
-    ["gateway", "payroll-embedder-1"].into_iter().for_each(|part| consortium.start(part));
-    intake.update("second", consortium.lent("payroll", &[(customer, second)])).await.unwrap();
-
-    ["coordinator", "payroll-embedder-0"].into_iter().for_each(|part| consortium.start(part));
-    eventually("they are listed", async || intake.new_customers().await.is_ok_and(|it| it == [customer]))
-        .await;
+    consortium.part_two_rows("payroll", customer, [first, second]).await;
     eventually("payroll is missing for them alone", async || {
         consortium.lacks(first, &[], true).await && consortium.lacks(customer, &["payroll"], true).await
     })
     .await;
     consortium.update_with("payroll", customer, second).await;
     eventually("payroll is back", async || consortium.lacks(customer, &[], true).await).await;
+}
+
+#[tokio::test]
+async fn a_customer_whom_the_bank_added_on_both_sides_of_a_restore_is_not_called_unknown() {
+    let mut consortium = Consortium::up_with(world(), |_| ()).await;
+    consortium.train().await;
+    let (customer, [first, second]) = ("added".parse().unwrap(), consortium.customers().as_chunks().0[0]);
+    consortium.part_two_rows("bank", customer, [first, second]).await;
+    consortium.update_with("bank", first, first).await;
+    let answers = consortium.ask_each(customer).await;
+    assert!(answers.iter().all(|it| it.reason.as_deref() != Some("unknown customer")), "{answers:?}");
+    eventually("the bank is missing for them", async || consortium.lacks(customer, &["bank"], true).await)
+        .await;
+    consortium.update_with("bank", customer, second).await;
+    eventually("the bank is back", async || consortium.lacks(customer, &[], true).await).await;
 }

@@ -285,3 +285,35 @@ async fn a_file_with_no_position_does_not_outrank_a_later_row_that_was_never_los
     let held = consortium.held_from("payroll").await;
     assert_eq!([&held[&early.key()], &held[&late.key()]], [&held[&risky.key()], &held[&safe.key()]]);
 }
+
+#[tokio::test]
+async fn a_repair_takes_a_file_whose_rows_have_all_been_replaced_since_the_loss() {
+    let mut consortium = Consortium::for_returns().await;
+    let [safe, risky] = consortium.opposites().await;
+    let mut others = consortium.customers().into_iter().filter(|it| ![safe, risky].contains(it));
+    let [early, late, donor] = [(); 3].map(|()| others.next().unwrap());
+    let files = [(early, safe), (early, risky), (late, safe)].map(|it| consortium.lend("payroll", &[it]));
+    let [monday, tuesday, wednesday] = files.each_ref().map(|it| text(it));
+    for file in [monday, tuesday, wednesday] {
+        if file == wednesday {
+            consortium.back_up_payroll().await;
+        }
+        success(consortium.command(&["update", "--member", "payroll", file]).await);
+    }
+    consortium.put_back("payroll", false).await;
+    let last = consortium.noticed_loss("payroll").await.last;
+    let thursday = consortium.lend("payroll", &[(early, donor)]);
+    let repair = async {
+        eventually("the new row is stored", async || {
+            let log = updates::LogView::read(&consortium.store_of("payroll"), &<_>::default()).await.unwrap();
+            log.index().history(&early.key()).iter().any(|it| it.position > last)
+        })
+        .await;
+        success(consortium.command(&[&REPAIR[..], &[monday, wednesday]].concat()).await);
+    };
+    let update = ["update", "--member", "payroll", text(&thursday)];
+    success(tokio::join!(consortium.command(&update), repair).0);
+    consortium.update_with("payroll", safe, safe).await;
+    let held = consortium.held_from("payroll").await;
+    assert_eq!([&held[&early.key()], &held[&late.key()]], [&held[&donor.key()], &held[&safe.key()]]);
+}
