@@ -118,6 +118,7 @@ early model in PyTorch, whose figures are marked as such.
 
 ## Updates and erasure
 - [Acknowledging after the bank](acknowledging-after-the-bank.md): why an update waits for a gateway's disk.
+- [What the seeded schedules missed](what-the-schedules-missed.md): withdrawals, and stale or unstated tables.
 - [Streams of batches](streams-of-batches.md): names that no restore gives out twice, and a register of erasures.
 - [Claims of IDs](claims-of-ids.md): one body at one position, with no leader.
 - [History outlasts a loss](history-outlasts-a-loss.md): receipts and checks from the entries that survive.

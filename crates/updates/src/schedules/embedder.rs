@@ -54,6 +54,8 @@ pub struct Process {
     pub job: Option<Job>,
     /// For the oracle: what the pings have stood for.
     pub shown: BTreeSet<BatchId>,
+    /// For the oracle: the batches that it has numbered, and those whose claims were in the store when it did.
+    pub claimed: BTreeSet<BatchId>,
     /// How far the pings say that the member has been served.
     pub member_served: u64,
 }
@@ -97,6 +99,7 @@ impl Embedder {
             queue: Vec::new(),
             job: None,
             shown: BTreeSet::new(),
+            claimed: BTreeSet::new(),
             member_served: 0,
         });
     }

@@ -63,12 +63,7 @@ impl World {
             backup.remove(&missed);
         }
         self.oracle.claims_are_sound = false;
-        let mut store = self.stores[party].0.lock();
-        for it in &mut self.oracle.submissions {
-            let mut names = it.claims.values().flat_map(|claimed| &claimed.names);
-            it.lost_a_claim |= names.any(|name| store.contains_key(name) && !backup.contains_key(name));
-        }
-        *store = backup;
+        *self.stores[party].0.lock() = backup;
         Ok(())
     }
 

@@ -121,7 +121,7 @@ pub const FLAWS: &[(Flaw, &str)] = &[
     (Flaw::BelowTable, "leap B1 844; send B1 517; finish B1 402; publish B0 109; old_site M0 268"),
     (
         Flaw::WinnerSaw,
-        "leap M1 750; send M0 531; step M0 942; send M0 606; send M0 228; finish M0 505; send M1 294; retry M1 949; finish M1 566; send M1 140; finish M1 827",
+        "leap M1 4; send M0 0; step M0 1; back_up M0 0; send M1 0; retry M1 1; step M1 1; old_store M0 9; step M0 1; step M0 1; send M0 0; finish M0 1",
     ),
     (
         Flaw::TableByCopy,

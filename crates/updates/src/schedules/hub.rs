@@ -195,7 +195,7 @@ impl World {
     fn fetch(&mut self, at: usize, row: LoggedRow) -> Outcome<bool> {
         let Some(fetched) = self.call(at, async |log| log.rows(&[row]).await)? else { return Ok(false) };
         let submission = self.oracle.source_of(self.embedders[at].party, &row);
-        let sent = row_of(submission, self.oracle.submissions[submission].customer);
+        let sent = row_of(submission, &self.oracle.submissions[submission]);
         match &fetched[..] {
             [found] => {
                 need(found.rows.to_bytes() == sent.to_bytes(), "nothing lost", "a row has other cells")?

@@ -14,9 +14,9 @@ use super::{
     embedder::Put,
     flaws::Flaw,
     oracle::{Event, Outcome, Sent, need},
-    world::{BANK, Customer, KEYS, MEMBER, NAMES, World},
+    world::{BANK, KEYS, MEMBER, NAMES, World},
 };
-use crate::{Appended, Loss, Submission};
+use crate::{Appended, Loss, Submission, shelf};
 
 /// No schedule has more.
 pub const SUBMISSIONS: usize = 256;
@@ -37,16 +37,16 @@ pub struct Job {
 }
 
 /// A submission's one row, which has its number as its one cell.
-pub fn row_of(submission: usize, customer: Customer) -> &'static Rows {
+pub fn row_of(submission: usize, sent: &Sent) -> &'static Rows {
     static ROWS: LazyLock<Vec<Vec<Rows>>> = LazyLock::new(|| {
-        let open = |first, second| {
-            let text = format!("customer_id,number\n0,{first}\n1,{second}\n");
-            Description::default().open_rows(Path::new("rows"), text.into()).unwrap()
-        };
-        let binner = RowBinner::new(Preprocessing::fit(&open(0, SUBMISSIONS), false).unwrap());
-        (0..SUBMISSIONS).map(|number| open(number, number).whole_rows(false, &binner, 1).unwrap()).collect()
+        let open = |text: String| Description::default().open_rows(Path::new("rows"), text.into()).unwrap();
+        let with = |first, second| open(format!("customer_id,number\n0,{first}\n1,{second}\n"));
+        let binner = RowBinner::new(Preprocessing::fit(&with(0, SUBMISSIONS), false).unwrap());
+        let withdrawals = open("customer_id,number,__deleted\n0,,true\n1,,true\n".into());
+        let files = (0..SUBMISSIONS).map(|number| with(number, number)).chain([withdrawals]);
+        files.map(|file| file.whole_rows(false, &binner, 1).unwrap()).collect()
     });
-    &ROWS[submission][customer]
+    &ROWS[if sent.withdraws { SUBMISSIONS } else { submission }][sent.customer]
 }
 
 /// A repair hands a submission in under another ID.
@@ -63,6 +63,12 @@ pub fn submission_of(id: Digest) -> usize {
 impl World {
     pub fn send(&mut self, at: usize, number: usize) -> Outcome {
         self.hand_in(at, number, false)
+    }
+
+    pub fn withdraw(&mut self, at: usize, number: usize) -> Outcome {
+        self.hand_in(at, number, false)?;
+        self.oracle.submissions.last_mut().unwrap().withdraws = true;
+        Ok(())
     }
 
     pub fn erase(&mut self, at: usize, number: usize) -> Outcome {
@@ -142,7 +148,18 @@ impl World {
         let heard = self.heard_of(at);
         self.oracle.written(party, &put, &heard)?;
         let visible = &self.in_store(party) | &self.held(at);
+        let has_claim = |batch| {
+            self.stores[party]
+                .0
+                .lock()
+                .contains_key(&shelf::claim_of(&self.oracle.batches[party][&batch].head))
+        };
+        let claimed = self.oracle.batches_that(party, has_claim);
         let process = self.embedders[at].process();
+        process.claimed.extend(claimed);
+        let signs = [&visible, &heard, &process.claimed];
+        let blind_to = self.oracle.batches_that(party, |batch| signs.iter().all(|it| !it.contains(&batch)));
+        self.oracle.batches[party].get_mut(&self.oracle.names[party][&put.0]).unwrap().blind_to = blind_to;
         let served = self.hub.parties[MEMBER].served.batches.clone();
         self.oracle.numbered(party, &put, [&visible, &process.shown, &heard], &served, has_ping)?;
         process.job.as_mut().unwrap().put = Some(put);
@@ -166,7 +183,7 @@ impl World {
         };
         let made = match it.erases {
             true => Submission::of_erasures(id, id, vec![KEYS[it.customer]], sign),
-            false => Submission::of_rows(id, id, std::slice::from_ref(row_of(submission, it.customer))),
+            false => Submission::of_rows(id, id, std::slice::from_ref(row_of(submission, it))),
         };
         // Only a first attempt can be vouched for.
         if arrived == it.sent || self.has(Flaw::LostIds) { made } else { made.made_after(0) }
@@ -229,7 +246,7 @@ impl World {
         for (submission, it) in self.oracle.submissions.iter_mut().enumerate() {
             let is_wanted = it.party == party && !it.erases && !it.has_expired && number % 2 == 1;
             if let Some(acked) = it.acked.filter(|acked| is_wanted && gaps.contains(acked.batch)) {
-                let (id, rows) = (id_of(submission, self.now), row_of(submission, it.customer));
+                let (id, rows) = (id_of(submission, self.now), row_of(submission, it));
                 files.push(
                     Submission::of_rows(id, id, std::slice::from_ref(rows))
                         .repaired_at(acked.position, false),

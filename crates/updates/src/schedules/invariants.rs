@@ -181,7 +181,7 @@ impl Check<'_> {
         self.a_row_after_an_erasure_counts()?;
         if self.order_is_excused() {
             self.world.oracle.count(Event::OrderExcused);
-            return Ok(());
+            return self.no_clock_orders_two_rows();
         }
         // A row was thinned, and the one that replaced it may have been written off.
         let is_any_lost = self.rows.iter().any(|row| !row.copies.is_subset(self.held));
@@ -217,6 +217,7 @@ impl Check<'_> {
         if self.given == Answer::Table {
             let may_speak = hub.version.roster.contains(&self.customer)
                 || hub.version.leaver == Some(self.customer)
+                || hub.version.tables[BANK].truth.cells.is_some_and(|it| it[self.customer].is_none())
                 || !self.rows.is_empty();
             need(may_speak && hub.version.made > erasure.sent, invariant, "the table's old row came back")?;
         }
@@ -233,21 +234,25 @@ impl Check<'_> {
             self.rows.iter().any(|row| may_have_missed(row, erasure))
                 || erasure.told[self.party].is_some() && !self.world.has_erasure(&hub.register, erasure)
         };
-        let batches = &self.world.oracle.batches[self.party];
-        let missed = |one: &BatchId, other: &BatchId| !batches[one].seen.contains(other);
-        let were_parted = |one: &Sent, other: &Sent| {
-            (one.was_blind || one.lost_a_claim)
-                && !std::ptr::eq(one, other)
-                && one
-                    .copies
-                    .iter()
-                    .any(|a| other.copies.iter().any(|b| a != b && missed(a, b) && missed(b, a)))
-        };
         let has_reason = self.erasures.iter().any(is_in_doubt)
-            || self.rows.iter().any(|one| self.rows.iter().any(|other| were_parted(one, other)))
+            || self.rows.iter().any(|one| self.rows.iter().any(|other| self.have_no_order(one, other)))
             || !hub.version.tables[self.party].kept.contains(&self.customer)
             || hub.version.register.life(key) != hub.register.life(key);
         need(self.given != Answer::Withheld || has_reason, "nothing lost", "withheld for no reason")
+    }
+
+    /// One was numbered with no sign of the other, both have been stored, and no row that counts has followed them.
+    fn have_no_order(&self, one: &Sent, other: &Sent) -> bool {
+        let batches = &self.world.oracle.batches[self.party];
+        let is_settled = |pair: [&BatchId; 2]| {
+            let follows = |copy| pair.iter().all(|it| batches[copy].seen.contains(it));
+            let is_above = |position| pair.iter().all(|it| position > batches[*it].head.position);
+            self.counted(&self.rows)
+                .any(|row| row.copies.iter().all(follows) && is_above(row.acked.unwrap().position))
+        };
+        let is_blind =
+            |own| other.copies.iter().any(|it| batches[own].blind_to.contains(it) && !is_settled([own, it]));
+        !std::ptr::eq(one, other) && one.copies.iter().any(is_blind)
     }
 
     fn a_row_after_an_erasure_counts(&self) -> Outcome {
@@ -287,6 +292,18 @@ impl Check<'_> {
             || self.rows.iter().any(|row| self.is_an_orphan(row) || came_back_unnoted(row))
     }
 
+    /// Only a retry can excuse an earlier row's being served.
+    fn no_clock_orders_two_rows(&self) -> Outcome {
+        let has_a_retry = self.rows.iter().any(|it| it.copies.len() > 1);
+        let is_earlier =
+            |source: &Sent| self.counted(&self.rows).any(|row| source.was_acked_before(row.sent));
+        need(
+            has_a_retry || !self.source.is_some_and(is_earlier),
+            "later wins",
+            "a clock has ordered two rows",
+        )
+    }
+
     /// The answer is this acknowledged row, or something that may have come after it.
     fn not_undone(&self, row: &Sent) -> Outcome {
         let (table, acked) = (&self.world.hub.version.tables[self.party], row.acked.unwrap());
@@ -324,7 +341,11 @@ impl Check<'_> {
             (Answer::NoRecord, _) if self.party == BANK && has_left && row.sent < table.truth.exported => {
                 Ok(())
             }
-            (Answer::NoRecord, _) => need(may_be_erased, "nothing lost", "a row is gone"),
+            (Answer::NoRecord, _) => {
+                let may_be_withdrawn =
+                    self.rows.iter().any(|it| it.withdraws && !it.was_acked_before(row.sent));
+                need(may_be_erased || may_be_withdrawn, "nothing lost", "a row is gone")
+            }
             (Answer::Table, _) => {
                 let mut no_older = self.rows.iter().filter(|other| !other.was_acked_before(row.sent));
                 let has_it =

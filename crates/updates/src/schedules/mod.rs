@@ -7,6 +7,7 @@
 //! `SCHEDULES=200000 cargo test -p updates schedules` searches further. A failure prints its shortest story.
 
 mod embedder;
+mod exports;
 mod faults;
 mod flaws;
 mod hub;
@@ -32,7 +33,8 @@ const SCHEDULES: u64 = 2000;
 
 fn seeds() -> Range<u64> {
     // Making the rows needs the thread pool, which the schedules would fill while they waited for them.
-    intake::row_of(0, 0);
+    intake::row_of(0, &oracle::Sent::default());
+    exports::bins();
     0..std::env::var("SCHEDULES").map_or(SCHEDULES, |it| it.parse().unwrap())
 }
 
@@ -78,10 +80,31 @@ fn the_invariants_hold_in_every_schedule() {
 
 #[test]
 fn the_invariants_hold_over_many_nights() {
-    let schedules = Vec::from_iter(seeds().step_by(8)).into_par_iter().map(Schedule::of_nights);
-    if let Some(story) = schedules.find_first(|it| run(it, None).is_err()) {
-        let story = story.shrunk(|it| run(it, None).is_err());
-        panic!("\"{story}\" breaks {:?}", run(&story, None).unwrap_err());
+    hold_in_one_of(8, Schedule::of_nights, |it| run(it, None).map(drop));
+}
+
+#[test]
+fn the_invariants_hold_if_some_rows_are_withdrawals() {
+    hold_in_one_of(8, |seed| Schedule::of(seed).with_withdrawals(), |it| run(it, None).map(drop));
+}
+
+#[test]
+fn each_answer_is_the_latest_row_whatever_stale_or_unstated_tables_are_exported() {
+    hold_in_one_of(20, Schedule::of_exports, |it| World::new(None, false).play(it));
+}
+
+fn hold_in_one_of(
+    seeds_apart: usize,
+    schedule: fn(u64) -> Schedule,
+    run: fn(&Schedule) -> Result<(), Broken>,
+) {
+    let schedules = Vec::from_iter(seeds().step_by(seeds_apart)).into_par_iter().map(schedule);
+    // Reading a table needs the global pool, which the schedules would fill while they waited for it.
+    let pool = rayon::ThreadPoolBuilder::new().build().unwrap();
+    let failures: Vec<_> = pool.install(|| schedules.filter(|it| run(it).is_err()).collect());
+    if let Some(story) = failures.first() {
+        let story = story.clone().shrunk(|it| run(it).is_err());
+        panic!("{} schedules fail, and \"{story}\" breaks {:?}", failures.len(), run(&story).unwrap_err());
     }
 }
 

@@ -79,6 +79,8 @@ pub struct Sent {
     pub party: Party,
     pub customer: Customer,
     pub erases: bool,
+    /// Its row has `__deleted`.
+    pub withdraws: bool,
     pub sent: u64,
     pub acked: Option<Acked>,
     /// The stored batches that have it.
@@ -89,8 +91,6 @@ pub struct Sent {
     pub positions: BTreeSet<u64>,
     /// It was numbered while a restore hid some batch.
     pub was_blind: bool,
-    /// A restore removed a claim that it had.
-    pub lost_a_claim: bool,
     /// It was numbered again after it had been acknowledged.
     pub was_taken_for_new: bool,
     pub original_was_heard_of: bool,
@@ -123,6 +123,8 @@ pub struct Written {
     bytes: Bytes,
     /// What its writer had heard of.
     pub seen: BTreeSet<BatchId>,
+    /// The earlier batches of which a restore had left its writer no sign at all.
+    pub blind_to: BTreeSet<BatchId>,
     pub is_stored: bool,
 }
 
@@ -176,8 +178,13 @@ impl Oracle {
         }
         self.names[party].insert(name.clone(), head.id);
         let seen = heard.iter().copied().filter(|it| self.batches[party][it].head.position < head.position);
-        let written =
-            Written { seen: seen.collect(), head: head.clone(), bytes: bytes.clone(), is_stored: false };
+        let written = Written {
+            seen: seen.collect(),
+            blind_to: BTreeSet::new(),
+            head: head.clone(),
+            bytes: bytes.clone(),
+            is_stored: false,
+        };
         self.batches[party].insert(head.id, written);
         Ok(())
     }

@@ -12,6 +12,7 @@ use data::{CustomerList, Roster};
 use futures::FutureExt;
 
 use super::{
+    exports::Cells,
     flaws::Flaw,
     oracle::{Event, Outcome},
     world::{BANK, Customer, KEYS, MEMBER, NAMES, Party, World},
@@ -50,6 +51,8 @@ pub struct Export {
     /// All that was sent before this time.
     pub exported: u64,
     pub compared: BTreeSet<BatchId>,
+    /// If it is a real file.
+    pub cells: Option<Cells>,
 }
 
 impl Version {
@@ -113,6 +116,18 @@ impl World {
     }
 
     fn publish_with(&mut self, exports: [usize; 2], keeps_everyone: bool, leaver: Option<Customer>) {
+        let export = |party: Party| self.export(party, exports[party], &self.read_log(party)?);
+        if let [Some(bank), Some(member)] = [BANK, MEMBER].map(export) {
+            self.publish_tables([bank, member], keeps_everyone, leaver);
+        }
+    }
+
+    pub fn publish_tables(
+        &mut self,
+        exports: [(Contains, Export); 2],
+        keeps_everyone: bool,
+        leaver: Option<Customer>,
+    ) {
         if let Some(version) = self.run(exports, keeps_everyone, leaver) {
             self.kept = vec![self.kept.pop().unwrap(), version.into()];
             self.hub.switch(self.kept[1].clone());
@@ -121,10 +136,13 @@ impl World {
     }
 
     /// `None` if it halts.
-    fn run(&self, exports: [usize; 2], keeps_everyone: bool, leaver: Option<Customer>) -> Option<Version> {
-        let logs = [self.read_log(BANK)?, self.read_log(MEMBER)?];
-        let [bank, member] = [BANK, MEMBER].map(|party| self.export(party, exports[party], &logs[party]));
-        let (exports, last) = ([bank?, member?], self.kept.last()?);
+    fn run(
+        &self,
+        exports: [(Contains, Export); 2],
+        keeps_everyone: bool,
+        leaver: Option<Customer>,
+    ) -> Option<Version> {
+        let (logs, last) = ([self.read_log(BANK)?, self.read_log(MEMBER)?], self.kept.last()?);
         let mut erased = logs[BANK].erased(&exports[BANK].0).ok()?;
         if self.has(Flaw::ThinReturns) {
             let index = logs[BANK].view.index();
@@ -144,6 +162,9 @@ impl World {
             rows.iter().any(|row| history.is_in(&exports[BANK].0, row))
         }));
         in_file.retain(|&it| Some(it) != leaver);
+        if let Some(cells) = exports[BANK].1.cells {
+            in_file = (0..KEYS.len()).filter(|&it| cells[it].is_some()).collect();
+        }
         let roster =
             BTreeSet::from_iter(in_file.iter().copied().filter(|&it| !erased.gone.contains(&KEYS[it])));
         let (lives, register) = (erased.lives(), logs[BANK].view.index().register().clone());

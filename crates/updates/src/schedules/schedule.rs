@@ -50,6 +50,14 @@ const NIGHTS: [Act; 4] = [
     ("day", World::day, 4),
     ("night", World::night, 8),
 ];
+const WITHDRAW: Act = ("withdraw", World::withdraw, 0);
+/// With no faults, one change at a time, and tables that are real files. See [`exports`](super::exports).
+const EXPORTS: [Act; 4] = [
+    ("erased", |world, at, number| world.alone(World::erase, at, number), 2),
+    ("sent", |world, at, number| world.alone(World::send, at, number), 7),
+    ("withdrawn", |world, at, number| world.alone(World::withdraw, at, number), 3),
+    ("exported", World::night_with_files, 8),
+];
 const EMBEDDERS: [&str; 4] = ["B0", "B1", "M0", "M1"];
 
 #[derive(Clone)]
@@ -74,13 +82,28 @@ impl Schedule {
         Self((0..length).map(step).collect())
     }
 
+    /// One row in four becomes a withdrawal.
+    pub fn with_withdrawals(mut self) -> Self {
+        let chosen = self.0.iter_mut().filter(|(act, _, number)| act.0 == "send" && *number < 250);
+        chosen.for_each(|(act, ..)| *act = WITHDRAW);
+        self
+    }
+
     pub fn of_nights(seed: u64) -> Self {
+        Self::among(&NIGHTS, 30, seed)
+    }
+
+    pub fn of_exports(seed: u64) -> Self {
+        Self::among(&EXPORTS, 40, seed)
+    }
+
+    fn among(acts: &[Act], length: usize, seed: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let step = |_| {
-            let act = *NIGHTS.choose_weighted(&mut random, |act| act.2).unwrap();
+            let act = *acts.choose_weighted(&mut random, |act| act.2).unwrap();
             (act, random.random_range(0..EMBEDDERS.len()), random.random_range(0..1000))
         };
-        Self((0..30).map(step).collect())
+        Self((0..length).map(step).collect())
     }
 
     /// Reads what [`fmt::Display`] writes.
@@ -89,7 +112,14 @@ impl Schedule {
             let [name, embedder, number] = Vec::from_iter(words.split_whitespace())[..] else {
                 panic!("{words}")
             };
-            let act = WORK.into_iter().chain(EXTRAS).chain(NIGHTS).find(|act| act.0 == name).unwrap();
+            let act = WORK
+                .into_iter()
+                .chain(EXTRAS)
+                .chain(NIGHTS)
+                .chain(EXPORTS)
+                .chain([WITHDRAW])
+                .find(|act| act.0 == name)
+                .unwrap();
             (act, EMBEDDERS.iter().position(|it| *it == embedder).unwrap(), number.parse().unwrap())
         };
         Self(story.split_terminator(';').map(step).collect())

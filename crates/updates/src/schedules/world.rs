@@ -11,6 +11,7 @@ use futures::FutureExt;
 
 use super::{
     embedder::{Embedder, Line, Put},
+    exports::Files,
     flaws::Flaw,
     hub::Hub,
     oracle::{Oracle, Outcome},
@@ -60,6 +61,8 @@ pub struct World {
     pub kept: Vec<Arc<Version>>,
     /// What every later table must contain, since its rows may have been dropped.
     pub dropped: [Vec<Contains>; 2],
+    /// Made for the first night that needs them.
+    pub files: Option<Arc<Files>>,
     pub hub: Hub,
     pub oracle: Oracle,
 }
@@ -88,6 +91,7 @@ impl World {
             late: Vec::new(),
             kept: vec![first.clone()],
             dropped: Default::default(),
+            files: None,
             hub: Hub::new(first),
             oracle: Oracle { has_wrong_clocks, ..Oracle::default() },
         }

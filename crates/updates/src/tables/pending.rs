@@ -79,6 +79,12 @@ impl MembersLog {
         &self.store
     }
 
+    /// For tests that have read a pretend store. What the runs note of their tables goes to this store.
+    #[cfg(test)]
+    pub(crate) fn noting_in(self, store: Store) -> Self {
+        Self { store, ..self }
+    }
+
     /// The highest that is known.
     pub fn position(&self) -> u64 {
         self.view.index().cursor().position()
