@@ -69,6 +69,10 @@ pub enum RunError {
         "the bank's store has lost the labels of run {0}, and its file has changed since; start a new run"
     )]
     LabelsLost(RunId),
+    #[error(
+        "a release before 5.0.0 began run {0}, and this one cannot go on from what that stored; start a new run"
+    )]
+    BegunByEarlierRelease(RunId),
     #[error("{}", control::operator::LABELS_NOT_NOISY)]
     LabelsNotNoisy,
     #[error("cannot read whom the bank has erased: {0:#}")]

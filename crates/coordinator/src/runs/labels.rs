@@ -99,8 +99,16 @@ pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, RunError> {
     let (mut inputs, draw, doubt) = read(leader, run, file).await?;
     // Other files may make up for lost inputs, if they give the same ones.
     inputs.sources = run.inputs.as_ref().map_or(inputs.sources, |pinned| pinned.sources);
-    if run.inputs.as_ref().is_some_and(|pinned| *pinned != inputs) {
-        return Err(RunError::LabelsLost(run.id));
+    if let Some(pinned) = run.inputs.as_ref().filter(|&pinned| *pinned != inputs) {
+        // Only releases before 5.0.0 kept today's roster beside the labels.
+        let beside = hub.store().list(&folders::scratch(run.id, "labels")).await?;
+        let is_former = pinned.history != Some(pinned.roster)
+            && beside.iter().any(|name| name.ends_with(&pinned.roster.to_string()));
+        return Err(if is_former {
+            RunError::BegunByEarlierRelease(run.id)
+        } else {
+            RunError::LabelsLost(run.id)
+        });
     }
     let pinned = load(&hub.cache, run.id, &inputs).await?;
     let (bank, warning) = (hub.charter().label_holder.clone(), cluster::quote(warnings.join("; ")));

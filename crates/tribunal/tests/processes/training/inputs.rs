@@ -50,6 +50,24 @@ async fn a_run_halts_if_its_data_is_lost_and_the_file_has_changed() {
     }
 }
 
+/// Release 4 kept the roster beside the labels, and made other inputs of the same file.
+#[tokio::test]
+async fn a_run_that_release_4_began_halts_without_blaming_the_store() {
+    let mut trial = Trial::up().await;
+    let train = trial.order_until(30).await;
+    let (run, store) = (trial.record().await.last_run(), trial.store("bank"));
+    trial.crash(TRAINING_NODES).await;
+    change_files(&trial);
+    for object in fs::read_dir(store.join(bundle::folder(run))).unwrap().map(Result::unwrap) {
+        let labels = store.join(cluster::folders::scratch(run, "labels"));
+        fs::rename(object.path(), labels.join(object.file_name())).unwrap();
+    }
+    trial.nodes("coordinator").iter().for_each(|node| empty(&node.data_dir));
+    trial.revive(TRAINING_NODES).await;
+    let reason = trial.halts(train, &["start a new run"]).await;
+    assert!(reason.contains("before 5.0.0") && !reason.contains("lost"), "{reason}");
+}
+
 #[tokio::test]
 async fn lost_noisy_labels_are_never_drawn_again_unnoticed() {
     let mut trial = Trial::up().await;
