@@ -143,13 +143,23 @@ impl Retirement {
     }
 
     /// What a kept version needs stays in the store, but not on the node's disk.
-    pub async fn apply(&self, cache: &Cache) -> Result<(), StoreError> {
+    pub async fn apply(&self, cache: &Cache) -> Result<Retired, StoreError> {
         cache.retain(|folder| self.has_ended(folder).is_none()).await;
         for folder in RUN_FOLDERS {
+            if cache.store().is_being_backed_up().await? {
+                return Ok(Retired::PutOff);
+            }
             delete_where(cache.store(), folder, |name| self.covers(name)).await?;
         }
-        Ok(())
+        Ok(if cache.store().is_being_backed_up().await? { Retired::PutOff } else { Retired::Done })
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Retired {
+    Done,
+    /// A backup holds the store, so the [`Retirement`] must be repeated.
+    PutOff,
 }
 
 /// The number that one part of an object's name is, counting parts from 0.

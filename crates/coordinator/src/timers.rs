@@ -114,6 +114,8 @@ pub const EXCUSED_AFTER: Duration = Duration::from_secs(6);
 /// A run that makes no step in this long is reported as paused.
 pub const STEP_STALLED_AFTER: Duration = Duration::from_secs(1);
 pub const STEP_POLL: Duration = Duration::from_millis(50);
+/// While a backup puts it off.
+pub const RETIRE_AGAIN_AFTER: Duration = Duration::from_secs(10);
 pub const RETIRE_TIMEOUT: Duration = Duration::from_secs(600);
 
 // Roll-outs.

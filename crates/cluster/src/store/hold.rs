@@ -116,6 +116,12 @@ impl Store {
         Ok(names.iter().any(covers))
     }
 
+    /// Whether a backup holds the store. Unlike a restore, it brings nothing, so what it spares may go as soon as it ends.
+    pub async fn is_being_backed_up(&self) -> Result<bool, StoreError> {
+        let is_held = self.is_held(FOLDER).await?;
+        Ok(is_held && self.holds.0.lock().first_seen.keys().any(|hold| hold.ends_with(BUT_FOR_UPDATES)))
+    }
+
     /// For how long one listing of the holds is believed. In a bucket, one for each deletion would double its cost.
     fn trust_in_holds(&self) -> Duration {
         if matches!(self.place, Place::Bucket(_)) { Duration::from_secs(1) } else { Duration::ZERO }

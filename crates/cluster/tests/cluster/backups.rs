@@ -364,3 +364,23 @@ async fn files_that_cannot_be_objects_stop_no_backup() {
     back_up(&store, out.path()).await.unwrap();
     assert_eq!(restored(out.path(), None).await, objects);
 }
+
+#[tokio::test]
+async fn a_store_whose_restore_was_cut_short_is_not_backed_up_until_that_has_been_run_again() {
+    let [old, new, backup] = [(); 3].map(|()| TempDir::new().unwrap());
+    let (old, new) = (store_with(old.path(), &["a"]).await, store_with(new.path(), &["a"]).await);
+    for number in 0..100 {
+        old.put(&format!("b/{number}"), "b".into()).await.unwrap();
+    }
+    back_up(&old, backup.path()).await.unwrap();
+    let (owner, begun) = (Owner { member: "bank".into(), consortium: None }, tokio::sync::Notify::new());
+    let first = Restore::begin(&new, owner, backup.path(), None).await.unwrap();
+    tokio::select! {
+        biased;
+        () = begun.notified() => {}
+        ended = first.finish(|_| begun.notify_one()) => panic!("{ended:?}"),
+    }
+    assert!(back_up(&new, backup.path()).await.unwrap_err().to_string().contains("cut short"));
+    assert_eq!(restore(&new, backup.path(), None).await.unwrap().objects, 101);
+    assert_eq!(back_up(&new, backup.path()).await.unwrap().objects, 101);
+}

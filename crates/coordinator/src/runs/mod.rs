@@ -27,7 +27,7 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration}
 
 use charter::{Digest, MemberId, MemberSet, Night, Publication, Role, RunId};
 use cluster::{
-    folders::Retirement,
+    folders::{Retired, Retirement},
     ledger::{Changes, Ledger},
     wire,
 };
@@ -39,7 +39,10 @@ use control::{
     reports,
 };
 use report::{Veto, VetoKind};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep, timeout},
+};
 use tracing::Instrument;
 
 pub use self::{draws::random_coin_key, examine::tasks};
@@ -61,7 +64,13 @@ use crate::{
 pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallible {
     let (mut retired, mut scheduler, mut pause) = (RunId(0), Scheduler::default(), None);
     let mut orders = leader.hub.ledger.changes(&[keys::ORDER]);
+    let mut retiring = JoinSet::new();
     loop {
+        while let Some(ended) = retiring.try_join_next() {
+            if ended.is_ok_and(|it| it == (retired, Retired::PutOff)) {
+                retired = RunId(0);
+            }
+        }
         let record = leader.settled().await;
         if let Some(run) = record.active_run() {
             let span = tracing::info_span!("run", run = run.id.0, job = ?run.job);
@@ -81,7 +90,10 @@ pub async fn serve_orders(leader: &Arc<Leader>, gateways: &Gateways) -> Infallib
             retired = RunId(0);
         } else if retired < record.last_run() {
             retired = record.last_run();
-            tokio::spawn(retire(leader.hub.clone(), record));
+            let retirement = retire(leader.hub.clone(), record);
+            retiring.spawn(async move {
+                (retired, tokio::join!(retirement, sleep(timers::RETIRE_AGAIN_AFTER)).0)
+            });
             // A later loss of entries would spoil the record. No order waits for this, since the next run tries again.
             let leader = leader.clone();
             tokio::spawn(async move { last_served::file_past(&leader).await.ok() });
@@ -424,8 +436,8 @@ async fn end_on_progress(leader: &Leader, before: &Record, pause: &mut Option<Ho
     std::future::pending().await
 }
 
-/// Frees what no kept version needs. Whatever this misses goes after a later run.
-async fn retire(hub: Arc<Hub>, record: Arc<Record>) {
+/// Frees what no kept version needs. Whatever this misses goes after a later run, unless a backup has put it off.
+async fn retire(hub: Arc<Hub>, record: Arc<Record>) -> Retired {
     let kept = record.serving.kept().map(|version| version.manifest.contents.run);
     let kept = kept.chain(record.set_aside.as_ref().map(|run| run.id)).collect();
     let retirement = Retirement { through: record.last_run(), kept };
@@ -444,7 +456,7 @@ async fn retire(hub: Arc<Hub>, record: Arc<Record>) {
         let copies = mirror::all(hub.store()).await?;
         if copies.iter().any(|copy| copy.serving.version() > record.serving.version()) {
             tracing::warn!("the bank's store has a record of a later version, so nothing is deleted from it");
-            return Ok(());
+            return Ok(Retired::Done);
         }
         hub.crew.retire(retirement.through);
         let (own, draws, reports) = tokio::join!(
@@ -452,10 +464,13 @@ async fn retire(hub: Arc<Hub>, record: Arc<Record>) {
             draws::prune(hub.store(), &record),
             reports::prune(hub.store(), &record),
         );
-        own.and(draws).and(reports)
+        draws.and(reports).and(own)
     };
     let (members, own) = tokio::join!(trainers::retire_everywhere(&hub, request), own);
-    if let Err(error) = members.and(own.map_err(RunError::from)) {
-        tracing::warn!(%error, "cannot retire old runs yet");
-    }
+    let outcomes = [members, own.map_err(RunError::from)].map(|outcome| {
+        outcome
+            .inspect_err(|error| tracing::warn!(%error, "cannot retire old runs yet"))
+            .unwrap_or(Retired::Done)
+    });
+    outcomes[0].max(outcomes[1])
 }

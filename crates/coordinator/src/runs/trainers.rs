@@ -10,6 +10,7 @@ use std::{
 
 use charter::{MAX_MEMBERS, MemberId, MemberSet, Role};
 use cluster::{
+    folders::Retired,
     net::Channel,
     quota::Resource,
     wire::{self, trainer_client::TrainerClient},
@@ -451,7 +452,7 @@ async fn ping(mut client: Client, chain: Chain) -> Result<wire::PingReply, Statu
 }
 
 /// Tells the standbys too, since they have disks of their own. Those that are down miss nothing.
-pub async fn retire_everywhere(hub: &Hub, request: wire::RetireRequest) -> Result<(), RunError> {
+pub async fn retire_everywhere(hub: &Hub, request: wire::RetireRequest) -> Result<Retired, RunError> {
     let mut calls = Vec::new();
     for (member, addresses) in (0..).map(MemberId).zip(hub.directory.addresses(Role::Trainer).await?) {
         for mut client in addresses.iter().filter_map(|address| probes::trainer(hub, member, address).ok()) {
@@ -459,8 +460,9 @@ pub async fn retire_everywhere(hub: &Hub, request: wire::RetireRequest) -> Resul
             calls.push(timeout(timers::RETIRE_TIMEOUT, async move { client.retire(request).await }));
         }
     }
-    join_all(calls).await;
-    Ok(())
+    let replies = join_all(calls).await;
+    let is_put_off = replies.iter().any(|it| matches!(it, Ok(Err(it)) if it.code() == tonic::Code::Aborted));
+    Ok(if is_put_off { Retired::PutOff } else { Retired::Done })
 }
 
 #[cfg(test)]

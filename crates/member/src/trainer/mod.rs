@@ -491,8 +491,14 @@ impl trainer_server::Trainer for Trainer {
         let through = Version(request.through_version);
         let said =
             (request.unix_ms > 0).then(|| SystemTime::UNIX_EPOCH + Duration::from_millis(request.unix_ms));
-        self.kept.send_replace(Some(Kept { runs: retirement.clone(), through, versions, said }));
-        retirement.apply(&self.home.cache).await.map_err(TrainerError::from)?;
-        Ok(Response::new(wire::Empty {}))
+        // Tidying the archive is dear, and could delete nothing.
+        let is_backed_up = self.home.cache.store().is_being_backed_up().await.map_err(TrainerError::from)?;
+        if !is_backed_up {
+            self.kept.send_replace(Some(Kept { runs: retirement.clone(), through, versions, said }));
+        }
+        match retirement.apply(&self.home.cache).await.map_err(TrainerError::from)? {
+            cluster::folders::Retired::Done if !is_backed_up => Ok(Response::new(wire::Empty {})),
+            _ => Err(Status::aborted("a backup holds the member's store")),
+        }
     }
 }

@@ -76,7 +76,7 @@ async fn backups_of_running_stores_bring_back_a_consortium_that_has_lost_everyth
 }
 
 #[tokio::test]
-async fn scoring_resumes_from_backups_of_a_training_although_the_banks_is_the_oldest() {
+async fn if_the_banks_backup_of_a_training_is_the_oldest_scoring_resumes_once_the_members_forget() {
     let mut it = Consortium::without_standbys().await;
     it.train().await;
     let (before, backups) = (it.answers().await, tempfile::tempdir().unwrap());
@@ -112,6 +112,17 @@ async fn scoring_resumes_from_backups_of_a_training_although_the_banks_is_the_ol
     it.start("");
     let restore = async || it.command(&["repair", "restore-ledger"]).await.status.success();
     eventually("the ledger is restored", restore).await;
+    let is_disputed =
+        async || it.status().await.training.reason.is_some_and(|it| it.contains("already seen"));
+    eventually("the run halts", is_disputed).await;
+    it.ready("embedder").await;
+    outlast_presence().await;
+    let answers = it.client().score_all(&[it.world.customer(0)], false).await.unwrap_or_default();
+    assert!(answers.iter().all(|it| it.risk.is_none()), "the members count as present under an old ledger");
+
+    it.kill("trainer").await;
+    MEMBERS.iter().for_each(|member| fs::remove_dir_all(it.cluster.store(member).join("chain")).unwrap());
+    it.start("trainer");
     eventually("answers are full", async || {
         it.client().score_all(&[it.world.customer(0)], false).await.is_ok_and(|it| it[0].status.is_full())
     })
@@ -256,5 +267,24 @@ async fn nothing_that_a_former_release_stored_is_taken_for_damage() {
                 assert!(!bundle::entries::is_unreadable(&name, &bytes), "{release}: {name}");
             }
         }
+    }
+}
+
+#[tokio::test]
+async fn a_clean_up_that_a_backup_has_put_off_follows_it_without_another_run() {
+    let it = Consortium::without_standbys().await;
+    let backups = tempfile::tempdir().unwrap();
+    it.train().await;
+    for member in ["bank", "payroll"] {
+        let store = Store::open(&StoreConfig::folder(&it.cluster.store(member))).unwrap();
+        let owner = Owner { member: member.into(), consortium: None };
+        let backup = Backup::begin(&store, owner, &backups.path().join(member)).await.unwrap();
+        success(it.command(&["train", "--epochs", "1"]).await);
+        let other = Store::open(&StoreConfig::folder(&it.cluster.store("telecom"))).unwrap();
+        let is_clean = async |store: &Store| store.list("scratch").await.unwrap().is_empty();
+        eventually("the others clean up", async || is_clean(&other).await).await;
+        assert!(!is_clean(&store).await);
+        drop(backup);
+        eventually("it cleans up too", async || is_clean(&store).await).await;
     }
 }

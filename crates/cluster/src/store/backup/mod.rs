@@ -39,6 +39,8 @@ const BYTES_AT_ONCE: u32 = 1 << 30;
 pub const IS_IT_MOUNTED: &str = "is it mounted? If it is lost, restore it or run `tribunal train` first";
 /// A store that has had an object in one of these folders always keeps one, and no node writes there of its own accord.
 const SIGNS_OF_USE: [&str; 2] = [folders::SIGNED, folders::DRAWS];
+/// An empty object, from a restore's first write until one has come to its end.
+const RESTORING: &str = "unfinished-restore";
 
 /// What a backup or a restore did.
 #[derive(Debug, Serialize)]
@@ -76,7 +78,16 @@ impl Backup {
         let newest = shelf.newest()?;
         let last = newest.map(|number| shelf.snapshot(number, &owner)).transpose()?.unwrap_or_default();
         let holds = tokio::try_join!(store.hold(), store.hold_but_for_updates())?;
+        let was_restoring = store.get(RESTORING).await?.is_some();
         let listed = as_of_one_moment(store).await?;
+        if was_restoring || listed.contains_key(RESTORING) {
+            tokio::try_join!(holds.0.release(), holds.1.release())?;
+            bail!(
+                "a restore of the store {} is under way or was cut short, so no snapshot is made. Let it end, or run it \
+                 again. To give it up, delete `{RESTORING}` from the store",
+                store.url
+            );
+        }
         let was_used = shelf.is_of_a_used_store()?;
         if listed.is_empty() || was_used && !shows_use(listed.keys()) {
             tokio::try_join!(holds.0.release(), holds.1.release())?;

@@ -11,7 +11,8 @@ use anyhow::{Context, Result, bail, ensure};
 use charter::Digest;
 
 use super::{
-    Copied, Judge, OwnCheck, Owner, Saved, Shelf, Soundness, each, shows_use, soundness::is_written_once,
+    Copied, Judge, OwnCheck, Owner, RESTORING, Saved, Shelf, Soundness, each, shows_use,
+    soundness::is_written_once,
 };
 use crate::{
     folders,
@@ -84,7 +85,13 @@ impl Restore {
         let put_back = async |objects: &BTreeMap<String, Saved>| {
             each(objects, |it| it.bytes, &progress, |name, it| self.put_back(&judge, &former, name, it)).await
         };
-        let outcomes = async { anyhow::Ok([put_back(&first).await?, put_back(&rest).await?]) }.await;
+        let outcomes = async {
+            self.store.put(RESTORING, bytes::Bytes::new()).await?;
+            let outcomes = [put_back(&first).await?, put_back(&rest).await?];
+            self.store.delete_even_if_held(RESTORING).await?;
+            anyhow::Ok(outcomes)
+        };
+        let outcomes = outcomes.await;
         self.hold.release().await?;
         let mut sizes = Vec::new();
         let mut damaged = Vec::new();
