@@ -8,13 +8,8 @@ what an independent attempt to break the fix found, and what the fix cost. A *ca
 These faults have been seen, and have no test:
 
 - At 250 million customers, [a switch](../the-number-at-the-target.md#the-second-visit) missed 3,102 requests, and changed rows then took up to 44 s. With no fault, an embedder twice found updates missing from a busy Garage, and put them back from its journal.
-- A column with no name vanishes in silence, and a rare `Y` draws no warning. `review fairness` takes `NA` for unstated, Python's `score_frame` drops an index of `application_id`, and a JSON array gets a misleading error.
-- Two sound files are refused: one in GBK whose only letter beyond ASCII is 女, and one with the code `-99.9` among percentages. So is a grader's feed of 1,000 customers who are all alike. A grader passes a column of booleans that has become all `false`.
 - Two of 46 `replay` alerts from 4.0.0 were gone after the upgrade, two rollbacks and a training. There was no control.
-- A run of 4.0.0's that is upgraded in mid-training halts, and says falsely that the store lost the labels.
-- After the bank loses its keys and its ledger, a newer backup that is restored second is left out of the decision log as `unvouched` ([K37](6-K37-a-whole-stream-can-be-forged.md)).
 - Once, on a busy machine, a gateway refused for 40 s after a rollback without a member and the loss of the coordinators' disks.
-- Sending unchanged rows again after a training raised honest members' `replay` alerts from 21 to 39. A `replay` ends one version early if the table lacks the latest update.
 - Four tries saw no join of the decision log's files within 8 s.
 - In ten minutes at 15,000 requests a second on an overloaded machine, 4.7% got no answer, and some refreshes have taken minutes there. Nobody has looked for another cause than the load.
 - `one_missing_member_degrades_answers_and_two_refuse_them` and `the_check_fails_once_both_copies_are_gone_although_the_gateway_lives` each failed once at a load average of about 200. Their messages were lost.
@@ -22,12 +17,10 @@ These faults have been seen, and have no test:
 These leads were read from the code, or seen only in passing:
 
 - A row of the bank's that is acknowledged just while a repair makes that customer's erasure again may be ended by it. The two overlap in time, so either order is allowed.
-- If lost updates come back between a repair's check and its commit, and the newest file was left out, an older one may still be served (E12). A note that is lost before any journal has it still passes for a lost update (B7).
 - An alert that is raised after a run has examined, on a customer who is withdrawn before the switch, is kept only by the coordinators (E4).
-- [K12](6-K12-lost-peaks-end-a-replay.md)'s fix leaves two windows, which its entry names.
-- Debezium's placeholder for an unchanged value is taken for a value, and a decline within the grace never gets the absent member's codes.
-- A repair's complete list of files may be refused if a customer also has a row from after the loss (E31). A grader compares categories with its first fit, so it may in the end refuse ones that change slowly (T32).
-- A backup that overlaps the end of a run puts off that run's clean-up until the next has ended (B8).
+- A decline within the grace never gets the absent member's codes.
+- [Two on what the alerts remember](../what-the-alerts-remember.md#what-is-left).
+- After a backup is killed, the log of updates is not tidied until its hold has run out, and acknowledgements on S3 slow down meanwhile.
 - An alert on a withdrawal that a good row follows often ends at the next update or version.
 
 These have no test, or have not been tried:
@@ -40,19 +33,11 @@ These have no test, or have not been tried:
 
 Some are open only in part. Each entry says what has been tried.
 
-- [A30](6-A30-a-lie-across-a-gap.md). A leap across a version that lacks the customer raises no alert.
-- [A32](6-A32-a-risky-table-after-a-clearing.md). After a clearing, a table's risky row set no peak.
-- [A33](6-A33-a-customer-added-while-a-candidate-waits.md). A customer who was added while a candidate waited leapt with no `replay`.
-- [A34](6-A34-a-new-leap-took-an-old-age.md). A new leap took the age of an alert that was taken back.
 - [A35](6-A35-a-seal-ended-an-updates-anomaly.md). An `anomaly` on an update ended once the table had the same row.
-- [A36](6-A36-a-rollback-from-a-lost-version.md). A rollback from a lost version ends a `replay`.
-- [E3b](6-E3b-a-table-could-not-move-on.md). A table could not move on from an update that it had once had.
-- [F3](6-F3-new-customers-count-as-unchanged.md). `max_changed_actions` counted new customers as unchanged.
 - [K7](6-K7-batches-missing-from-a-busy-garage.md). Batches went missing from a busy Garage.
-- [K15](6-K15-a-fast-clock-passed-an-erased-row.md). A fast clock brought back a row from before an erasure.
+- [K12](6-K12-lost-peaks-end-a-replay.md). A `replay` ends if the bank's store and every coordinator's disk lose its peak.
 - [K17](6-K17-rows-waited-after-a-switch.md). Changed rows waited 44 s after a switch.
 - [K18](6-K18-a-frozen-seaweedfs-server.md). One frozen SeaweedFS server stalled all writes.
-- [K22](6-K22-a-folder-out-of-listings.md). A folder may stay out of SeaweedFS's listings.
 - [K27](6-K27-two-torn-copies-leave-a-stream-unclosed.md). A stream stays `unclosed` after two torn copies, although nothing is missing (open).
 - [K30](6-K30-late-answers-with-no-fault.md). Answers were late or refused with no explanation.
 - [K31](6-K31-a-slow-ledger-stopped-the-coordinators.md). A slow ledger stopped the coordinators.
@@ -60,7 +45,7 @@ Some are open only in part. Each entry says what has been tried.
 - [K46](6-K46-a-torn-draft-was-swept.md). A test lost the torn file that it looked for.
 - [K46](6-K46-two-tests-failed-under-load.md). Two tests failed on a busy machine.
 - [K49](6-K49-small-steps-on-a-busy-machine.md). Trainings outlasted their waits on a busy machine.
-- [T30](6-T30-a-float-id-went-to-another-customer.md). The JSON number `4711.0` updated customer 47110.
+- [U40 again](6-U40-a-late-journal-erased-a-return-again.md). A late journal erases a customer whom the bank has added since the repair.
 
 ## Fixed in 6.0.0
 
@@ -70,7 +55,14 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [A3](6-A3-lifting-a-threshold-ends-replays.md). A few updates towards decline ended `replay` alerts.
 - [A20](6-A20-a-rollback-lost-a-replay-that-a-later-table-had-ended.md). A rollback lost a `replay` that a later table had ended.
 - [A21](6-A21-a-rollback-brought-customers-back-without-their-replay.md). A rollback brought customers back without their `replay`.
+- [A30](6-A30-a-lie-across-a-gap.md). A leap across a version that lacks the customer raises no alert.
 - [A31](6-A31-a-withheld-row-ended-a-replay.md). A member ended a `replay` by leaving an added customer out for two nights.
+- [A32](6-A32-a-risky-table-after-a-clearing.md). After a clearing, a table's risky row set no peak.
+- [A33](6-A33-a-customer-added-while-a-candidate-waits.md). A customer who was added while a candidate waited leapt with no `replay`.
+- [A34](6-A34-a-new-leap-took-an-old-age.md). A new leap took the age of an alert that was taken back.
+- [A36](6-A36-a-rollback-from-a-lost-version.md). A rollback from a lost version ends a `replay`.
+- [A37](6-A37-a-replay-ended-one-version-early.md). A `replay` ended one version early if the table lacked the latest update.
+- [A38](6-A38-an-unchanged-row-lost-its-excuse.md). An unchanged row that was sent again got a `replay`.
 - [B1](6-B1-a-backup-lacked-answered-decisions.md). A backup lacked decisions that were answered before it began.
 - [B2](6-B2-receipts-after-the-upgrade.md). The upgrade from 4.0.0 lost the receipts of updated customers.
 - [B3](6-B3-a-damaged-file-over-a-sound-one.md). `restore` put a damaged file over a sound one.
@@ -85,6 +77,8 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [B22](6-B22-backups-of-a-training-stopped-scoring.md). Backups made during a training restored to a consortium that refused everything.
 - [B23](6-B23-reasons-for-a-return-after-the-upgrade.md). After the upgrade, `reasons` said that a member was missing for a returned customer.
 - [B24](6-B24-a-backup-just-after-a-restore.md). A backup within a minute of a restore failed.
+- [B40](6-B40-a-run-of-release-4-blamed-the-store.md). A run that 4.0.0 had begun said falsely that the store had lost its labels.
+- [B41](6-B41-a-backup-of-a-half-restored-store.md). A backup of a half-restored store became the newest snapshot.
 - [C2](6-C2-a-decimal-id-went-to-another-customer.md). A `Decimal` ID updated another customer.
 - [C3](6-C3-plain-http-went-to-a-web-proxy.md). Raw rows and tokens went to a web proxy in the clear.
 - [C4](6-C4-nginx-passes-on-refused-batches.md). nginx passed on batches that a cut-off gateway refused.
@@ -102,9 +96,11 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [C16](6-C16-busy-tokens-take-all-buffers.md). Busy tokens took all of a gateway's buffers.
 - [C20](6-C20-python-erased-a-frames-column-names.md). Python erased a frame's column names.
 - [C30](6-C30-each-spelling-of-bearer-had-a-share.md). nginx gave a token one share for each spelling of `Bearer`.
+- [C50](6-C50-abandoned-submissions-stayed-in-memory.md). An embedder whose disk hung kept every abandoned submission in memory.
 - [E1](6-E1-a-second-return-lost-members-rows.md). A customer who had once been erased lost the members' rows on coming back a second time.
 - [E2](6-E2-rollback-ends-replays-of-new-customers.md). A rollback ended the `replay` of a customer whom its version lacked.
 - [E3](6-E3-a-stale-export-discarded-updates.md). A stale export with a fresh date discarded acknowledged updates.
+- [E3b](6-E3b-a-table-could-not-move-on.md). A table could not move on from an update that it had once had.
 - [E4](6-E4-withdrawal-by-the-bank-ends-a-replay.md). The bank's delete and insert of a customer ended a `replay`.
 - [E5](6-E5-withdrawals-took-room-uncounted.md). Withdrawing a bulk load stopped the bank's updates and erasures.
 - [E6](6-E6-a-withdrawal-kept-an-erased-id.md). The bank's `__deleted` after an erasure kept the ID for good.
@@ -120,8 +116,10 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [E21](6-E21-an-older-file-outranked-a-later-one.md). A file that was called `older` outranked a later one that was never lost.
 - [E30](6-E30-a-repair-took-a-revision-for-a-position.md). A repair took a revision for a position.
 - [E31](6-E31-an-undated-file-outranked-a-later-row.md). A repaired file with no position outranked a later row that was never lost.
+- [E50](6-E50-an-erasure-stalled-the-banks-updates.md). Erasing a much-updated customer stalled the bank's updates.
 - [F1](6-F1-first-history-waives-the-gates.md). The first history waived every gate that compares.
 - [F2](6-F2-other-customers-waive-the-auc-gate.md). A history of other customers waived `max_auc_drop`.
+- [F3](6-F3-new-customers-count-as-unchanged.md). `max_changed_actions` counted new customers as unchanged.
 - [F4](6-F4-gate-invents-swaps.md). `max_changed_actions` rejected a refresh that changed nothing.
 - [F5](6-F5-new-application-field-is-not-logged.md). A new application field was not logged, so the gate blocked the change.
 - [F6](6-F6-one-failed-training-made-every-night-train.md). One rejected training made every later night train towers.
@@ -140,6 +138,7 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [F30](6-F30-the-swap-set-used-a-forbidden-cutoff.md). The swap set used a cut-off that the candidate's charter forbids.
 - [F31](6-F31-a-book-listed-a-customer-whom-no-version-knew.md). A candidate's book listed a withdrawn customer whom no served version knew.
 - [F40](6-F40-a-refresh-cancelled-an-amendments-training.md). A refresh cancelled the training that an amendment causes.
+- [F50](6-F50-one-tokens-newcomers-hid-anothers.md). One token's added applicants watered down another's.
 - [H1](6-H1-one-mirror-counted-as-two-disks.md). One mirror under two addresses counted as two disks.
 - [H2](6-H2-a-damaged-file-was-never-sent-again.md). A damaged file of decisions was never replaced from the nodes' copies.
 - [H3](6-H3-slow-reads-stopped-scoring.md). A store that was slow to read stopped scoring.
@@ -154,13 +153,15 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [K6](6-K6-a-loss-while-the-gateways-are-away.md). An update that no gateway has heard of is lost in silence.
 - [K8](6-K8-a-switch-that-nobody-finished.md). A gateway refused after every coordinator had died in a switch.
 - [K9](6-K9-check-after-a-loss.md). `check` faulted right answers after the bank's store was put back.
+- [K10](6-K10-limits-that-followed-a-failure.md). The limits on updates that were written after a failing run.
 - [K11](6-K11-two-bodies-under-one-id.md). Two bodies under one ID both applied.
-- [K12](6-K12-lost-peaks-end-a-replay.md). A `replay` ends if the bank's store and every coordinator's disk lose its peak.
 - [K13](6-K13-a-repair-loses-a-return.md). A repair that is given everything still loses a customer's return.
 - [K14](6-K14-the-witness-misread-a-stand-in.md). The witness took a missing member's stand-in for a stale row.
+- [K15](6-K15-a-fast-clock-passed-an-erased-row.md). A fast clock brought back a row from before an erasure.
 - [K16](6-K16-the-relays-false-alarms.md). The relay cut off live servers on a saturated disk.
 - [K20](6-K20-bugs-that-had-lost-their-tests.md). Past bugs had lost their tests, and others' had been changed.
 - [K21](6-K21-an-erasure-lost-with-the-banks-secret.md). An erasure that is lost with the bank's secret does not count.
+- [K22](6-K22-a-folder-out-of-listings.md). A folder may stay out of SeaweedFS's listings.
 - [K23](6-K23-a-table-left-out-an-updated-customer.md). A table that left a customer out dropped their update.
 - [K24](6-K24-a-half-written-batch-is-served.md). A batch whose put never ended can be served, and then vanish.
 - [K24](6-K24-a-proxys-page-passed-for-a-put.md). A proxy's page passed for a put.
@@ -168,13 +169,16 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [K26](6-K26-never-made-dates-of-amounts-and-slow-drift-passed.md). Amounts became dates, and a slow change of unit passed.
 - [K33](6-K33-a-trainer-that-answers-only-pings.md). A trainer that answered only pings kept its seat.
 - [K37](6-K37-a-whole-stream-can-be-forged.md). Whoever can write to the bank's store can add a whole stream (open).
+- [K37b](6-K37b-a-late-restore-was-left-out.md). K37b. True decisions from a late restore were left out, and two readers took forged ones.
 - [K38](6-K38-an-older-charter-passed-for-the-newest.md). A node took an older charter than it had run under.
 - [K39](6-K39-one-token-filled-the-logs-disk.md). One token could fill the log's disk, and stop every other.
 - [K44](6-K44-garages-syncs-were-off-in-a-test.md). The test of two sites turned Garage's syncs off.
 - [K47](6-K47-a-trial-lost-its-ports.md). A trial whose nodes were all down lost its ports to another.
 - [K48](6-K48-three-fixes-without-a-proven-cause.md). Three fixes without a proven cause.
+- [K51](6-K51-two-checks-had-been-loosened.md). Two checks had been loosened along with fixes.
 - [R65](6-R65-an-entry-from-a-lost-record.md). No full answer for three minutes after the ledger and the bank's store were put back.
 - [R66](6-R66-new-secret-after-a-restore.md). After a restore and a new secret, the bank could neither train nor repair.
+- [S30](6-S30-a-returned-site-had-no-copy.md). A site that `start` had brought back had no copy of what it had missed.
 - [T1](6-T1-a-dotted-id-went-to-another-customer.md). An update with a dotted ID went to another customer.
 - [T2](6-T2-bare-numbers-among-dates.md). Bare numbers among dates, and dates among numbers, were published.
 - [T3](6-T3-the-next-version-misread-an-update.md). The next version misread an acknowledged update.
@@ -195,9 +199,20 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [T18](6-T18-a-history-in-another-unit.md). A history in another unit was published.
 - [T19](6-T19-a-renamed-column-proved-an-update.md). A stale export with a renamed column passed as containing an update.
 - [T20](6-T20-days-pass-for-codes.md). Dates as days before 1997 passed for codes.
+- [T30](6-T30-a-float-id-went-to-another-customer.md). The JSON number `4711.0` updated customer 47110.
 - [T31](6-T31-thousands-in-a-column-of-cents.md). In a column of cents, `5.700` was served as 5.7.
 - [T32](6-T32-a-grader-took-renamed-categories.md). Behind a grader, renamed categories were published.
-- [U40 again](6-U40-a-late-journal-erased-a-return-again.md). A late journal erases a customer whom the bank has added since the repair.
+- [T50](6-T50-a-feeds-placeholder-was-a-value.md). Debezium's placeholder was taken for a value.
+- [T51](6-T51-a-column-with-no-name-vanished.md). A column with no name vanished in silence.
+- [T52](6-T52-a-rare-yes-drew-no-warning.md). A rare `Y` was scored like `N`, with no warning.
+- [T53](6-T53-a-json-arrays-error.md). A JSON array got a misleading error.
+- [T54](6-T54-a-sound-gbk-file-was-refused.md). A sound file in GBK was refused.
+- [T55](6-T55-a-code-among-percentages.md). The code `-99.9` was refused among percentages.
+- [T56](6-T56-a-grader-refused-alike-customers.md). A grader refused an update of 1,000 customers who were alike.
+- [T57](6-T57-a-grader-passed-booleans-that-were-all-false.md). A grader passed booleans that had all turned `false`.
+- [T58](6-T58-score-frame-dropped-an-index.md). `score_frame` dropped an index of `application_id`.
+- [T59](6-T59-a-count-in-another-unit-passed-a-grader.md). A count in another unit passed a grader.
+- [T60](6-T60-a-grader-refused-a-new-label.md). A grader refused a new name in a column that it does not use.
 - [U56 again](6-U56-a-late-put-made-an-update-fresh-again.md). A put that is answered late makes an overdue update fresh.
 - [U88 again](6-U88-a-cache-outlived-a-thinning.md). A standby can serve a dropped row for 10 s.
 - [V50](6-V50-an-etcd-that-can-fork.md). An etcd that can fork was accepted in silence.

@@ -337,8 +337,9 @@ impl<'a, R: Logged> History<'a, R> {
         }
     }
 
-    fn copies(&self, row: &R) -> impl Iterator<Item = &'a R> {
-        self.rows.iter().copied().filter(move |other| other.is_copy_of(row))
+    /// The row itself also comes first, since it settles most questions without a search.
+    fn copies<'b>(&'b self, row: &'b R) -> impl Iterator<Item = &'b R> {
+        std::iter::once(row).chain(self.rows.iter().copied().filter(move |other| other.is_copy_of(row)))
     }
 
     fn is_spent_repeat(&self, at: usize, table: &Contains) -> bool {
@@ -374,6 +375,10 @@ mod tests {
         Sent { submission, position, life: Life::EMPTY, is_undated: false, is_estimated: false }
     }
 
+    thread_local! {
+        static COMPARISONS: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+    }
+
     impl Logged for Sent {
         fn position(&self) -> u64 {
             self.position
@@ -385,6 +390,7 @@ mod tests {
             self.life
         }
         fn is_copy_of(&self, other: &Self) -> bool {
+            COMPARISONS.set(COMPARISONS.get() + 1);
             self.submission == other.submission
         }
         fn is_repaired(&self) -> bool {
@@ -477,6 +483,17 @@ mod tests {
         assert_eq!(payroll.gives(&retried, 0, Hold::Nothing), "NoRecord");
         payroll.erase(600, None);
         assert_eq!(payroll.gives(&[Sent { life, ..sent('A', 900) }], 0, Hold::Nothing), "Withheld");
+    }
+
+    #[test]
+    fn an_ended_row_is_judged_without_reading_its_customers_other_rows() {
+        let mut payroll = Payroll::default();
+        payroll.erase(1000, Some(1000));
+        let rows = Vec::from_iter(('A'..).zip(1..=1000).map(|(name, position)| sent(name, position)));
+        let history = History::new(&ANN, &rows, &payroll, &payroll.register, "payroll");
+        COMPARISONS.set(0);
+        assert!(rows.iter().all(|row| history.judge(row) == Verdict::Ended));
+        assert_eq!(COMPARISONS.get(), 0);
     }
 
     #[test]
