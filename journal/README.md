@@ -36,6 +36,7 @@ early model in PyTorch, whose figures are marked as such.
 
 ## Defences
 - [Alerts for absent customers](alerts-for-absent-customers.md): a peak goes by customer and life, and not by row.
+- [What the alerts remember](what-the-alerts-remember.md): a peak passes to whatever is served next, and needs no row to carry it.
 - [Gates that cannot be measured](gates-that-cannot-be-measured.md) fail.
 - [Seals](seals.md): how much of the Merkle tree a gateway keeps.
 - [Alerts](alerts.md): why they look for leaps between versions, through a head for each member alone, and why they end.

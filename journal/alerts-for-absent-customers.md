@@ -44,7 +44,7 @@ A returning alert is marked as raised in the history. Otherwise ten customers wh
 
 ## What is left
 
-A peak that had raised no alert does not wait through a version that lacks the customer, who then counts as new. Nor does it outlast a rollback to before it, once a run has taken it in.
+A peak that had raised no alert [now waits too](what-the-alerts-remember.md). It does not outlast a rollback to before it, once a run has taken it in.
 A run of 5.0.0 or earlier listed nothing, so a rollback does not bring back an alert that such a run ended.
 
 If the bank's store loses entries and every coordinator loses its disk, [the rows that are sent again are in doubt](bugs/6-K12-lost-peaks-end-a-replay.md).

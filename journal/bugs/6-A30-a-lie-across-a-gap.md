@@ -1,11 +1,13 @@
-# A30. A leap across a version that lacks the customer raises no alert (open)
+# A30. A leap across a version that lacked the customer raised no alert
 
 **Found by** a developer (a model), while fixing [E4](6-E4-withdrawal-by-the-bank-ends-a-replay.md).
 
-**How it shows.** The bank's table lacks a risky customer for one version. When they return, payroll has a safe row for them, and no `replay`. Only the bank can cause the gap.
+**How it showed.** The bank's table lacked a risky customer for one version. When they returned, payroll had a safe row for them, and no `replay`. Only the bank can cause the gap.
 
-**Cause.** Only peaks that have raised an alert wait for an absent customer.
+**Cause.** Only peaks that had raised an alert waited for an absent customer.
 
-**Weighed, and not built.** Listing every leaver's peaks takes about 500 bytes each, so one broken table could make gigabytes of header. Reading the kept versions' histories for a run's newcomers costs a pass over each, and covers neither a longer gap nor a return by update. Keeping leavers' rows in shards of their own beside the history should work.
+**Fix.** Each run keeps the peaks of those whom its roster lacks in shards beside its history, for `alert_versions` versions. They fade as they would on the roster, and end with an overhaul or an erasure. A table or an update that brings the customer back takes them over. See [the rule](../what-the-alerts-remember.md).
 
-**Test.** `a_leap_across_a_version_that_lacks_the_customer_raises_a_replay` is expected to fail.
+**Test.** In `intake::absences`: `a_leap_across_a_version_that_lacks_the_customer_raises_a_replay` and `a_peak_waits_for_a_return_by_update_until_an_erasure`, both seen to fail without the fix.
+
+**Cost.** Each version stores 35 bytes for every leaver or added customer, which coordinators map from disk. A run that reads the served version looks each of its customers up in the new roster, which was not timed at full size. An honest customer who has improved while away can now get a `replay`, and no crowd excuses one who returns by update.

@@ -1,4 +1,4 @@
-# A32. After a clearing, a table's risky row set no peak (open in part)
+# A32. After a clearing, a table's risky row set no peak
 
 **Found by** a tester (a model) of the core.
 
@@ -12,4 +12,4 @@
 
 **Cost.** A lagging file whose row turns riskier brings a cleared alert back.
 
-**Open.** If the table keeps the old risky row and only comes to state the update's position, that row is served and still sets no peak. The member can then go back to the very view that the bank accepted. The run would need each update's position to tell, which has not been tried. `so_does_one_whose_risky_row_only_comes_to_outrank_the_cleared_update` is expected to fail.
+**The rest.** If the table kept the old risky row and only came to state the update's position, that row was served and still set no peak. A run cannot tell, since positions are the member's own word. But the version can: once the member has caught up without sending the update, its seal is served, and sets its peak then. See [the rule](../what-the-alerts-remember.md). `so_does_one_whose_risky_row_only_comes_to_outrank_the_cleared_update` was expected to fail, and now passes.

@@ -12,4 +12,4 @@
 
 **Cost.** An entry's peaks have one more field. While a version rolls out, each of the bank's changed rows takes a look-up for every member.
 
-**Still open, with no test.** A tester (a model) of the fixes refreshed once more, and then rolled back to that version. All ten alerts were gone until the next run. By reading, the alert is only in that version's entries, and no update carries its peak into the rollback.
+**The rest.** A tester (a model) of the fixes refreshed once more, and then rolled back to that version. All ten alerts were gone until the next run. The rollback was owed their peaks, but gave them only to rows that were sent. Now a member that has caught up has its sealed rows judged too. See [the rule](../what-the-alerts-remember.md). The same test now ends with that rollback, and was seen to fail there.

@@ -1,4 +1,4 @@
-# A34. A new leap took the age of an alert that was taken back (open in part)
+# A34. A new leap took the age of an alert that was taken back
 
 **Found by** a tester (a model) of the core.
 
@@ -12,4 +12,5 @@
 
 **Cost.** A row that swings by more than the threshold between versions keeps its alert, as one that does so from table to table already did.
 
-**Open.** If both updates come after the candidate was examined, it is sent only the last, and the old age stands. If that candidate is the alert's last version, the new leap is accepted at once. An inherited peak would have to say whether its leap came after the revision that the run read, which has not been tried. `so_does_one_that_is_made_again_after_the_candidate_was_examined` is expected to fail.
+**The rest.** If both updates came after the candidate was examined, it was sent only the last, and the old age stood. Now the watch counts such leaps, and a history says how many its run heard of. If the two differ at a switch, the count of versions starts again, even if the candidate has ended or cleared the old alert. That alert then lasts one version longer than it need.
+`so_does_one_that_is_made_again_after_the_candidate_was_examined` was expected to fail, and now passes. `a_switch_starts_the_count_again_only_for_a_leap_that_the_history_has_not_heard_of` has the clearing.

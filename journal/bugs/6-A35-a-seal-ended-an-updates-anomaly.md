@@ -1,4 +1,4 @@
-# A35. An `anomaly` on an update ended once the table had the same row
+# A35. An `anomaly` on an update ended once the table had the same row (open in part)
 
 **Found by** a tester (a model) of the core.
 
@@ -12,6 +12,8 @@
 
 **Cost.** An honest customer's disputed update can stay alerted for all 30 versions, where a shift in the ranks might have ended that sooner. A history that has such rows stores one more bit for each member and customer.
 
-**Not covered.** An update's `anomaly` for towers that contradict each other is still judged anew by each seal. So is an update that the table lacks, or that came after the candidate was examined.
+**The rest.** An update that the table lacked, or that came after the candidate was examined, was ranked anew by each version. It now takes its `anomaly` over at the switch, on the same terms. So does an `anomaly` for towers that contradict each other. The tests are `an_anomaly_on_an_update_outlasts_a_table_that_lacks_it_until_it_is_cleared` and `an_anomaly_for_towers_that_contradict_each_other_stays_while_the_others_dispute_the_view`.
+
+**Open.** If such towers give a view that is not safe, or that nobody disputes, a member ends the alert by making those rows its norm. Keeping the alert while the view stays put was weighed and not built: the history has only views, so a member could then not take the row back. `so_does_one_whose_view_is_not_safe` is expected to fail.
 
 **What the fix broke.** A tester (a model) of the fixes found that a clearing missed such an `anomaly` until a run had sealed it, since it had no age. `an_updates_anomaly_can_be_cleared_before_it_is_sealed` checks the mend.

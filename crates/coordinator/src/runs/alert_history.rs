@@ -71,7 +71,9 @@ impl Attempt<'_> {
         };
         let clearance = self.pinned(|run| run.cleared.clone());
         let chosen = clearance.iter().flat_map(|it| &it.customers).filter_map(|&id| pinned.roster.row(id));
-        let since = Arc::new(Since { said, leavers, chosen: chosen.collect(), clearance });
+        let place = |name| serving.active.as_ref()?.manifest.contents.place(name);
+        let places = self.charter().members.iter().map(|it| place(&it.name)).collect();
+        let since = Arc::new(Since { said, leavers, places, chosen: chosen.collect(), clearance });
         let mut found = None;
         for kept in serving.past.iter().chain(&serving.active).rev() {
             if let Some(earlier) = self.earlier(&kept.manifest, pinned).await? {
@@ -333,6 +335,8 @@ struct Since {
     said: Vec<(Row, MemberId, Said)>,
     /// Those whom the served version lacks, who may be back.
     leavers: Leavers,
+    /// Each present member's place in the served version.
+    places: Vec<Option<MemberId>>,
     clearance: Option<Clearance>,
     /// The rows of the customers whom it names.
     chosen: BTreeSet<Row>,
@@ -372,7 +376,8 @@ impl Since {
         let Some((first, last)) = customers.first().zip(customers.last()) else { return };
         for leaver in self.leavers.among(first.stable()..=last.stable()) {
             for row in roster.rows_with(leaver.stable).filter(|&row| is_same_life(row, &leaver)) {
-                for (member, peak) in (0..).map(MemberId).zip(leaver.peaks).filter(|it| it.1 > Steps::MIN) {
+                for (member, place) in (0..).map(MemberId).zip(&self.places) {
+                    let peak = place.map_or(Steps::MIN, |it| leaver.peaks[it.index()]);
                     history.take_back(member, Row(row.0 - rows.start as u32), peak);
                 }
             }

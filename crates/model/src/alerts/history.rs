@@ -45,7 +45,7 @@ pub(super) struct MemberHistory {
     /// The rows that had no alert when its table first lacked the record that its latest update has. As a rule it serves that
     /// update or withholds the row, so the seal is no view of the customer.
     pub left_out: BTreeSet<Row>,
-    /// The updated views that the other members disputed, for as long as the seals keep that `anomaly` up.
+    /// The updated views that had an `anomaly`, for as long as the seals keep it up.
     pub disputed: BTreeMap<Row, Steps>,
     /// Its `replay` and `anomaly` alerts.
     pub ages: BTreeMap<Row, Age>,
@@ -72,7 +72,7 @@ pub struct Trace {
     /// How many leaps have come after the version's sealed alert.
     pub(super) leaps_again: i16,
     pub(super) is_anomaly: bool,
-    /// The update has an `anomaly` of its own, because the other members dispute it.
+    /// The update has an `anomaly` of its own.
     pub(super) is_disputed: bool,
     pub(super) has_record: bool,
     pub(super) has_held: bool,

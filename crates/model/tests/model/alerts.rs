@@ -1139,7 +1139,7 @@ fn a_switch_starts_the_count_again_only_for_a_leap_that_the_history_has_not_hear
     assert_eq!([false, true].map(|clears| switch(&world, &active, clears)), [4, 4]);
 }
 
-/// A38. So many safe customers fall together that the seal's test excuses them.
+/// So many safe customers fall together that the seal's test excuses them.
 #[test]
 fn a_row_that_is_sent_as_it_was_sealed_keeps_its_excuse_and_one_that_moves_does_not() {
     let mut world = World::published().next().unwrap();
@@ -1147,8 +1147,8 @@ fn a_row_that_is_sent_as_it_was_sealed_keeps_its_excuse_and_one_that_moves_does_
     let crowd = Vec::from_iter((0..ROWS).filter(is_safe).take(300));
     world.set(LIAR, &crowd, |_| 0.0);
     world.publish();
-    world.set(LIAR, &crowd, |_| GOOD);
-    let shares = [&[][..], &[GOOD], &[GOOD - 0.3], &[0.0, GOOD]].map(|opinions| {
+    world.set(LIAR, &crowd, |_| -2.2);
+    let shares = [&[][..], &[-2.2], &[-2.8], &[0.0, -2.2]].map(|opinions| {
         let mut world = world.clone();
         let mut watch = world.watch();
         world.send_each(&mut watch, &crowd, opinions);
@@ -1185,4 +1185,38 @@ fn an_anomaly_on_an_update_outlasts_a_table_that_lacks_it_until_it_is_cleared() 
         share
     });
     assert_eq!(shares, [1.0, 1.0, 0.0]);
+}
+
+/// The liar updates some risky customers with a `first` tower that contradicts the `rest`, and its next table has a third of
+/// all rows so. Returns the share of those customers who then have an `anomaly`.
+fn anomalies_once_odd_rows_are_the_norm(first: i8, rest: i8) -> f64 {
+    let mut world = World::published().next().unwrap();
+    let (mut watch, mut embeddings) = (world.watch(), world.embeddings());
+    let forged =
+        Vec::from_iter((0..ROWS).filter(|&row| world.opinions.iter().all(|it| it[row] > 1.0)).take(5));
+    let width = world.heads.layout().embedding_bytes(LIAR);
+    let odd = Vec::from_iter((0..width).map(|at| if at == 0 { first } else { rest } as u8));
+    forged.iter().for_each(|&row| watch.update(LIAR, &[Row(row as u32)], &odd, |_| true));
+    let anomalies = |alerts: &[Alerts]| share(alerts, &forged, |it| it.anomaly.contains(LIAR));
+    assert_eq!(anomalies(&watched(&watch)), 1.0);
+    world.take_in(&watch);
+    for row in (0..ROWS).step_by(3).chain(forged.iter().copied()) {
+        embeddings[LIAR.index()][row * width..][..width].copy_from_slice(&odd);
+    }
+    anomalies(&world.publish_sealed(&embeddings))
+}
+
+/// A35.
+#[test]
+fn an_anomaly_for_towers_that_contradict_each_other_stays_while_the_others_dispute_the_view() {
+    assert_eq!(anomalies_once_odd_rows_are_the_norm(127, -75), 1.0);
+}
+
+#[test]
+#[should_panic(expected = "open bug A35")]
+fn so_does_one_whose_view_is_not_safe() {
+    assert!(
+        anomalies_once_odd_rows_are_the_norm(-127, 75) == 1.0,
+        "open bug A35: the seal has judged it anew"
+    );
 }

@@ -24,7 +24,7 @@ pub struct Inherited {
     pub is_raised: bool,
     /// This version's history has not heard of the latest leap, so the alert's count of versions starts again.
     pub has_leapt_again: bool,
-    /// The row has an `anomaly`, because the other members dispute it.
+    /// The row has an `anomaly`, which stays for as long as the other members dispute its view.
     pub is_disputed: bool,
     pub bearing: Bearing,
 }

@@ -456,12 +456,15 @@ impl Watch {
         (0..self.pasts.len()).map(|at| self.marks(at, row)).collect()
     }
 
+    /// Whether a changed row has an `anomaly` of its own: the other members dispute it, or its towers dispute each other.
     fn is_disputed(&self, member: usize, row: usize, marks: &[Marks]) -> bool {
         let views =
             ByMember::of_views(marks.len(), |at| self.pasts[at].records.holds(row).then_some(marks[at].view));
         let (past, view, others) = (&self.pasts[member], marks[member].view, views.others_view(member));
         let stays = |&disputed| is_still_disputed((view, others), disputed, past.threshold.sealed);
-        past.safest.is_disputed(view, others) || past.came_disputed.get(&Row(row as u32)).is_some_and(stays)
+        past.outlying.holds(row)
+            || past.safest.is_disputed(view, others)
+            || past.came_disputed.get(&Row(row as u32)).is_some_and(stays)
     }
 
     pub fn alerts(&self, row: Row) -> Alerts {
@@ -504,10 +507,8 @@ impl Watch {
         });
         // The seal's test looks at whole bands of customers, which one row cannot repeat. So its finding stands.
         alerts.anomaly = those(&|at| {
-            let (member, past) = (MemberId(at as u8), &self.pasts[at]);
-            let is_disputed = || self.is_disputed(at, row, &marks);
-            alerts.anomaly.contains(member)
-                || changed.contains(member) && (past.outlying.holds(row) || is_disputed())
+            let member = MemberId(at as u8);
+            alerts.anomaly.contains(member) || changed.contains(member) && self.is_disputed(at, row, &marks)
         });
 
         let holders = those(&|at| self.pasts[at].records.holds(row));

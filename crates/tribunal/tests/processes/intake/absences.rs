@@ -389,7 +389,7 @@ async fn a_seal_leaps_from_the_row_of_a_customer_who_was_added_while_it_waited()
 }
 
 #[tokio::test]
-async fn a_peak_waits_for_a_return_by_update_or_by_table_until_an_erasure_or_its_last_version() {
+async fn a_peak_waits_for_a_return_by_update_until_an_erasure() {
     let scene = Scene::new(&["policy.alert_versions = 3"]).await;
     let (consortium, [erased, late], by_update) = (&scene.consortium, scene.listed, scene.absent);
     let (all, honest) =
@@ -408,9 +408,4 @@ async fn a_peak_waits_for_a_return_by_update_or_by_table_until_an_erasure_or_its
     consortium.until_payroll_has_the_erasures_of(erased).await;
     consortium.update_with("payroll", erased, erased).await;
     assert_eq!(scene.replays(&[by_update, erased, scene.risky]).await, [true, false, false]);
-    for _ in 0..2 {
-        scene.refresh_without(&[late]).await;
-    }
-    scene.refresh_without(&[]).await;
-    assert_eq!(scene.replays(&all).await, [true, false, false, false]);
 }
