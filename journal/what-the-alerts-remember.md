@@ -42,4 +42,4 @@ The rule has not replaced everything. A switch still hands peaks over row by row
 [K12](bugs/6-K12-lost-peaks-end-a-replay.md) and [A35](bugs/6-A35-a-seal-ended-an-updates-anomaly.md) are open in part. Two more leads are from reading, and were not tried:
 
 - Only peaks are owed, so an update's `anomaly` is ranked anew if its member misses a rollback, or its entries are lost.
-- A peak that has raised no alert is forgotten if it is set while a candidate waits in which its customer gets no place.
+- A peak that has raised no alert is forgotten if the bank adds and withdraws its customer while one candidate waits.

@@ -20,9 +20,9 @@ So that an ordinary restore doubts nobody, a coordinator keeps the files of all 
 
 **Cost.** After such a loss, every customer whom a member has updated since its table is referred, with a `replay` against that member, for 30 versions or until the bank clears it. Files of peaks have a second kind of record, of about 150 bytes an entry. Older files are read whole, and account for no update until their entries have been read once more.
 
-**A new leader.** One that took over just after a member had reached its floor did not doubt the rows that it still owed for added customers, since only the old leader's memory had the doubt. Entries now carry the floor that nobody had examined. The test in the table below shows that a restarted leader reads it, but none covers the added customers yet.
+**A new leader.** One that took over just after a member had reached its floor did not doubt the rows that it still owed for added customers, since only the old leader's memory had the doubt. Entries now carry the floor that nobody had examined. The test is `a_new_leader_doubts_the_rows_that_a_member_still_owes_for_added_customers`.
 
-**Open.** Both are from reading, and have no test yet.
+**Open.** Each has a test in `intake::doubts` that is expected to fail.
 
 - A run goes on if a doubted member cannot send its rows again, or answers for 300 s and does not. If its table contains them, nobody is doubted. No node then knows whose rows they were, so the only sound answer is to doubt every customer, or to publish nothing. The only way out of either is to clear all of that member's alerts, which ends this one and all the true ones too. Neither was built.
 - The coordinators' files keep an unknown peak after its doubt has ended, so a second loss under the same version brings the false alert back. Letting a later record undo it was weighed and not built, since another coordinator's older copy of the file would still have it.

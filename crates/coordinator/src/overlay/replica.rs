@@ -174,8 +174,7 @@ impl Replica {
         // If its last entries cannot be read, it still knows of the alerts before them.
         earlier.catch_up(head, &self.peak_files[&before]).await.ok();
         let file = self.peak_files[&active.version].clone();
-        blocking(move || file.owe(heir.replays_off_the_roster(&earlier.track), ExaminedLogs::default()))
-            .await;
+        blocking(move || file.owe(heir.peaks_off_the_roster(&earlier.track), ExaminedLogs::default())).await;
     }
 
     fn load(&mut self, publication: &Publication, record: &Record) {

@@ -235,9 +235,9 @@ impl Track {
         owed
     }
 
-    /// The alerts that updates have raised under the version before, for customers whom this one's roster lacks. The bank cannot
-    /// have cleared them.
-    pub(super) fn replays_off_the_roster(&self, earlier: &Self) -> Peaks {
+    /// The peaks and alerts that updates have raised under the version before, for customers whom this one's roster lacks. The
+    /// bank cannot have cleared them.
+    pub(super) fn peaks_off_the_roster(&self, earlier: &Self) -> Peaks {
         let reseat = |(owner, peak): Rise| {
             let member = self.base.origin.place(&earlier.base.origin.members[owner.member.index()])?;
             self.base
@@ -247,7 +247,9 @@ impl Track {
                 .is_none()
                 .then_some((Owner { member, ..owner }, peak))
         };
-        earlier.replays(Scope::SinceSeal).into_iter().filter_map(reseat).collect()
+        let mut peaks = earlier.replays(Scope::SinceSeal);
+        peaks::merge(&mut peaks, earlier.by_owner(|watch, member| watch.peaks_over_seals(member).collect()));
+        peaks.into_iter().filter_map(reseat).collect()
     }
 
     /// Those of these peaks, and of the ones that wait for a place here, that no row has taken over. A withheld row takes none.

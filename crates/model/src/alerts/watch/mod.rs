@@ -375,6 +375,12 @@ impl Watch {
         self.pasts[id.index()].held.holds(row.0 as usize).then(|| self.peak(id, row))
     }
 
+    /// The peaks that sealed rows have reached since.
+    pub fn peaks_over_seals(&self, id: MemberId) -> impl Iterator<Item = (Row, Steps)> {
+        let moved = self.pasts[id.index()].moved.iter().map(|(&row, it)| (row, it.peak));
+        moved.filter(move |&(row, peak)| self.sealed_marks(id.index(), row).is_some_and(|it| it.peak < peak))
+    }
+
     /// The peak that the member has fallen from, if the row has a `replay`, or may get one from an update's peak.
     pub fn leapt_from(&self, id: MemberId, row: Row) -> Option<Steps> {
         let (past, Marks { view, peak }) = (&self.pasts[id.index()], self.marks(id.index(), row));

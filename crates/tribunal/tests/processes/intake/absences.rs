@@ -389,7 +389,7 @@ async fn a_seal_leaps_from_the_row_of_a_customer_who_was_added_while_it_waited()
 }
 
 #[tokio::test]
-async fn a_peak_waits_for_a_return_by_update_until_an_erasure() {
+async fn a_peak_waits_for_a_return_by_update_or_by_table_until_an_erasure_or_its_last_version() {
     let scene = Scene::new(&["policy.alert_versions = 3"]).await;
     let (consortium, [erased, late], by_update) = (&scene.consortium, scene.listed, scene.absent);
     let (all, honest) =
@@ -408,4 +408,24 @@ async fn a_peak_waits_for_a_return_by_update_until_an_erasure() {
     consortium.until_payroll_has_the_erasures_of(erased).await;
     consortium.update_with("payroll", erased, erased).await;
     assert_eq!(scene.replays(&[by_update, erased, scene.risky]).await, [true, false, false]);
+    for _ in 0..2 {
+        scene.refresh_without(&[late]).await;
+        assert_eq!(scene.replays(&[by_update, erased, scene.risky]).await, [true, false, false]);
+    }
+    scene.refresh_without(&[]).await;
+    assert_eq!(scene.replays(&all).await, [false; 4], "the alert, or the peak that waits, never ends");
+}
+
+#[tokio::test]
+async fn so_does_a_peak_that_is_set_after_the_candidate_which_lacks_the_customer_was_examined() {
+    let scene = Scene::new(&["gates.approval = true"]).await;
+    let (consortium, leaver) = (&scene.consortium, scene.listed[0]);
+    scene.export_without(&[leaver]).await;
+    let run = consortium.order("refresh").await;
+    consortium.update_with("payroll", leaver, scene.risky).await;
+    success(consortium.command(&["approve"]).await);
+    success(run.await.unwrap());
+    consortium.update_with("payroll", leaver, leaver).await;
+    scene.add(leaver).await;
+    assert!(scene.has_a_replay(leaver).await, "the row that was served set no peak");
 }
