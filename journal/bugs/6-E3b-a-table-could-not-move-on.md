@@ -19,7 +19,7 @@ It also took the bank's rows that were off the roster for nulls, and forgot most
 
 **Cost.** None on a night when no row differs. Otherwise the trainer reads the log again, those customers' rows in every signed table, and tonight's table once more, and again for each set of bins.
 
-**What can pass wrongly, and why no rule can stop it.** Let the source have 0.2, which a run reads, then 2.5, which nothing shows, and then -0.1, which is sent and exported. A stale replica then exports 2.5. Every byte that the member's nodes have seen is as in the older case, where 2.5 came last and must be served. So a stale value that no table or update showed before the proof passes, as any did in 5.0.0. E3's fix alone halted on both. Only a stated position tells them apart.
+**What can pass wrongly, and why no rule can stop it.** Let the source have 0.2, which a run reads, then 2.5, which nothing shows, and then -0.1, which is sent and exported. A stale replica then exports 2.5. Every byte that the member's nodes have seen is as in the older case, where 2.5 came last and must be served. So a stale value that no table or update showed before the proof passes, as any did in 5.0.0. E3's fix alone halted on both. Only a stated position tells them apart. `nor_go_back_to_a_value_that_was_never_shown` is expected to fail.
 
 **What still halts** until the table states its position, as it did before this fix:
 

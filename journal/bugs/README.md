@@ -34,6 +34,7 @@ These have no test, or have not been tried:
 Some are open only in part. Each entry says what has been tried.
 
 - [A35](6-A35-a-seal-ended-an-updates-anomaly.md). An `anomaly` on an update ended once the table had the same row.
+- [E3b](6-E3b-a-table-could-not-move-on.md). A table could not move on from an update that it had once had.
 - [K7](6-K7-batches-missing-from-a-busy-garage.md). Batches went missing from a busy Garage.
 - [K12](6-K12-lost-peaks-end-a-replay.md). A `replay` ends if the bank's store and every coordinator's disk lose its peak.
 - [K17](6-K17-rows-waited-after-a-switch.md). Changed rows waited 44 s after a switch.
@@ -100,7 +101,6 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [E1](6-E1-a-second-return-lost-members-rows.md). A customer who had once been erased lost the members' rows on coming back a second time.
 - [E2](6-E2-rollback-ends-replays-of-new-customers.md). A rollback ended the `replay` of a customer whom its version lacked.
 - [E3](6-E3-a-stale-export-discarded-updates.md). A stale export with a fresh date discarded acknowledged updates.
-- [E3b](6-E3b-a-table-could-not-move-on.md). A table could not move on from an update that it had once had.
 - [E4](6-E4-withdrawal-by-the-bank-ends-a-replay.md). The bank's delete and insert of a customer ended a `replay`.
 - [E5](6-E5-withdrawals-took-room-uncounted.md). Withdrawing a bulk load stopped the bank's updates and erasures.
 - [E6](6-E6-a-withdrawal-kept-an-erased-id.md). The bank's `__deleted` after an erasure kept the ID for good.

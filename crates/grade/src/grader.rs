@@ -194,23 +194,13 @@ impl Grader {
 
     /// Writes `customer_id` and `grade` for each of the table's rows, as Parquet, sorted by ID.
     pub fn apply(&self, table: &Source, out: impl Write + Send) -> Result<Applied> {
-        self.grade(table, out, 0)
-    }
-
-    /// The same for changed rows. They may all be alike, as when all have missed a payment, so they are compared with the
-    /// grader's table only if they are at least half as many.
-    pub fn apply_to_update(&self, rows: &Source, out: impl Write + Send) -> Result<Applied> {
-        self.grade(rows, out, self.fullness.records / 2)
-    }
-
-    fn grade(&self, table: &Source, out: impl Write + Send, judged_from: u64) -> Result<Applied> {
         let (mut fullness, mut graded) = (Fullness::default(), Graded::default());
         let doubts = table.for_each_binned(&self.preprocessing, |binned| {
             fullness.add(&binned.cells, &self.preprocessing);
             graded.extend(binned.ids(), self.grades(&binned.cells));
             Ok(())
         })?;
-        let is_judged = fullness.records >= judged_from.max(MIN_CHECKED_ROWS);
+        let is_judged = fullness.records >= MIN_CHECKED_ROWS;
         if let Some((at, how)) =
             fullness.collapse_since(&self.fullness, &self.preprocessing).filter(|_| is_judged)
             && let Some(column) = self.preprocessing.columns().nth(at)

@@ -405,18 +405,6 @@ fn a_column_of_booleans_that_has_become_all_false_is_refused() {
 }
 
 #[test]
-fn an_update_may_have_many_customers_who_are_alike_unless_they_are_most_of_the_table() {
-    let member = Member::new();
-    let (grader, _) = member.fit(|it| it.defaults, PLAIN);
-    let late = |rows| {
-        member.file("late.csv", "late,income,height,region", (0..rows).map(|id| format!("{id},3,0,0,west\n")))
-    };
-    grader.apply(&late(2000), Vec::new()).expect_err("it is graded as a table");
-    assert_eq!(grader.apply_to_update(&late(2000), Vec::new()).unwrap().rows, 2000);
-    grader.apply_to_update(&late(ROWS), Vec::new()).expect_err("it is graded");
-}
-
-#[test]
 fn a_count_in_another_unit_is_refused_but_a_new_label_for_the_export_is_not() {
     let member = Member::new();
     let export = |unit: i32, label: &str| {

@@ -207,7 +207,7 @@ impl Apply {
     fn pipe(&self) -> anyhow::Result<()> {
         let (mut out, mut graded) = (io::stdout(), Vec::new());
         out.write_all(MAGIC).and_then(|()| out.flush())?;
-        match self.open().and_then(|(grader, table)| grader.apply_to_update(&table, &mut graded)) {
+        match self.open().and_then(|(grader, table)| grader.apply(&table, &mut graded)) {
             Ok(applied) => warn(&applied),
             Err(error) if error.downcast_ref().is_some_and(DataError::is_empty) => {
                 grade::write_no_grades(&mut graded)?

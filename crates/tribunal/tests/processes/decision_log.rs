@@ -68,7 +68,12 @@ async fn no_answer_is_lost_to_a_stop_or_a_crash_and_two_destroyed_disks_are_a_ga
     restart(&mut consortium).await;
     told.extend(strike_under_load(&consortium, Signal::KILL).await);
     restart(&mut consortium).await;
-    told.extend(consortium.client().score_all(&customers, false).await.unwrap());
+    // A gateway is ready before it has heard from the last member.
+    eventually("no member is missing", async || {
+        told.extend(consortium.client().score_all(&customers, false).await.unwrap());
+        told[told.len() - 2].risk.is_some() && told[told.len() - 2].missing.is_empty()
+    })
+    .await;
     consortium.lose("telecom").await;
     let outage = StoreOutage::begin(&consortium.cluster.store("bank")).unwrap();
     let burst = consortium.client().score_all(&consortium.customers(), false).await.unwrap();

@@ -246,6 +246,7 @@ async fn a_forged_stream_steers_neither_the_slopes_of_an_old_decision_nor_the_sw
     let name = "models/versions/1";
     let model = store.get(name).await.unwrap().unwrap();
     let former = str::from_utf8(&model).unwrap().replace(r#""names_rows":true"#, r#""names_rows":false"#);
+    assert_ne!(former.as_bytes(), &model[..]);
     store.put(name, former.into()).await.unwrap();
     let file = bank.cluster.dir.join("slopes");
     let rows = async |bank: &Consortium| {

@@ -41,6 +41,7 @@ async fn after_a_doubt() -> (Consortium, [CustomerId; 3]) {
     for donor in [risky, late_leaper] {
         consortium.update_with("payroll", late_leaper, donor).await;
     }
+    consortium.until_all_have_answered(honest).await;
     assert_eq!(consortium.replays_of(all).await, [true; 3]);
 
     let stale = consortium.leader().await.name;
@@ -48,8 +49,12 @@ async fn after_a_doubt() -> (Consortium, [CustomerId; 3]) {
     consortium.start(&stale);
     consortium.leader().await;
     consortium.start(&last_leader);
-    eventually("the doubt has ended", async || !consortium.has_a_replay(honest).await).await;
-    consortium.until_all_have_answered(honest).await;
+    let is_clear = |it: &Answer| {
+        it.risk.is_some()
+            && it.missing.is_empty()
+            && it.alerts.iter().all(|it| it.kind != client::AlertKind::Replay)
+    };
+    eventually("the doubt has ended", async || consortium.ask_each(honest).await.iter().all(is_clear)).await;
     assert_eq!(consortium.replays_of(all).await, [true, true, false]);
     (consortium, all)
 }
@@ -68,9 +73,10 @@ async fn a_coordinator_that_returns_with_the_peaks_ends_the_doubt_and_no_true_al
 #[should_panic(expected = "open bug K12")]
 async fn nor_does_a_second_loss_bring_that_doubt_back() {
     let (mut consortium, [leaper, _, honest]) = after_a_doubt().await;
+    let leader = consortium.leader().await.name;
     consortium.stop("coordinator").await;
     fs::remove_dir_all(consortium.cluster.store("bank").join("overlay/entries")).unwrap();
-    consortium.start("coordinator");
+    consortium.start(&leader);
     consortium.update_with("payroll", leaper, leaper).await;
     consortium.until_all_have_answered(honest).await;
     assert!(consortium.has_a_replay(leaper).await, "the alert has ended");

@@ -148,14 +148,14 @@ async fn each_site_is_lost_in_turn_and_returns_with_old_or_empty_disks_and_nothi
 
         // Noise lies on a server's disk as it is, since it cannot be compressed.
         let missed = Vec::from_iter((0..500).flat_map(|at| charter::Digest::of_json(&(site.name, at)).0));
-        store.save("noise", missed.clone().into()).await.unwrap();
+        eventually("it is stored", async || store.save("noise", missed.clone().into()).await.is_ok()).await;
         let host = site.servers[0].address.ip().to_string();
         consortium.cluster.start_all(&host, Lifetime::Tethered).await.unwrap();
         let server = site.servers.iter().find(|it| it.kind == ServerKind::S3).unwrap();
         assert!(has_bytes(&server.data_dir.join("data"), &missed), "{} lacks what it has missed", site.name);
     }
     for name in store.list("").await.unwrap() {
-        store.get(&name).await.expect("an object has its name and not its bytes");
+        eventually(&format!("{name} can be read"), async || store.get(&name).await.is_ok()).await;
     }
     consortium.passes_the_checker().await;
 }

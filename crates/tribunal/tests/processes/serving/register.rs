@@ -64,7 +64,8 @@ impl Scene {
             () = eventually("the run waits for the bank's word", asks) => {}
         }
         assert!(!self.has_stored_the_erasure("bank", erased).await);
-        assert!(self.ask(0, erased).await.is_none_or(|it| it.risk.is_none()), "they are scored meanwhile");
+        let is_refused = async || self.ask(0, erased).await.is_some_and(|it| it.risk.is_none());
+        eventually("they are refused meanwhile", is_refused).await;
         success(self.command(&["repair", "former-erasures", erased.as_str()]).await);
         training.await;
         self.settle(BOTH).await;

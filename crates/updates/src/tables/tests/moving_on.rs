@@ -46,6 +46,14 @@ async fn a_table_may_move_on_from_a_proved_update_but_not_go_back_whatever_the_b
     }
 }
 
+/// The source had 5 between the last table and the first update, and a replica of it has stopped there.
+#[tokio::test]
+#[should_panic(expected = "open bug E3b")]
+async fn nor_go_back_to_a_value_that_was_never_shown() {
+    let (member, _) = Member::with_proved_updates().await;
+    assert_eq!(member.position("1,5 2,2 3,7").await, None, "open bug E3b: it passes for a new value");
+}
+
 #[tokio::test]
 async fn no_table_moves_on_once_an_earlier_row_may_be_forgotten() {
     for forgotten in ["one table", "every table", "the readings", "dead rows"] {
