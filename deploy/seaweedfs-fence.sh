@@ -8,7 +8,7 @@ hash curl ip ss
 # SeaweedFS's ports. etcd's are left alone, since it needs no help, and shows when the machine is back.
 first=8080 last=19333
 
-rule() { ip $([[ $peer == *:* ]] && echo -6) rule "$1" to "$peer" ipproto tcp dport $first-$last prohibit; }
+rule() { ip ${is_ipv6:+-6} rule "$1" to "$peer" ipproto tcp dport $first-$last prohibit; }
 lift() { while rule del 2>/dev/null; do :; done; }
 # Only a timeout counts. A refusal, of the connection or of the request, comes from a machine that is there.
 is_silent() { curl -so /dev/null --noproxy '*' -m 3 "http://$host:2380"; (($? == 28)); }
@@ -31,7 +31,7 @@ watch() {
 
 trap 'kill $(jobs -p) 2>/dev/null' EXIT
 for peer; do
-  [[ $peer == *:* ]] && host=[$peer] || host=$peer
+  if [[ $peer == *:* ]]; then host=[$peer] is_ipv6=1; else host=$peer is_ipv6=; fi
   watch &
 done
 wait -n

@@ -23,3 +23,5 @@
 
 **Cost.** A backup of the bank reads the vouchers of days that have a stream which the ledger does not name, and a restore reads them all. A restore that must sign, and whose folder has no configuration that may, copies everything and then fails.
 A stream that was forged before a backup by an earlier release passes for true, as at the adoption. So does one that is backed up while the ledger is away and the store has no voucher.
+
+`explain_warns_of_a_forged_file_whatever_day_its_rows_name` failed once, with no warning printed. It forged its file without waiting for the adoption, after which `explain` said nothing of an `unvouched` stream with an old date. It now warns of both kinds, and the test requires each in turn.

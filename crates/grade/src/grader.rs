@@ -76,7 +76,9 @@ impl Fullness {
         let moved = spreads()
             .enumerate()
             .position(|(at, (before, now))| bins.has_a_unit(at) && has_moved(before, now));
-        let stuck = spreads().position(|(before, now)| has_lost_a_side(before, now));
+        let stuck = spreads()
+            .enumerate()
+            .position(|(at, (before, now))| bins.tells_apart(at) && has_lost_a_side(before, now));
         let stuck = stuck.map(|at| (at, " of one kind, as when every flag turns false,"));
         let moved = moved.map(|at| (at, " to another part of its range, as when a unit changes,"));
         let renamed =

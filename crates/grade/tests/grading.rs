@@ -408,7 +408,9 @@ fn a_column_of_booleans_that_has_become_all_false_is_refused() {
 fn a_count_in_another_unit_is_refused_but_a_new_label_for_the_export_is_not() {
     let member = Member::new();
     let export = |unit: i32, label: &str| {
-        let line = |(id, it): (usize, &Person)| format!("{id},{},{label}\n", unit * (4.0 - it.late) as i32);
+        let line = |(id, it): (usize, &Person)| {
+            format!("{id},{},{}\n", unit * (4.0 - it.late) as i32, if id < 3 { "sunday" } else { label })
+        };
         member.file("table.csv", "tenure,batch", member.people.iter().enumerate().take(5000).map(line))
     };
     let (grader, _) = grade::fit(export(1, "monday"), &member.labels(|it| it.defaults), &PLAIN).unwrap();

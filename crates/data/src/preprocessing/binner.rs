@@ -227,7 +227,9 @@ impl RowBinner {
     ) -> Result<(), Problem> {
         for ((column, index, cells), shown) in self.columns(rows).zip(shown) {
             let cells = cells.ok_or_else(|| Problem::NotWhole(column.name.clone()))?;
-            if let Some(at) = first_placeholder(&cells) {
+            if column.has_inputs()
+                && let Some(at) = first_placeholder(&cells)
+            {
                 return Err(Problem::Placeholder { column: column.name.clone(), row: first_row + at as u64 });
             }
             shown.read((column, index), (&cells, first_row), file)?;

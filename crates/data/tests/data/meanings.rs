@@ -527,6 +527,7 @@ fn a_feeds_placeholder_for_an_unchanged_value_is_no_value() {
     assert_refused(send(format!(r#""x": ["{placeholder}"]"#)), &["`x`, row 1", "placeholder"]);
     send(format!(r#""x": "{placeholder}", "__deleted": true"#)).unwrap();
     send(format!(r#""x": "fixed", "notes": "{placeholder}""#)).unwrap();
+    update_cell(&cycling(&["the same for all"]), placeholder).expect("it could change no score");
 }
 
 #[test]

@@ -147,7 +147,11 @@ impl Logged {
         let stream = record.and_then(|record| record["stream"].as_str()?.parse::<Stream>().ok());
         let is_recent = |gap: &Gap| stream.as_ref().is_none_or(|it| gap.stream.day >= it.day.min(today));
         // A forged file's rows may name any stream, so the record itself may be from one of any day.
-        for gap in coverage.gaps.iter().filter(|gap| gap.loss == Loss::Unchained || is_recent(gap)) {
+        for gap in coverage
+            .gaps
+            .iter()
+            .filter(|gap| matches!(gap.loss, Loss::Unchained | Loss::Unvouched) || is_recent(gap))
+        {
             eprintln!("warning: the latest decision may be in a {gap}");
         }
         let record = record.context(

@@ -511,9 +511,17 @@ async fn explain_warns_of_a_forged_file_whatever_day_its_rows_name() {
     eventually("the decision is stored", async || stored().await.is_some()).await;
     let (name, stream) = (stored().await.unwrap(), format!("2020-01-02-000000000-old-{}", "0".repeat(32)));
     let forged = format!("decisions/day=2020-01-02/{stream}/{}", name.rsplit('/').next().unwrap());
+    let is_adopted =
+        async || control::ledger::streams::is_adopted(&consortium.ledger()).await.unwrap_or(false);
+    eventually("the log is adopted", is_adopted).await;
     store.put(&forged, store.get(&name).await.unwrap().unwrap()).await.unwrap();
 
-    let explained = consortium.command(&["explain", "--logged", &customer.to_string()]).await;
-    let warnings = String::from_utf8_lossy(&explained.stderr);
-    assert!(warnings.contains(&format!("{stream}: decisions 0 to 0 may have been altered")), "{warnings}");
+    let warns = async |words: &str| {
+        let explained = consortium.command(&["explain", "--logged", &customer.to_string()]).await;
+        let warnings = String::from_utf8_lossy(&explained.stderr);
+        assert!(warnings.contains(&format!("{stream}: {words}")), "no {words:?} in: {warnings}");
+    };
+    warns("its decisions are left out").await;
+    success(consortium.command(&["repair", "vouch", &stream]).await);
+    warns("decisions 0 to 0 may have been altered").await;
 }
