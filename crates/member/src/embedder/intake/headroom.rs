@@ -5,7 +5,7 @@
 //! for erasures.
 //!
 //! Another embedder may be taking a submission at the same moment. That reserve absorbs a small one. A large one first
-//! puts a *claim* in the store, and then lists the others, so of any two at least one sees the other.
+//! [claims](super::room_claims) its room.
 
 use std::sync::{
     Arc,
@@ -14,12 +14,12 @@ use std::sync::{
 
 use anyhow::{Result, ensure};
 use bundle::entries::Shelf;
-use bytes::Bytes;
 use charter::{Digest, LogCursor, SignedVersion, Version};
-use cluster::{folders::CLAIMS, on_own_thread, store::Store};
+use cluster::on_own_thread;
 use tokio::sync::Mutex;
 use updates::{Index, Made, Submission, Tally, version_table::VersionTable};
 
+use super::room_claims::{RoomClaim, RoomClaims};
 use crate::embedder::{Home, changes::MAX_ROSTER_CHANGES};
 
 const MAX_WITH_ADDITIONS: usize = MAX_ROSTER_CHANGES / 4 * 3;
@@ -43,13 +43,14 @@ pub struct Headroom {
     reading: Mutex<Option<Arc<Reading>>>,
     /// The room that is held for submissions on their way to the log.
     reserved: Arc<AtomicUsize>,
+    pub claims: Arc<RoomClaims>,
 }
 
 /// Holds room until it is dropped.
 pub struct Reservation {
     all: Arc<AtomicUsize>,
     own: usize,
-    claim: Option<(Store, String)>,
+    claim: Option<RoomClaim>,
 }
 
 /// What a version had made of the log, by the bank's store.
@@ -81,7 +82,7 @@ impl Headroom {
         }
         drop(rough);
         let (home, submission) = (home.clone(), submission.clone());
-        let (tally, reserved) = (self.tally.clone(), self.reserved.clone());
+        let (tally, reserved, claims) = (self.tally.clone(), self.reserved.clone(), self.claims.clone());
         on_own_thread(async move {
             let (_, table) = home.versions.with_table(&version).await?;
             let (manifest, tally) = &mut *tally.lock().await;
@@ -96,7 +97,8 @@ impl Headroom {
             let needed = home.with_index(submission.effects(), is_a_change).count();
             let mut reservation = Reservation::new(&reserved, needed);
             if !erases && needed > 0 && held + needed > MAX_UNCLAIMED {
-                held += reservation.claim(&home.store, version.version, id).await?;
+                let (claim, by_others) = claims.claim(&home, version.version, needed, id).await?;
+                (reservation.claim, held) = (Some(claim), held + by_others);
                 catch_up(tally, &home, &table).await?;
             }
             let changes = tally.changes(&reading.made);
@@ -134,30 +136,11 @@ impl Reservation {
         all.fetch_add(own, SeqCst);
         Self { all: all.clone(), own, claim: None }
     }
-
-    /// Returns the room in the other claims. One that a crash has left behind lasts until the next version.
-    async fn claim(&mut self, store: &Store, version: Version, id: Digest) -> Result<usize> {
-        let own = format!("{CLAIMS}/{version}-{}-{id}", self.own);
-        self.claim = Some((store.clone(), own.clone()));
-        store.put(&own, Bytes::new()).await?;
-        let mut claimed = 0;
-        for name in store.list(CLAIMS).await?.into_iter().filter(|it| *it != own) {
-            let mut numbers = name[CLAIMS.len() + 1..].split('-').map(|it| it.parse::<u32>().ok());
-            match (numbers.next().flatten(), numbers.next().flatten()) {
-                (Some(of), Some(room)) if u64::from(of) >= version.0 => claimed += room as usize,
-                _ => store.delete(&name).await?,
-            }
-        }
-        Ok(claimed)
-    }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.all.fetch_sub(self.own, SeqCst);
-        if let Some((store, name)) = self.claim.take() {
-            tokio::spawn(async move { store.delete_even_if_held(&name).await });
-        }
     }
 }
 

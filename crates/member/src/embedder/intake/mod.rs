@@ -10,6 +10,7 @@ mod headroom;
 mod line;
 mod repairs;
 mod request;
+mod room_claims;
 mod rows;
 mod served;
 
@@ -84,6 +85,8 @@ pub async fn serve(home: Arc<Home>, config: IntakeConfig) -> Result<()> {
         headroom: Headroom::default(),
     });
     let _feeding = AbortOnDropHandle::new(tokio::spawn(cluster::vital(intake.clone().take_feed())));
+    let tidying = intake.headroom.claims.clone().keep_tidy(intake.home.clone());
+    let _tidying = AbortOnDropHandle::new(tokio::spawn(cluster::vital(tidying)));
     listener.serve(Calls(intake), node.stopping.clone()).await;
     Ok(())
 }

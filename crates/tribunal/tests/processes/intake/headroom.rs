@@ -79,3 +79,19 @@ async fn two_embedders_together_take_no_more_new_customers_than_there_is_room_fo
     assert!(one.is_ok() != other.is_ok(), "{one:?} {other:?}");
     intakes[0].erase("erasure", &["c2".parse().unwrap()]).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_claim_that_a_crash_has_left_ends_with_its_embedders_restart_or_its_submissions_commit() {
+    let mut consortium = with_narrow_tables(1).await;
+    let (intake, store) = (consortium.intake("bank"), consortium.store_of("bank"));
+    intake.update("landed", rows(0..10)).await.unwrap();
+    consortium.kill("bank-embedder").await;
+    for owner in [["abandoned", "bank-embedder-0"], ["landed", "dead"], ["retried", "dead"]] {
+        let [id, node] = owner.map(|it| charter::Digest::of(it.as_bytes()));
+        store.put(&format!("updates/claims/1-{ROOM}-{id}-{node:.16}-0"), Bytes::new()).await.unwrap();
+    }
+    consortium.start("bank-embedder");
+    consortium.ready("bank-embedder").await;
+    eventually("its own claim goes", async || store.list("updates/claims").await.unwrap().len() == 2).await;
+    intake.update("retried", rows(0..70_000)).await.unwrap();
+}

@@ -1,0 +1,15 @@
+# E61. A crash during a large addition held a version's room
+
+**Found by** a model, from reading.
+
+**How it showed.** The addition's claim stayed in the bank's store until the next version. Other large additions then got 503 although there was room. If the batch had landed, its room counted twice. One failed deletion did the same as a crash.
+
+**Cause.** Only the process that had made a claim deleted it, and it tried once.
+
+**Fix.** A claim names its embedder, which deletes those of its own that it is not at work on, at its start and whenever one ends, until that succeeds. No claim counts once its submission is in the log, or against a retry of that. Each attempt has a claim of its own, where one attempt's end used to delete another's.
+
+**Test.** `a_claim_that_a_crash_has_left_ends_with_its_embedders_restart_or_its_submissions_commit`. It puts the claims in the store itself.
+
+**Cost.** One listing at an embedder's start, and one after each large addition.
+
+**What stays.** If the embedder never returns and nobody sends the submission again, the room is held until the next version. Its peers cannot tell it from one that is paused, and a version that is overfull holds up every later row.
