@@ -6,10 +6,20 @@ use super::*;
 
 #[tokio::test]
 async fn a_late_journal_does_not_erase_a_customer_who_has_returned_since_the_repair() {
+    a_return_outlasts_a_late_journal(true).await;
+}
+
+#[tokio::test]
+async fn a_late_erasure_that_the_repair_left_out_ends_the_members_rows_and_not_the_banks_later_one() {
+    a_return_outlasts_a_late_journal(false).await;
+}
+
+async fn a_return_outlasts_a_late_journal(is_made_again: bool) {
     let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 2).await;
     consortium.train().await;
     let [returned, other] = consortium.customers().as_chunks().0[0];
     consortium.update_with("bank", other, other).await;
+    consortium.update_with("payroll", returned, other).await;
     consortium.kill("bank-embedder-1").await;
     let updates = consortium.cluster.store("bank").join("updates");
     disk::snapshot(&updates).unwrap();
@@ -22,8 +32,9 @@ async fn a_late_journal_does_not_erase_a_customer_who_has_returned_since_the_rep
     consortium.start("bank-embedder-1");
     consortium.start("coordinator");
     consortium.noticed_loss("bank").await;
-    let repair = ["repair", "lost-updates", "--member", "bank", "--give-up", "--erase", returned.as_str()];
-    success(consortium.command(&repair).await);
+    let repair = ["repair", "lost-updates", "--member", "bank", "--give-up"];
+    let again: &[_] = if is_made_again { &["--erase", returned.as_str()] } else { &[] };
+    success(consortium.command(&[&repair, again].concat()).await);
     consortium.update_with("bank", returned, returned).await;
     eventually("they are scored", async || consortium.lacks(returned, &[], true).await).await;
 
@@ -41,5 +52,9 @@ async fn a_late_journal_does_not_erase_a_customer_who_has_returned_since_the_rep
         answers.iter().all(|it| it.reason.as_deref() != Some("unknown customer")),
         "they are erased again"
     );
+    if !is_made_again {
+        eventually("all have answered", async || consortium.lacks(returned, &[], true).await).await;
+    }
     assert!(consortium.lacks(returned, &[], true).await);
+    assert_eq!(consortium.payrolls_reasons(returned, &[]).await["no_record"], true, "an erased row is back");
 }
