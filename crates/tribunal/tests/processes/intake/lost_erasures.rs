@@ -17,7 +17,7 @@ async fn a_late_erasure_that_the_repair_left_out_ends_the_members_rows_and_not_t
 async fn a_return_outlasts_a_late_journal(is_made_again: bool) {
     let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 2).await;
     consortium.train().await;
-    let [returned, other] = consortium.customers().as_chunks().0[0];
+    let [returned, other, third] = consortium.customers().as_chunks().0[0];
     consortium.update_with("bank", other, other).await;
     consortium.update_with("payroll", returned, other).await;
     consortium.kill("bank-embedder-1").await;
@@ -32,9 +32,9 @@ async fn a_return_outlasts_a_late_journal(is_made_again: bool) {
     consortium.start("bank-embedder-1");
     consortium.start("coordinator");
     consortium.noticed_loss("bank").await;
-    let repair = ["repair", "lost-updates", "--member", "bank", "--give-up"];
-    let again: &[_] = if is_made_again { &["--erase", returned.as_str()] } else { &[] };
-    success(consortium.command(&[&repair, again].concat()).await);
+    let named = if is_made_again { returned } else { third };
+    let repair = ["repair", "lost-updates", "--member", "bank", "--give-up", "--erase", named.as_str()];
+    success(consortium.command(&repair).await);
     consortium.update_with("bank", returned, returned).await;
     eventually("they are scored", async || consortium.lacks(returned, &[], true).await).await;
 
