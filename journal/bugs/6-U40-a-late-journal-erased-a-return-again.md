@@ -26,6 +26,7 @@ The erasure must end the members' rows, so it begins a life. But the bank's row 
 We first feared that such a row might be a feed's routine update. It may, but without the loss the same row would have added the customer too. A repair's row, a retry of an earlier one, and a row whose embedder knew of no loss still do not count. Nor does one that 5.0.0 took, whose verdict an upgrade must not change. An erasure that 5.0.0 made shows its batch only by being in it, so if a member hands it back alone, the row is withheld.
 
 **Tests.** `a_late_erasure_that_the_repair_left_out_ends_no_return` and `a_late_erasure_that_the_repair_left_out_ends_the_members_rows_and_not_the_banks_later_one`. `no_clock_puts_a_row_after_a_late_erasure` and `a_lost_row_that_is_handed_in_again_does_not_follow_a_late_erasure` guard the other side.
+The schedules' invariant "no erased row" demanded the bug: that the bank's row have the erasure in its life. Seed 591 showed that. It now also takes a row that, by the oracle's own record, was first sent after the erasure was stored, to an embedder that had heard of its batch.
 
 **Cost.** The members' rows since the repair are withheld until they are sent again. If the served table contains the bank's row, the customer is unknown until the next `refresh`.
 

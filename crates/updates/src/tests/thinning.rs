@@ -346,7 +346,7 @@ async fn a_tidied_return_follows_a_late_erasure(has_expired: bool) -> bool {
     let returned = send(&log, rows("ann,1")).await;
     match has_expired {
         true => thin(&bank, &log, || bank.table(&log, returned)).await,
-        false => _ = log.tidy(needs(&log, 1, [bank.table(&log, returned)])).await.unwrap(),
+        false => log.tidy(needs(&log, 1, [bank.table(&log, returned)])).await.unwrap(),
     }
     let late = bank.on(&journal).await;
     let index = late.index();

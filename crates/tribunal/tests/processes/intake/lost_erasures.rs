@@ -15,7 +15,11 @@ async fn a_late_erasure_that_the_repair_left_out_ends_the_members_rows_and_not_t
 }
 
 async fn a_return_outlasts_a_late_journal(is_made_again: bool) {
-    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 2).await;
+    let mut consortium = Consortium::up_with(world(), |settings| {
+        settings.replicas = 2;
+        settings.amendments.push("privacy.label_epsilon = 'off'".into());
+    })
+    .await;
     consortium.train().await;
     let [returned, other, third] = consortium.customers().as_chunks().0[0];
     consortium.update_with("bank", other, other).await;
@@ -43,7 +47,7 @@ async fn a_return_outlasts_a_late_journal(is_made_again: bool) {
     let store = consortium.store_of("bank");
     eventually("the erasure is back", async || {
         let log = updates::LogView::read(&store, &charter::LogCursor::EMPTY).await.unwrap();
-        log.index().register().of(&returned.key()).len() > 1
+        log.index().register().of(&returned.key()).len() > usize::from(is_made_again)
     })
     .await;
     consortium.update_with("bank", other, other).await;
