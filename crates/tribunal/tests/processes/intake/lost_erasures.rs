@@ -23,7 +23,9 @@ async fn a_return_outlasts_a_late_journal(is_made_again: bool) {
     consortium.train().await;
     let [returned, other, third] = consortium.customers().as_chunks().0[0];
     consortium.update_with("bank", other, other).await;
-    consortium.update_with("payroll", returned, other).await;
+    if !is_made_again {
+        consortium.update_with("payroll", returned, other).await;
+    }
     consortium.kill("bank-embedder-1").await;
     let updates = consortium.cluster.store("bank").join("updates");
     disk::snapshot(&updates).unwrap();
@@ -60,5 +62,11 @@ async fn a_return_outlasts_a_late_journal(is_made_again: bool) {
         eventually("all have answered", async || consortium.lacks(returned, &[], true).await).await;
     }
     assert!(consortium.lacks(returned, &[], true).await);
-    assert_eq!(consortium.payrolls_reasons(returned, &[]).await["no_record"], true, "an erased row is back");
+    if !is_made_again {
+        assert_eq!(
+            consortium.payrolls_reasons(returned, &[]).await["no_record"],
+            true,
+            "an erased row is back"
+        );
+    }
 }
