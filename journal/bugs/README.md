@@ -9,6 +9,7 @@ These faults have been seen, and have no test:
 
 - At 250 million customers, [a switch](../the-number-at-the-target.md#the-second-visit) missed 3,102 requests, and changed rows then took up to 44 s. With no fault, an embedder twice found updates missing from a busy Garage, and put them back from its journal.
 - A grader gives no warning if a flag with a rare third value turns all `N`, or if a count that is non-zero in a quarter of the rows turns all 0.
+- Garage's listings walk the names that were deleted lately, and each commit of updates deletes two. After a tester (a model) had planted those of 12,000 commits, an acknowledgement took 1,080 ms in place of 215, on a busy machine. That may be the cause of K17.
 - Two of 46 `replay` alerts from 4.0.0 were gone after the upgrade, two rollbacks and a training. There was no control.
 - Once, on a busy machine, a gateway refused for 40 s after a rollback without a member and the loss of the coordinators' disks.
 - Four tries saw no join of the decision log's files within 8 s.

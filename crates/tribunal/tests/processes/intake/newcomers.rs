@@ -171,7 +171,12 @@ async fn a_graded_member_answers_through_a_lost_disk_and_a_restore_and_is_missin
     fs::rename(store.join("sealed"), &away).unwrap();
     it.add_twins_of(&while_unmounted).await;
     assert!(it.lacks(twin(while_unmounted[0]), &["payroll"], true).await);
-    fs::rename(&away, store.join("sealed")).unwrap();
+    // A node may have written there meanwhile.
+    for file in files_below(&away) {
+        let place = store.join("sealed").join(file.strip_prefix(&away).unwrap());
+        fs::create_dir_all(place.parent().unwrap()).unwrap();
+        fs::rename(file, place).unwrap();
+    }
     it.assert_like_their_twins(&while_unmounted).await;
 
     files_below(&store.join("sealed/1/strangers")).iter().for_each(|file| fs::write(file, "rot").unwrap());
