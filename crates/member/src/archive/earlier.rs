@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use charter::{Contents, CustomerId, CustomerKey, Digest};
+use charter::{Contents, CustomerId, CustomerKey};
 use cluster::{
     store::{Store, StoreError},
     wire,
@@ -12,7 +12,7 @@ use data::{CustomerList, MISSING, Preprocessing, Roster};
 use updates::tables::{Earlier, EarlierTable, EarlierTables};
 
 use super::{
-    is_lost,
+    Opening, is_lost,
     patch::Patch,
     whole::{TableId, Whole},
 };
@@ -26,23 +26,30 @@ pub struct SignedTables {
     store: Store,
     member: String,
     bank: String,
+    tonight: Opening,
     /// `None` until they have been listed.
     left: Option<BTreeMap<TableId, Contents>>,
     last: Option<(TableId, Entries)>,
 }
 
 impl EarlierTables for SignedTables {
-    async fn next(&mut self, customers: &[CustomerKey], files: &[Digest]) -> Result<Earlier> {
+    async fn next(&mut self, customers: &[CustomerKey]) -> Result<Earlier> {
         if self.left.is_none() {
             let signed = signed::manifests(&self.store).await?.into_iter();
-            self.left =
-                Some(signed.map(|it| (TableId::of(&it.contents, &self.member), it.contents)).collect());
+            let tables =
+                BTreeMap::from_iter(signed.map(|it| (TableId::of(&it.contents, &self.member), it.contents)));
+            let runs = tables.keys().map(|it| it.run).collect();
+            if !self.tonight.accounts_for_every_run(&self.store, &runs).await? {
+                tracing::warn!("cannot compare with earlier tables: some run's rows are not kept");
+                return Ok(Earlier::Unknown);
+            }
+            self.left = Some(tables);
         }
         let Some((table, contents)) = self.left.as_mut().and_then(BTreeMap::pop_last) else {
             return Ok(Earlier::NoMore);
         };
-        let read = match self.read(table, &contents, customers, files).await {
-            Err(error) if is_lost(&error) => self.read(table, &contents, customers, files).await,
+        let read = match self.read(table, &contents, customers).await {
+            Err(error) if is_lost(&error) => self.read(table, &contents, customers).await,
             read => read,
         };
         match read {
@@ -50,15 +57,15 @@ impl EarlierTables for SignedTables {
             Err(error) if error.is::<StoreError>() && !is_lost(&error) => Err(error),
             Err(error) => {
                 tracing::warn!(run = table.run.0, "cannot compare with an earlier table: {error:#}");
-                Ok(Earlier::Lost)
+                Ok(Earlier::Unknown)
             }
         }
     }
 }
 
 impl SignedTables {
-    pub fn new(store: Store, member: &str, bank: &str) -> Self {
-        Self { store, member: member.into(), bank: bank.into(), left: None, last: None }
+    pub fn new(store: Store, member: &str, bank: &str, tonight: Opening) -> Self {
+        Self { store, member: member.into(), bank: bank.into(), tonight, left: None, last: None }
     }
 
     async fn read(
@@ -66,7 +73,6 @@ impl SignedTables {
         id: TableId,
         contents: &Contents,
         customers: &[CustomerKey],
-        files: &[Digest],
     ) -> Result<EarlierTable> {
         let entries = self.entries(id, customers).await?;
         let store = &self.store;
@@ -95,10 +101,8 @@ impl SignedTables {
         {
             rows.extend(kept.find(&strangers).await?);
         }
-        let notes = store.list(&id.sources()).await?;
-        let files = files.iter().copied().filter(|&it| notes.contains(&id.note_of_source(it))).collect();
         self.last = Some((id, entries));
-        Ok(EarlierTable { files, contains: table.contains, preprocessing, rows: rows.into_iter().collect() })
+        Ok(EarlierTable { contains: table.contains, preprocessing, rows: rows.into_iter().collect() })
     }
 
     async fn entries(&mut self, mut table: TableId, customers: &[CustomerKey]) -> Result<Entries> {

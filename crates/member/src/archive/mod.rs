@@ -5,6 +5,7 @@
 //! the next, and the oldest can be deleted with no work.
 
 mod earlier;
+mod openings;
 mod patch;
 mod snapshot;
 mod whole;
@@ -25,6 +26,7 @@ use cluster::{
 use self::patch::Patch;
 pub use self::{
     earlier::SignedTables,
+    openings::Opening,
     snapshot::{Sample, Snapshot},
     whole::TableId,
 };

@@ -21,7 +21,12 @@ use super::{
     binning::{Reading, Sorted},
     table,
 };
-use crate::{archive::SignedTables, described, error::TrainerError, signed, waiting};
+use crate::{
+    archive::{Opening, SignedTables},
+    described,
+    error::TrainerError,
+    signed, waiting,
+};
 
 /// What a run wants read.
 #[derive(Clone, Copy, PartialEq)]
@@ -117,8 +122,12 @@ impl Home {
         let signed = self.last_signed().await.map_err(TrainerError::Log)?;
         let is_label_holder = self.node.identity.name() == self.node.charter.label_holder;
         let home = self.clone();
+        let open = move || table::open_with(&home.crew, wanted.run, false).map(|current| (turn, current));
+        let (turn, current) = blocking(open).await?;
+        let opening = Opening::of(wanted.run, &current.0, wanted.history);
+        opening.note(&store).await?;
+        let home = self.clone();
         let fit = move || {
-            let current = table::open_with(&home.crew, wanted.run, false)?;
             current.0.stated_position()?;
             let history =
                 wanted.history.then(|| table::open_with(&home.crew, wanted.run, true)).transpose()?;
@@ -161,7 +170,8 @@ impl Home {
         described::note(&store, wanted.run, &table.source).await?;
         // This may read the table again, so it keeps the turn until it has ended, even if nobody waits for it.
         let preprocessing = table.preprocessing.clone();
-        let earlier = SignedTables::new(store, self.node.identity.name(), &self.node.charter.label_holder);
+        let earlier =
+            SignedTables::new(store, self.node.identity.name(), &self.node.charter.label_holder, opening);
         let find = async move {
             let _turn = turn;
             let found = tables::find(&log, table.clone(), signed.as_ref().map(|(it, _)| it), earlier).await?;

@@ -120,7 +120,6 @@ impl World {
         let earlier = files.taken[party].lock().clone();
         let found = files.runtime.block_on(tables::find(&log, table.clone(), Some(signed), earlier));
         files.taken[party].lock().extend(found.iter().map(|found| tables::EarlierTable {
-            files: vec![table.digest],
             contains: found.contains.clone(),
             preprocessing: bins().clone(),
             rows: table.source.cells_of(bins(), KEYS.iter().copied()).unwrap(),

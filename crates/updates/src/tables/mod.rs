@@ -71,11 +71,7 @@ pub async fn find(
         (Some(stated), _) => check_statement(log, &table, stated, &readings, signed).await,
         (None, Some(known)) => Ok(plainly(known.contains())),
         (None, None) => compare(log, &table, &readings, earlier).await.map(plainly),
-    };
-    if found.is_err() && known.is_none() {
-        moved_on::note_refusal(store, table.digest, &readings).await?;
-    }
-    let found = found?;
+    }?;
     // One that is too old is remembered too, since the next export may be made from it.
     // So is one that is already the last, or a put that failed in an earlier run could yet come after it.
     Reading::of(&table, &found.contains).remember(store).await?;

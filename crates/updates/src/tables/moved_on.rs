@@ -13,12 +13,8 @@ use std::{
 };
 
 use anyhow::Result;
-use charter::{CustomerKey, Digest, LogCursor, Version};
-use cluster::{
-    blocking,
-    store::{Store, StoreError, unless_lost},
-    wire,
-};
+use charter::{CustomerKey, Version};
+use cluster::{blocking, store::unless_lost};
 use data::{CellComparison, MISSING, Preprocessing, RowBinner};
 
 use super::{MembersLog, Table, readings::Reading};
@@ -27,31 +23,25 @@ use crate::{
     rule::{Contains, Verdict},
 };
 
-/// For each table on which a run halted before it had a reading, its digest and what had been proved by then.
-const REFUSED: &str = "tables/refused";
 /// No more than this are compared one by one, since each takes memory.
 const MAX_CELLS: usize = 1 << 24;
 
-/// The tables that a member has signed for.
+/// The tables that the member's earlier runs were given.
 pub trait EarlierTables: Send {
-    /// The next table, with its rows for these customers, and which of these files gave it. Every call asks the same.
-    fn next(
-        &mut self,
-        customers: &[CustomerKey],
-        files: &[Digest],
-    ) -> impl Future<Output = Result<Earlier>> + Send;
+    /// The next table, with its rows for these customers. Every call asks the same.
+    fn next(&mut self, customers: &[CustomerKey]) -> impl Future<Output = Result<Earlier>> + Send;
 }
 
 pub enum Earlier {
     Table(Box<EarlierTable>),
-    /// The store has lost or damaged it.
-    Lost,
+    /// Some run may have been given rows that cannot be shown.
+    Unknown,
+    /// Every run is accounted for.
     NoMore,
 }
 
 #[derive(Clone)]
 pub struct EarlierTable {
-    pub files: Vec<Digest>,
     pub contains: Contains,
     pub preprocessing: Preprocessing,
     /// No row counts as one of nulls. A customer is left out if nobody can tell what the table had.
@@ -95,27 +85,6 @@ impl BinnedChanges {
     }
 }
 
-/// Notes that a run has seen rows which nothing keeps. They may be from before any update that has yet to be proved.
-pub(super) async fn note_refusal(
-    store: &Store,
-    table: Digest,
-    readings: &[Reading],
-) -> Result<(), StoreError> {
-    let proved = readings.iter().map(|it| it.contains().compared).max_by_key(LogCursor::position);
-    store.save(REFUSED, wire::json(&(table, proved.unwrap_or_default()))).await.map(drop)
-}
-
-/// `None` if a note is damaged.
-async fn refusals(store: &Store) -> Result<Option<Vec<(Digest, LogCursor)>>> {
-    let mut notes = Vec::new();
-    for name in store.list(REFUSED).await? {
-        let json = store.get(&name).await?.filter(|it| name.ends_with(&Digest::of(it).to_string()));
-        let Some(json) = json else { return Ok(None) };
-        notes.push(wire::document(&json)?);
-    }
-    Ok(Some(notes))
-}
-
 impl MembersLog {
     /// Whether all of these customers' rows have.
     pub(super) async fn have_moved_on(
@@ -136,7 +105,7 @@ impl MembersLog {
         }
         let Some(changes) = self.changes(table, &updates).await? else { return Ok(false) };
         Ok(self.are_unlike_earlier_updates(&changes, &updates).await?
-            && self.are_unlike_earlier_tables(&changes, &updates, readings, earlier).await?)
+            && self.are_unlike_earlier_tables(&changes, &updates, earlier).await?)
     }
 
     /// These customers' latest updates, if some table was proved to have them. Anyone who was ever erased is left out,
@@ -215,26 +184,18 @@ impl MembersLog {
         &self,
         changes: &Arc<Changes>,
         updates: &[LoggedRow],
-        readings: &[Reading],
         mut tables: impl EarlierTables,
     ) -> Result<bool> {
         let customers = Vec::from_iter(updates.iter().map(|it| it.customer));
-        let files = Vec::from_iter(readings.iter().map(|it| it.digest));
-        // Each file that a run has read and no signed table has yet been found for, with the updates that it came after.
-        let Some(mut unseen) = refusals(self.store()).await? else { return Ok(false) };
-        unseen.extend(readings.iter().map(|it| (it.digest, it.contains().compared)));
         let mut compared = HashSet::new();
         let mut binned = None::<(Preprocessing, BinnedChanges)>;
         loop {
-            let EarlierTable { files, contains, preprocessing, rows } =
-                match tables.next(&customers, &files).await? {
-                    Earlier::Table(earlier) => *earlier,
-                    Earlier::Lost => return Ok(false),
-                    Earlier::NoMore => break,
-                };
-            let mut proofs = Vec::from_iter(unseen.extract_if(.., |it| files.contains(&it.0)).map(|it| it.1));
-            proofs.push(contains.compared);
-            for update in updates.iter().filter(|row| !proofs.iter().all(|it| it.contains(row.batch))) {
+            let EarlierTable { contains, preprocessing, rows } = match tables.next(&customers).await? {
+                Earlier::Table(earlier) => *earlier,
+                Earlier::Unknown => return Ok(false),
+                Earlier::NoMore => break,
+            };
+            for update in updates.iter().filter(|row| !contains.compared.contains(row.batch)) {
                 if binned.as_ref().is_none_or(|(bins, _)| *bins != preprocessing) {
                     binned = Some((preprocessing.clone(), changes.under(&preprocessing).await));
                 }
@@ -245,8 +206,7 @@ impl MembersLog {
                 compared.insert(update.customer);
             }
         }
-        // Some table came before each update, even if its reading is lost.
-        Ok(compared.len() == updates.len()
-            && unseen.iter().all(|(_, proved)| updates.iter().all(|row| proved.contains(row.batch))))
+        // Some table came before each update.
+        Ok(compared.len() == updates.len())
     }
 }

@@ -31,12 +31,12 @@ struct Member {
     signed: Option<Contains>,
     /// How far the next export's date lies behind the present.
     age: Duration,
-    /// Every table that a run has taken.
+    /// Every table that a run has taken. One that halts is as if never tried, so that each halt has its own reason.
     archive: Mutex<Vec<EarlierTable>>,
 }
 
 impl EarlierTables for Vec<EarlierTable> {
-    async fn next(&mut self, _: &[CustomerKey], _: &[Digest]) -> anyhow::Result<Earlier> {
+    async fn next(&mut self, _: &[CustomerKey]) -> anyhow::Result<Earlier> {
         Ok(self.pop().map_or(Earlier::NoMore, |it| Earlier::Table(it.into())))
     }
 }
@@ -94,7 +94,7 @@ impl Member {
         let earlier = self.archive.lock().clone();
         let found = find(&self.log().await, table.into(), self.signed.as_ref(), earlier).await?;
         let contains = found.contains.clone();
-        self.archive.lock().push(EarlierTable { files: vec![digest], contains, preprocessing, rows });
+        self.archive.lock().push(EarlierTable { contains, preprocessing, rows });
         Ok(found)
     }
 

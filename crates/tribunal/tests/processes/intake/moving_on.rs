@@ -47,6 +47,20 @@ impl Debts {
         assert_eq!(held[&self.customers[0].key()], held[&self.customers[debt].key()]);
     }
 
+    /// A run has been given 5. An update replaces that, a table has the update, and a stale one has 5 again.
+    async fn cannot_go_back_to_5(&self) {
+        self.update(18).await;
+        self.night_serves(18).await;
+        self.night_halts(5).await;
+    }
+
+    fn rewrite_the_export(&self, change: impl Fn(String) -> String) {
+        let folder = &self.consortium.settings.data;
+        let description = fs::read_to_string(folder.join(format!("{}.toml", self.member))).unwrap();
+        let file = folder.join(description.split('\'').nth(1).unwrap());
+        fs::write(&file, change(fs::read_to_string(&file).unwrap())).unwrap();
+    }
+
     async fn night_halts(&self, debt: usize) {
         self.export(debt, "");
         assert_fails_naming(
@@ -63,9 +77,11 @@ async fn an_export_may_move_on_from_an_update_but_not_go_back_to_a_replaced_row(
     debts.update(7).await;
     debts.night_serves(7).await;
     debts.night_serves(18).await;
+    debts.night_serves(12).await;
     debts.night_halts(1).await;
     debts.night_halts(3).await;
-    debts.night_serves(12).await;
+    debts.night_halts(15).await;
+    debts.night_serves(7).await;
 }
 
 #[tokio::test]
@@ -77,4 +93,65 @@ async fn nor_go_back_to_a_row_of_the_banks_that_a_withdrawal_kept_off_the_roster
     debts.update(18).await;
     debts.night_serves(18).await;
     debts.night_halts(3).await;
+}
+
+#[tokio::test]
+async fn nor_to_a_row_of_an_export_that_could_not_be_read() {
+    for is_repeated in [false, true] {
+        let debts = Debts::trained("payroll", 1).await;
+        debts.export(5, "");
+        let row = format!("\n{},3", debts.customers[3]);
+        let broken = if is_repeated { row.repeat(2) } else { format!("\n{},#REF!", debts.customers[3]) };
+        debts.rewrite_the_export(|table| table.replace(&row, &broken));
+        assert_fails_naming(debts.consortium.command(&["refresh"]).await, &["payroll"]);
+        debts.cannot_go_back_to_5().await;
+    }
+}
+
+#[tokio::test]
+async fn nor_to_a_row_of_the_history() {
+    let debts = Debts::trained("payroll", 1).await;
+    debts.export(5, "");
+    let data = &debts.consortium.settings.data;
+    let files = Vec::from_iter(fs::read_dir(data).unwrap().map(Result::unwrap));
+    fs::create_dir(data.join("history")).unwrap();
+    for file in files {
+        fs::copy(file.path(), data.join("history").join(file.file_name())).unwrap();
+    }
+    debts.export(1, "");
+    success(debts.consortium.command(&["train"]).await);
+    debts.cannot_go_back_to_5().await;
+}
+
+#[tokio::test]
+async fn nor_to_a_row_of_a_version_that_a_restore_took_away() {
+    let debts = Debts::trained("payroll", 1).await;
+    let (it, backup) = (&debts.consortium, tempfile::tempdir().unwrap());
+    success(it.command(&["backup", "--member", "payroll", "--out", text(backup.path())]).await);
+    debts.night_serves(5).await;
+    it.kill("payroll").await;
+    fs::remove_dir_all(it.cluster.store("payroll")).unwrap();
+    success(it.command(&["restore", "--member", "payroll", text(backup.path())]).await);
+    let mut debts = debts;
+    debts.consortium.start("payroll");
+    debts.export(1, "contains_updates = 0");
+    success(debts.consortium.command(&["train"]).await);
+    debts.consortium.ready("payroll-embedder").await;
+    debts.cannot_go_back_to_5().await;
+}
+
+#[tokio::test]
+async fn nor_to_a_row_whose_id_was_read_in_another_form() {
+    const FORM: &str = "id_form = { remove = '_' }";
+    let debts = Debts::trained("payroll", 1).await;
+    let night = async |debt, line| {
+        let first = debts.customers[0];
+        debts.export(debt, line);
+        debts.rewrite_the_export(|table| table.replace(&format!("\n{first},"), &format!("\n{first}_,")));
+        debts.consortium.command(&["refresh"]).await
+    };
+    success(night(5, "").await);
+    debts.update(18).await;
+    success(night(18, FORM).await);
+    assert_fails_naming(night(5, FORM).await, &["payroll", "1 of its rows differ"]);
 }

@@ -56,10 +56,9 @@ async fn nor_go_back_to_a_value_that_was_never_shown() {
 
 #[tokio::test]
 async fn no_table_moves_on_once_an_earlier_row_may_be_forgotten() {
-    for forgotten in ["one table", "every table", "the readings", "dead rows"] {
+    for forgotten in ["every table", "the readings", "dead rows"] {
         let (member, _) = Member::with_proved_updates().await;
         match forgotten {
-            "one table" => _ = member.archive.lock().remove(0),
             "every table" => member.archive.lock().clear(),
             "the readings" => fs::remove_dir_all(member.folder.path().join("store/tables")).unwrap(),
             _ => crate::expire(&member.store, Version(2)).await.unwrap(),
@@ -69,22 +68,15 @@ async fn no_table_moves_on_once_an_earlier_row_may_be_forgotten() {
 }
 
 #[tokio::test]
-async fn no_table_moves_on_for_a_customer_whose_earlier_row_was_erased_or_halted_a_run() {
-    for is_erased in [false, true] {
-        let (mut member, _) = Member::with_proved_updates().await;
-        member.is_bank = true;
-        let log = member.embedder("other").await;
-        if is_erased {
-            append(&log, erasure("2")).await;
-        }
-        let last = append(&log, member.rows("2,7")).await;
-        if !is_erased {
-            assert_eq!(member.position("1,7 2,5 3,7").await, None);
-        }
-        assert_eq!(member.position("1,7 2,7 3,7").await, Some(last));
-        assert_eq!(member.position("1,9 2,5 3,7").await, None);
-        assert_eq!(member.position("1,9 2,7 3,7").await, Some(last));
-    }
+async fn no_table_moves_on_for_a_customer_whose_earlier_row_was_erased() {
+    let (mut member, _) = Member::with_proved_updates().await;
+    member.is_bank = true;
+    let log = member.embedder("other").await;
+    append(&log, erasure("2")).await;
+    let last = append(&log, member.rows("2,7")).await;
+    assert_eq!(member.position("1,7 2,7 3,7").await, Some(last));
+    assert_eq!(member.position("1,9 2,5 3,7").await, None);
+    assert_eq!(member.position("1,9 2,7 3,7").await, Some(last));
 }
 
 #[tokio::test]
@@ -131,18 +123,14 @@ async fn no_cell_moves_on_in_a_column_that_an_earlier_tables_bins_lacked() {
 }
 
 #[tokio::test]
-async fn a_row_that_is_absent_or_was_only_in_a_refused_table_has_not_moved_on() {
+async fn a_row_that_is_absent_has_not_moved_on() {
     let (member, _) = Member::with_proved_updates().await;
     assert_eq!(member.position("2,5 3,7").await, None);
-    let last = append(&member.embedder("other").await, member.rows("2,7")).await;
-    assert_eq!(member.position("1,7 2,7 3,7").await, Some(last));
-    assert_eq!(member.position("1,7 2,5 3,7").await, None);
-    assert_eq!(member.position("1,9 2,7 3,7").await, Some(last));
 }
 
 /// Each night's source takes updates or changes by itself, and its export comes from the source or from a stale replica.
 #[tokio::test]
-async fn in_seeded_nights_every_stale_export_halts_and_a_fresh_one_only_if_earlier_rows_are_unknown() {
+async fn in_seeded_nights_every_stale_export_halts_and_no_fresh_one() {
     let (mut halts, mut moves) = (0, 0);
     for seed in 0..32 {
         let (mut random, mut member) = (ChaCha8Rng::seed_from_u64(seed), Member::new());
@@ -150,22 +138,18 @@ async fn in_seeded_nights_every_stale_export_halts_and_a_fresh_one_only_if_earli
         member.export("1,0").await.unwrap();
         let log = member.embedder("disk").await;
         let (mut debt, mut updated_to, mut position) = (0, 0, 0);
-        let (mut has_refused, mut is_known) = (false, true);
         for night in 0..8 {
             let updates = random.random::<u32>() % 3;
             for _ in 0..updates {
                 debt += 1;
-                is_known = !has_refused;
                 (updated_to, position) = (debt, append(&log, member.rows(&format!("1,{debt}"))).await);
             }
             debt += u32::from(updates == 0);
-            moves += u32::from(updates == 0 && position > 0 && is_known);
-            let due = (updates > 0 || is_known).then_some(position);
-            assert_eq!(member.position(&format!("1,{debt}")).await, due, "seed {seed}");
+            moves += u32::from(updates == 0 && position > 0);
+            assert_eq!(member.position(&format!("1,{debt}")).await, Some(position), "seed {seed}");
             if let Some(stale) = random.random::<u32>().checked_rem(updated_to) {
                 assert_eq!(member.position(&format!("1,{stale} 2,{night}")).await, None, "seed {seed}");
                 halts += 1;
-                has_refused = true;
             }
         }
     }
