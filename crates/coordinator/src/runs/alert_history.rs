@@ -121,7 +121,7 @@ impl Attempt<'_> {
                 let (rows_of, later) = (rows_of.clone(), rows.clone());
                 let find = move || rows_of(later);
                 let Some(found) = kept.gather(rows, blocking(find).await).await? else { return Ok(None) };
-                history = found.reseated(places);
+                history = found.for_next_run().reseated(places);
             }
             let since = since.clone();
             let (cleared, file) = blocking(move || {

@@ -56,7 +56,7 @@ pub(super) struct MemberHistory {
     /// Those whose alerts the bank has cleared since, which become the next version's `just_ended`.
     pub cleared: BTreeSet<Row>,
     /// How many further leaps the run has heard of in each row that had a sealed alert. More may come while its candidate
-    /// waits. They are of one version's updates, so no later history takes them over.
+    /// waits. They are of one version's updates, so [the next run](History::for_next_run) starts without them.
     pub leaps_heard: BTreeMap<Row, i16>,
     /// The rows that it has updated under the served version. They last only until the next is examined.
     pub updated: BTreeMap<Row, Updated>,
@@ -266,6 +266,13 @@ impl History {
         rows
     }
 
+    /// What a later run starts from, given a published version's history.
+    #[must_use]
+    pub fn for_next_run(mut self) -> Self {
+        self.members.iter_mut().for_each(|it| it.leaps_heard.clear());
+        self
+    }
+
     /// Carries the history over to another membership. For each of its members, `earlier` gives their place
     /// in this history, unless they are new.
     #[must_use]
@@ -308,23 +315,43 @@ impl History {
                 .map(|at| Row(pairs[at].1 as u32))
         };
         self.members.par_iter_mut().zip(&from.members).for_each(|(new, old)| {
-            (new.threshold, new.fade) = (old.threshold, old.fade);
+            // Every field is named, so that a new one cannot be forgotten. No version is published with any `updated`.
+            let MemberHistory {
+                peaks,
+                sealed_peaks,
+                troughs,
+                threshold,
+                fade,
+                records,
+                withdrawn,
+                on_updates,
+                left_out,
+                disputed,
+                ages,
+                sealed_ages,
+                just_ended,
+                cleared,
+                leaps_heard,
+                updated: _,
+            } = old;
+            (new.threshold, new.fade) = (*threshold, *fade);
             for &(was, row) in &pairs {
-                new.peaks[row] = old.peaks[was];
-                if let Some((new, &old)) = new.troughs.get_mut(row).zip(old.troughs.get(was)) {
+                new.peaks[row] = peaks[was];
+                if let Some((new, &old)) = new.troughs.get_mut(row).zip(troughs.get(was)) {
                     *new = old;
                 }
-                new.records.set(row, old.records.holds(was));
-                new.withdrawn.set(row, old.withdrawn.holds(was));
-                new.on_updates.set(row, old.on_updates.holds(was));
+                new.records.set(row, records.holds(was));
+                new.withdrawn.set(row, withdrawn.holds(was));
+                new.on_updates.set(row, on_updates.holds(was));
             }
-            new.sealed_peaks.extend(moved(old.sealed_peaks.range(span.clone()), later));
-            new.disputed.extend(moved(old.disputed.range(span.clone()), later));
-            new.ages.extend(moved(old.ages.range(span.clone()), later));
-            new.sealed_ages.extend(moved(old.sealed_ages.range(span.clone()), later));
-            new.just_ended.extend(old.just_ended.range(span.clone()).filter_map(later));
-            new.left_out.extend(old.left_out.range(span.clone()).filter_map(later));
-            new.cleared.extend(old.cleared.range(span.clone()).filter_map(later));
+            new.sealed_peaks.extend(moved(sealed_peaks.range(span.clone()), later));
+            new.disputed.extend(moved(disputed.range(span.clone()), later));
+            new.leaps_heard.extend(moved(leaps_heard.range(span.clone()), later));
+            new.ages.extend(moved(ages.range(span.clone()), later));
+            new.sealed_ages.extend(moved(sealed_ages.range(span.clone()), later));
+            new.just_ended.extend(just_ended.range(span.clone()).filter_map(later));
+            new.left_out.extend(left_out.range(span.clone()).filter_map(later));
+            new.cleared.extend(cleared.range(span.clone()).filter_map(later));
         });
     }
 

@@ -429,3 +429,31 @@ async fn so_does_a_peak_that_is_set_after_the_candidate_which_lacks_the_customer
     scene.add(leaver).await;
     assert!(scene.has_a_replay(leaver).await, "the row that was served set no peak");
 }
+
+/// A39. Payroll's table never contains its updates, so every version is sent them again.
+#[tokio::test]
+async fn a_clearing_ends_a_leap_that_was_made_again_before_it_was_examined_and_no_later_one() {
+    let (scene, [_, customer]) = Scene::with_two_leaps(&["gates.approval = true"]).await;
+    let (consortium, operator) = (&scene.consortium, scene.consortium.operator());
+    let clear = async |leaps_meanwhile| {
+        let run =
+            tokio::spawn(consortium.command(&["repair", "clear-alerts", "--member", "payroll", "--all"]));
+        eventually("the clearing waits", async || operator.record().await.unwrap().waiting().is_some()).await;
+        if leaps_meanwhile {
+            scene.leap(customer).await;
+        }
+        success(consortium.command(&["approve"]).await);
+        success(run.await.unwrap());
+    };
+    publish(consortium, "refresh").await;
+    scene.leap(customer).await;
+    publish(consortium, "refresh").await;
+    clear(true).await;
+    assert!(
+        scene.has_a_replay(customer).await,
+        "the leap was taken for one that an earlier run had heard of"
+    );
+    scene.leap(customer).await;
+    clear(false).await;
+    assert!(!scene.has_a_replay(customer).await, "the alert cannot be cleared");
+}
