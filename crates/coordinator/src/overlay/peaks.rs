@@ -28,7 +28,7 @@ use std::{
     thread,
 };
 
-use charter::{CustomerKey, Digest, Life, MemberId, MemberSet, Publication, Revision, Version};
+use charter::{Contents, CustomerKey, Digest, Life, MemberId, MemberSet, Publication, Revision, Version};
 use cluster::{Node, blocking, wire};
 use model::alerts::Steps;
 use parking_lot::Mutex;
@@ -56,6 +56,13 @@ pub struct Owner {
     pub stable: u64,
     /// The life in which the peak was reached. It counts in no other.
     pub life: LifeTag,
+}
+
+impl Owner {
+    /// The same owner in another version, if that has the member.
+    pub fn reseated(self, from: &Contents, to: &Contents) -> Option<Self> {
+        Some(Self { member: to.place(from.members.get(self.member.index())?)?, ..self })
+    }
 }
 
 /// Stands for one of a customer's lives. Release 4 knew no lives, so for its versions, entries and peaks this is

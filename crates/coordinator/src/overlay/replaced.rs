@@ -24,7 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     examined::ExaminedLogs,
-    peaks::{self, Owner, PeakFile, Peaks, PeaksFor, Recalled, Rise},
+    peaks::{self, PeakFile, Peaks, PeaksFor, Recalled, Rise},
     track::Track,
 };
 use crate::{error::RunError, timers};
@@ -87,10 +87,8 @@ pub async fn legacy_of(
             peaks::merge(&mut peaks, track.leapt_from());
             [peaks, alerts]
         };
-        let reseat = |(owner, peak): Rise| {
-            let member = heir.place(publication.manifest.contents.members.get(owner.member.index())?)?;
-            Some((Owner { member, ..owner }, peak))
-        };
+        let reseat =
+            |(owner, peak): Rise| Some((owner.reseated(&publication.manifest.contents, heir)?, peak));
         for (sum, more) in [&mut legacy.peaks, &mut legacy.alerts].into_iter().zip(blocking(read).await) {
             peaks::merge(sum, more.into_iter().filter_map(reseat));
         }

@@ -24,7 +24,7 @@ use data::Roster;
 use futures::{StreamExt, TryStreamExt, stream};
 use model::alerts::{History, Scope, Steps, Trace};
 
-use super::{attempt::Attempt, labels::Pinned, leavers::Served};
+use super::{attempt::Attempt, labels::Pinned, leavers::Remembered};
 use crate::{
     error::RunError,
     kept_history::{KIND, KeptHistory, same_rows},
@@ -41,6 +41,9 @@ use crate::{
 
 /// A warning lies in the ledger's record, which must stay small.
 const NAMED_CUSTOMERS: usize = 5;
+
+/// Each present member's place in an earlier version.
+type Places = Vec<Option<MemberId>>;
 
 /// Where a run has the history that it starts from, in the shards of its own roster.
 pub fn carried(run: RunId) -> String {
@@ -65,14 +68,12 @@ impl Attempt<'_> {
         pinned: &Pinned,
     ) -> Result<(Vec<Digest>, ListedAlerts), RunError> {
         let serving = self.leader.record().serving.clone();
-        let (said, listed, leavers) = match &serving.active {
+        let (said, listed, (leavers, places)) = match &serving.active {
             Some(served) => self.updates(served, contents, pinned).await?,
             None => Default::default(),
         };
         let clearance = self.pinned(|run| run.cleared.clone());
         let chosen = clearance.iter().flat_map(|it| &it.customers).filter_map(|&id| pinned.roster.row(id));
-        let place = |name| serving.active.as_ref()?.manifest.contents.place(name);
-        let places = self.charter().members.iter().map(|it| place(&it.name)).collect();
         let since = Arc::new(Since { said, leavers, places, chosen: chosen.collect(), clearance });
         let mut found = None;
         for kept in serving.past.iter().chain(&serving.active).rev() {
@@ -144,7 +145,7 @@ impl Attempt<'_> {
         served: &Publication,
         next: &Contents,
         pinned: &Pinned,
-    ) -> Result<(Vec<(Row, MemberId, Said)>, ListedAlerts, Leavers), RunError> {
+    ) -> Result<(Vec<(Row, MemberId, Said)>, ListedAlerts, (Leavers, Places)), RunError> {
         let hub = &self.leader.hub;
         if self.pinned(|run| run.examined_through.is_none()) {
             doubts::until_doubts_are_raised(self.leader, served).await;
@@ -171,17 +172,17 @@ impl Attempt<'_> {
         if track.is_none() && contents.roster != pinned.inputs.roster {
             track = Track::sealed(&hub.overlay.cache, self.charter(), served).await?;
         }
-        let history = KeptHistory::open(self.store(), &served.manifest).await?;
-        let leavers = match (&track, &history) {
-            (Some(track), _) => track.leavers.clone(),
-            (None, Some(it)) => Leavers::load(&hub.overlay.cache, contents.run, &it.listed.leavers).await?,
-            (None, None) => Leavers::default(),
-        };
-        let remembered =
-            Served { contents: contents.clone(), track: track.clone(), leavers: leavers.clone() };
-        let next_leavers = self.list_leavers((remembered, history.as_ref()), (next, &pinned.roster)).await?;
-        let ListedAlerts { absent: listed, raised: raised_before, .. } =
+        let (line, history) = self.remembered((served, track.clone()), (revision, &head)).await?;
+        let next_leavers = self.list_leavers(line.clone(), (next, &pinned.roster)).await?;
+        let last = line.last().expect("it has the served version");
+        let places = next.members.iter().map(|name| last.contents.place(name)).collect();
+        let leavers = last.leavers.clone();
+        let ListedAlerts { absent, raised: raised_before, .. } =
             history.map(|it| it.listed).unwrap_or_default();
+        let as_served = |owner: Owner| owner.reseated(&last.contents, &contents);
+        let listed =
+            AbsentAlerts(absent.0.into_iter().filter_map(|(of, it)| Some((as_served(of)?, it))).collect());
+        let raised_before = raised_before.filter_map(as_served);
         let kept =
             Vec::from_iter(self.leader.record().serving.past.iter().map(|it| it.manifest.contents.run));
         let (run, oldest) = (self.run, kept.into_iter().fold(contents.run, RunId::min));
@@ -198,10 +199,17 @@ impl Attempt<'_> {
                 Some(Owner { member: charter.member(&contents.members[owner.member.index()])?, ..owner })
             };
             peaks::merge(&mut owed, listed.peaks());
-            let (owed, raised) = match &track {
+            let (owed, mut raised) = match &track {
                 Some(track) => (track.still_owed(&owed), track.replays(Scope::All)),
                 None => (owed, Peaks::new()),
             };
+            for older in &line[1..] {
+                let replays = older.track.iter().flat_map(|it| it.replays(Scope::All));
+                peaks::merge(
+                    &mut raised,
+                    replays.filter_map(|(of, peak)| Some((of.reseated(&older.contents, &contents)?, peak))),
+                );
+            }
 
             let mut said = Vec::new();
             for member in charter.everyone().iter() {
@@ -235,9 +243,37 @@ impl Attempt<'_> {
                 raised: for_rollbacks,
                 leavers: next_leavers,
             };
-            (said, listed.without_the_erased(&erasures), leavers)
+            (said, listed.without_the_erased(&erasures), (leavers, places))
         })
         .await)
+    }
+
+    /// What the `served` version remembers, and then each one before it for as long as their histories are lost. Also returns
+    /// the last one's history.
+    async fn remembered(
+        &self,
+        (served, mut track): (&Publication, Option<Arc<Track>>),
+        at: (Revision, &Head),
+    ) -> Result<(Arc<[Remembered]>, Option<KeptHistory>), RunError> {
+        let (cache, mut line) = (&self.leader.hub.overlay.cache, Vec::new());
+        let kept_versions = replaced::back_from(&self.leader.record(), served.version);
+        let older = Vec::from_iter(kept_versions.iter().filter(|it| it.version < served.version));
+        for publication in [served].into_iter().chain(older) {
+            if publication.version != served.version {
+                track = match Track::at(cache, self.charter(), publication, at).await? {
+                    Some(track) => Some(track),
+                    None => Track::sealed(cache, self.charter(), publication).await?,
+                };
+            }
+            let kept = KeptHistory::open(self.store(), &publication.manifest).await?;
+            line.push(
+                Remembered::load(cache, &publication.manifest.contents, track.take(), kept.as_ref()).await?,
+            );
+            if kept.is_some() {
+                return Ok((line.into(), kept));
+            }
+        }
+        Ok((line.into(), None))
     }
 
     /// What the served version may have yet to take over after a loss or a rollback, since it does not know a customer, or a
@@ -323,8 +359,7 @@ impl Attempt<'_> {
 /// A kept version's history, and how it is carried over to this run.
 struct Earlier {
     kept: KeptHistory,
-    /// Each present member's place in it.
-    places: Vec<Option<MemberId>>,
+    places: Places,
     /// Given some rows of this run's roster, the same customers' in the same lives.
     rows_of: Arc<dyn Fn(Range<usize>) -> Vec<Option<Row>> + Send + Sync>,
 }
@@ -333,10 +368,10 @@ struct Earlier {
 struct Since {
     /// In the order of the rows.
     said: Vec<(Row, MemberId, Said)>,
-    /// Those whom the served version lacks, who may be back.
+    /// Those whom the latest version with a history lacks, who may be back.
     leavers: Leavers,
-    /// Each present member's place in the served version.
-    places: Vec<Option<MemberId>>,
+    /// In that version.
+    places: Places,
     clearance: Option<Clearance>,
     /// The rows of the customers whom it names.
     chosen: BTreeSet<Row>,

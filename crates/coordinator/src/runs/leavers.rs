@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use charter::{Contents, CustomerKey, Digest, Life, MAX_MEMBERS, MemberId, MemberSet};
-use cluster::blocking;
+use cluster::{blocking, cache::Cache};
 use data::Roster;
 use model::alerts::{History, Steps};
 
@@ -21,17 +21,42 @@ use crate::{
 /// About so many customers are looked at for one shard.
 const AT_A_TIME: usize = 1 << 20;
 
-/// What the served version remembers.
-pub struct Served {
+/// What one version remembers.
+pub struct Remembered {
     pub contents: Contents,
     pub track: Option<Arc<Track>>,
     pub leavers: Leavers,
+    /// With no rows. It says how peaks fade.
+    history: History,
+}
+
+impl Remembered {
+    pub async fn load(
+        cache: &Cache,
+        contents: &Contents,
+        track: Option<Arc<Track>>,
+        kept: Option<&KeptHistory>,
+    ) -> Result<Self, RunError> {
+        let leavers = match (&track, kept) {
+            (Some(track), _) => track.leavers.clone(),
+            (None, Some(it)) => Leavers::load(cache, contents.run, &it.listed.leavers).await?,
+            (None, None) => Leavers::default(),
+        };
+        let history = match kept.filter(|_| leavers.count() > 0) {
+            Some(kept) => kept.gather(0..0, Vec::new()).await?,
+            None => None,
+        };
+        let history = history.unwrap_or_else(|| History::empty(contents.members.len(), 0));
+        Ok(Self { contents: contents.clone(), track, leavers, history })
+    }
+
+    fn customers(&self) -> usize {
+        self.leavers.count() + self.track.as_ref().map_or(0, |it| it.customers as usize)
+    }
 }
 
 struct Listing {
-    served: Served,
-    /// The served version's, with no rows. It says how peaks fade.
-    history: History,
+    line: Arc<[Remembered]>,
     contents: Contents,
     roster: Roster,
     lifetime: u16,
@@ -40,24 +65,20 @@ struct Listing {
 }
 
 impl Attempt<'_> {
-    /// Stores the leavers of the version that has these `contents` and this `roster`, and returns their shards.
+    /// Stores the leavers of the version that has these `contents` and this `roster`, and returns their shards. Each has the
+    /// highest peak that any version of the `line` remembers.
     pub async fn list_leavers(
         &self,
-        (served, kept): (Served, Option<&KeptHistory>),
+        line: Arc<[Remembered]>,
         (contents, roster): (&Contents, &Roster),
     ) -> Result<Vec<Digest>, RunError> {
-        let customers = served.leavers.count() + served.track.as_ref().map_or(0, |it| it.customers as usize);
-        let history = match kept.filter(|_| served.leavers.count() > 0) {
-            Some(kept) => kept.gather(0..0, Vec::new()).await?,
-            None => None,
-        };
-        let history = history.unwrap_or_else(|| History::empty(served.contents.members.len(), 0));
+        let customers: usize = line.iter().map(Remembered::customers).sum();
         let (erasures, lifetime) =
             (self.leader.hub.overlay.erasures.clone(), self.charter().policy.alert_versions);
         let (contents, roster) = (contents.clone(), roster.clone());
         let listing = blocking(move || {
             let erased = erasures.lives_among(|_| true);
-            Arc::new(Listing { served, history, contents, roster, lifetime, erasures, erased })
+            Arc::new(Listing { line, contents, roster, lifetime, erasures, erased })
         })
         .await;
         let mut shards = Vec::new();
@@ -74,21 +95,43 @@ impl Attempt<'_> {
 
 impl Listing {
     fn shard(&self, keys: RangeInclusive<u64>) -> Vec<u8> {
-        let has_left = |stable| self.roster.rows_with(stable).next().is_none();
-        let members = MemberSet::all(self.served.contents.members.len());
         let mut leavers = BTreeMap::new();
-        for mut leaver in self.served.leavers.among(keys.clone()).filter(|it| has_left(it.stable)) {
+        for found in self.line.iter().flat_map(|from| self.leavers(from, keys.clone())) {
+            let leaver = leavers.entry((found.stable, found.life)).or_insert(found);
+            for (member, peak) in (0..).map(MemberId).zip(found.peaks) {
+                if peak > leaver.peaks[member.index()] {
+                    leaver.peaks[member.index()] = peak;
+                    leaver.other_towers = match found.other_towers.contains(member) {
+                        true => leaver.other_towers.with(member),
+                        false => leaver.other_towers.without(member),
+                    };
+                }
+            }
+        }
+        let mut file = Vec::new();
+        for leaver in leavers.values() {
+            if self.erased.get(&leaver.stable).is_none_or(|&now| leaver.life.stands_for(now, &self.erasures))
+            {
+                leaver.write(&mut file);
+            }
+        }
+        file
+    }
+
+    fn leavers(&self, from: &Remembered, keys: RangeInclusive<u64>) -> Vec<Leaver> {
+        let has_left = |stable| self.roster.rows_with(stable).next().is_none();
+        let members = MemberSet::all(from.contents.members.len());
+        let mut leavers = BTreeMap::new();
+        for mut leaver in from.leavers.among(keys.clone()).filter(|it| has_left(it.stable)) {
             leaver.versions = leaver.versions.saturating_sub(1);
             members
                 .iter()
                 .zip(&mut leaver.peaks)
-                .for_each(|(it, peak)| *peak = self.history.faded(it, *peak));
+                .for_each(|(it, peak)| *peak = from.history.faded(it, *peak));
             leavers.insert((leaver.stable, leaver.life), leaver);
         }
         // A row that has a peak has taken over the one that was listed.
-        for (stable, life, peaks) in
-            self.served.track.iter().flat_map(|it| it.peaks_among(keys.clone(), has_left))
-        {
+        for (stable, life, peaks) in from.track.iter().flat_map(|it| it.peaks_among(keys.clone(), has_left)) {
             let new = Leaver { stable, life, versions: 0, other_towers: MemberSet::EMPTY, peaks };
             let leaver = leavers.entry((stable, life)).or_insert(new);
             leaver.versions = self.lifetime;
@@ -97,24 +140,16 @@ impl Listing {
                 leaver.other_towers = leaver.other_towers.without(member);
             }
         }
-        let mut file = Vec::new();
-        for leaver in leavers.values().filter(|it| it.versions > 0) {
-            if self.erased.get(&leaver.stable).is_none_or(|&now| leaver.life.stands_for(now, &self.erasures))
-            {
-                self.reseated(leaver).write(&mut file);
-            }
-        }
-        file
+        leavers.values().filter(|it| it.versions > 0).map(|it| self.reseated(from, it)).collect()
     }
 
-    /// From the served version's members and towers to the new one's.
-    fn reseated(&self, was: &Leaver) -> Leaver {
+    /// From an earlier version's members and towers to the new one's.
+    fn reseated(&self, from: &Remembered, was: &Leaver) -> Leaver {
         let mut leaver = Leaver { other_towers: MemberSet::EMPTY, peaks: [Steps::MIN; MAX_MEMBERS], ..*was };
         for (member, name) in (0..).map(MemberId).zip(&self.contents.members) {
-            let Some(place) = self.served.contents.place(name) else { continue };
+            let Some(place) = from.contents.place(name) else { continue };
             leaver.peaks[member.index()] = was.peaks[place.index()];
-            let has_new_towers =
-                self.contents.towers[member.index()] != self.served.contents.towers[place.index()];
+            let has_new_towers = self.contents.towers[member.index()] != from.contents.towers[place.index()];
             if has_new_towers || was.other_towers.contains(place) {
                 leaver.other_towers = leaver.other_towers.with(member);
             }

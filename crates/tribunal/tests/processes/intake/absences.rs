@@ -457,3 +457,20 @@ async fn a_clearing_ends_a_leap_that_was_made_again_before_it_was_examined_and_n
     clear(false).await;
     assert!(!scene.has_a_replay(customer).await, "the alert cannot be cleared");
 }
+
+/// A40. One customer left before the version whose history is lost, and two with it. One of those returns unchanged.
+#[tokio::test]
+async fn leavers_keep_the_peaks_that_the_version_before_a_lost_history_has() {
+    let scene = Scene::new(&[]).await;
+    let (consortium, all) = (&scene.consortium, [scene.listed[0], scene.listed[1], scene.risky]);
+    let honest = fs::read(consortium.file("payroll")).unwrap();
+    consortium.export("payroll", &all.map(|it| (it, scene.risky)));
+    for gone in [&[], &all[..1], &all] {
+        scene.refresh_without(gone).await;
+    }
+    fs::remove_dir_all(consortium.cluster.store("bank").join("sealed/5/alert-history")).unwrap();
+    scene.refresh_without(&all).await;
+    fs::write(consortium.file("payroll"), honest).unwrap();
+    scene.refresh_without(&[]).await;
+    assert_eq!(scene.replays(&all).await, [true, true, false]);
+}
