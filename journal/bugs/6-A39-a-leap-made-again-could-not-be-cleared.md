@@ -8,6 +8,6 @@
 
 **Fix.** `take_over` copies all that a published history has, and names every field, so a new one does not compile until it is handled. A run drops the count itself, with `for_next_run`. No other field was left out.
 
-**Test.** `intake::absences::a_clearing_ends_a_leap_that_was_made_again_before_it_was_examined_and_no_later_one`.
+**Test.** `intake::absences::a_clearing_ends_a_leap_that_was_made_again_before_it_was_examined_and_no_later_one`, seen to fail without the fix.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** It lists them from every kept version back to the latest that has a history, each with their highest peak. That history's lists of alerts go on too.
 
-**Test.** `intake::absences::leavers_keep_the_peaks_that_the_version_before_a_lost_history_has`.
+**Test.** `intake::absences::leavers_keep_the_peaks_that_the_version_before_a_lost_history_has`, seen to fail without the fix.
 
 **Cost.** Only a run that finds the served history lost pays: it reads the older versions once more. The lost versions do not count towards a leaver's lifetime, and what they had cleared can return.
 

@@ -26,6 +26,7 @@ So that an ordinary restore doubts nobody, a coordinator keeps the files of all 
 
 - A run goes on if a doubted member cannot send its rows again, or answers for 300 s and does not. If its table contains them, nobody is doubted. No node then knows whose rows they were, so the only sound answer is to doubt every customer, or to publish nothing. The only way out of either is to clear all of that member's alerts, which ends this one and all the true ones too. Neither was built.
 - The coordinators' files keep an unknown peak after its doubt has ended, so a second loss under the same version brings the false alert back. Letting a later record undo it was weighed and not built, since another coordinator's older copy of the file would still have it.
+- A doubt does not end for an added customer whom the bank withdraws and sends again during it, as a tester (a model) found. The new place takes the unknown peak from the old one as if it were a true one. No fix has been tried.
 
 **What the fix broke.** The suite, the case of R66 and a tester (a model) of the fixes found these.
 

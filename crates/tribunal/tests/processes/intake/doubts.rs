@@ -140,3 +140,29 @@ async fn a_replay_outlasts_the_loss_of_its_peak_if_its_member_cannot_send_the_ro
     consortium.until_all_have_answered(leaper).await;
     assert!(consortium.has_a_replay(leaper).await, "open bug K12: nobody was doubted");
 }
+
+#[tokio::test]
+#[should_panic(expected = "open bug K12")]
+async fn a_doubt_ends_for_an_added_customer_whom_the_bank_has_withdrawn_and_sent_again() {
+    let mut consortium =
+        Consortium::up_with(world(), |it| it.amendments.push("privacy.label_epsilon = 'off'".into())).await;
+    consortium.train().await;
+    let (([honest, ..], _), added) = (consortium.safe_and_risky().await, "newcomer".parse().unwrap());
+    for (member, customer) in [("bank", added), ("payroll", added), ("payroll", honest)] {
+        consortium.update_with(member, customer, honest).await;
+    }
+    let last_leader = consortium.leader().await.name;
+    consortium.stop("coordinator").await;
+    fs::remove_dir_all(consortium.cluster.store("bank").join("overlay/entries")).unwrap();
+    consortium.lead_with_no_peaks(&last_leader).await;
+    consortium.until_collected_anew().await;
+    consortium.until_all_have_answered(added).await;
+    consortium.delete("bank", added).await;
+    consortium.update_with("bank", added, honest).await;
+    consortium.until_all_have_answered(added).await;
+    assert_eq!(consortium.replays_of([added, honest]).await, [true; 2]);
+    consortium.start(&last_leader);
+    eventually("the doubt has ended", async || !consortium.has_a_replay(honest).await).await;
+    consortium.until_all_have_answered(added).await;
+    assert!(!consortium.has_a_replay(added).await, "open bug K12: the new place keeps the unknown peak");
+}
