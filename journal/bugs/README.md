@@ -66,6 +66,9 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [A36](6-A36-a-rollback-from-a-lost-version.md). A rollback from a lost version ends a `replay`.
 - [A37](6-A37-a-replay-ended-one-version-early.md). A `replay` ended one version early if the table lacked the latest update.
 - [A38](6-A38-an-unchanged-row-lost-its-excuse.md). An unchanged row that was sent again got a `replay`.
+- [A39](6-A39-a-leap-made-again-could-not-be-cleared.md). A leap that was made again could neither be cleared nor age.
+- [A40](6-A40-a-lost-history-took-older-leavers-along.md). A run that passed over a lost version forgot absent customers.
+- [A41](6-A41-a-peak-outlived-an-erasure-under-release-4.md). A peak outlived its customer's erasure in a version from 4.0.0.
 - [B1](6-B1-a-backup-lacked-answered-decisions.md). A backup lacked decisions that were answered before it began.
 - [B2](6-B2-receipts-after-the-upgrade.md). The upgrade from 4.0.0 lost the receipts of updated customers.
 - [B3](6-B3-a-damaged-file-over-a-sound-one.md). `restore` put a damaged file over a sound one.
@@ -119,6 +122,8 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [E30](6-E30-a-repair-took-a-revision-for-a-position.md). A repair took a revision for a position.
 - [E31](6-E31-an-undated-file-outranked-a-later-row.md). A repaired file with no position outranked a later row that was never lost.
 - [E50](6-E50-an-erasure-stalled-the-banks-updates.md). Erasing a much-updated customer stalled the bank's updates.
+- [E60](6-E60-a-second-copy-of-an-erasure-ended-a-return.md). A second copy of an erasure ended a return.
+- [E61](6-E61-a-crash-held-a-versions-room.md). A crash during a large addition held a version's room.
 - [F1](6-F1-first-history-waives-the-gates.md). The first history waived every gate that compares.
 - [F2](6-F2-other-customers-waive-the-auc-gate.md). A history of other customers waived `max_auc_drop`.
 - [F3](6-F3-new-customers-count-as-unchanged.md). `max_changed_actions` counted new customers as unchanged.

@@ -297,6 +297,7 @@ impl Track {
     /// Whether this version knows of an erasure that has ended this life of the customer's.
     fn has_ended(&self, tally: &Tally, customer: Fingerprint, life: LifeTag, erasures: &Erasures) -> bool {
         let present = tally.returned.get(&customer).copied().or_else(|| self.sealed_lives.returned(customer));
+        let present = present.or_else(|| self.sealed_lives.unlisted(customer, erasures));
         present.is_some_and(|present| !life.stands_for(present, erasures))
     }
 

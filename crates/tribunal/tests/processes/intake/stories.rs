@@ -239,7 +239,15 @@ async fn updates_and_erasures_outlast_the_banks_signing_key() {
 
     // The gateway holds the next version for a lease before it serves it, and no erasure is confirmed meanwhile.
     let erase = async {
-        success(consortium.command(&["erase", late.as_str()]).await);
+        // The bank's embedder takes nothing until the training has ended, which may outlast the command's patience.
+        eventually("the erasure is confirmed", async || {
+            let said = consortium.command(&["erase", "--id", "late", late.as_str()]).await;
+            let awaits_a_version =
+                String::from_utf8_lossy(&said.stderr).ends_with("which version is served)\n");
+            assert!(said.status.success() || awaits_a_version, "{said:?}");
+            said.status.success()
+        })
+        .await;
         consortium.ask_each(late).await
     };
     let (_, answers) = tokio::join!(consortium.train(), erase);
