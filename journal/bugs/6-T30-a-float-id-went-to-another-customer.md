@@ -11,3 +11,5 @@
 **Test.** `a_feeds_id_that_is_one_customer_as_a_number_and_another_as_text_is_refused` and `so_is_a_float_in_a_csv_update_if_the_table_writes_no_id_like_it`, in `data`.
 
 **Cost.** Under such a form, a feed's IDs must be strings or integers. Bins from before 6.0.0 do not say, so until the next training an update must write such an ID without its point. If the table does write IDs like `4711.0`, a float in CSV is byte for byte one of them.
+
+A tester (a model) of the fixes then had the JSON number `2.000` update customer 2000. It is now refused with any number of zeros.

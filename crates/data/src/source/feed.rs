@@ -93,7 +93,7 @@ impl Feed {
                         }
                         text
                     }
-                    bare if table.id_form.confuses(bare) && is_id(&name) => {
+                    bare if table.id_form.confuses_bare(bare) && is_id(&name) => {
                         return Err(Problem::Foreign(
                             "NDJSON with an ID that is a number like `42.0`, which its `id_form` would read as `420`",
                             "write the IDs as strings or integers",

@@ -52,6 +52,11 @@ impl IdForm {
         without_fraction(number).is_some_and(|whole| self.remove.contains(&number[whole.len()..][..1]))
     }
 
+    /// The same for a number in JSON, where no point marks thousands.
+    pub(super) fn confuses_bare(&self, number: &str) -> bool {
+        self.remove.contains('.') && number.trim_end_matches('0').ends_with('.')
+    }
+
     pub(super) fn may_confuse(&self) -> bool {
         self.remove.contains(['.', ','])
     }
