@@ -10,6 +10,8 @@ These faults have been seen, and have no test:
 - At 250 million customers, [a switch](../the-number-at-the-target.md#the-second-visit) missed 3,102 requests, and changed rows then took up to 44 s. With no fault, an embedder twice found updates missing from a busy Garage, and put them back from its journal.
 - A grader gives no warning if a flag with a rare third value turns all `N`, or if a count that is non-zero in a quarter of the rows turns all 0.
 - Garage's listings walk the names that were deleted lately, and each commit of updates deletes two. After a tester (a model) had planted those of 12,000 commits, an acknowledgement took 1,080 ms in place of 215, on a busy machine. That may be the cause of K17.
+- Two attempts at one erasure get different names if a loss is noticed or given up between them, and a late copy then has a return withheld. That was seen on a pretend store. Its fix went with [U40's](6-U40-a-late-journal-erased-a-return-again.md), in 46956ac2.
+- A retry can be taken as new if it is numbered just after a ping has named lost batches, before their loss is noted.
 - Two of 46 `replay` alerts from 4.0.0 were gone after the upgrade, two rollbacks and a training. There was no control.
 - Once, on a busy machine, a gateway refused for 40 s after a rollback without a member and the loss of the coordinators' disks.
 - Four tries saw no join of the decision log's files within 8 s.
@@ -122,7 +124,6 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [E30](6-E30-a-repair-took-a-revision-for-a-position.md). A repair took a revision for a position.
 - [E31](6-E31-an-undated-file-outranked-a-later-row.md). A repaired file with no position outranked a later row that was never lost.
 - [E50](6-E50-an-erasure-stalled-the-banks-updates.md). Erasing a much-updated customer stalled the bank's updates.
-- [E60](6-E60-a-second-copy-of-an-erasure-ended-a-return.md). A second copy of an erasure ended a return.
 - [E61](6-E61-a-crash-held-a-versions-room.md). A crash during a large addition held a version's room.
 - [F1](6-F1-first-history-waives-the-gates.md). The first history waived every gate that compares.
 - [F2](6-F2-other-customers-waive-the-auc-gate.md). A history of other customers waived `max_auc_drop`.

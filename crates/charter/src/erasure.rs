@@ -134,16 +134,15 @@ impl Erasure {
 
     /// Whether this was made while `other` was lost, so that every row which follows this follows that too.
     pub fn replaces(&self, other: &Self) -> bool {
-        let was_lost = |own: &ErasureOrigin| match &other.origin {
+        let was_lost = |(own, other): (&ErasureOrigin, &ErasureOrigin)| {
             // Only a made-up loss lets each follow the other.
-            Some(other) => own.lost.contains(other.batch) && !other.lost.contains(own.batch),
-            // An earlier release made it, so it came first, unless the bank went back to that release after the loss.
-            None => !own.lost.is_empty() && other.bounds.values().all(|it| it.ends <= own.lost.position()),
+            own.lost.contains(other.batch) && !other.lost.contains(own.batch)
         };
         let lets_no_more_pass = |(member, own): (&String, &ErasureBounds)| {
             own.after.is_none_or(|after| other.bounds_at(member).ends <= after)
         };
-        self.origin.as_ref().is_some_and(was_lost) && self.bounds.iter().all(lets_no_more_pass)
+        self.origin.as_ref().zip(other.origin.as_ref()).is_some_and(was_lost)
+            && self.bounds.iter().all(lets_no_more_pass)
     }
 
     pub fn is_signed_by(&self, key: &PublicKey) -> bool {
@@ -338,10 +337,6 @@ mod tests {
         assert!(ends_the_life(made(9, 5, None), made(6, 0, None)), "nobody knew that it was lost");
         assert!(ends_the_life(made(9, 5, Some(3)), made(5, 0, None)), "a row between them would count");
         assert!(ends_the_life(made(5, 0, None), made(9, 5, None)), "the later one always counts");
-        let by_release_5 = |number| Erasure { origin: None, ..made(number, 0, None) };
-        assert!(!ends_the_life(made(9, 5, None), by_release_5(5)));
-        assert!(ends_the_life(made(9, 5, None), by_release_5(6)), "it lies beyond the loss");
-        assert!(ends_the_life(by_release_5(5), made(9, 5, None)));
         assert_ne!(made(9, 5, None).digest(), made(9, 6, None).digest());
     }
 

@@ -8,12 +8,11 @@
 //! | the row | is | and so |
 //! |---|---|---|
 //! | was taken by an embedder that knew of the erasure | good | it counts, or waits for its customer |
-//! | is the bank's, and was taken as new by an embedder that knew of the erasure's batch, though that was lost | good | likewise |
 //! | lies above the erasure's [`after`](ErasureBounds::after), which only a repair or a release before 6.0.0 gives one | good | likewise |
 //! | had been served when the erasure was made, or is the bank's and was numbered before it | ended | the member has no record |
 //! | crossed the erasure, so that nobody can tell which came first | withheld | the member is missing, or at the bank the customer is unknown |
 //!
-//! With several erasures, a row is good if one of the first three lines fits for each that no other has
+//! With several erasures, a row is good if one of the first two lines fits for each that no other has
 //! [replaced](Erasure::replaces). An ended row still outranks a table that lacks it, since that table has the row which it replaced.
 //!
 //! A row is also withheld if a restore hid it and a lower one from each other, since only clocks have ordered those.
@@ -45,12 +44,10 @@ pub trait Logged {
     fn is_withdrawal(&self) -> bool;
 }
 
-/// What the rule must know of the batches. It asks only about a customer who has several rows, or was erased.
+/// What the rule must know of the batches. It asks only about a customer who has several rows.
 pub trait Batches {
     /// Whether the writer of `batch` had seen `other`. No batch has seen itself.
     fn has_seen(&self, batch: BatchId, other: BatchId) -> bool;
-    /// Whether this log made the erasure, in a batch that the writer of `batch` had seen or knew to be lost.
-    fn was_written_after(&self, batch: BatchId, erasure: &Erasure) -> bool;
     /// Whether a restore hid each of these from the other's writer. Two commits that merely overlapped were not parted.
     fn were_parted(&self, one: BatchId, other: BatchId) -> bool;
     /// Whether a note says that a journal has put this batch back.
@@ -162,7 +159,7 @@ impl<'a, R: Logged> History<'a, R> {
         let mut rows = Vec::from_iter(rows);
         rows.sort_by_key(|row| (row.position(), row.batch()));
         let mut erasures = Vec::from_iter(register.bounds_by_name(customer, member));
-        erasures.sort_by_key(|(_, bounds)| (bounds.after, bounds.after.is_none().then_some(bounds.ends)));
+        erasures.sort_by_key(|(_, bounds)| bounds.after);
         Self {
             rows,
             batches,
@@ -216,24 +213,20 @@ impl<'a, R: Logged> History<'a, R> {
         }
     }
 
+    /// Whether every copy either knew of each erasure, or was numbered after it.
     fn follows_the_erasures(&self, row: &R) -> bool {
-        self.copies(row).all(|copy| copy.life() == self.life || self.follows_those_it_missed(copy))
-    }
-
-    /// Whether this copy was numbered after each erasure that it did not know of.
-    fn follows_those_it_missed(&self, copy: &R) -> bool {
-        let records = |name: Digest| self.records.iter().filter(move |it| it.name == name);
-        let is_dated = copy.undated_from().is_none() && !copy.is_estimated();
-        // A repair, or a retry at its first position, was sent long before its batch was written.
-        let is_new = !copy.is_repaired() && self.erasures.iter().all(|(_, it)| copy.position() > it.ends);
-        let follows = |name, erasure: &ErasureBounds| {
-            is_dated && erasure.after.is_some_and(|after| copy.position() > after)
-                || is_new && records(name).any(|it| self.batches.was_written_after(copy.batch(), it))
+        let follows = |erasure: &ErasureBounds| {
+            let is_after = |copy: &R| erasure.after.is_some_and(|after| copy.position() > after);
+            self.copies(row)
+                .all(|copy| copy.undated_from().is_none() && !copy.is_estimated() && is_after(copy))
         };
-        let is_replaced = |name| records(name).all(|it| self.records.iter().any(|later| later.replaces(it)));
+        let is_replaced = |name: &Digest| {
+            let mut copies = self.records.iter().filter(|it| it.name == *name);
+            copies.all(|copy| self.records.iter().any(|later| later.replaces(copy)))
+        };
         let (mut known, mut followed, mut replaced) = (Vec::new(), Vec::new(), Vec::new());
         for (name, bounds) in &self.erasures {
-            match (is_replaced(*name), follows(*name, bounds)) {
+            match (is_replaced(name), follows(bounds)) {
                 (true, _) => replaced.push((bounds.ends, *name)),
                 (false, true) => followed.push(*name),
                 (false, false) => known.push(*name),
@@ -245,10 +238,14 @@ impl<'a, R: Logged> History<'a, R> {
             let names = known.iter().chain(followed).chain(replaced.iter().map(|(_, name)| name));
             Life::after(self.records.iter().filter(|it| names.clone().any(|name| *name == it.name)))
         };
-        let knew = |also| {
-            (0..=replaced.len()).any(|more| copy.life() == life_with(&followed[..also], &replaced[..more]))
+        let knew = |copy: &R| {
+            copy.life() == self.life
+                || (0..followed.len()).any(|also| {
+                    (0..=replaced.len())
+                        .any(|more| copy.life() == life_with(&followed[..also], &replaced[..more]))
+                })
         };
-        known.is_empty() && !followed.is_empty() || (0..followed.len()).any(knew)
+        known.is_empty() && !followed.is_empty() || self.copies(row).all(knew)
     }
 
     /// Whether the table contains this row's submission, by any of its copies.
@@ -425,9 +422,6 @@ mod tests {
     impl Batches for Payroll {
         fn has_seen(&self, batch: BatchId, other: BatchId) -> bool {
             self.saw.contains(&(batch.number, other.number))
-        }
-        fn was_written_after(&self, _: BatchId, _: &Erasure) -> bool {
-            false
         }
         fn were_parted(&self, _: BatchId, _: BatchId) -> bool {
             false

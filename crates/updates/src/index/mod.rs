@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use charter::{BatchId, CustomerKey, Digest, Erasure, Life, LogCursor, Register, StreamId};
+use charter::{BatchId, CustomerKey, Digest, Life, LogCursor, Register, StreamId};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::bounds::{Recall, Saved};
@@ -53,8 +53,6 @@ pub struct Index {
     register: Register,
     /// By each erasure's name, the position at which this log first stored it.
     erasures_stored: HashMap<Digest, u64>,
-    /// By their names, the batches that made the erasures which do not record that themselves.
-    unrecorded_origins: HashMap<Digest, Vec<BatchId>>,
     losses: Losses,
     /// The least cursor that has every change whose age is unknown.
     overdue: LogCursor,
@@ -379,10 +377,7 @@ impl Index {
                 let highest = self.submissions.entry(id).or_insert(copy);
                 *highest = std::cmp::max_by_key(*highest, copy, |it| (it.position, it.batch));
             }
-            if let Content::Erasure { erasure, receipt } = &part.content {
-                if receipt.is_some() && erasure.origin.is_none() {
-                    self.unrecorded_origins.entry(erasure.name).or_default().push(head.id);
-                }
+            if let Content::Erasure { erasure, .. } = &part.content {
                 let stored = self.erasures_stored.entry(erasure.name).or_insert(head.position);
                 *stored = head.position.min(*stored);
             }
@@ -438,15 +433,6 @@ impl rule::Batches for Index {
             true => other.number < batch.number,
             false => self.heads.get(&batch).is_some_and(|held| self.expand(&held.head.seen).contains(other)),
         }
-    }
-
-    fn was_written_after(&self, batch: BatchId, erasure: &Erasure) -> bool {
-        // Releases that claimed no batches told the bank that such a row was withheld, and it must stay so.
-        let is_claimed = self.heads.get(&batch).is_some_and(|it| it.head.overlapped.is_some());
-        let unrecorded = self.unrecorded_origins.get(&erasure.name).into_iter().flatten().copied();
-        let unrecorded = unrecorded.filter(|&it| self.held.contains(it));
-        let mut origins = erasure.origin.iter().map(|it| it.batch).chain(unrecorded);
-        self.is_bank && is_claimed && origins.any(|origin| self.has_seen(batch, origin))
     }
 
     fn were_parted(&self, one: BatchId, other: BatchId) -> bool {

@@ -198,10 +198,6 @@ impl Batches for Told<'_> {
         }
     }
 
-    fn was_written_after(&self, batch: BatchId, erasure: &charter::Erasure) -> bool {
-        self.index.was_written_after(batch, erasure)
-    }
-
     fn were_parted(&self, one: BatchId, other: BatchId) -> bool {
         self.index.were_parted(one, other)
     }

@@ -209,14 +209,10 @@ impl Check<'_> {
                     && self.party == MEMBER
                     && was_unserved;
             need(!source.was_acked_before(erasure.sent) || is_excused, invariant, "a row outlasted it")?;
-            let written = &self.world.oracle.batches[self.party][&row.batch];
-            let knew = written.head.row(row.row).unwrap().1.life == hub.register.life(&row.customer)
+            let written = &self.world.oracle.batches[self.party][&row.batch].head;
+            let knew = written.row(row.row).unwrap().1.life == hub.register.life(&row.customer)
                 && self.world.has_erasure(&hub.register, erasure);
-            let followed_its_loss = erasure.told[BANK].is_some_and(|stored| stored < source.sent)
-                && !row.is_repaired
-                && !erasure.copies.is_disjoint(&written.seen);
-            let may_return = knew || followed_its_loss;
-            need(self.party != BANK || may_return, invariant, "a row that knew nothing of it undid it")?;
+            need(self.party != BANK || knew, invariant, "a row that knew nothing of it undid it")?;
         }
         if self.given == Answer::Table {
             let may_speak = hub.version.roster.contains(&self.customer)

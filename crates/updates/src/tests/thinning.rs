@@ -337,32 +337,3 @@ async fn nothing_is_thinned_during_a_gap() {
     thin(&member, &fresh, || member.table(&log, 0)).await;
     assert_eq!(member.with_cells("ann").await.len(), 2);
 }
-
-/// The bank loses Ann's erasure, leaves it out of the repair, and sends her row. Every kept table then contains that.
-async fn a_tidied_return_follows_a_late_erasure(has_expired: bool) -> bool {
-    let bank = Member { is_bank: true, ..Member::default() };
-    let (journal, log) = repairs::lose(&bank, vec![erasure("erasure", "ann")]).await;
-    repairs::give_up(&log).await;
-    let returned = send(&log, rows("ann,1")).await;
-    match has_expired {
-        true => thin(&bank, &log, || bank.table(&log, returned)).await,
-        false => log.tidy(needs(&log, 1, [bank.table(&log, returned)])).await.unwrap(),
-    }
-    let late = bank.on(&journal).await;
-    let index = late.index();
-    let rows = index.history(&key("ann"));
-    let history = History::new(&key("ann"), &rows, &*index, index.register(), MEMBER);
-    assert!(!history.life().is_empty());
-    history.has_returned_in(&Contains::up_to(returned))
-}
-
-#[tokio::test]
-async fn a_late_erasure_recalls_the_return_that_the_index_had_let_go_of() {
-    assert!(a_tidied_return_follows_a_late_erasure(false).await);
-}
-
-#[tokio::test]
-#[should_panic(expected = "open bug U40")]
-async fn a_late_erasure_ends_no_return_that_has_left_the_store() {
-    assert!(a_tidied_return_follows_a_late_erasure(true).await, "open bug U40: nothing shows the return");
-}

@@ -6,26 +6,10 @@ use super::*;
 
 #[tokio::test]
 async fn a_late_journal_does_not_erase_a_customer_who_has_returned_since_the_repair() {
-    a_return_outlasts_a_late_journal(true).await;
-}
-
-#[tokio::test]
-async fn a_late_erasure_that_the_repair_left_out_ends_the_members_rows_and_not_the_banks_later_one() {
-    a_return_outlasts_a_late_journal(false).await;
-}
-
-async fn a_return_outlasts_a_late_journal(is_made_again: bool) {
-    let mut consortium = Consortium::up_with(world(), |settings| {
-        settings.replicas = 2;
-        settings.amendments.push("privacy.label_epsilon = 'off'".into());
-    })
-    .await;
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 2).await;
     consortium.train().await;
-    let [returned, other, third] = consortium.customers().as_chunks().0[0];
+    let [returned, other] = consortium.customers().as_chunks().0[0];
     consortium.update_with("bank", other, other).await;
-    if !is_made_again {
-        consortium.update_with("payroll", returned, other).await;
-    }
     consortium.kill("bank-embedder-1").await;
     let updates = consortium.cluster.store("bank").join("updates");
     disk::snapshot(&updates).unwrap();
@@ -38,8 +22,7 @@ async fn a_return_outlasts_a_late_journal(is_made_again: bool) {
     consortium.start("bank-embedder-1");
     consortium.start("coordinator");
     consortium.noticed_loss("bank").await;
-    let named = if is_made_again { returned } else { third };
-    let repair = ["repair", "lost-updates", "--member", "bank", "--give-up", "--erase", named.as_str()];
+    let repair = ["repair", "lost-updates", "--member", "bank", "--give-up", "--erase", returned.as_str()];
     success(consortium.command(&repair).await);
     consortium.update_with("bank", returned, returned).await;
     eventually("they are scored", async || consortium.lacks(returned, &[], true).await).await;
@@ -49,7 +32,7 @@ async fn a_return_outlasts_a_late_journal(is_made_again: bool) {
     let store = consortium.store_of("bank");
     eventually("the erasure is back", async || {
         let log = updates::LogView::read(&store, &charter::LogCursor::EMPTY).await.unwrap();
-        log.index().register().of(&returned.key()).len() > usize::from(is_made_again)
+        log.index().register().of(&returned.key()).len() > 1
     })
     .await;
     consortium.update_with("bank", other, other).await;
@@ -58,15 +41,5 @@ async fn a_return_outlasts_a_late_journal(is_made_again: bool) {
         answers.iter().all(|it| it.reason.as_deref() != Some("unknown customer")),
         "they are erased again"
     );
-    if !is_made_again {
-        eventually("all have answered", async || consortium.lacks(returned, &[], true).await).await;
-    }
     assert!(consortium.lacks(returned, &[], true).await);
-    if !is_made_again {
-        assert_eq!(
-            consortium.payrolls_reasons(returned, &[]).await["no_record"],
-            true,
-            "an erased row is back"
-        );
-    }
 }
