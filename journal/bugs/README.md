@@ -39,6 +39,7 @@ Some are open only in part. Each entry says what has been tried.
 
 - [A35](6-A35-a-seal-ended-an-updates-anomaly.md). An `anomaly` on an update ended once the table had the same row.
 - [E3b](6-E3b-a-table-could-not-move-on.md). A table could not move on from an update that it had once had.
+- [E70](6-E70-a-reading-outlasted-its-description.md). What was found of a table outlasted its description.
 - [K7](6-K7-batches-missing-from-a-busy-garage.md). Batches went missing from a busy Garage.
 - [K12](6-K12-lost-peaks-end-a-replay.md). A `replay` ends if the bank's store and every coordinator's disk lose its peak.
 - [K17](6-K17-rows-waited-after-a-switch.md). Changed rows waited 44 s after a switch.
