@@ -14,3 +14,5 @@ A record that only one member has could be a thief's, byte for byte. The trainin
 **Tests.** `one_member_with_the_banks_former_key_erases_nobody_whom_the_bank_does_not_name`, which fails on the first fix. Also `a_customer_whose_erasure_was_lost_with_the_banks_key_is_not_scored`, `after_a_new_key_the_bank_signs_what_it_has_again_and_what_it_had_lost` and `from_the_first_version_under_a_new_key_the_old_one_erases_nobody_and_status_counts_what_it_signed`.
 
 **Cost.** That training needs an embedder of every member, and for a lone record the operator. The exchange has one more field. An erasure that no store has then, and that a later restore brings back, is only counted.
+
+**What is left.** The run's pause does not wait for the gateways to hear that the member withholds those customers, so by reading they may be scored for a moment. The tests wait for the refusal, and would not see that.

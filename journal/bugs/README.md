@@ -11,7 +11,7 @@ These faults have been seen, and have no test:
 - A grader gives no warning if a flag with a rare third value turns all `N`, or if a count that is non-zero in a quarter of the rows turns all 0.
 - Garage's listings walk the names that were deleted lately, and each commit of updates deletes two. After a tester (a model) had planted those of 12,000 commits, an acknowledgement took 1,080 ms in place of 215, on a busy machine. That may be the cause of K17.
 - Two attempts at one erasure get different names if a loss is noticed or given up between them, and a late copy then has a return withheld. That was seen on a pretend store. Its fix went with [U40's](6-U40-a-late-journal-erased-a-return-again.md), in 46956ac2.
-- A retry can be taken as new if it is numbered just after a ping has named lost batches, before their loss is noted.
+- A retry can bring erased customers back. One of the bank's embedders acknowledged a file and then its customers' erasure while the other was paused. The first lost its disk, and the store was put back. The file was sent again under its ID just as the second woke and heard of the loss, with listings slowed to 500 ms. It was taken as new, and a tester (a model) had all 150 scored even after `repair lost-updates --erase`. The cause is not confirmed.
 - Two of 46 `replay` alerts from 4.0.0 were gone after the upgrade, two rollbacks and a training. There was no control.
 - Once, on a busy machine, a gateway refused for 40 s after a rollback without a member and the loss of the coordinators' disks.
 - Four tries saw no join of the decision log's files within 8 s.

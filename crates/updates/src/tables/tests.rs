@@ -473,6 +473,7 @@ async fn a_position_that_has_been_taken_back_is_not_believed() {
     let member = Member::new();
     member.export("1,1 2,2").await.unwrap();
     let last = append(&member.embedder("disk").await, member.rows("1,7")).await;
+    member.state("1,7 2,2", last).await.unwrap();
     assert!(member.state("1,1 2,2", last).await.unwrap().warning.is_some());
     assert_ne!(member.position("1,1 2,2").await, Some(last), "open bug E70: the update is discarded");
 }
