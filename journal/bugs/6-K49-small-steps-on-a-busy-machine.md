@@ -20,3 +20,5 @@ We had guessed that recomputing after a lost store is slower than the first pass
 **Fix.** None, since nothing hung. The test and its limit are unchanged, so it still fails on a machine that is busy with other work.
 
 **What is left.** The slow refreshes of K28 take no steps, and their logs are gone. We have not seen them again.
+
+`updates_and_erasures_outlast_the_banks_signing_key` failed once at a load of 300, since its `erase` gave up after 60 s, while the training that it waited for was still running. It now sends that again under the same ID, on that one error alone. So it no longer requires the training to end within 60 s.

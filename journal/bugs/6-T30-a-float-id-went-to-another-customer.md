@@ -12,4 +12,4 @@
 
 **Cost.** Under such a form, a feed's IDs must be strings or integers. Bins from before 6.0.0 do not say, so until the next training an update must write such an ID without its point. If the table does write IDs like `4711.0`, a float in CSV is byte for byte one of them.
 
-A tester (a model) of the fixes then had the JSON number `2.000` update customer 2000. It is now refused with any number of zeros.
+A tester (a model) of the fixes then had the JSON number `2.000` update customer 2000, and another had `2.71` update 271 in place of 2710. Any such number with a point is now refused.

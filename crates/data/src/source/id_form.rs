@@ -52,9 +52,9 @@ impl IdForm {
         without_fraction(number).is_some_and(|whole| self.remove.contains(&number[whole.len()..][..1]))
     }
 
-    /// The same for a number in JSON, where no point marks thousands.
+    /// The same for a number in JSON, whose writer may have added zeros to any fraction, or dropped them.
     pub(super) fn confuses_bare(&self, number: &str) -> bool {
-        self.remove.contains('.') && number.trim_end_matches('0').ends_with('.')
+        self.remove.contains('.') && number.contains('.')
     }
 
     pub(super) fn may_confuse(&self) -> bool {

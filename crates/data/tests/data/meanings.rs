@@ -493,8 +493,8 @@ fn a_feeds_id_that_is_one_customer_as_a_number_and_another_as_text_is_refused() 
         take(&table, &binner, format!(r#"{{"customer_id": {id}, "x": 1.0}}"#))
             .map(|rows| rows[0].customer(0).to_string())
     };
-    for whole in ["4711.0", "2.000"] {
-        assert_refused(customer(whole), &["strings or integers"]);
+    for float in ["4711.0", "2.000", "47.11"] {
+        assert_refused(customer(float), &["strings or integers"]);
     }
     assert_eq!(["4711", r#""4.711""#].map(|id| customer(id).unwrap()), ["4711"; 2]);
 }
