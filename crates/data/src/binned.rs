@@ -99,6 +99,12 @@ impl Source {
             if extent == Extent::Unknown && preprocessing.has_dotted_ids == Some(false) {
                 batch.refuse_dotted_ids().map_err(|problem| self.error(problem))?;
             }
+            if extent == Extent::Unknown {
+                batch
+                    .refuse_other_decimals(preprocessing.id_decimals)
+                    .map_err(|problem| self.error(problem))?;
+                binner.refuse_placeholders(&batch).map_err(|problem| self.error(problem))?;
+            }
             let columns = binner.bin(&batch).map_err(|problem| self.error(problem))?;
             visit(Binned { cells: transpose(&columns, batch.ids.keys.len()), ids: batch.ids })
         })?;

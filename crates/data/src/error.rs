@@ -191,6 +191,11 @@ pub enum Problem {
          decimal mark"
     )]
     DottedId { row: u64 },
+    #[error(
+        "row {row} has an ID with more or fewer decimals than any in the table, as when a float makes `2.71` of \
+         `2.710`; keep the IDs as text or, if this one is right, write it with no decimal mark"
+    )]
+    OtherDecimals { row: u64 },
     #[error("column `{column}`, row {row}: cannot tell whether the row is deleted; write true or false")]
     BadDeletion { column: String, row: u64 },
     #[error(
@@ -319,6 +324,7 @@ impl Problem {
             | Self::BadLabel { row }
             | Self::NotUtf8 { row: row @ 1.. }
             | Self::Totals { row }
+            | Self::OtherDecimals { row }
             | Self::OtherEncoding { row }
             | Self::UnlikeFolder { row, .. }
             | Self::Stray { row, .. }

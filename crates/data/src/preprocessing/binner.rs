@@ -120,6 +120,11 @@ impl<'a> Binner<'a> {
         rayon::join(|| first_error(columns), || self.ids.add_all(&batch.ids)).0
     }
 
+    pub fn refuse_placeholders(&self, batch: &Batch) -> Result<(), Problem> {
+        let mut columns = self.columns.iter().zip(&batch.columns);
+        columns.try_for_each(|(binner, cells)| refuse_placeholder(binner.column, cells, batch.row_number(0)))
+    }
+
     pub fn into_learnt(self) -> Learnt {
         Learnt { columns: self.columns.into_iter().map(|it| (it.shown, it.tally)).collect(), ids: self.ids }
     }
@@ -136,6 +141,13 @@ impl<'a> Binner<'a> {
             doubts.extend(concern.map(|concern| concern.about(&column.name)));
         }
         Ok(Doubt::merge(doubts))
+    }
+}
+
+fn refuse_placeholder(column: &Column, cells: &Cells, first_row: u64) -> Result<(), Problem> {
+    match column.has_inputs().then(|| first_placeholder(cells)).flatten() {
+        Some(at) => Err(Problem::Placeholder { column: column.name.clone(), row: first_row + at as u64 }),
+        None => Ok(()),
     }
 }
 
@@ -227,11 +239,7 @@ impl RowBinner {
     ) -> Result<(), Problem> {
         for ((column, index, cells), shown) in self.columns(rows).zip(shown) {
             let cells = cells.ok_or_else(|| Problem::NotWhole(column.name.clone()))?;
-            if column.has_inputs()
-                && let Some(at) = first_placeholder(&cells)
-            {
-                return Err(Problem::Placeholder { column: column.name.clone(), row: first_row + at as u64 });
-            }
+            refuse_placeholder(column, &cells, first_row)?;
             shown.read((column, index), (&cells, first_row), file)?;
         }
         Ok(())

@@ -90,6 +90,9 @@ pub struct Preprocessing {
     /// not as a float. Bins from before release 6.0.0 do not say.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) has_dotted_ids: Option<bool>,
+    /// Has bit 3 if the table wrote any ID like `2.710`, whose point its form removes, and so on for other counts of decimals.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) id_decimals: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -122,6 +125,7 @@ impl Preprocessing {
             salt: None,
             has_whole_ids: Some(sample.has_whole_ids),
             has_dotted_ids: sample.has_dotted_ids,
+            id_decimals: Some(sample.id_decimals).filter(|&it| it != 0),
         }
     }
 

@@ -25,6 +25,8 @@ pub(crate) struct Sample {
     pub(super) has_whole_ids: bool,
     /// See [`super::Preprocessing::has_dotted_ids`].
     pub(super) has_dotted_ids: Option<bool>,
+    /// See [`super::Preprocessing::id_decimals`].
+    pub(super) id_decimals: u32,
 }
 
 /// The sampled cells that are not null. They are kept both ways, since a column of text can look like numbers
@@ -89,14 +91,25 @@ impl Sample {
     pub fn new(columns: usize) -> Self {
         let empty =
             ColumnSample { numbers: Some(Vec::new()), range: [f64::MAX, f64::MIN], ..Default::default() };
-        Self { rows: 0, columns: vec![empty; columns], has_whole_ids: true, has_dotted_ids: None }
+        Self {
+            rows: 0,
+            columns: vec![empty; columns],
+            has_whole_ids: true,
+            has_dotted_ids: None,
+            id_decimals: 0,
+        }
     }
 
     pub fn draw(source: &Source, names: &[&str]) -> Result<Self, DataError> {
         let (chosen, ids) = source.sample_rows(SAMPLE_ROWS)?;
         let (keys, rows): (Vec<_>, Vec<_>) = chosen.into_iter().unzip();
         let has_dotted_ids = source.removes_points_from_ids().then_some(ids.has_dotted);
-        let mut sample = Self { has_whole_ids: !ids.has_fractions, has_dotted_ids, ..Self::new(names.len()) };
+        let mut sample = Self {
+            has_whole_ids: !ids.has_fractions,
+            has_dotted_ids,
+            id_decimals: ids.decimals,
+            ..Self::new(names.len())
+        };
         source.pick(names, &rows, |cells, positions| sample.add(cells, positions, &keys))?;
         let mut sample = sample.finish();
         // Parquet's other rows were skipped, and among strings any of them can show that the column does not hold numbers.

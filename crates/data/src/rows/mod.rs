@@ -117,6 +117,7 @@ impl Source {
             if binner.preprocessing.has_dotted_ids != Some(true) {
                 batch.refuse_dotted_ids()?;
             }
+            batch.refuse_other_decimals(binner.preprocessing.id_decimals)?;
             let withdrawn = batch.deleted.clone().map(|it| Cells::Typed(Arc::new(BooleanArray::from(it))));
             let customers = Cells::Typed(Arc::new(batch.ids.text.clone()));
             let ours = withdrawn.iter().map(|cells| (WITHDRAWN, cells)).chain([(ID_COLUMN, &customers)]);

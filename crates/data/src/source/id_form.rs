@@ -45,7 +45,35 @@ pub(crate) struct IdForm {
 /// The ID is written as a float, and is too long for one to hold exactly. So it may be a neighbour's.
 pub(super) struct Rounded;
 
+/// The end of an ID that is written like a number with a fraction, such as `2.710`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Decimals {
+    count: u8,
+    ends_in_zero: bool,
+}
+
+impl Decimals {
+    /// Its place in a set of counts.
+    pub fn bit(self) -> u32 {
+        1 << self.count
+    }
+
+    /// Whether a float may have made it of an ID with one of these counts, by dropping zeros or adding them.
+    pub fn may_come_from(self, counts: u32) -> bool {
+        counts != 0 && counts & self.bit() == 0 && (self.ends_in_zero || counts > self.bit())
+    }
+}
+
 impl IdForm {
+    /// `None` unless the ID is written like a number with a fraction, whose mark this form removes.
+    pub(super) fn decimals(&self, id: &str) -> Option<Decimals> {
+        let (whole, fraction) =
+            id.trim().split_once(|it| matches!(it, '.' | ',') && self.remove.contains(it))?;
+        let decimals =
+            Decimals { count: fraction.len().min(31) as u8, ends_in_zero: fraction.ends_with('0') };
+        (is_digits(whole.strip_prefix('-').unwrap_or(whole)) && is_digits(fraction)).then_some(decimals)
+    }
+
     /// Whether this number is another ID as a number than as text, as `42.0` is if the point is removed.
     pub(super) fn confuses(&self, number: &str) -> bool {
         let number = number.trim();

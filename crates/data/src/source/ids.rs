@@ -1,6 +1,6 @@
 //! The column of IDs: reading it, and putting a whole file's IDs in a roster's order.
 
-use std::{io::Write, sync::Arc};
+use std::{collections::BTreeMap, io::Write, sync::Arc};
 
 use arrow_array::{Array, ArrayRef, BinaryArray, StringArray, builder::StringBuilder, cast::AsArray};
 use arrow_cast::cast;
@@ -11,7 +11,7 @@ use rayon::prelude::*;
 
 use super::{
     Cells,
-    id_form::{IdForm, Rounded, has_lost_digits, is_name, says_total},
+    id_form::{Decimals, IdForm, Rounded, has_lost_digits, is_name, says_total},
 };
 use crate::{CustomerList, Problem, Roster, Scratch};
 
@@ -26,6 +26,8 @@ pub(crate) struct Ids {
     pub keys: Vec<CustomerKey>,
     /// The position of the first that was written like `42.0`, and that the form has made into `420`.
     pub first_dotted: Option<usize>,
+    /// The position of the first that was written with each.
+    pub decimals: BTreeMap<Decimals, usize>,
 }
 
 impl Ids {
@@ -50,12 +52,15 @@ impl Ids {
             return Err(Problem::Totals { row: first_row + 1 + at as u64 });
         }
         let mut is_rewritten = false;
-        let mut first_dotted = None;
+        let (mut first_dotted, mut decimals) = (None, BTreeMap::new());
         if *form != IdForm::default() {
             let (mut formed, mut id) = (StringBuilder::new(), String::new());
             for (at, written) in ids().enumerate() {
                 form.apply(written, &mut id).map_err(|Rounded| rounded(at))?;
                 first_dotted = first_dotted.or(form.confuses(written).then_some(at));
+                if let Some(its) = form.decimals(written) {
+                    decimals.entry(its).or_insert(at);
+                }
                 is_rewritten |= id != written;
                 formed.append_value(&id);
             }
@@ -74,12 +79,13 @@ impl Ids {
             text,
             integers,
             first_dotted,
+            decimals,
         })
     }
 
     pub fn of(customers: impl Iterator<Item = CustomerId>) -> Self {
         let (text, keys): (Vec<_>, _) = customers.map(|it| (it.to_string(), it.key())).unzip();
-        Self { text: text.into(), integers: None, keys, first_dotted: None }
+        Self { text: text.into(), integers: None, keys, first_dotted: None, decimals: BTreeMap::new() }
     }
 
     pub fn are_integers(&self) -> bool {

@@ -23,6 +23,8 @@ pub(crate) struct OddIds {
     pub has_fractions: bool,
     /// See [`super::Ids::first_dotted`].
     pub has_dotted: bool,
+    /// A bit for each count of [decimals](super::Ids::decimals).
+    pub decimals: u32,
 }
 
 impl Lowest {
@@ -33,6 +35,7 @@ impl Lowest {
     /// It leaves out the labels.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut bytes = vec![u8::from(self.ids.has_fractions) | u8::from(self.ids.has_dotted) << 1];
+        bytes.put_u32(self.ids.decimals);
         bytes.put_u64(self.highest);
         for (key, row, _) in &self.kept {
             bytes.put_u64(*row);
@@ -42,8 +45,8 @@ impl Lowest {
     }
 
     pub fn from_bytes(most: usize, mut bytes: &[u8]) -> Option<Self> {
-        let flags = bytes.try_get_u8().ok()?;
-        let ids = OddIds { has_fractions: flags & 1 != 0, has_dotted: flags & 2 != 0 };
+        let (flags, decimals) = (bytes.try_get_u8().ok()?, bytes.try_get_u32().ok()?);
+        let ids = OddIds { has_fractions: flags & 1 != 0, has_dotted: flags & 2 != 0, decimals };
         let mut found = Self { ids, ..Self::new(most, bytes.try_get_u64().ok()?) };
         while let Ok(row) = bytes.try_get_u64() {
             found.kept.push((CustomerKey(bytes.split_off(..32)?.try_into().ok()?), row, false));
@@ -108,6 +111,7 @@ impl Source {
                 all.kept.extend(found.kept.into_iter().filter(|it| it.0.prefix() <= all.highest));
                 all.ids.has_fractions |= found.ids.has_fractions;
                 all.ids.has_dotted |= found.ids.has_dotted;
+                all.ids.decimals |= found.ids.decimals;
                 all.trim();
             }
             Ok(())
@@ -141,6 +145,7 @@ impl Source {
                 for batch in batches {
                     let mut ids = batch.ids.text.iter().flatten();
                     found.ids.has_dotted |= batch.ids.first_dotted.is_some();
+                    batch.ids.decimals.keys().for_each(|it| found.ids.decimals |= it.bit());
                     found.ids.has_fractions |=
                         !batch.ids.are_integers() && ids.any(|id| without_fraction(id).is_some());
                     for (at, &key) in batch.ids.keys.iter().enumerate() {

@@ -165,6 +165,15 @@ impl Batch {
         self.ids.first_dotted.map_or(Ok(()), |at| Err(Problem::DottedId { row: self.row_number(at) }))
     }
 
+    /// Refuses an ID that may be one of the table's after a float has dropped zeros from its end, or added some.
+    pub fn refuse_other_decimals(&self, tables: Option<u32>) -> Result<(), Problem> {
+        let others = self.ids.decimals.iter().filter(|(it, _)| it.may_come_from(tables.unwrap_or(0)));
+        others
+            .map(|(_, &at)| self.row_number(at))
+            .min()
+            .map_or(Ok(()), |row| Err(Problem::OtherDecimals { row }))
+    }
+
     /// Reads one of its columns as labels.
     pub fn labels(&self, column: usize) -> Result<Vec<Option<bool>>, Problem> {
         self.columns[column].labels().map_err(|Misfit(at)| Problem::BadLabel { row: self.row_number(at) })

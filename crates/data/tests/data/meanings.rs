@@ -515,6 +515,25 @@ fn so_is_a_float_in_a_csv_update_if_the_table_writes_no_id_like_it() {
 }
 
 #[test]
+fn so_is_an_id_that_may_be_one_of_the_tables_with_zeros_lost_or_gained() {
+    let with_ids = |ids: &str| described("id_form.remove = '.'", &format!("customer_id,x\n{ids}\n"));
+    let table = with_ids("271,1\n2.710,2\n1.234.560,3");
+    let bins = table.fit().unwrap();
+    let grade = |id| with_ids(&format!("{id},1")).source().unwrap().for_each_binned(&bins, |_| Ok(()));
+    for float in ["2.71", "2.7", "271.0000"] {
+        assert_refused(first_customer(&table, float), &["row 1", "float"]);
+        assert_refused(grade(float), &["row 1", "float"]);
+    }
+    for id in ["271", "2710", "2.710", "3.000", "1.234.560", "1.2345"] {
+        assert_eq!(first_customer(&table, id).unwrap(), id.replace('.', ""));
+        grade(id).unwrap();
+    }
+    assert_refused(first_customer(&with_ids("123.00,1\n4711,2"), "4711.0"), &["float"]);
+    // No ID of this table's has a point, so none has lost a zero.
+    assert_eq!(first_customer(&with_ids("271,1\n2710,2"), "2.710").unwrap(), "2710");
+}
+
+#[test]
 fn a_round_amount_with_a_point_for_its_thousands_is_refused_in_a_column_of_cents() {
     let cents = table(|id| format!("{}.{:02}", 10 * id, id % 100));
     assert_refused(update(&cents, "customer_id,x\n7,2.700"), &["`x`, row 1", "decimal = "]);
@@ -530,6 +549,18 @@ fn a_feeds_placeholder_for_an_unchanged_value_is_no_value() {
     send(format!(r#""x": "{placeholder}", "__deleted": true"#)).unwrap();
     send(format!(r#""x": "fixed", "notes": "{placeholder}""#)).unwrap();
     update_cell(&cycling(&["the same for all"]), placeholder).expect("it could change no score");
+}
+
+#[test]
+fn nor_is_it_a_value_to_a_grader_that_reads_csv() {
+    let grade = |table: &[&str], cell: &str| {
+        let rows = Export::csv(format!("customer_id,x\n1,{cell}\n"));
+        rows.source().unwrap().for_each_binned(&cycling(table).fit().unwrap(), |_| Ok(()))
+    };
+    let placeholder = "__debezium_unavailable_value";
+    assert_refused(grade(&["fixed", "temporary"], placeholder), &["`x`, row 1", "placeholder"]);
+    grade(&["fixed", "temporary"], "fixed").unwrap();
+    grade(&["the same for all"], placeholder).unwrap();
 }
 
 #[test]
