@@ -23,6 +23,8 @@ pub const SIGNATURES: &str = "signatures";
 pub const DRAWS: &str = "draws";
 /// The bank's copies of the ledger's record, as a [`Series`].
 pub const LEDGER_COPIES: &str = "ledger";
+/// The loose batches of the log of updates, and the summary of the rest. Each name begins with a position.
+pub const UPDATE_LOG: &str = "updates/log";
 /// The room that the bank's embedders have claimed for additions that are under way, as empty objects named
 /// `VERSION-ROOM-ID`. No backup has them.
 pub const CLAIMS: &str = "updates/claims";

@@ -27,7 +27,7 @@ use crate::{
     surroundings::work,
 };
 
-pub const LOG: &str = "updates/log";
+pub const LOG: &str = cluster::folders::UPDATE_LOG;
 pub const PACKS: &str = "updates/packs";
 /// Backups leave out whatever begins like [`cluster::folders::CLAIMS`].
 pub const CLAIMED_IDS: &str = "updates/claims-of-ids";

@@ -333,6 +333,48 @@ async fn so_does_one_of_a_later_version_in_another_folder() {
 }
 
 #[tokio::test]
+async fn a_snapshot_of_a_store_that_had_gone_back_does_not_pass_for_the_best() {
+    let version = |number: u64| named_by_digest(&format!("signed/{number}-"), "{}");
+    let batch = |position: u64| format!("updates/log/{position:016}-stream-{position}");
+    for later in [version(2), batch(20)] {
+        let [dir, out] = [(); 2].map(|()| TempDir::new().unwrap());
+        let store = folder(dir.path());
+        for name in [version(1), batch(10), later.clone()] {
+            store.put(&name, "{}".into()).await.unwrap();
+            back_up(&store, out.path()).await.unwrap();
+        }
+        let whole = contents(&store).await;
+        store.delete(&later).await.unwrap();
+        for _ in 0..2 {
+            back_up(&store, out.path()).await.unwrap();
+            let error = restore(&store, out.path(), None).await.unwrap_err().to_string();
+            assert!(error.contains("--snapshot 3"), "{error}");
+        }
+        restore(&store, out.path(), Some(3)).await.unwrap();
+        restore(&store, out.path(), Some(5)).await.unwrap();
+        back_up(&store, out.path()).await.unwrap();
+        assert_eq!(restored(out.path(), None).await, whole);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "open bug B50")]
+async fn nor_does_one_whose_store_has_since_taken_a_later_update() {
+    let [dir, out] = [(); 2].map(|()| TempDir::new().unwrap());
+    let (lost, later) = ("updates/log/0000000000000010-stream-1", "updates/log/0000000000000020-other-1");
+    let store = store_with(dir.path(), &[lost]).await;
+    store.put(&named_by_digest("signed/1-", "{}"), "{}".into()).await.unwrap();
+    back_up(&store, out.path()).await.unwrap();
+    store.delete(lost).await.unwrap();
+    for name in [later, "updates/missed/key/process"] {
+        store.put(name, "{}".into()).await.unwrap();
+    }
+    back_up(&store, out.path()).await.unwrap();
+    let is_refused = restore(&store, out.path(), None).await.is_err();
+    assert!(is_refused || store.get(lost).await.unwrap().is_some(), "open bug B50: the update stays lost");
+}
+
+#[tokio::test]
 async fn what_nodes_have_written_under_a_bare_mount_point_is_no_snapshot() {
     let [dir, out, bare] = [(); 3].map(|()| TempDir::new().unwrap());
     let (store, bare) = (folder(dir.path()), store_with(bare.path(), &["conduct/today"]).await);

@@ -54,6 +54,14 @@ impl Restore {
                 );
             }
         }
+        if snapshot.is_none()
+            && let Some(earlier) = further_than(&shelf, &owner, number, &objects)
+        {
+            bail!(
+                "snapshot {number} lacks versions or updates that snapshot {earlier} has, so its store had gone back. \
+                 Restore `--snapshot {earlier}`, and then `--snapshot {number}`"
+            );
+        }
         // The store may have gone on from an older state, and its nodes would then dispute the backup's history.
         let (signed, saved) =
             (highest_signed(&store.list(folders::SIGNED).await?), highest_signed(objects.keys()));
@@ -221,8 +229,22 @@ fn is_of_the_ledger(name: &str) -> bool {
 }
 
 fn highest_signed<'a>(names: impl IntoIterator<Item = &'a String>) -> Option<u64> {
-    let version = |name: &String| {
-        name.strip_prefix(folders::SIGNED)?.strip_prefix('/')?.split_once('-')?.0.parse().ok()
+    highest_in(folders::SIGNED, names)
+}
+
+fn highest_in<'a>(folder: &str, names: impl IntoIterator<Item = &'a String>) -> Option<u64> {
+    let number =
+        |name: &String| name.strip_prefix(folder)?.strip_prefix('/')?.split_once('-')?.0.parse().ok();
+    names.into_iter().filter_map(number).max()
+}
+
+/// The latest snapshot before this one that has a later version, or the same version and later updates.
+fn further_than(shelf: &Shelf, owner: &Owner, number: u64, objects: &BTreeMap<String, Saved>) -> Option<u64> {
+    let reach = |objects: &BTreeMap<String, Saved>| {
+        (highest_signed(objects.keys()), highest_in(folders::UPDATE_LOG, objects.keys()))
     };
-    names.into_iter().filter_map(version).max()
+    let own = reach(objects);
+    // One that cannot be read could not be restored either.
+    let earlier = (1..number).rev().filter_map(|it| Some((it, reach(&shelf.snapshot(it, owner).ok()?))));
+    earlier.take_while(|(_, its)| its.0 >= own.0).find(|(_, its)| *its > own).map(|(it, _)| it)
 }
