@@ -65,6 +65,7 @@ impl<S: Site> Server<S> {
     ) {
         let handshake = h2::server::Builder::new()
             .max_concurrent_streams(MAX_STREAMS)
+            .max_pending_accept_reset_streams(super::max_cancelled_calls(MAX_STREAMS as usize))
             .max_header_list_size(MAX_HEAD_BYTES as u32)
             .initial_connection_window_size(WINDOW_BYTES)
             .initial_window_size(WINDOW_BYTES)

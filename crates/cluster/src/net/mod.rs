@@ -54,6 +54,11 @@ const FRAME_BYTES: u32 = 256 << 10;
 /// would take for an attack and answer by hanging up.
 const MAX_RESET_STREAMS: usize = 16_384;
 
+/// How many calls a listener may find cancelled before it has begun them, on a connection that has room for this many.
+fn max_cancelled_calls(calls_in_flight: usize) -> usize {
+    MAX_RESET_STREAMS.min(calls_in_flight * 4)
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum NetError {
     #[error("{0:?} is not an address: write it as host:port")]

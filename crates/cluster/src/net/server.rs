@@ -245,7 +245,7 @@ impl Connection {
             .initial_connection_window_size(quota.window_bytes)
             .max_frame_size(FRAME_BYTES.min(quota.window_bytes))
             .max_concurrent_streams(quota.calls_in_flight as u32)
-            .max_pending_accept_reset_streams(MAX_RESET_STREAMS.min(quota.calls_in_flight * 4))
+            .max_pending_accept_reset_streams(super::max_cancelled_calls(quota.calls_in_flight))
             .max_local_error_reset_streams(MAX_RESET_STREAMS)
             .serve_connection(TokioIo::new(stream), service);
         let mut connection = pin!(connection);

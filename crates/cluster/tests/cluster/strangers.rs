@@ -9,7 +9,10 @@ use std::{
 };
 
 use axum::{body::Body, response::Response};
-use cluster::net::{Caller, PublicListener, Site};
+use cluster::{
+    net::{Caller, Owner, PublicListener, Site},
+    quota::Breaches,
+};
 use futures::future::join_all;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -20,12 +23,16 @@ use tokio_util::sync::CancellationToken;
 
 use crate::consortium::listen_anywhere;
 
-/// Counts the requests that reach it, and answers none.
+/// Counts the requests that reach it, and answers only a `POST`, which stands for one with a token.
 struct Counter(Arc<AtomicUsize>);
 
 impl Site for Counter {
-    async fn respond(&self, _: http::Request<Body>, caller: &Arc<Caller>) -> Response {
+    async fn respond(&self, request: http::Request<Body>, caller: &Arc<Caller>) -> Response {
         self.0.fetch_add(1, Relaxed);
+        if request.method() == http::Method::POST {
+            caller.vouch_for(&Owner::new(Breaches::unreported("lender")));
+            return Response::new("an answer".into());
+        }
         let _underway = caller.begin_request();
         pending().await
     }
@@ -40,8 +47,18 @@ fn reset(nth: u32) -> Vec<u8> {
     [&[0, 0, 4, 3, 0][..], &(2 * nth + 1).to_be_bytes(), &[0, 0, 0, 8]].concat()
 }
 
+fn post(nth: u32) -> Vec<u8> {
+    [&get(nth)[..9], &[0x83, 0x86, 0x84]].concat()
+}
+
 /// How many requests have been begun when a connection that sends these frames ends.
 async fn begun_of(frames: impl Iterator<Item = u8>) -> usize {
+    let (mut stream, requests) = send(frames).await;
+    tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.ok();
+    requests.load(Relaxed)
+}
+
+async fn send(frames: impl Iterator<Item = u8>) -> (TcpStream, Arc<AtomicUsize>) {
     let ((socket, address), requests) = (listen_anywhere(), Arc::new(AtomicUsize::new(0)));
     let listener = PublicListener {
         socket,
@@ -56,8 +73,26 @@ async fn begun_of(frames: impl Iterator<Item = u8>) -> usize {
     burst.extend(frames);
     let mut stream = TcpStream::connect(address).await.unwrap();
     stream.write_all(&burst).await.unwrap();
-    tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.ok();
-    requests.load(Relaxed)
+    (stream, requests)
+}
+
+/// So a listener finds them when it wakes from a pause that outlasted their deadlines.
+#[tokio::test]
+async fn a_client_with_a_token_keeps_its_connection_after_cancelling_every_call_in_flight() {
+    let (mut stream, _) = send(post(0).into_iter()).await;
+    let is_answered = async |stream: &mut TcpStream| {
+        let mut heard = Vec::new();
+        while !heard.windows(9).any(|it| it == b"an answer") {
+            if stream.read_buf(&mut heard).await.unwrap_or(0) == 0 {
+                return false;
+            }
+        }
+        true
+    };
+    assert!(is_answered(&mut stream).await);
+    let cancelled = (1..=256).flat_map(|nth| [get(nth), reset(nth)].concat());
+    stream.write_all(&Vec::from_iter(cancelled.chain(post(257)))).await.unwrap();
+    assert!(is_answered(&mut stream).await, "the listener has hung up");
 }
 
 #[tokio::test]
