@@ -118,7 +118,7 @@ impl Gate {
             }
             _ => {
                 "the served version has answers for too few of the same held-out customers, as with a first history, a \
-                 history of other customers, or lost answers"
+                 history of other customers, one that is gone, or lost answers"
             }
         }
     }

@@ -114,6 +114,8 @@ impl Attempt<'_> {
         };
         let (customers, roster, loan_terms) =
             (customers.clone(), pinned.roster.clone(), pinned.loan_terms.clone());
+        // Beside a history, today's rows were scored at the median loan. Without one, they are at the recorded loans.
+        let is_of_other_loans = past.is_some() && !hub.charter().application.is_empty();
         // These rows are spread over files that are mapped from the disk.
         let labelled = blocking(move || {
             let customers = Vec::from_iter(held_out.rows.iter().map(|&row| customers.key(row)));
@@ -129,7 +131,7 @@ impl Attempt<'_> {
         })
         .await;
         if pinned.history.is_none() {
-            return Ok(Assessment { served: today, ..labelled });
+            return Ok(Assessment { served: today.filter(|_| !is_of_other_loans), ..labelled });
         }
 
         let embeddings = self.embed_history(&labelled.held_out.rows).await?;

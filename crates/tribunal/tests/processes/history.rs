@@ -174,6 +174,23 @@ async fn a_first_history_needs_the_operators_word_and_still_meets_the_gates_that
 }
 
 #[tokio::test]
+async fn answers_at_the_median_loan_are_not_compared_with_recorded_loans_once_the_history_is_gone() {
+    let world = synth::Settings { members: 3, application: 0.4, ..small_world() };
+    for fields in [None, Some("application = ['amount', 'term']")] {
+        let terms = Vec::from_iter(GATED.into_iter().chain(fields));
+        let consortium = Consortium::under(world.clone(), &terms).await;
+        write_history(&consortium, &consortium.customers());
+        consortium.train().await;
+        fs::remove_dir_all(consortium.settings.data.join("history")).unwrap();
+        if fields.is_some() {
+            assert_fails_naming(consortium.command(&["train"]).await, &UNMEASURED);
+            success(consortium.command(&["train", "--accept-data-change", "bank"]).await);
+        }
+        consortium.train().await;
+    }
+}
+
+#[tokio::test]
 async fn a_history_of_other_customers_does_not_pass_the_gate_on_the_auc_unmeasured() {
     let world = synth::Settings { members: 3, customers: 12_000, ..small_world() };
     let consortium = Consortium::under(world, &GATED).await;
