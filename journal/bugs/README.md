@@ -22,7 +22,6 @@ These leads were read from the code, or seen only in passing:
 
 - A row of the bank's that is acknowledged just while a repair makes that customer's erasure again may be ended by it. The two overlap in time, so either order is allowed.
 - An alert that is raised after a run has examined, on a customer who is withdrawn before the switch, is kept only by the coordinators (E4).
-- A decline within the grace never gets the absent member's codes.
 - [Two on what the alerts remember](../what-the-alerts-remember.md#what-is-left).
 - After a backup is killed, the log of updates is not tidied until its hold has run out, and acknowledgements on S3 slow down meanwhile.
 - An alert on a withdrawal that a good row follows often ends at the next update or version.
