@@ -375,6 +375,52 @@ async fn nor_does_one_whose_store_has_since_taken_a_later_update() {
 }
 
 #[tokio::test]
+async fn a_note_that_is_rewritten_while_a_restore_runs_does_not_go_back() {
+    let [dir, out] = [(); 2].map(|()| TempDir::new().unwrap());
+    let store = folder(dir.path());
+    store.put("described/run", "1".into()).await.unwrap();
+    let note = std::fs::File::open(dir.path().join("described/run")).unwrap();
+    note.set_modified(std::time::UNIX_EPOCH).unwrap();
+    back_up(&store, out.path()).await.unwrap();
+    let owner = Owner { member: "bank".into(), consortium: None };
+    let restoring = Restore::begin(&store, owner, out.path(), None).await.unwrap();
+    store.put("described/run", "2".into()).await.unwrap();
+    restoring.finish(|_| ()).await.unwrap();
+    assert_eq!(store.get("described/run").await.unwrap().unwrap(), "2");
+}
+
+#[tokio::test]
+async fn a_restore_whose_backup_is_unmounted_meanwhile_counts_as_cut_short() {
+    let [dir, lost, mounts] = [(); 3].map(|()| TempDir::new().unwrap());
+    let (store, lost) = (store_with(dir.path(), &["a/1"]).await, store_with(lost.path(), &["a/2"]).await);
+    let [out, away] = ["out", "away"].map(|it| mounts.path().join(it));
+    back_up(&store, &out).await.unwrap();
+    let owner = Owner { member: "bank".into(), consortium: None };
+    let restoring = Restore::begin(&lost, owner, &out, None).await.unwrap();
+    std::fs::rename(&out, &away).unwrap();
+    std::fs::create_dir(&out).unwrap();
+    restoring.finish(|_| ()).await.unwrap_err();
+    std::fs::rename(&away, &out).unwrap();
+    assert!(back_up(&lost, &out).await.unwrap_err().to_string().contains("cut short"));
+    restore(&lost, &out, None).await.unwrap();
+    assert_eq!(back_up(&lost, &out).await.unwrap().objects, 2);
+}
+
+#[tokio::test]
+async fn objects_that_are_hidden_for_a_moment_are_not_left_out_of_a_snapshot() {
+    let [dir, out, away] = [(); 3].map(|()| TempDir::new().unwrap());
+    let store = store_with(dir.path(), &["a/1"]).await;
+    let (place, away) = (dir.path().join("a"), away.path().join("a"));
+    let owner = Owner { member: "bank".into(), consortium: None };
+    let backup = Backup::begin(&store, owner, out.path()).await.unwrap();
+    std::fs::rename(&place, &away).unwrap();
+    let error = backup.finish(|_| std::fs::rename(&away, &place).unwrap()).await.unwrap_err();
+    assert!(error.to_string().contains("no snapshot is made"), "{error}");
+    let again = back_up(&store, out.path()).await.unwrap();
+    assert_eq!((again.snapshot, again.objects), (1, 1));
+}
+
+#[tokio::test]
 async fn what_nodes_have_written_under_a_bare_mount_point_is_no_snapshot() {
     let [dir, out, bare] = [(); 3].map(|()| TempDir::new().unwrap());
     let (store, bare) = (folder(dir.path()), store_with(bare.path(), &["conduct/today"]).await);

@@ -13,7 +13,11 @@ mod restore;
 mod shelf;
 mod soundness;
 
-use std::{collections::BTreeMap, path::Path, time::SystemTime};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+    time::SystemTime,
+};
 
 use anyhow::{Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -135,6 +139,7 @@ impl Backup {
     pub async fn finish(self, progress: impl Fn(u64)) -> Result<Copied> {
         let (store, shelf, last) = (&self.store, &self.shelf, &self.last);
         let judge = &Judge::new(self.own_check, self.listed.keys(), store, shelf);
+        let (mut vanished, was_used) = (BTreeSet::from_iter(self.names()), shows_use(self.listed.keys()));
         let (updates, rest) =
             self.listed.into_iter().partition(|(name, _)| top_folder(name) == hold::UPDATES);
         let mut taken = anyhow::Ok(Vec::new());
@@ -145,6 +150,16 @@ impl Backup {
             taken = hold.release().await.and(more);
         }
         let taken: Vec<_> = taken?.into_iter().flatten().collect();
+        taken.iter().for_each(|it| _ = vanished.remove(&it.name));
+        if !vanished.is_empty() {
+            let now = store.list("").await?;
+            if was_used && !shows_use(now.iter()) || now.iter().any(|name| vanished.contains(name)) {
+                bail!(
+                    "the store {} hid some objects for a while, so no snapshot is made; is it mounted?",
+                    store.url
+                );
+            }
+        }
         let sizes = taken.iter().filter(|it| it.is_new).map(|it| it.saved.bytes).collect();
         let copied = Copied::new(self.number, taken.len(), sizes);
         let objects = taken.iter().map(|it| (it.name.clone(), it.saved.clone())).collect();

@@ -117,6 +117,10 @@ impl Restore {
         let outcomes = async {
             self.store.put(RESTORING, bytes::Bytes::new()).await?;
             let outcomes = [put_back(&first).await?, put_back(&rest).await?];
+            ensure!(
+                self.shelf.newest()? >= Some(self.number),
+                "the backup has gone away, so the restore is cut short; mount it, and run this again"
+            );
             self.store.delete_even_if_held(RESTORING).await?;
             anyhow::Ok(outcomes)
         };
@@ -173,11 +177,13 @@ impl Restore {
                 best = copy(digest).await?.filter(|it| it.0 > Soundness::Damaged).or(best);
             }
         }
+        let is_a_fresh_note =
+            matches!(held, Some((_, Soundness::Note))) && self.is_dated_later(name, saved).await?;
         let stays = held.is_some_and(|(held, its)| {
             let is_former = || former().any(|digest| digest == held);
             // Nodes rewrite a few small notes, such as the members' conduct, and those must not go back. A date alone
             // does not show that one is later, since a restore of an earlier snapshot gave it today's.
-            let is_a_later_note = its == Soundness::Note && self.is_dated_later(name, saved) && !is_former();
+            let is_a_later_note = is_a_fresh_note && !is_former();
             match best.as_ref().map(|it| its.cmp(&it.0)) {
                 Some(Ordering::Less) => false,
                 Some(Ordering::Greater) => true,
@@ -197,8 +203,10 @@ impl Restore {
         Ok(if is_damaged { Outcome::Damaged(name.into()) } else { Outcome::Copied(size) })
     }
 
-    fn is_dated_later(&self, name: &str, saved: &Saved) -> bool {
-        !self.is_older_copy && self.live.get(name).is_some_and(|live| live.written > saved.written)
+    async fn is_dated_later(&self, name: &str, saved: &Saved) -> Result<bool> {
+        // A node may have written it since the restore began.
+        let now = self.store.survey(name.rsplit_once('/').map_or("", |(folder, _)| folder)).await?;
+        Ok(!self.is_older_copy && now.get(name).is_some_and(|live| live.written > saved.written))
     }
 
     /// This reads every earlier snapshot, so it waits until some object is in doubt. One that cannot be read is
