@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeMap, HashSet},
     error::Error,
     ops::Range,
+    sync::Arc,
     time::Duration,
 };
 
@@ -18,7 +19,7 @@ use object_store::{
 use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Listed, StoreConfig, replies};
+use super::{Listed, StoreConfig, garage, replies};
 use crate::{explain, failover::FailoverList, files, identity::tls, net};
 
 /// How long a server may stay silent before the next is tried.
@@ -55,6 +56,7 @@ pub struct Bucket {
     servers: FailoverList<Server>,
     prefix: Key,
     persistence: Duration,
+    puts: Arc<garage::Puts>,
 }
 
 struct Server {
@@ -97,7 +99,7 @@ impl Bucket {
         };
         let servers = endpoints.into_iter().map(server).collect::<Result<_, Failure>>()?;
         let servers = FailoverList::new(servers).ok_or("there is no endpoint")?;
-        Ok(Self { servers, prefix: Key::parse(prefix)?, persistence })
+        Ok(Self { servers, prefix: Key::parse(prefix)?, persistence, puts: Arc::default() })
     }
 
     pub async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Failure> {
@@ -106,15 +108,17 @@ impl Bucket {
         let bytes = &bytes;
         let folder = name.rsplit_once('/').map_or("", |(folder, _)| folder);
         self.ask(name, |server| async move {
-            Ok(timeout(patience, server.put(key, bytes.clone().into())).await??)
+            timeout(patience, self.puts.put(server, key, bytes.clone())).await?
         })
         .await?;
-        self.have_listed(folder).await
+        // Garage has no folders to lose, and its listing would walk every name that has been deleted there for a day.
+        if self.puts.go_to_garage() { Ok(()) } else { self.have_listed(folder).await }
     }
 
     /// SeaweedFS stores an object's name before its folder, and makes a folder only for a new name. So after a put that
     /// died between the two, the next is acknowledged and is in no listing, until some new name is put beside it.
-    /// No earlier sight of the folder will do, since one that is emptied may be removed at any time.
+    /// No earlier sight of the folder will do, since one that is emptied may be removed at any time. Nor will a listing
+    /// that begins at the object's name, which finds that without its folder.
     async fn have_listed(&self, folder: &str) -> Result<(), Failure> {
         let prefix = &format!("{}/", self.key(folder));
         self.ask(folder, |server| async move {

@@ -12,6 +12,7 @@
 pub mod backup;
 pub(crate) mod bucket;
 pub(crate) mod folder;
+mod garage;
 mod hold;
 mod quota;
 mod replies;

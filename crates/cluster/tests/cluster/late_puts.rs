@@ -1,12 +1,12 @@
 //! Agreement against an S3 server that looks for a name and only later writes it, as SeaweedFS does in a fault.
-//! It can also show an object that only one of its machines has, as Garage does.
+//! It can also show an object that only one of its machines has, and walk deleted names, as Garage does.
 
 use std::{collections::BTreeMap, fs, sync::Arc, time::Duration};
 
 use axum::{
     Router,
     extract::State,
-    http::{Method, StatusCode, Uri},
+    http::{HeaderMap, Method, StatusCode, Uri},
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
@@ -15,6 +15,7 @@ use cluster::store::{
     Sequence, SequenceFolders, Store, StoreConfig,
     backup::{Backup, Owner, Restore},
 };
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::sync::Notify;
@@ -34,6 +35,16 @@ struct Server {
     half_written: Mutex<Vec<String>>,
     /// Objects that are listed, and that no read finds.
     unfound: Mutex<Vec<String>>,
+    /// The ID of the version that each reply names.
+    version: Mutex<Option<String>>,
+    deleted: Mutex<Vec<String>>,
+    /// How many of those the listings have gone through. Garage's do not stop where the prefix ends.
+    walked: Mutex<usize>,
+    /// A stalled put whose client hangs up takes the object that had its name.
+    undoes_too_much: Mutex<bool>,
+    /// The one part of the last multipart upload.
+    part: Mutex<Bytes>,
+    stall_ended: Notify,
     stalled: Notify,
     woken: Notify,
 }
@@ -49,12 +60,39 @@ impl Server {
     }
 }
 
-async fn answer(State(server): State<Arc<Server>>, method: Method, uri: Uri, body: Bytes) -> Response {
+/// Its end takes the object of this name. If the client has hung up, the put goes no further.
+struct Stall<'a>(&'a Server, Option<&'a String>);
+
+impl Drop for Stall<'_> {
+    fn drop(&mut self) {
+        let Self(server, name) = *self;
+        if let Some(name) = name {
+            server.objects.lock().remove(name);
+        }
+        server.stall_ended.notify_one();
+    }
+}
+
+async fn answer(
+    State(server): State<Arc<Server>>,
+    method: Method,
+    uri: Uri,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Response {
     let name = uri.path().trim_start_matches("/bucket").trim_start_matches('/').to_owned();
     let prefix = uri.query().and_then(|query| query.split('&').find_map(|it| it.strip_prefix("prefix=")));
     let found = server.objects.lock().get(&name).cloned().filter(|_| !server.unfound.lock().contains(&name));
+    let has = |parameter| uri.query().is_some_and(|it| it.contains(parameter));
     let (status, body) = match (method, found) {
-        (Method::PUT, found) => {
+        (Method::POST, _) if has("uploads") => (StatusCode::OK, "<R><UploadId>0</UploadId></R>".into()),
+        (Method::PUT, _) if has("partNumber") => {
+            *server.part.lock() = body;
+            (StatusCode::OK, Bytes::new())
+        }
+        (Method::PUT | Method::POST, found) => {
+            let is_plain = !has("uploadId");
+            let body = if is_plain { body } else { server.part.lock().clone() };
             if found.is_none() {
                 let folder = |name: &str| name.rsplit_once('/').map(|(folder, _)| folder.to_owned());
                 server.unlisted.lock().retain(|it| folder(it) != folder(&name));
@@ -64,18 +102,21 @@ async fn answer(State(server): State<Arc<Server>>, method: Method, uri: Uri, bod
             if before == Some(0) {
                 *server.stalled_put.lock() = Some((name.clone(), body.clone()));
                 server.stalled.notify_one();
+                let _stall = Stall(&server, (is_plain && *server.undoes_too_much.lock()).then_some(&name));
                 server.woken.notified().await;
             }
             server.half_written.lock().retain(|it| *it != name);
             server.objects.lock().insert(name, body);
-            (StatusCode::OK, Bytes::new())
+            (StatusCode::OK, if is_plain { "" } else { "<R><ETag>0</ETag></R>" }.into())
         }
         (Method::DELETE, _) => {
             server.objects.lock().remove(&name);
+            server.deleted.lock().push(name);
             (StatusCode::OK, Bytes::new())
         }
         _ if name.is_empty() => {
             let (prefix, objects) = (prefix.unwrap_or_default().replace("%2F", "/"), server.objects.lock());
+            *server.walked.lock() += server.deleted.lock().iter().filter(|&name| *name >= prefix).count();
             let rest = "<Size>0</Size><LastModified>2030-01-01T00:00:00Z</LastModified>";
             let names = objects
                 .keys()
@@ -84,10 +125,18 @@ async fn answer(State(server): State<Arc<Server>>, method: Method, uri: Uri, bod
                 names.map(|it| format!("<Contents><Key>{it}</Key>{rest}</Contents>")).collect();
             (StatusCode::OK, format!("<ListBucketResult>{list}</ListBucketResult>").into())
         }
+        (_, Some(object)) if headers.contains_key("range") => {
+            let last = headers["range"].to_str().unwrap().strip_prefix("bytes=0-").unwrap();
+            let last = last.parse::<usize>().unwrap().min(object.len() - 1);
+            let range = [("content-range", format!("bytes 0-{last}/{}", object.len()))];
+            return (StatusCode::PARTIAL_CONTENT, range, object.slice(..=last)).into_response();
+        }
         (_, Some(object)) => (StatusCode::OK, object),
         (_, None) => (StatusCode::NOT_FOUND, "<Error><Code>NoSuchKey</Code></Error>".into()),
     };
-    (status, [("etag", "\"0\""), ("last-modified", "Tue, 01 Jan 2030 00:00:00 GMT")], body).into_response()
+    let headers = [("etag", "\"0\""), ("last-modified", "Tue, 01 Jan 2030 00:00:00 GMT")];
+    let version = server.version.lock().clone().map(|it| [("x-amz-version-id", it)]);
+    (status, headers, version, body).into_response()
 }
 
 fn start() -> (Arc<Server>, Store) {
@@ -105,6 +154,18 @@ fn start() -> (Arc<Server>, Store) {
 
 fn log(store: &Store) -> Sequence {
     store.sequence(SequenceFolders::at("log"))
+}
+
+async fn log_of_updates(store: &Store, disk: &TempDir) -> UpdateLog {
+    let settings =
+        Settings { bank_key: None, own_key: None, is_bank: true, journal_kept_for: Duration::from_hours(24) };
+    UpdateLog::open(Surroundings::real(store.clone(), disk.path()), settings).await
+}
+
+fn erasure(customer: &str) -> [Submission; 1] {
+    let sign = |name, customers, _, _| Erasure::sign(name, customers, [].into(), &Secret::new([0; 32]));
+    let id = Digest::of(customer.as_bytes());
+    [Submission::of_erasures(id, id, vec![CustomerKey::of(customer)], sign)]
 }
 
 #[tokio::test]
@@ -218,14 +279,8 @@ async fn a_writer_whose_claim_a_restore_took_away_outranks_no_successor() {
 #[tokio::test]
 async fn a_batch_that_lands_after_its_writer_has_given_up_overwrites_none_and_is_no_loss() {
     let ((server, store), disk) = (start(), TempDir::new().unwrap());
-    let settings =
-        Settings { bank_key: None, own_key: None, is_bank: true, journal_kept_for: Duration::from_hours(24) };
-    let log = UpdateLog::open(Surroundings::real(store.clone(), disk.path()), settings).await;
-    let [first, second] = ["ann", "bob"].map(|customer| {
-        let sign = |name, customers, _, _| Erasure::sign(name, customers, [].into(), &Secret::new([0; 32]));
-        let id = Digest::of(customer.as_bytes());
-        [Submission::of_erasures(id, id, vec![CustomerKey::of(customer)], sign)]
-    });
+    let log = log_of_updates(&store, &disk).await;
+    let [first, second] = ["ann", "bob"].map(erasure);
     // The first put claims the submission's ID, and the second is the batch.
     *server.stall_after.lock() = Some(1);
     tokio::select! {
@@ -261,4 +316,103 @@ async fn an_object_is_listed_although_its_folder_went_just_after_it_was_seen() {
     server.unlisted.lock().push(NAME.into());
     store.put(NAME, "first".into()).await.unwrap();
     assert_eq!(store.list("").await.unwrap(), [NAME], "an acknowledged object is in no listing");
+}
+
+fn start_as_garage() -> (Arc<Server>, Store) {
+    let (server, store) = start();
+    *server.version.lock() = Some("9721ad5da1c54d95ed9235d153a2636332def3d3370563e2f749ff5b80557ffd".into());
+    *server.undoes_too_much.lock() = true;
+    (server, store)
+}
+
+/// S40.
+#[tokio::test]
+async fn a_put_to_garage_walks_no_deleted_name() {
+    let (server, store) = start_as_garage();
+    store.delete("log/6").await.unwrap();
+    *server.walked.lock() = 0;
+    store.put(NAME, "first".into()).await.unwrap();
+    assert_eq!(*server.walked.lock(), 0);
+    assert_eq!(store.list("log").await.unwrap(), [NAME]);
+    assert_eq!(*server.walked.lock(), 1);
+}
+
+#[tokio::test]
+async fn another_server_that_names_versions_still_has_its_folder_made() {
+    for version in ["null", &"6f".repeat(16), &"Zz".repeat(32)] {
+        let (server, store) = start();
+        *server.version.lock() = Some(version.into());
+        server.objects.lock().insert(NAME.into(), "first".into());
+        server.unlisted.lock().push(NAME.into());
+        store.put(NAME, "first".into()).await.unwrap();
+        assert_eq!(store.list("").await.unwrap(), [NAME], "{version}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "open bug S40")]
+async fn a_commit_to_garage_walks_no_more_names_for_the_commits_before_it() {
+    let ((server, store), disk) = (start_as_garage(), TempDir::new().unwrap());
+    let (log, mut walks) = (log_of_updates(&store, &disk).await, Vec::new());
+    for at in 0..30 {
+        *server.walked.lock() = 0;
+        log.append(&erasure(&format!("c{at}"))).await.unwrap();
+        walks.push(*server.walked.lock());
+        if at % 10 == 9 {
+            log.join().await.unwrap();
+        }
+    }
+    assert!(walks[29] <= walks[19], "open bug S40: the commits walked {walks:?} deleted names");
+}
+
+async fn put_large(store: Store) {
+    store.put(NAME, vec![7; 4096].into()).await.unwrap();
+}
+
+/// A node that can be killed.
+fn node() -> tokio::runtime::Runtime {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap()
+}
+
+/// K7.
+#[tokio::test]
+async fn an_object_on_garage_outlasts_a_put_that_it_has_overtaken_and_that_is_given_up() {
+    let (server, store) = start_as_garage();
+    *server.stall_after.lock() = Some(0);
+    tokio::select! {
+        () = put_large(store.clone()) => unreachable!(),
+        () = server.stalled.notified().then(|()| put_large(store.clone())) => {}
+    }
+    // The server shares this thread, so these calls give it the turns in which to notice a hang-up.
+    for _ in 0..20 {
+        assert_eq!(store.list("log").await.unwrap(), [NAME]);
+    }
+    server.woken.notify_one();
+    server.stall_ended.notified().await;
+    assert_eq!(store.list("log").await.unwrap(), [NAME]);
+}
+
+/// K7.
+#[tokio::test]
+async fn an_object_on_garage_outlasts_a_node_that_dies_while_it_puts_that_again() {
+    let ((server, store), node) = (start_as_garage(), node());
+    *server.stall_after.lock() = Some(1);
+    node.spawn(put_large(store.clone()).then(|()| put_large(store)));
+    server.stalled.notified().await;
+    node.shutdown_background();
+    server.stall_ended.notified().await;
+    assert!(server.objects.lock().contains_key(NAME));
+}
+
+#[tokio::test]
+#[should_panic(expected = "open bug K7")]
+async fn an_object_on_garage_outlasts_a_node_that_dies_in_a_put_that_it_has_overtaken() {
+    let ((server, store), node) = (start_as_garage(), node());
+    *server.stall_after.lock() = Some(0);
+    node.spawn(put_large(store.clone()));
+    server.stalled.notified().await;
+    put_large(store).await;
+    node.shutdown_background();
+    server.stall_ended.notified().await;
+    assert!(server.objects.lock().contains_key(NAME), "open bug K7: an acknowledged object is gone");
 }

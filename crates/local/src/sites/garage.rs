@@ -11,7 +11,10 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use cluster::{files, store::StoreConfig};
 use ed25519_dalek::SigningKey;
-use futures::future::try_join_all;
+use futures::{
+    FutureExt, TryFutureExt,
+    future::{select_ok, try_join_all},
+};
 use serde_json::{Value, json};
 use tokio::{process::Command, time::sleep};
 
@@ -23,6 +26,9 @@ const BUCKET: &str = "tribunal";
 const NAME_TABLES: [&str; 3] = ["object", "version", "block_ref"];
 /// Bytes that a server has failed to fetch so often are taken to be on no other.
 const FETCHES: usize = 3;
+/// How a server fetches bytes while it is being refilled, and by default.
+const HASTE: [(&str, &str); 2] = [("resync-worker-count", "8"), ("resync-tranquility", "0")];
+const LEISURE: [(&str, &str); 2] = [("resync-worker-count", "1"), ("resync-tranquility", "2")];
 /// Becomes the server, beside a relay that ends with it.
 const WITH_RELAY: &str = r#""$0" relay --listen "$1" --to "$2" --parent $$ & shift 2; exec "$@""#;
 
@@ -147,12 +153,61 @@ pub async fn refill(server: &LocalServer, running: &[LocalServer]) -> Result<()>
         Ok(())
     };
     server.until(has_every_name).await?;
-    for _ in 0..FETCHES {
-        if fetch_bytes(server).await? {
-            break;
+    pace_fetches(server, HASTE).await?;
+    let until_idle = async {
+        for _ in 0..FETCHES {
+            if fetch_bytes(server).await? {
+                break;
+            }
         }
+        Ok(())
+    };
+    // Every write gives the fetching workers something to check, so under a steady feed they are never idle.
+    let until_copied = try_join_all(running.iter().map(|peer| until_it_has_blocks_of(server, peer)));
+    select_ok([until_idle.boxed(), until_copied.map_ok(drop).boxed()]).await?;
+    pace_fetches(server, LEISURE).await
+}
+
+async fn pace_fetches(server: &LocalServer, pace: [(&str, &str); 2]) -> Result<()> {
+    for (variable, value) in pace {
+        let request = for_itself(json!({"variable": variable, "value": value}));
+        server.until(|| call(server, "SetWorkerVariable", request.clone())).await?;
     }
     Ok(())
+}
+
+/// Waits for the blocks that the peer has now, but for those of deleted objects, which it keeps for some minutes.
+async fn until_it_has_blocks_of(server: &LocalServer, peer: &LocalServer) -> Result<()> {
+    for block in blocks(&peer.data_dir.join("data"))? {
+        let copy = server.data_dir.join(block.strip_prefix(&peer.data_dir)?);
+        let hash = block.file_stem().unwrap_or_default().to_string_lossy();
+        let is_settled = || async {
+            if copy.exists() {
+                return Ok(());
+            }
+            let (reply, id) =
+                (call(peer, "GetBlockInfo", for_itself(json!({"blockHash": hash}))).await?, id(peer)?);
+            let is_forgotten = reply["error"][&id].as_str().is_some_and(|it| it.starts_with("NoSuchBlock"));
+            ensure!(is_forgotten || reply["success"][&id]["refcount"] == 0, "it lacks the block {hash}");
+            Ok(())
+        };
+        server.until(is_settled).await?;
+    }
+    Ok(())
+}
+
+/// The files below a folder that have objects' bytes. Each is named by its hash.
+fn blocks(folder: &Path) -> Result<Vec<PathBuf>> {
+    let mut found = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        if entry.path().is_dir() {
+            found.extend(blocks(&entry.path())?);
+        } else if hex::decode(entry.file_name().to_string_lossy().trim_end_matches(".zst")).is_ok() {
+            found.push(entry.path());
+        }
+    }
+    Ok(found)
 }
 
 /// By itself, a server fetches the bytes for its names only at leisure. Returns whether it got them all.
@@ -216,13 +271,14 @@ async fn connect(server: &LocalServer) -> Result<Value> {
     call(server, "ConnectClusterNodes", config["bootstrap_peers"].clone()).await
 }
 
-/// The request goes through a file, since other users can read a command's arguments.
+/// The request goes through a pipe, since other users can read a command's arguments.
 async fn call(server: &LocalServer, endpoint: &str, request: Value) -> Result<Value> {
     let mut command = Command::new(&server.program);
     command.env("RUST_LOG", "error").arg("--config").arg(server.file("toml")).args(["json-api", endpoint]);
     if !request.is_null() {
-        write(&server.file("request"), &request.to_string())?;
-        command.arg("-").stdin(fs::File::open(server.file("request"))?);
+        let (reader, mut writer) = std::io::pipe()?;
+        writer.write_all(request.to_string().as_bytes())?;
+        command.arg("-").stdin(reader);
     }
     Ok(serde_json::from_str(&run(&mut command, CALL_TIMEOUT).await.with_context(|| endpoint.to_owned())?)?)
 }

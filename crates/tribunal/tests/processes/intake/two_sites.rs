@@ -55,6 +55,11 @@ impl Site {
     }
 }
 
+/// It lies on a server's disk as it is, since it cannot be compressed.
+fn noise(seed: &str) -> Vec<u8> {
+    (0..500).flat_map(|at| charter::Digest::of_json(&(seed, at)).0).collect()
+}
+
 fn has_bytes(path: &Path, wanted: &[u8]) -> bool {
     match fs::read_dir(path) {
         Ok(entries) => entries.flatten().any(|it| has_bytes(&it.path(), wanted)),
@@ -146,8 +151,7 @@ async fn each_site_is_lost_in_turn_and_returns_with_old_or_empty_disks_and_nothi
         told.version = refreshed.version.0;
         told.holds(&consortium).await;
 
-        // Noise lies on a server's disk as it is, since it cannot be compressed.
-        let missed = Vec::from_iter((0..500).flat_map(|at| charter::Digest::of_json(&(site.name, at)).0));
+        let missed = noise(site.name);
         eventually("it is stored", async || store.save("noise", missed.clone().into()).await.is_ok()).await;
         let host = site.servers[0].address.ip().to_string();
         consortium.cluster.start_all(&host, Lifetime::Tethered).await.unwrap();
@@ -158,6 +162,37 @@ async fn each_site_is_lost_in_turn_and_returns_with_old_or_empty_disks_and_nothi
         eventually(&format!("{name} can be read"), async || store.get(&name).await.is_ok()).await;
     }
     consortium.passes_the_checker().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_empty_server_of_the_store_is_refilled_although_writes_never_pause() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.two_sites = true).await;
+    let store = Store::open(&consortium.cluster.operator_config().unwrap().store).unwrap();
+    // Garage's objects are replaced in another way than they are made.
+    for bytes in [noise("new"), noise("replaced"), noise("large").repeat(500), b"small".to_vec()] {
+        let puts = (0..3).map(|_| store.put("replaced", bytes.clone().into()));
+        futures::future::try_join_all(puts).await.unwrap();
+        assert!(store.get("replaced").await.unwrap().unwrap() == bytes);
+        assert_eq!(store.get_part("replaced", 1..4).await.unwrap().unwrap(), bytes[1..4]);
+    }
+    let mut north = Site { nodes: Vec::new(), ..Site::of(&consortium, "north") };
+    north.servers.retain(|it| it.kind == ServerKind::S3);
+    north.lose().await;
+    let missed = Vec::from_iter((0..20).map(|at| noise(&format!("missed {at}"))));
+    for bytes in &missed {
+        eventually("it is stored", async || store.save("noise", bytes.clone().into()).await.is_ok()).await;
+    }
+    let write = async |writer| {
+        for at in 0..u64::MAX {
+            store.save("noise", noise(&format!("{writer} {at}")).into()).await.ok();
+        }
+    };
+    let host = north.servers[0].address.ip().to_string();
+    tokio::select! {
+        _ = futures::future::join_all((0..4).map(&write)) => unreachable!(),
+        started = consortium.cluster.start_all(&host, Lifetime::Tethered) => started.unwrap(),
+    }
+    assert!(missed.iter().all(|it| has_bytes(&north.servers[0].data_dir.join("data"), it)));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
