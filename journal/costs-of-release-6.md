@@ -27,7 +27,7 @@ With `RUN_SECONDS=10 STORE_MS="10 140"` and the rest the same, on a slow S3 serv
 | | served | 559/796, 577/831, 595/857 | 1078/1591, 1134/1512, 1180/1736 |
 | | failed, of 50,000 | 0, 0, 0 | 19,380, 20,335, 21,803 |
 
-Those failures fit the generator's cap of 3,000 submissions under way, though we did not raise it to make sure.
+The generator sheds such submissions itself, at its cap of 3,000 under way. [A higher cap does not help](bugs/6-S40-garage-walks-deleted-names.md#the-failures-on-slow-s3).
 
 ## A gateway's death, and a night
 

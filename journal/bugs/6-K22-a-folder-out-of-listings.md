@@ -12,4 +12,4 @@
 
 **Test.** `an_object_is_listed_although_its_folder_went_just_after_it_was_seen`, which was expected to fail.
 
-**Cost.** One more round trip for each put to S3, on any service. That includes each commit of updates, and each answer that waits for the store while a site is away. On SeaweedFS, on a machine at a load of 130 to 190, the median listing took 11 to 16 ms, and a small put 12 to 24 ms.
+**Cost.** One more round trip for each put to S3, on any service but [Garage](6-S40-garage-walks-deleted-names.md). That includes each commit of updates, and each answer that waits for the store while a site is away. On SeaweedFS, on a machine at a load of 130 to 190, the median listing took 11 to 16 ms, and a small put 12 to 24 ms.
