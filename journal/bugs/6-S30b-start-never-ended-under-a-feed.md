@@ -8,6 +8,6 @@
 
 **Fix.** `start` also ends once the server's disk has every block that its peers had when the fetching began, but for those of deleted objects. Later writes cannot put that off. Meanwhile it has eight workers run without rest. The manual has the same steps.
 
-**Test.** `an_empty_server_of_the_store_is_refilled_although_writes_never_pause`, which failed with that message without the fix.
+**Test.** `an_empty_server_of_the_store_is_refilled_although_writes_never_pause`, which failed with that message without the fix. The run above now ended in 53 s.
 
 **Cost.** The server is busier while it is refilled, and keeps that pace if `start` fails or is killed.
