@@ -18,7 +18,7 @@ No fault gave a wrong model. The bugs were in going on, and in saying why not.
 | A member that acknowledged checkpoints and kept none made everyone recompute from step 0 for ever. | One that still lacks its checkpoint after a recomputation halts the run by name. |
 | A member that answered pings but hung in ingest, recovery, sealing or signing left the run `running` for ever. So did a hung read of the heads. | A member is late once it has taken 2 s plus four times as long as the last to answer. No fixed limit fits both 6,000 rows and 40 million. |
 | A leader that could not write to the store kept its pulse, so its healthy standby never took over. | In a pause, each coordinator measures what it reaches, and one that reaches more for 3 s takes over. Resigning after a long pause was rejected: the seat would change hands for as long as a member was down. |
-| With a full store, `status` flickered between `paused` and `running`. | The pause lasts until the run advances, or a term survives 10 s. |
+| With a full store, `status` flickered between `paused` and `running`. | The pause lasts until the run advances, or a term survives 10 s. That was [too short](bugs/6-K46-five-tests-on-starved-cores.md). |
 | After an old ledger was restored, `status` went back to an earlier run and step, and `train` said only that its run was not listed. | The operator checks the ledger against the bank's copy, and against what it has seen. |
 | With the bank's store old too, the next run offered a spent version number, and halted at its very end. | Members say what they have signed. The bank takes the second highest, so one liar cannot use up the numbers. |
 | A gateway logged only its first failure, so "connection refused" hid "the ledger is old". It showed in one run of the test, after passing in another. | Each new reason is logged. |

@@ -30,6 +30,8 @@ struct State {
     /// In the order they began.
     holds: BTreeMap<u64, Pause>,
     holds_begun: u64,
+    /// The one that is [only shown](Hold::only_show).
+    only_shown: Option<u64>,
     /// When each member's last answer stops showing that it is there. A leader that is new, between
     /// terms or just woken has noticed no silence, so having no hold does not make a run `running`.
     lapses: BTreeMap<MemberId, Lapse>,
@@ -154,7 +156,9 @@ impl Progress {
     /// Begins a pause, or goes on with the one in `held`, for other members or another reason.
     pub fn keep_holding(&self, held: &mut Option<Hold>, members: MemberSet, reason: String) {
         let hold = held.get_or_insert_with(|| self.hold(members, &reason));
-        if let Some(pause) = self.state.lock().holds.get_mut(&hold.number) {
+        let mut state = self.state.lock();
+        state.only_shown.take_if(|it| *it == hold.number);
+        if let Some(pause) = state.holds.get_mut(&hold.number) {
             (pause.members, pause.reason) = (members, reason);
         }
     }
@@ -182,7 +186,7 @@ impl Progress {
             step: state.step,
             working: state.working,
             resuming_at: record.active_run().filter(|_| state.resuming).map(Run::committed_step),
-            pause: state.held().or_else(|| state.unheard(self.bank).filter(|_| needs_trainers)),
+            pause: state.shown().or_else(|| state.unheard(self.bank).filter(|_| needs_trainers)),
             reach,
             refusal: state.refusal.clone(),
             ..Pulse::default()
@@ -192,8 +196,13 @@ impl Progress {
 
 impl State {
     fn held(&self) -> Option<Pause> {
-        let members = self.holds.values().flat_map(|pause| pause.members.iter()).collect();
-        self.holds.values().next().map(|oldest| Pause { members, ..oldest.clone() })
+        let mut holds = self.holds.iter().filter(|it| Some(*it.0) != self.only_shown).map(|it| it.1);
+        let members = holds.clone().flat_map(|pause| pause.members.iter()).collect();
+        holds.next().map(|oldest| Pause { members, ..oldest.clone() })
+    }
+
+    fn shown(&self) -> Option<Pause> {
+        self.held().or_else(|| self.holds.get(&self.only_shown?).cloned())
     }
 
     fn unheard(&self, bank: MemberId) -> Option<Pause> {
@@ -205,6 +214,13 @@ impl State {
         let members = if unheard.len() == self.lapses.len() { MemberSet::only(bank) } else { unheard };
         let reason = "the coordinator has not heard from every member lately".into();
         Some(Pause { members, reason, since_unix_ms })
+    }
+}
+
+impl Hold {
+    /// Until it is [held again](Progress::keep_holding), it counts against nobody, and any other pause is shown instead.
+    pub fn only_show(&self) {
+        self.progress.state.lock().only_shown = Some(self.number);
     }
 }
 
@@ -223,6 +239,23 @@ mod tests {
         let lapses = hours.iter().map(|&hours| Lapse::after(Duration::from_hours(hours)));
         let state = State { lapses: (0..).map(MemberId).zip(lapses).collect(), ..State::default() };
         state.unheard(MemberId(0)).map(|pause| pause.members)
+    }
+
+    #[test]
+    fn a_pause_that_is_only_shown_blames_nobody_and_hides_no_other() {
+        let progress = Progress { bank: MemberId(0), state: Arc::default() };
+        let [full, silent] = [1, 2].map(|it| MemberSet::only(MemberId(it)));
+        let seen = || (progress.held_for(), progress.state.lock().shown().map(|it| it.members));
+        let mut pause = Some(progress.hold(full, "full"));
+        pause.iter().for_each(Hold::only_show);
+        assert_eq!(seen(), (MemberSet::EMPTY, Some(full)));
+        let other = progress.hold(silent, "silent");
+        assert_eq!(seen(), (silent, Some(silent)));
+        drop(other);
+        progress.keep_holding(&mut pause, full, "still full".into());
+        assert_eq!(seen(), (full, Some(full)));
+        pause.take().iter().for_each(Hold::only_show);
+        assert_eq!(seen(), (MemberSet::EMPTY, None));
     }
 
     #[test]

@@ -321,7 +321,7 @@ async fn note_veto(leader: &Leader, member: MemberId, kind: VetoKind, reason: Op
 async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
     let charter = leader.hub.charter();
     let mut queues = TrainerQueues::new(charter.members.len());
-    let (mut pause, mut fruitless) = (None, 0);
+    let (mut pause, mut lacked_room, mut fruitless) = (None, false, 0);
     let mut offered = None;
     let mut excusal = Excusal::new(leader.record().active_run().expect("the run is active").job);
     loop {
@@ -345,7 +345,7 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
                 continue;
             }
             never = watch_store(leader) => match never {},
-            never = end_on_progress(leader, &before, &mut pause) => match never {},
+            never = end_on_progress(leader, &before, &mut pause, lacked_room) => match never {},
         };
         let error = match worked {
             Ok(Ending::Announced) => {
@@ -371,6 +371,7 @@ async fn announce(leader: &Arc<Leader>) -> Result<(), Outcome> {
         tracing::warn!(term = leader.record().term.0, reason, "the term has ended");
         error.member().inspect(|&member| queues.pass_over(member));
         let late = MemberSet::only(member);
+        lacked_room = reason.contains(cluster::store::STORE_IS_FULL);
         leader.progress.keep_holding(&mut pause, late, reason);
         if let Some(member) = error.member()
             && leader.settled().await.taken_while_catching_up().is_some()
@@ -426,13 +427,23 @@ async fn await_approval(leader: &Arc<Leader>, run: RunId) -> Result<(), Outcome>
 }
 
 /// A new term is no proof that the trouble is over. One that fails like the last is the same pause.
-async fn end_on_progress(leader: &Leader, before: &Record, pause: &mut Option<Hold>) -> Infallible {
-    let progress = async {
+async fn end_on_progress(
+    leader: &Leader,
+    before: &Record,
+    pause: &mut Option<Hold>,
+    lacked_room: bool,
+) -> Infallible {
+    let progress = async || {
         while leader.record().runs == before.runs {
             sleep(timers::RUN_POLL).await;
         }
     };
-    timeout(RELAPSE, progress).await.ok();
+    timeout(RELAPSE, progress()).await.ok();
+    // In training only the next commit shows that there is room for a checkpoint, however long a term takes to open.
+    if lacked_room && before.active_run().is_some_and(|run| run.stage() == Stage::Training) {
+        pause.iter().for_each(Hold::only_show);
+        progress().await;
+    }
     *pause = None;
     std::future::pending().await
 }

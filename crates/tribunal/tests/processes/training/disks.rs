@@ -104,6 +104,32 @@ async fn a_full_store_is_one_steady_pause_until_there_is_room() {
     trial.finish(train).await;
 }
 
+/// K46. A term that has lasted for 10 s is otherwise taken to be at work.
+#[tokio::test]
+async fn a_full_store_stays_a_pause_however_long_a_term_takes_to_open() {
+    let mut trial = Trial::up_with(Shape::default(), 10, |settings| settings.replicas = 1).await;
+    trial.restart_under("insurer-trainer", SURVIVING_FULL_DISKS).await;
+    let train = trial.order_until(50).await;
+    let insurer = trial.nodes("insurer-trainer").remove(0);
+    limit_files(&insurer, Some(4096));
+    // As if it had a large table to load.
+    trial.feign_work();
+    trial.set(Trap::Reply(Call::Ingest));
+    trial.paused_for("insurer", "File too large").await;
+    trial.sprung().await;
+    for _ in 0..60 {
+        let training = trial.operator.status().await.unwrap().training;
+        assert_eq!((training.state, training.committed_step.0), (State::Paused, 50));
+        sleep(Duration::from_millis(200)).await;
+    }
+    trial.paused_for("insurer", "File too large").await;
+
+    limit_files(&insurer, None);
+    trial.advance_to(60).await;
+    trial.paused_for("telecom", "step 60").await;
+    trial.finish(train).await;
+}
+
 #[tokio::test]
 async fn a_trainer_and_a_coordinator_that_cannot_write_give_way_to_their_standbys() {
     let mut trial = Trial::up().await;
