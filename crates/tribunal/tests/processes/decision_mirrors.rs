@@ -233,8 +233,14 @@ async fn the_check_fails_once_both_copies_are_gone_although_the_gateway_lives() 
     let disk = gateway.data_dir;
     fs::rename(&disk, disk.with_extension("dead")).unwrap();
     fs::write(&disk, "not a folder").unwrap();
-    consortium.signal(GATEWAY, Signal::CONT);
     outage.end().unwrap();
+    // It may have stopped with a third copy in hand, on its way to the store. A folder of that name keeps it out.
+    let outbox = disk.with_extension("dead").join("outbox");
+    for name in Store::open(&StoreConfig::folder(&outbox)).unwrap().list("decisions").await.unwrap() {
+        let place = consortium.cluster.store("bank").join(name);
+        assert!(place.is_file() || fs::create_dir_all(place).is_ok());
+    }
+    consortium.signal(GATEWAY, Signal::CONT);
     assert_fails_naming(consortium.command(&["decisions", "--check"]).await, &["not complete"]);
     assert_eq!(logged(&consortium).await, told[..10]);
     assert!(explain().await.contains("the latest decision may be in a gap"));

@@ -7,11 +7,12 @@ use control::{
     ledger::{keys::RECORD, mirror},
     operator::{State, Status},
 };
-use lab::campaign::disk::StoreOutage;
+use lab::{campaign::disk::StoreOutage, proxy::Call};
 use rustix::process::Signal;
 
 use super::{
     damage::{Backup, empty},
+    trap::Trap,
     trial::*,
 };
 use crate::support::*;
@@ -78,13 +79,17 @@ async fn restored_in_mid_run(old: impl AsyncFnOnce(&mut Trial) -> Option<Vec<u8>
     assert!(String::from_utf8_lossy(&trial.command(&["status"]).await.stderr).contains("an old backup"));
     copies.end().unwrap();
 
+    trial.set(Trap::Reply(Call::Train));
     success(trial.command(&["repair", "restore-ledger"]).await);
     assert_ne!(trial.operator.status().await.unwrap().training.state, State::Halted);
     assert_fails_naming(trial.command(&["repair", "restore-ledger"]).await, &["left alone"]);
     let train = trial.order();
     eventually("version 2 is served again", async || versions(&trial).await == [2; 10]).await;
-    assert_eq!(trial.finish(train).await, Version(3));
+    // A later term, as after any change of leader, resumes from a later step.
+    trial.sprung().await;
     assert_eq!(trial.resumed_from(), 50);
+    assert_eq!(trial.finish(train).await, Version(3));
+    assert!(trial.resumed_from() >= 50);
 }
 
 #[tokio::test]
