@@ -54,3 +54,24 @@ async fn an_emptied_store_takes_no_submission_until_it_is_restored() {
     let held = consortium.held_from("payroll").await;
     assert_eq!(held[&safe.key()], held[&risky.key()]);
 }
+
+/// K50. Nothing else tells a store that a restore is filling from one that has never had a version.
+#[tokio::test]
+async fn a_submission_is_to_be_tried_again_while_a_store_with_no_version_is_held() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    let store = cluster::store::StoreConfig::folder(&consortium.cluster.store("payroll"));
+    let hold = cluster::store::Store::open(&store).unwrap().hold().await.unwrap();
+
+    static REFUSAL: std::sync::OnceLock<String> = std::sync::OnceLock::new();
+    let intake = consortium.intake("payroll").telling(|refusal| _ = REFUSAL.set(refusal.into()));
+    let row = consortium.lent("payroll", &[(1.into(), consortium.customers()[0])]);
+    let mut change = std::pin::pin!(intake.update("change", row));
+    tokio::select! {
+        taken = &mut change => panic!("the client has stopped trying: {:?}", taken.map(drop)),
+        () = eventually("it is refused", async || REFUSAL.get().is_some()) => {}
+    }
+    assert!(REFUSAL.get().unwrap().contains("lacks the served version"), "{REFUSAL:?}");
+    hold.release().await.unwrap();
+    let refusal = format!("{:#}", change.await.map(drop).unwrap_err());
+    assert!(refusal.contains("no version is served yet"), "{refusal}");
+}

@@ -1,11 +1,18 @@
-use std::fmt::Write;
+use std::{
+    fmt::Write,
+    process::Stdio,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use client::{AlertKind, Status};
 use cluster::{
     config::ServersConfig,
     store::{Store, StoreConfig},
 };
-use lab::churn::Pace;
+use lab::{
+    churn::Pace,
+    proxy::{Call, GoBetween, Message},
+};
 
 use super::*;
 use crate::onboarding::rotation;
@@ -237,17 +244,30 @@ async fn updates_and_erasures_outlast_the_banks_signing_key() {
     assert_fails_naming(tribunal(&verify).await, &["rejected"]);
     success(tribunal(&[&verify[..], &["--later-charter", text(&charter)]].concat()).await);
 
+    // The bank's embedder takes nothing until the next version is served, so the erasure is sent just before that is signed.
+    let telecom = GoBetween::stand_before(&mut consortium.cluster, "telecom-trainer-0").await.unwrap();
+    static IS_SIGNING: AtomicBool = AtomicBool::new(false);
+    telecom.meddle(|message| {
+        let is_held = message == Message::Call(Call::Sign);
+        IS_SIGNING.fetch_or(is_held, Relaxed);
+        if is_held { Vec::new() } else { vec![message] }
+    });
     // The gateway holds the next version for a lease before it serves it, and no erasure is confirmed meanwhile.
     let erase = async {
-        // The bank's embedder takes nothing until the training has ended, which may outlast the command's patience.
-        eventually("the erasure is confirmed", async || {
-            let said = consortium.command(&["erase", "--id", "late", late.as_str()]).await;
-            let awaits_a_version =
-                String::from_utf8_lossy(&said.stderr).ends_with("which version is served)\n");
-            assert!(said.status.success() || awaits_a_version, "{said:?}");
-            said.status.success()
+        eventually("the run is about to be signed", async || IS_SIGNING.load(Relaxed)).await;
+        let told = consortium.cluster.dir.join("told");
+        let mut erase = tokio::process::Command::new(PROGRAM);
+        erase.args(["erase", late.as_str(), "--dir", text(&consortium.cluster.dir)]).kill_on_drop(true);
+        let mut erase = erase.stdout(Stdio::null()).stderr(fs::File::create(&told).unwrap()).spawn().unwrap();
+        let told = || fs::read_to_string(&told).unwrap();
+        eventually("the erasure waits", async || {
+            assert_eq!(erase.try_wait().unwrap(), None, "{}", told());
+            told().contains("still trying")
         })
         .await;
+        telecom.stop_meddling();
+        eventually("the erasure ends", async || erase.try_wait().unwrap().is_some()).await;
+        assert!(erase.wait().await.unwrap().success(), "{}", told());
         consortium.ask_each(late).await
     };
     let (_, answers) = tokio::join!(consortium.train(), erase);
