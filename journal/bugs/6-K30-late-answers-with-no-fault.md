@@ -14,4 +14,17 @@
 
 **Cause.** In these runs, every miss came with a wait for the host, and none as a fault began. A returning site's servers catch up on the same cores, which they would not on two real sites. That makes the same cause likely for the earlier runs, but does not show it.
 
-**Why it is open.** No answer was degraded or refused, so the 123 refusals did not repeat, and there is nothing for a test to show. A pause of two members' embedders for `serving.presence_ms` would give them.
+**The 123 refusals.** None of those runs refused an answer. So we paused nodes of a small cluster five times each, under the default `serving.presence_ms` of 250, while two clients asked without retries.
+
+| paused | answers | degraded | too few members | overload |
+|---|---|---|---|---|
+| nothing | 825 | 0 | 0 | 0 |
+| one member's embedders, 600 ms | 915 | 135 | 0 | 0 |
+| two members', 100 ms | 647 | 0 | 0 | 0 |
+| two members', 600 ms | 877 | 2 | 125 | 0 |
+| four members', 600 ms | 786 | 0 | 40 | 19 |
+| both gateways, 600 ms | 607 | 0 | 0 | 0 |
+
+A stall of half a second at two members' embedders gives such refusals, as it is meant to, and one of the gateways did not.
+
+**Why it is open.** Nothing shows whether the embedders stalled in the run at full size, so there is nothing for a test to show.

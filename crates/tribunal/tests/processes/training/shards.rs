@@ -1,9 +1,11 @@
 //! Rosters that are large enough for every object to be stored in shards.
 
-use std::{collections::HashMap, fs};
+use std::{collections::HashMap, fs, sync::Arc};
 
+use arrow_array::Int8Array;
 use client::Answer;
 use data::synth;
+use lab::proxy::{Call, GoBetween, Message};
 use local::Records;
 
 use super::damage::files;
@@ -88,4 +90,52 @@ async fn a_draw_keeps_its_noisy_labels_as_it_grows_into_shards_and_needs_them_al
     let (customers, noisy) = data::Source::at(&out).unwrap().labels().unwrap();
     assert!(customers.iter().zip(noisy).collect::<HashMap<_, _>>() == earlier);
     assert_eq!(consortium.status().await.label_privacy.unwrap().draws, 1);
+}
+
+/// K34. The roster fills two shards, and each is made from half of the 64 files of sorted rows, or one more.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lone_trainer_frees_a_shards_sorted_rows_before_the_last_shard_is_stored() {
+    const CUSTOMERS: usize = 2 * data::SHARD_ROWS;
+    /// The put that makes the table's folder never returns.
+    const HANG_ONE_SHARD: &str = r#"
+        #define _GNU_SOURCE
+        #include <dlfcn.h>
+        #include <string.h>
+        #include <unistd.h>
+
+        int mkdir(const char *path, unsigned mode) {
+            int failed = ((int (*)(const char *, unsigned))dlsym(RTLD_NEXT, "mkdir"))(path, mode);
+            while (!failed && strstr(path, "/telecom/sealed/1/table")) sleep(1);
+            return failed;
+        }
+    "#;
+    let world =
+        synth::Settings { customers: CUSTOMERS as _, features: 6, members: 3, absent: 0.0, ..small_world() };
+    let mut consortium = Consortium::under(world, &[]).await;
+    // The first 64 MiB of cells stay in memory.
+    let mut table = Records::read(&consortium.file("telecom")).unwrap();
+    let cells = Arc::new(Int8Array::from_iter_values((0..50).cycle().take(CUSTOMERS)));
+    for column in 0..800 {
+        table = table.with(&format!("count_{column}"), cells.clone()).unwrap();
+    }
+    table.write(&consortium.file("telecom")).unwrap();
+
+    let preload = consortium.preload("hang", HANG_ONE_SHARD);
+    consortium.run_under("telecom-trainer", &["env", &preload]);
+    let go_between = GoBetween::stand_before(&mut consortium.cluster, "telecom-trainer-0").await.unwrap();
+    let trainer = consortium.nodes("telecom-trainer").remove(0);
+    let scratch_files = || {
+        let open = fs::read_dir(format!("/proc/{}/fd", trainer.running().unwrap().as_raw_pid())).unwrap();
+        let open = open.filter_map(|it| fs::read_link(it.ok()?.path()).ok());
+        open.filter(|it| it.parent() == Some(&trainer.data_dir) && text(it).ends_with("(deleted)")).count()
+    };
+    consortium.ready("telecom-trainer").await;
+    go_between.meddle(|it| if it == Message::Call(Call::Ingest) { Vec::new() } else { vec![it] });
+    let _train = tokio::spawn(consortium.command(&["train"]));
+    eventually("sorted rows wait on its disk", async || scratch_files() > 33).await;
+
+    go_between.stop_meddling();
+    eventually("the stored shard's rows are freed", async || scratch_files() <= 33).await;
+    assert_eq!(files(&consortium.cluster.store("telecom").join("sealed/1/table")).len(), 1);
+    assert!(scratch_files() > 0, "they went only with the whole reading");
 }
