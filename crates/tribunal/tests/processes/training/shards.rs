@@ -112,6 +112,8 @@ async fn a_lone_trainer_frees_a_shards_sorted_rows_before_the_last_shard_is_stor
     let world =
         synth::Settings { customers: CUSTOMERS as _, features: 6, members: 3, absent: 0.0, ..small_world() };
     let mut consortium = Consortium::under(world, &[]).await;
+    // Its table is so much wider than the others' that it may exceed its quota of time.
+    consortium.flooder = Some("telecom");
     // The first 64 MiB of cells stay in memory.
     let mut table = Records::read(&consortium.file("telecom")).unwrap();
     let cells = Arc::new(Int8Array::from_iter_values((0..50).cycle().take(CUSTOMERS)));
@@ -137,5 +139,6 @@ async fn a_lone_trainer_frees_a_shards_sorted_rows_before_the_last_shard_is_stor
     go_between.stop_meddling();
     eventually("the stored shard's rows are freed", async || scratch_files() <= 33).await;
     assert_eq!(files(&consortium.cluster.store("telecom").join("sealed/1/table")).len(), 1);
-    assert!(scratch_files() > 0, "they went only with the whole reading");
+    let given_up = trainer.metric("tribunal_store_errors_total").await;
+    assert_eq!(given_up.unwrap_or(0.0), 0.0, "they went only once the hung put had ended the reading");
 }
