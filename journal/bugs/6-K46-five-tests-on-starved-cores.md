@@ -10,7 +10,7 @@
 | `an_old_ledger_is_refused_until_it_is_restored_from_the_banks_store` | 0 of 1, and 1 of 1 with the leader paused in mid-run | It checked where the run's last term had resumed. After a change of leader, that is a later step. | It holds the first term after the repair, and checks that. |
 | `the_check_fails_once_both_copies_are_gone_although_the_gateway_lives` | 0 of 2, and 2 of 2 with the gateway's puts delayed | The gateway was stopped with a file in hand. It stored that when it woke, so fewer decisions were lost than the test meant. | The store refuses those files. |
 
-The first messages of the last three were lost, so they may have had other causes.
+Each then passed at least three times on those cores. The first messages of the last three were lost, so they may have had other causes.
 
 **How the bug showed.** While a member's store was full, `status` said `running` for part of each term, and the pause's age began again. `TrainingPaused` needs ten minutes without a break, so it might never have fired.
 
