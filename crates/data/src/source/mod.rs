@@ -285,6 +285,11 @@ impl Source {
         }
     }
 
+    /// A digest of all that its description says of how it is read and what it contains, but not of where it is kept.
+    pub fn description_digest(&self) -> Result<Digest, DataError> {
+        Ok(Digest::of_json(&(self.description.reading(), self.description.csv, self.stated_position()?)))
+    }
+
     /// Another machine's table is cut into the same stretches, and read in the same way, if this is the same.
     pub fn outline(&self) -> Digest {
         let files = Vec::from_iter(self.files.iter().map(|file| (&file.name, file.len)));

@@ -9,7 +9,7 @@ pub enum TableError {
     #[error(
         "cannot tell which updates its table contains. In the table's TOML file, add `contains_updates = {head}` if \
          it was exported after them all, `contains_updates = 0` if it has none, or else \
-         the position of the last that it has (see docs/updates.md). The table has changed or its store has forgotten \
+         the position of the last that it has (see docs/updates.md). The table or that file has changed, or its store has forgotten \
          it, and {differing} of its rows differ from the latest updates"
     )]
     InDoubt { head: u64, differing: usize },
@@ -34,13 +34,13 @@ pub enum TableError {
     #[error(
         "cannot tell which updates its table contains. In the table's TOML file, add `contains_updates = {head}` if \
          it was exported after them all, or else the position of the last that it has (see docs/updates.md). The \
-         table has changed, and cannot be compared with the updates up to position {lost}, which its store has lost"
+         table or that file has changed, and it cannot be compared with the updates up to position {lost}, which its store has lost"
     )]
     FollowsARepair { lost: u64, head: u64 },
     #[error(
         "cannot tell which updates its table contains. In the table's TOML file, add `contains_updates = {head}` if \
          it was exported after them all, or else the position of the last that it has (see docs/updates.md). The \
-         table has changed, and cannot be compared with the updates up to position {dropped}, which its log no longer \
+         table or that file has changed, and it cannot be compared with the updates up to position {dropped}, which its log no longer \
          keeps"
     )]
     FollowsDroppedRows { dropped: u64, head: u64 },

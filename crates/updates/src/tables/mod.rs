@@ -4,7 +4,8 @@
 //! decides:
 //!
 //! 1. The table's description states a position.
-//! 2. An earlier run read the same bytes, and found what they contain.
+//! 2. An earlier run read the same bytes, and found what they contain. If the description has changed since, that
+//!    [reading](readings) must be confirmed, or the run halts.
 //! 3. The table has each customer's latest update, or has [moved on](moved_on) from it. It then contains the batches that
 //!    were compared. What the table before it contained is not enough, since this one may come from a stale replica. So
 //!    no update may be lost, even if a repair has made up for it, and the log may have let go of none. It keeps each
@@ -67,14 +68,16 @@ pub async fn find(
     let readings = Reading::all(store).await?;
     let known = readings.iter().find(|it| it.digest == table.digest);
     let plainly = |contains| Found { contains, warning: None };
-    let found = match (table.source.stated_position()?, known) {
+    let description = table.source.description_digest()?;
+    let found = match (table.source.stated_position()?, known.and_then(Reading::claim)) {
         (Some(stated), _) => check_statement(log, &table, stated, &readings, signed).await,
-        (None, Some(known)) => Ok(plainly(known.contains())),
+        (None, Some(claim)) if known.is_some_and(|it| it.holds_under(description)) => Ok(plainly(claim)),
+        (None, Some(claim)) => confirm(log, &table, claim).await.map(plainly),
         (None, None) => compare(log, &table, &readings, earlier).await.map(plainly),
     }?;
     // One that is too old is remembered too, since the next export may be made from it.
     // So is one that is already the last, or a put that failed in an earlier run could yet come after it.
-    Reading::of(&table, &found.contains).remember(store).await?;
+    Reading::of(&table, &found, known)?.remember(store).await?;
     require_later_updates(store, &found.contains).await?;
     log.require_order_with_repairs(&found.contains)?;
     Ok(found)
@@ -87,7 +90,7 @@ pub async fn expect(log: &MembersLog, stated: Option<u64>, digest: Digest) -> an
         return Ok(Contains::up_to(stated));
     }
     let known = Reading::all(log.store()).await?.into_iter().find(|it| it.digest == digest);
-    Ok(known.map_or_else(|| Contains::up_to(log.position()), |it| it.contains()))
+    Ok(known.and_then(|it| it.claim()).unwrap_or_else(|| Contains::up_to(log.position())))
 }
 
 async fn check_statement(
@@ -130,14 +133,29 @@ async fn compare(
     readings: &[Reading],
     earlier: impl EarlierTables,
 ) -> Result<Contains, TableError> {
-    let head = log.position();
-    if let Some(dropped) = dropped::lacked_by(log.store(), &Contains::NOTHING).await? {
-        return Err(TableError::FollowsDroppedRows { dropped, head });
-    }
-    log.require_no_loss()?;
+    require_every_update(log).await?;
     let differing = log.differing(table, &Contains::NOTHING).await?;
     if differing.is_empty() || log.have_moved_on(&differing, table, readings, earlier).await? {
         return Ok(log.with_every_row());
     }
-    Err(TableError::InDoubt { head, differing: differing.len() })
+    Err(TableError::InDoubt { head: log.position(), differing: differing.len() })
+}
+
+/// The table must have each latest update that the claim would discard. A proof must be made again in full, whereas the
+/// owner's word stands for the updates that can no longer be compared.
+async fn confirm(log: &MembersLog, table: &Arc<Table>, claim: Contains) -> Result<Contains, TableError> {
+    if claim.highest_position() > claim.stated {
+        require_every_update(log).await?;
+    }
+    match log.differing_within(table, &claim).await?.len() {
+        0 => Ok(claim),
+        differing => Err(TableError::InDoubt { head: log.position(), differing }),
+    }
+}
+
+async fn require_every_update(log: &MembersLog) -> Result<(), TableError> {
+    match dropped::lacked_by(log.store(), &Contains::NOTHING).await? {
+        Some(dropped) => Err(TableError::FollowsDroppedRows { dropped, head: log.position() }),
+        None => log.require_no_loss(),
+    }
 }

@@ -159,9 +159,34 @@ impl MembersLog {
         table: &Arc<Table>,
         left_out: &Contains,
     ) -> Result<Vec<CustomerKey>, TableError> {
+        let (log, left_out) = (self.clone(), left_out.clone());
+        self.differing_from(table, blocking(move || log.pending(&left_out)).await).await
+    }
+
+    /// The same, of those inside `claim`.
+    pub(super) async fn differing_within(
+        &self,
+        table: &Arc<Table>,
+        claim: &Contains,
+    ) -> Result<Vec<CustomerKey>, TableError> {
+        let (log, claim) = (self.clone(), claim.clone());
+        let claimed = blocking(move || {
+            let outranked: HashSet<_> = log.pending(&claim).iter().map(|row| row.customer).collect();
+            let mut rows = log.pending(&Contains::NOTHING);
+            rows.retain(|row| !outranked.contains(&row.customer));
+            rows
+        });
+        self.differing_from(table, claimed.await).await
+    }
+
+    async fn differing_from(
+        &self,
+        table: &Arc<Table>,
+        rows: Vec<LoggedRow>,
+    ) -> Result<Vec<CustomerKey>, TableError> {
         let comparison = Comparison::new(&table.source, &table.preprocessing, table.is_label_holder);
         let (comparison, table) =
-            (self.fold_pending(left_out, comparison, Comparison::update).await?, table.clone());
+            (self.fold_rows(rows, comparison, Comparison::update).await?, table.clone());
         Ok(blocking(move || comparison.differing(&table.source)).await?)
     }
 
@@ -175,7 +200,9 @@ impl MembersLog {
         served: Option<Preprocessing>,
     ) -> Result<Option<String>> {
         let state = (RowBinner::new(preprocessing.clone()), served.map(RowBinner::new), None);
-        let found = self.fold_pending(table, state, |(binner, served, first), rows| {
+        let (log, table) = (self.clone(), table.clone());
+        let pending = blocking(move || log.pending(&table)).await;
+        let found = self.fold_rows(pending, state, |(binner, served, first), rows| {
             let mut columns = binner.unreadable(rows);
             if let Some(served) = served.as_ref().filter(|_| !columns.is_empty()) {
                 let accepted = served.unreadable(rows);
@@ -184,17 +211,6 @@ impl MembersLog {
             *first = columns.into_iter().map(String::from).chain(first.take()).min();
         });
         Ok(found.await?.2)
-    }
-
-    /// Gives `visit` each customer's latest row, unless the table contains it or an erasure has ended it. It may block.
-    async fn fold_pending<T: Send + 'static>(
-        &self,
-        table: &Contains,
-        state: T,
-        visit: fn(&mut T, &Rows),
-    ) -> Result<T> {
-        let (log, table) = (self.clone(), table.clone());
-        self.fold_rows(blocking(move || log.pending(&table)).await, state, visit).await
     }
 
     /// Gives `visit` the cells of these rows. It may block.
@@ -220,6 +236,7 @@ impl MembersLog {
         Ok(state)
     }
 
+    /// Each customer's latest row, unless the table contains it or an erasure has ended it.
     fn pending(&self, table: &Contains) -> Vec<LoggedRow> {
         let mut rows = Vec::<LoggedRow>::new();
         self.each_history(&self.view.index(), |_, history| {

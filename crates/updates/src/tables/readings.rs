@@ -1,4 +1,7 @@
 //! The tables that a member's runs have read, and what each contained.
+//!
+//! **A reading holds for the same bytes under the same description.** Under any other it is only a claim, which the run
+//! must confirm. A position that was ever in doubt is not even that.
 
 use charter::{Digest, LogCursor};
 use cluster::{
@@ -7,7 +10,7 @@ use cluster::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Table, TableError};
+use super::{Found, Table, TableError};
 use crate::rule::Contains;
 
 /// Each list has the next number for its name, and the highest counts, so a put that lands late changes nothing.
@@ -24,20 +27,42 @@ pub struct Reading {
     position: u64,
     #[serde(default)]
     compared: LogCursor,
+    /// See [`data::Source::description_digest`]. Earlier builds kept none, so theirs take that of the next run.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    description: Option<Digest>,
+    /// Its position was stated, and has drawn a warning, or these bytes have had another.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_in_doubt: bool,
     /// A digest of the rest. Releases before 6.0.0 kept none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     check: Option<Digest>,
 }
 
 impl Reading {
-    pub fn of(table: &Table, contains: &Contains) -> Self {
-        let Contains { stated: position, compared } = contains.clone();
-        let reading = Self { digest: table.digest, position, compared, check: None };
-        Self { check: Some(reading.due_check()), ..reading }
+    /// `known` is the last reading of the same bytes.
+    pub fn of(table: &Table, found: &Found, known: Option<&Self>) -> Result<Self, TableError> {
+        let Contains { stated: position, compared } = found.contains.clone();
+        let disagrees = |known: &Self| known.is_in_doubt || known.contains().highest_position() != position;
+        let is_in_doubt = table.source.stated_position()?.is_some()
+            && (found.warning.is_some() || known.is_some_and(disagrees));
+        let description = Some(table.source.description_digest()?);
+        let reading =
+            Self { digest: table.digest, position, compared, description, is_in_doubt, check: None };
+        Ok(Self { check: Some(reading.due_check()), ..reading })
     }
 
     fn due_check(&self) -> Digest {
-        Digest::of_json(&(self.digest, self.position, &self.compared))
+        let check = Digest::of_json(&(self.digest, self.position, &self.compared));
+        self.description.map_or(check, |description| Digest::of_json(&(check, description, self.is_in_doubt)))
+    }
+
+    /// What it says that the same bytes contain, if they state nothing.
+    pub fn claim(&self) -> Option<Contains> {
+        (!self.is_in_doubt).then(|| self.contains())
+    }
+
+    pub fn holds_under(&self, description: Digest) -> bool {
+        self.description.is_none_or(|it| it == description)
     }
 
     pub fn contains(&self) -> Contains {

@@ -1,3 +1,4 @@
+mod descriptions;
 mod moving_on;
 
 use std::{
@@ -453,27 +454,4 @@ async fn a_table_may_move_on_from_an_update_that_an_earlier_one_had() {
     assert_eq!(member.position("1,1 2,2").await, Some(0));
     assert_eq!(member.position("1,7 2,3").await, Some(update));
     assert_eq!(member.position("1,8 2,3").await, Some(update));
-}
-
-#[tokio::test]
-#[should_panic(expected = "open bug E70")]
-async fn what_was_proved_of_a_file_counts_only_while_it_is_read_in_the_same_way() {
-    let member = Member::new();
-    let withdrawal = member.submission(Digest::of(b"feed"), r#"{"customer_id":1,"__deleted":true}"#.into());
-    append(&member.embedder("disk").await, withdrawal).await;
-    let halts = async |rows| member.export_with(rows, "id_form.remove = 'x'").await.is_err();
-    assert!(halts("x1,1 x2,3").await);
-    member.export("x1,1 x2,2").await.unwrap();
-    assert!(halts("x1,1 x2,2").await, "open bug E70: the withdrawn record is back");
-}
-
-#[tokio::test]
-#[should_panic(expected = "open bug E70")]
-async fn a_position_that_has_been_taken_back_is_not_believed() {
-    let member = Member::new();
-    member.export("1,1 2,2").await.unwrap();
-    let last = append(&member.embedder("disk").await, member.rows("1,7")).await;
-    member.state("1,7 2,2", last).await.unwrap();
-    assert!(member.state("1,1 2,2", last).await.unwrap().warning.is_some());
-    assert_ne!(member.position("1,1 2,2").await, Some(last), "open bug E70: the update is discarded");
 }

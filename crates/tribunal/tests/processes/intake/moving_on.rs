@@ -30,19 +30,39 @@ impl Debts {
         let (number, label) = (fs::read_dir(folder).unwrap().count(), if is_bank { ",default" } else { "" });
         let table = format!("customer_id,debt{label}\n{rows}{}", "\n".repeat(number));
         fs::write(folder.join(format!("{number}.csv")), table).unwrap();
-        fs::write(folder.join(format!("{}.toml", self.member)), format!("source = '{number}.csv'\n{line}"))
-            .unwrap();
+        self.describe(&format!("{number}.csv"), line);
     }
 
-    async fn update(&self, debt: usize) {
+    fn describe(&self, source: &str, line: &str) {
+        let file = self.consortium.settings.data.join(format!("{}.toml", self.member));
+        fs::write(file, format!("source = '{source}'\n{line}")).unwrap();
+    }
+
+    fn source(&self) -> String {
+        let file = self.consortium.settings.data.join(format!("{}.toml", self.member));
+        fs::read_to_string(file).unwrap().split('\'').nth(1).unwrap().into()
+    }
+
+    async fn night_on(&self, source: &str, line: &str) -> std::process::Output {
+        self.describe(source, line);
+        self.consortium.command(&["refresh"]).await
+    }
+
+    async fn update(&self, debt: usize) -> u64 {
         let file = self.consortium.cluster.dir.join("debt.csv");
         fs::write(&file, format!("customer_id,debt\n{},{debt}\n", self.customers[0])).unwrap();
-        success(self.consortium.command(&["update", "--member", self.member, text(&file)]).await);
+        let sent: serde_json::Value =
+            self.consortium.json(&["update", "--member", self.member, text(&file)]).await;
+        sent["position"].as_u64().unwrap()
     }
 
     async fn night_serves(&self, debt: usize) {
         self.export(debt, "");
         success(self.consortium.command(&["refresh"]).await);
+        self.assert_serves(debt).await;
+    }
+
+    async fn assert_serves(&self, debt: usize) {
         let held = self.consortium.held_from(self.member).await;
         assert_eq!(held[&self.customers[0].key()], held[&self.customers[debt].key()]);
     }
@@ -55,9 +75,7 @@ impl Debts {
     }
 
     fn rewrite_the_export(&self, change: impl Fn(String) -> String) {
-        let folder = &self.consortium.settings.data;
-        let description = fs::read_to_string(folder.join(format!("{}.toml", self.member))).unwrap();
-        let file = folder.join(description.split('\'').nth(1).unwrap());
+        let file = self.consortium.settings.data.join(self.source());
         fs::write(&file, change(fs::read_to_string(&file).unwrap())).unwrap();
     }
 
@@ -72,16 +90,18 @@ impl Debts {
 
 #[tokio::test]
 async fn an_export_may_move_on_from_an_update_but_not_go_back_to_a_replaced_row() {
-    let debts = Debts::trained("payroll", 1).await;
-    debts.update(3).await;
-    debts.update(7).await;
-    debts.night_serves(7).await;
-    debts.night_serves(18).await;
-    debts.night_serves(12).await;
-    debts.night_halts(1).await;
-    debts.night_halts(3).await;
-    debts.night_halts(15).await;
-    debts.night_serves(7).await;
+    // No row moves on after a halt, so each replaced row needs a consortium in which no run has halted.
+    for replaced in [1, 3] {
+        let debts = Debts::trained("payroll", 1).await;
+        debts.update(3).await;
+        debts.update(7).await;
+        debts.night_serves(7).await;
+        debts.night_serves(18).await;
+        debts.night_serves(12).await;
+        debts.night_halts(replaced).await;
+        debts.night_halts(15).await;
+        debts.night_serves(7).await;
+    }
 }
 
 #[tokio::test]
@@ -154,4 +174,32 @@ async fn nor_to_a_row_whose_id_was_read_in_another_form() {
     debts.update(18).await;
     success(night(18, FORM).await);
     assert_fails_naming(night(5, FORM).await, &["payroll", "1 of its rows differ"]);
+}
+
+#[tokio::test]
+async fn a_stale_export_is_compared_again_once_its_description_is_corrected() {
+    let debts = Debts::trained("payroll", 1).await;
+    let first = debts.customers[0];
+    debts.consortium.delete("payroll", first).await;
+    debts.export(1, "");
+    debts.rewrite_the_export(|table| table.replace(&format!("\n{first},"), &format!("\n{first}_,")));
+    let stale = debts.source();
+    success(debts.night_on(&stale, "").await);
+    success(debts.night_on(&stale, "csv.dates = 'day-first'").await);
+    let corrected = debts.night_on(&stale, "id_form.remove = '_'").await;
+    assert_fails_naming(corrected, &["payroll", "1 of its rows differ"]);
+}
+
+#[tokio::test]
+async fn an_old_export_does_not_keep_a_position_whose_line_was_removed() {
+    for member in ["payroll", "bank"] {
+        let debts = Debts::trained(member, 1).await;
+        let (old, position) = (debts.source(), debts.update(7).await);
+        success(debts.night_on(&old, "csv.dates = 'day-first'").await);
+        debts.assert_serves(7).await;
+        success(debts.night_on(&old, &format!("contains_updates = {position}")).await);
+        assert_fails_naming(debts.night_on(&old, "").await, &[member, "1 of its rows differ"]);
+        success(debts.night_on(&old, "contains_updates = 0").await);
+        debts.assert_serves(7).await;
+    }
 }

@@ -12,7 +12,7 @@ impl Member {
         self.train_on((0..2000).map(|it| format!("{it},{}", it % 20 * step)));
     }
 
-    fn train_on(&mut self, rows: impl Iterator<Item = String>) {
+    pub(super) fn train_on(&mut self, rows: impl Iterator<Item = String>) {
         let (file, rows) = (self.folder.path().join("history.csv"), Vec::from_iter(rows));
         fs::write(&file, csv(&rows.join(" "))).unwrap();
         self.binner = RowBinner::new(Preprocessing::fit(&Source::at(&file).unwrap(), false).unwrap());
