@@ -76,9 +76,11 @@ impl Fullness {
         let moved = spreads()
             .enumerate()
             .position(|(at, (before, now))| bins.has_a_unit(at) && has_moved(before, now));
-        let stuck = spreads()
-            .enumerate()
-            .position(|(at, (before, now))| bins.tells_apart(at) && has_lost_a_side(before, now));
+        let stuck = spreads().enumerate().position(|(at, (before, now))| {
+            // Time takes a few dates all into the last bin.
+            let may_stick = bins.has_a_unit(at) || bins.kinds().nth(at) == Some(Kind::Categories);
+            bins.tells_apart(at) && (has_lost_a_side(before, now) || may_stick && is_stuck(before, now))
+        });
         let stuck = stuck.map(|at| (at, " of one kind, as when every flag turns false,"));
         let moved = moved.map(|at| (at, " to another part of its range, as when a unit changes,"));
         let renamed =
@@ -100,6 +102,20 @@ fn has_lost_a_side(before: &[u64], now: &[u64]) -> bool {
         now == 0 && Fall::of_part((before, all_before), (0, all_now)).is_some()
     };
     sides.len() == 2 && sides.iter().any(is_gone)
+}
+
+/// Whether the values other than the present commonest have fallen to under a tenth, where chance cannot explain that.
+/// It is asked only of a column that mostly had that value, or was a flag but for some rare values.
+fn is_stuck(before: &[u64], now: &[u64]) -> bool {
+    let Some((usual_before, usual_now)) = before.iter().zip(now).max_by_key(|it| it.1) else { return false };
+    let [all_before, all_now] = [before, now].map(|it| it.iter().sum::<u64>());
+    let (others_before, others_now) = (all_before - usual_before, all_now - usual_now);
+    let mut counts = before.to_vec();
+    counts.sort_unstable();
+    let was_a_flag = 10 * counts.iter().rev().take(2).sum::<u64>() > 9 * all_before;
+    (was_a_flag || *usual_before > others_before)
+        && Fall::of_part((others_before, all_before), (others_now, all_now)).is_some()
+        && 10.0 * (others_now as f64 / all_now as f64) < others_before as f64 / all_before as f64
 }
 
 /// Whether some stretch of a column's range has lost over a third of all its values, which is Kuiper's statistic.

@@ -418,3 +418,32 @@ fn a_count_in_another_unit_is_refused_but_a_new_label_for_the_export_is_not() {
     let error = grader.apply(&export(12, "monday"), Vec::new()).expect_err("it is graded").to_string();
     assert!(error.contains("`tenure`") && error.contains("unit"), "{error}");
 }
+
+/// `cell` takes how late someone is beyond a limit. Nobody reaches the highest limit.
+fn refuses_only_a_column_that_is_stuck(cell: fn(usize, f64) -> String) {
+    let member = Member::new();
+    let above = |limit: f64, rows: usize| {
+        let line = |(id, it): (usize, &Person)| format!("{id},{},{}\n", cell(id, it.late - limit), it.height);
+        member.file("table.csv", "arrears,height", member.people.iter().enumerate().take(rows).map(line))
+    };
+    let (grader, _) = grade::fit(above(0.7, 5000), &member.labels(|it| it.defaults), &PLAIN).unwrap();
+    for (limit, rows) in [(0.7, 1000), (0.7, ROWS), (0.3, 5000), (1.6, 5000), (9.0, 999)] {
+        grader.apply(&above(limit, rows), Vec::new()).unwrap();
+    }
+    let error = grader.apply(&above(9.0, 5000), Vec::new()).expect_err("it is graded").to_string();
+    assert!(error.contains("`arrears`"), "{error}");
+    grader.accepting_change().apply(&above(9.0, 5000), Vec::new()).unwrap();
+}
+
+#[test]
+fn a_flag_that_turns_all_no_is_refused_even_if_its_rare_third_value_stays() {
+    refuses_only_a_column_that_is_stuck(|id, late| match id % 100 {
+        0 => "U".into(),
+        _ => ["N", "Y"][usize::from(late > 0.0)].into(),
+    });
+}
+
+#[test]
+fn a_count_that_was_mostly_zero_and_turns_all_zero_is_refused() {
+    refuses_only_a_column_that_is_stuck(|_, late| ((3.0 * late).ceil() as u32).to_string());
+}
