@@ -13,3 +13,6 @@
 **Cost.** A slow change of unit is still served. We first had it halt the run, and a tester (a model) of the fixes found that a sum for the year to date then stopped every night from the sixth on. The two have the same bytes. A stored profile is up to twice as large.
 
 **Why no fix is possible.** A fixed daily amount, summed for the year to date, is multiplied by (n + 1) / n on night n, for every customer. A unit that changes by those steps gives the very same files, night after night. So any rule that halts the one halts the other, and only the member can say which it is.
+ The second test above pins what remains: the table is served, with the warning.
+
+So it is with a change that touches few values. A table in which one customer in twenty has a salary in another unit, or none, has the bytes of one in which they have had a bonus, or lost their job. Any threshold leaves such a pair just below it.

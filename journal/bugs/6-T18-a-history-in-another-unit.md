@@ -16,4 +16,6 @@
 
 **A standing difference excused a new one.** A tester (a model) of members' files found that a column which was nearly apart could then change its unit in the history, and `train` published. A history whose amounts have moved in this run is no longer excused. The test is `a_difference_that_was_accepted_does_not_let_the_history_change_its_unit_again`, seen to fail without the fix. A new history in which such a column has honestly moved must be accepted again.
 
-**Why a near unit has no fix.** A first history in a currency worth 0.8 of today's has the same bytes as a sound one from before amounts rose by a quarter, and there is no earlier history to hold it to. `so_does_a_first_history_in_another_unit_but_not_one_that_a_year_has_moved` requires the sound one to pass.
+**Why a near unit has no fix.** A first history in a currency worth 0.8 of today's has the same bytes as a sound one from before amounts rose by a quarter, and there is no earlier history to hold it to. `so_does_a_first_history_in_another_unit_but_not_one_that_a_year_has_moved` requires the sound one to pass, and to draw the warning.
+
+No smaller bound on the factor would be safe. A sum for the year to date is twelve times as large in December as in a sound history from January, and a history of monthly amounts beside a table of yearly ones has the same bytes. Neither file nor description names a unit. So the line is drawn where the towers could not score today's values anyway, and a widely spread column can differ by a large factor within it.

@@ -56,7 +56,8 @@ async fn so_does_a_first_history_in_another_unit_but_not_one_that_a_year_has_mov
     write(&history, 0, 100.0);
     assert_fails_naming(it.command(&["train"]).await, &["telecom", "`minutes`", "history", "unit"]);
     write(&history, 0, 0.6);
-    it.train().await;
+    let warning = it.json::<control::operator::Published>(&["train"]).await.warning.unwrap_or_default();
+    assert!(warning.contains("beside its history, most values in column `minutes`"), "{warning}");
 }
 
 #[tokio::test]
