@@ -70,6 +70,16 @@ pub struct ErasureOrigin {
     /// Covers the batches that were known to be lost by then. It is the same in all records of one name.
     #[serde(default, skip_serializing_if = "LogCursor::is_empty")]
     pub lost: LogCursor,
+    /// An erasure that records no origin counts among the lost if it lies at or below this position.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost_through: Option<u64>,
+}
+
+impl ErasureOrigin {
+    pub fn new(batch: BatchId, lost: LogCursor) -> Self {
+        // Logs store fields by their order, so the last is left out whenever the one before it is.
+        Self { batch, lost_through: (!lost.is_empty()).then(|| lost.position()), lost }
+    }
 }
 
 /// The bank's signed word that some customers are erased.
@@ -134,15 +144,16 @@ impl Erasure {
 
     /// Whether this was made while `other` was lost, so that every row which follows this follows that too.
     pub fn replaces(&self, other: &Self) -> bool {
-        let was_lost = |(own, other): (&ErasureOrigin, &ErasureOrigin)| {
+        let was_lost = |own: &ErasureOrigin| match &other.origin {
             // Only a made-up loss lets each follow the other.
-            own.lost.contains(other.batch) && !other.lost.contains(own.batch)
+            Some(other) => own.lost.contains(other.batch) && !other.lost.contains(own.batch),
+            // An earlier release made it, so it came first, unless the bank went back to that release after the loss.
+            None => own.lost_through.is_some_and(|last| other.bounds.values().all(|it| it.ends <= last)),
         };
         let lets_no_more_pass = |(member, own): (&String, &ErasureBounds)| {
             own.after.is_none_or(|after| other.bounds_at(member).ends <= after)
         };
-        self.origin.as_ref().zip(other.origin.as_ref()).is_some_and(was_lost)
-            && self.bounds.iter().all(lets_no_more_pass)
+        self.origin.as_ref().is_some_and(was_lost) && self.bounds.iter().all(lets_no_more_pass)
     }
 
     pub fn is_signed_by(&self, key: &PublicKey) -> bool {
@@ -322,7 +333,7 @@ mod tests {
         let (secret, ann, stream) = (Secret::new([1; 32]), CustomerKey::of("ann"), <_>::default());
         let made = |number: u64, lost, after| {
             let lost = LogCursor::new([(stream, crate::StreamMark::whole(lost, lost))], 0);
-            let origin = Some(ErasureOrigin { batch: BatchId { stream, number }, lost });
+            let origin = Some(ErasureOrigin::new(BatchId { stream, number }, lost));
             Erasure { origin, ..erasure(&number.to_string(), number, after, &secret) }
         };
         let ends_the_life = |repaired, late| {
@@ -337,6 +348,13 @@ mod tests {
         assert!(ends_the_life(made(9, 5, None), made(6, 0, None)), "nobody knew that it was lost");
         assert!(ends_the_life(made(9, 5, Some(3)), made(5, 0, None)), "a row between them would count");
         assert!(ends_the_life(made(5, 0, None), made(9, 5, None)), "the later one always counts");
+        let by_release_5 = |number| Erasure { origin: None, ..made(number, 0, None) };
+        assert!(!ends_the_life(made(9, 5, None), by_release_5(5)));
+        assert!(ends_the_life(made(9, 5, None), by_release_5(6)), "it lies beyond the loss");
+        assert!(ends_the_life(by_release_5(5), made(9, 5, None)));
+        let mut stored = made(9, 5, None);
+        stored.origin.as_mut().unwrap().lost_through = None;
+        assert!(ends_the_life(stored, by_release_5(5)), "rows have been stored under the life with both");
         assert_ne!(made(9, 5, None).digest(), made(9, 6, None).digest());
     }
 

@@ -214,7 +214,10 @@ impl<'a> Draft<'a> {
             }
             Change::Erasure(customers, sign) => {
                 let expired_use = self.index.last_use(id).map(|known| known.position);
-                let origin = ErasureOrigin { batch: self.end().next(), lost: self.index.gap_cursor() };
+                let claimed =
+                    self.rivals_of(submission).filter(|it| it.lost.is_some()).min_by_key(|it| it.rank());
+                let lost = claimed.and_then(|it| it.lost.clone()).unwrap_or_else(|| self.index.gap_cursor());
+                let origin = ErasureOrigin::new(self.end().next(), lost);
                 let lost = Some(&origin.lost).filter(|it| !it.is_empty()).map(Digest::of_json);
                 for (at, customers) in customers.chunks(Erasure::MAX_CUSTOMERS).enumerate() {
                     let name = Digest::of_json(&(id, body, expired_use, at));

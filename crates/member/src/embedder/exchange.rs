@@ -39,6 +39,11 @@ impl Home {
         erasures.retain(|it| !self.log.index().register().has(it));
         if !erasures.is_empty() {
             ensure!(is_mounted(&self.store).await?, LACKS_THE_VERSION);
+            if self.is_bank {
+                // The position of their copies must be above every ID that was lost with them, whatever this clock says.
+                let made_at = erasures.iter().map(|it| it.bounds_at(self.node.identity.name()).ends);
+                self.log.number_above(made_at.max().unwrap_or(0));
+            }
             self.log.store_erasures(erasures).await?;
         }
         Ok(())

@@ -50,6 +50,8 @@ pub(super) struct Losses {
     unnoted: BatchSet,
     /// Erasures whose batches were lost after they had been read. By their digests.
     unstored: BTreeMap<Digest, Arc<Erasure>>,
+    /// At the bank, by the batch that made an erasure, the position of its first copy. Batches that are held may be left out.
+    pub handed_back: BTreeMap<BatchId, u64>,
 }
 
 impl Losses {
@@ -170,7 +172,25 @@ impl Index {
     /// The highest position at which a submission's ID may have been lost before its time.
     pub(crate) fn ids_lost_through(&self) -> u64 {
         let recent = self.write_offs().into_iter().filter(|it| it.position > self.forgotten);
-        recent.map(|it| it.loss).chain(self.gap()).map(|loss| loss.last).max().unwrap_or(0)
+        let named = recent.map(|it| it.loss).chain(self.gap()).map(|loss| loss.last);
+        named.chain(self.shown_lost_by_erasures()).max().unwrap_or(0)
+    }
+
+    /// An erasure that is handed back to the bank shows that its batch is lost, although no cursor may have named that yet.
+    /// These are the positions at which such erasures were stored again.
+    fn shown_lost_by_erasures(&self) -> impl Iterator<Item = u64> {
+        let examined = [&self.held, &self.losses.absent, &self.losses.written_off];
+        let unnamed = self
+            .losses
+            .handed_back
+            .iter()
+            .filter(move |(batch, _)| !examined.iter().any(|it| it.contains(**batch)));
+        unnamed.map(|(_, &position)| position).filter(|&position| position > self.forgotten)
+    }
+
+    /// All that a new batch is told of the losses.
+    pub(crate) fn known_losses(&self) -> (u64, Option<Loss>, LogCursor) {
+        (self.ids_lost_through(), self.gap(), self.gap_cursor())
     }
 
     pub(crate) fn require_stored(&self, rows: &[LoggedRow]) -> Result<(), Loss> {

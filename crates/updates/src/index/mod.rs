@@ -377,9 +377,14 @@ impl Index {
                 let highest = self.submissions.entry(id).or_insert(copy);
                 *highest = std::cmp::max_by_key(*highest, copy, |it| (it.position, it.batch));
             }
-            if let Content::Erasure { erasure, .. } = &part.content {
+            if let Content::Erasure { erasure, receipt } = &part.content {
                 let stored = self.erasures_stored.entry(erasure.name).or_insert(head.position);
                 *stored = head.position.min(*stored);
+                let origin = erasure.origin.as_ref().filter(|_| self.is_bank && receipt.is_none());
+                if let Some(origin) = origin.filter(|it| !self.held.contains(it.batch)) {
+                    let copied = self.losses.handed_back.entry(origin.batch).or_insert(head.position);
+                    *copied = head.position.min(*copied);
+                }
             }
             let is_news =
                 arrived.is_some() && head.repairs_from.is_none() && part.content.receipt().is_some();

@@ -3,7 +3,8 @@
 //! Before an embedder puts a batch, it puts a *claim* that has the batch's IDs, lists the other claims, and looks at the log.
 //! A claim goes only once its batch is stored, or if that will never be put. So of two attempts under one ID, at least
 //! one finds the other's claim or batch, and gives way. It is refused if its body differs. Otherwise it takes the other's
-//! position, and it then makes no difference which of the two puts lands, or when.
+//! position, and it then makes no difference which of the two puts lands, or when. An erasure takes the other's
+//! name instead, so that both end the same life, and a position of its own, so that it ends the rows sent meanwhile.
 //!
 //! The same goes for any two commits. So each batch names those that it has [overlapped](Head::overlapped), and two that
 //! know nothing of each other were parted by a restore. A claim may also be all that a restore has left of a commit that
@@ -12,7 +13,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use charter::{Digest, StreamId};
+use charter::{Digest, LogCursor, StreamId};
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 
@@ -30,12 +31,15 @@ use crate::{
 const ROUNDS: usize = 4;
 
 /// What an attempt means to store under an ID.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Claim {
     pub position: u64,
     pub body: Digest,
     /// Other attempts must take this position. A repair brings its own, and an erasure is one by its name.
     pub binds: bool,
+    /// An erasure's [lost batches](charter::ErasureOrigin::lost). They go into its name, so other attempts must take them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost: Option<LogCursor>,
 }
 
 /// One object's, by ID.
@@ -52,7 +56,17 @@ pub(super) enum Claimed {
 
 impl Claim {
     fn excludes(&self, other: &Self) -> bool {
-        self.body != other.body || self.binds && other.binds && self.position != other.position
+        self.body != other.body
+            || self.lost.as_ref().zip(other.lost.as_ref()).is_some_and(|(own, other)| own != other)
+            || self.binds && other.binds && self.position != other.position
+    }
+
+    /// Of two claims that exclude each other, the lower stands.
+    pub fn rank(&self) -> impl Ord + use<> {
+        match &self.lost {
+            Some(lost) => (Some(Digest::of_json(lost)), 0, self.body, self.binds),
+            None => (None, self.position, self.body, self.binds),
+        }
     }
 }
 
@@ -60,7 +74,11 @@ fn claims_of(head: &Head) -> Claims {
     let claim = |content: &Content| {
         let (receipt, binds) =
             (content.receipt()?, matches!(content, Content::Rows(list) if !list.is_repaired));
-        Some((receipt.id?, Claim { position: receipt.position, body: receipt.body, binds }))
+        let lost = match content {
+            Content::Erasure { erasure, .. } => erasure.origin.as_ref().map(|it| it.lost.clone()),
+            _ => None,
+        };
+        Some((receipt.id?, Claim { position: receipt.position, body: receipt.body, binds, lost }))
     };
     head.contents().filter_map(claim).collect()
 }
@@ -77,18 +95,18 @@ impl UpdateLog {
             let index = self.index();
             rivals = rivals_of(&own, writer, index.forgotten());
             let conflicts = Vec::from_iter(rivals.iter().flat_map(|(id, all)| {
-                let own = own[id];
-                all.iter().filter(move |it| it.excludes(&own)).map(move |&it| (own, it, all))
+                let own = &own[id];
+                all.iter().filter(move |it| it.excludes(own)).map(move |it| (own, it, all))
             }));
             if own.keys().any(|&id| index.submission(id).is_some())
-                || conflicts.iter().any(|(own, other, _)| other < own)
+                || conflicts.iter().any(|(own, other, _)| other.rank() < own.rank())
             {
                 break;
             }
             // Two earlier attempts have both been cut short, and disagree. Nobody can ask them, so the first stands, and
             // the rule deals with the other's copy if that should land.
-            let follows_the_first = |(own, other, all): &(Claim, Claim, &Vec<Claim>)| {
-                round == ROUNDS && own.body == other.body && all.contains(own)
+            let follows_the_first = |(own, other, all): &(&Claim, &Claim, &Vec<Claim>)| {
+                round == ROUNDS && own.body == other.body && all.iter().any(|it| it.rank() == own.rank())
             };
             if conflicts.iter().all(follows_the_first) {
                 let overlapped = overlapped(head, writer, &index);
@@ -156,9 +174,9 @@ fn overlapped(head: &Head, writer: &Writer, index: &Index) -> BTreeMap<StreamId,
 /// A claim expires with the IDs of its time.
 fn rivals_of(own: &Claims, writer: &Writer, forgotten: u64) -> Rivals {
     let mut rivals = Rivals::new();
-    for (&id, &claim) in writer.claims.values().flat_map(|claims| claims.iter()) {
+    for (&id, claim) in writer.claims.values().flat_map(|claims| claims.iter()) {
         if own.contains_key(&id) && claim.position > forgotten {
-            rivals.entry(id).or_default().push(claim);
+            rivals.entry(id).or_default().push(claim.clone());
         }
     }
     rivals

@@ -307,6 +307,9 @@ impl UpdateLog {
     }
 
     /// Makes a batch of those that are new, and [claims](claims) their IDs.
+    ///
+    /// A loss may have been named, and not yet looked for, when the batch is made. So the batch stands only if the claim's
+    /// look leaves the losses as they were.
     async fn number(&self, writer: &mut Writer, group: &[Submission], unix_us: u64) -> Result<Numbered> {
         let mut rivals = Rivals::new();
         // A repair brings its own positions.
@@ -315,7 +318,7 @@ impl UpdateLog {
             let repairs_from = self.index().gap().filter(|_| group[0].repair.is_some()).map(|gap| gap.first);
             let start = Start { rivals: rivals.clone(), ..self.start(writer, unix_us, repairs_from) };
             let (index, group) = (self.reader.index.clone(), group.to_vec());
-            let (first, batch, appended, repeated) =
+            let (first, losses, batch, appended, repeated) =
                 work(group.iter().map(Submission::work).sum(), move || {
                     let index = index.read();
                     let mut draft = Draft::new(&index, start);
@@ -324,7 +327,13 @@ impl UpdateLog {
                     let repeated = BTreeSet::from_iter(
                         group.iter().filter_map(|it| Some(index.submission(it.id)?.batch)),
                     );
-                    (draft.first(), (!draft.is_empty()).then(|| draft.finish()), appended, repeated)
+                    (
+                        draft.first(),
+                        index.known_losses(),
+                        (!draft.is_empty()).then(|| draft.finish()),
+                        appended,
+                        repeated,
+                    )
                 })
                 .await;
             let Some(mut batch) = batch else { return Ok(Numbered { claimed: None, appended, repeated }) };
@@ -333,7 +342,8 @@ impl UpdateLog {
                 Claimed::Won { name, overlapped } => {
                     let highest = overlapped.values().copied().max().unwrap_or(0);
                     // Whatever a second listing adds was still under way when these submissions had arrived.
-                    if highest >= first && !std::mem::replace(&mut is_above_the_earlier, true) {
+                    let is_too_low = highest >= first && !std::mem::replace(&mut is_above_the_earlier, true);
+                    if is_too_low || self.index().known_losses() != losses {
                         self.number_above(highest);
                         self.reader.store.discard(&name).await?;
                         continue;

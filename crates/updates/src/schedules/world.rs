@@ -106,7 +106,7 @@ impl World {
         if self.is_former || self.has(Flaw::NoClaims) {
             // Their names stay, or every two commits that overlapped would pass for parted ones.
             static BLANK: LazyLock<Bytes> = LazyLock::new(|| {
-                let claim = Claim { position: u64::MAX, body: Digest::default(), binds: false };
+                let claim = Claim { position: u64::MAX, body: Digest::default(), binds: false, lost: None };
                 encode(&Claims::from([(Digest::default(), claim)]))
             });
             for store in &self.stores {

@@ -8,6 +8,7 @@ mod ids;
 mod joining;
 mod journals;
 mod late_journals;
+mod lost_ids;
 mod parted;
 mod repairs;
 mod restores;

@@ -33,6 +33,38 @@ async fn a_file_is_refused_if_the_loss_comes_back_between_the_choice_of_its_posi
     }
 }
 
+/// E80.
+#[tokio::test]
+async fn a_file_is_refused_if_the_loss_comes_back_after_the_look_for_its_commit() {
+    let member = Member::default();
+    let (journal, log) = lose(&member, vec![rows("ann,1"), rows("ann,2")]).await;
+    let (looked, loss) = (log.look_ahead().await.unwrap(), log.index().gap().unwrap());
+    member.on(&journal).await;
+    let file = rows("ann,0").repaired_about(loss.last).while_lost_from(Some(loss.first));
+    assert_eq!(log.append_after(Some(looked), &[file]).await.unwrap(), [Appended::GapHasMoved]);
+}
+
+/// E10.
+#[tokio::test]
+async fn a_file_whose_id_has_expired_brings_no_erased_row_back_in_a_repair() {
+    let member = Member::default();
+    let away = member.embedder().await;
+    send(&away, rows("ann,1 bob,1")).await;
+    let erased = send(&away, erasure("erasure", "ann")).await;
+    let backup = member.backup();
+    let last = send(&away, rows("cat,1")).await;
+    member.restore(&backup);
+    let log = member.embedder().await;
+    for _ in 0..4 {
+        log.tidy(thinning::needs(&log, 1, [member.table(&log, 0)])).await.unwrap();
+        member.wait(DAY);
+    }
+    assert!(log.index().forgotten() >= erased);
+    log.show(&cursor(&away));
+    send(&log, rows("ann,1 bob,1").repaired_at(last, true)).await;
+    assert_eq!([served(&log, "ann").await, served(&log, "bob").await], [None, Some(last)]);
+}
+
 /// B7.
 #[tokio::test]
 async fn a_note_of_the_banks_that_no_journal_has_is_no_lost_update() {
@@ -51,39 +83,167 @@ async fn a_note_of_the_banks_that_no_journal_has_is_no_lost_update() {
     assert_eq!(peer.index().gap(), None);
 }
 
-/// The bank loses an erasure, gives that up, and sends a row for the customer. Then the erasure comes back.
-async fn a_return_outlasts_a_late_erasure(has_origin: bool, is_made_again: bool) -> bool {
-    let erase = |id: &str, has_origin: bool| {
-        let sign = move |name, customers, ends, origin| {
-            let bounds = [(MEMBER.into(), ErasureBounds { ends, after: None })].into();
-            Erasure::sign_at(has_origin.then_some(origin), name, customers, bounds, &Secret::new([0; 32]))
-        };
-        Submission::of_erasures(Digest::of(id.as_bytes()), Digest::default(), vec![key("ann")], sign)
+/// Release 5 recorded no origin.
+pub(super) fn erasure_of_ann(id: &str, has_origin: bool) -> Submission {
+    let sign = move |name, customers, ends, origin| {
+        let bounds = [(MEMBER.into(), ErasureBounds { ends, after: None })].into();
+        Erasure::sign_at(has_origin.then_some(origin), name, customers, bounds, &Secret::new([0; 32]))
     };
-    let bank = Member { is_bank: true, ..Member::default() };
-    let (journal, log) = lose(&bank, vec![erase("first", has_origin)]).await;
-    if is_made_again {
-        send(&log, erase("again", true)).await;
-    }
+    Submission::of_erasures(Digest::of(id.as_bytes()), Digest::default(), vec![key("ann")], sign)
+}
+
+pub(super) fn bank() -> Member {
+    Member { is_bank: true, ..Member::default() }
+}
+
+async fn give_up(log: &UpdateLog) {
     log.write_off(Loss { first: 0, last: u64::MAX }, false).await.unwrap();
+}
+
+fn life_of_ann(log: &UpdateLog) -> charter::Life {
+    log.index().register().life(&key("ann"))
+}
+
+/// The bank loses an erasure, gives that up, and sends a row for the customer. Then the erasure comes back.
+async fn a_return_outlasts_a_late_erasure(has_origin: bool, is_made_again: bool) {
+    let bank = bank();
+    let (journal, log) = lose(&bank, vec![erasure_of_ann("first", has_origin)]).await;
+    if is_made_again {
+        send(&log, erasure_of_ann("again", true)).await;
+    }
+    give_up(&log).await;
     let returned = send(&log, rows("ann,1")).await;
     assert_eq!(served(&log, "ann").await, Some(returned));
-    served(&bank.on(&journal).await, "ann").await == Some(returned)
+    let (life, late) = (life_of_ann(&log), bank.on(&journal).await);
+    assert_eq!(life_of_ann(&late) == life, is_made_again, "one of the two must end the members' rows");
+    for log in [late, log, bank.embedder().await] {
+        assert_eq!(served(&log, "ann").await, Some(returned));
+    }
 }
 
 #[tokio::test]
 async fn a_late_erasure_that_the_repair_made_again_ends_no_return() {
-    assert!(a_return_outlasts_a_late_erasure(true, true).await);
+    a_return_outlasts_a_late_erasure(true, true).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "open bug U40")]
 async fn a_late_erasure_that_release_5_made_ends_no_return() {
-    assert!(a_return_outlasts_a_late_erasure(false, true).await, "open bug U40: the return is withheld");
+    a_return_outlasts_a_late_erasure(false, true).await;
+}
+
+/// Nothing tells the row from a lost one that was sent again, which would be from before the erasure.
+#[tokio::test]
+async fn a_late_erasure_that_the_repair_left_out_withholds_a_row_that_knew_nothing_of_it() {
+    for has_origin in [true, false] {
+        let bank = bank();
+        let (journal, log) = lose(&bank, vec![erasure_of_ann("first", has_origin)]).await;
+        give_up(&log).await;
+        send(&log, rows("ann,1")).await;
+        assert_eq!(served(&bank.on(&journal).await, "ann").await, None);
+        log.look().await.unwrap();
+        {
+            let (ann, index) = (key("ann"), log.index());
+            let rows = index.history(&ann);
+            let history = History::new(&ann, &rows, &*index, index.register(), MEMBER);
+            assert_eq!(history.value(&Contains::NOTHING, Hold::Nothing), Value::Withheld);
+        }
+        let returned = send(&log, rows("ann,2")).await;
+        assert_eq!(served(&log, "ann").await, Some(returned));
+    }
 }
 
 #[tokio::test]
-#[should_panic(expected = "open bug U40")]
-async fn a_late_erasure_that_the_repair_left_out_ends_no_return() {
-    assert!(a_return_outlasts_a_late_erasure(true, false).await, "open bug U40: the return is withheld");
+async fn no_clock_puts_a_row_after_a_late_erasure() {
+    let (bank, journal) = (bank(), Arc::default());
+    let erased = send(&bank.on(&journal).await, erasure_of_ann("first", true)).await;
+    bank.restore(&Backup::new());
+    *bank.clock.unix_us.lock() = EPOCH_UNIX_US + 9000;
+    assert!(send(&bank.embedder().await, rows("ann,1")).await > erased);
+    assert_eq!(served(&bank.on(&journal).await, "ann").await, None);
+}
+
+#[tokio::test]
+async fn a_lost_row_that_is_handed_in_again_does_not_follow_a_late_erasure() {
+    for is_repair in [false, true] {
+        let bank = bank();
+        let lost = vec![rows("ann,1"), erasure_of_ann("first", true), rows("bob,1")];
+        let (journal, log) = lose(&bank, lost).await;
+        let last = log.index().gap().unwrap().last;
+        send(&log, if is_repair { rows("ann,2").repaired_about(last) } else { rows("ann,1") }).await;
+        give_up(&log).await;
+        assert_eq!(served(&bank.on(&journal).await, "ann").await, None);
+    }
+}
+
+/// The first attempt's put is held up until its retry and a return have been acknowledged.
+#[tokio::test]
+async fn a_second_copy_of_an_erasure_ends_no_return_whatever_loss_each_attempt_knew_of() {
+    for (first_knows, retry_knows) in [(false, false), (true, true), (true, false), (false, true)] {
+        let bank = bank();
+        let (_, informed) = lose(&bank, vec![rows("bob,1")]).await;
+        bank.restore(&Backup::new());
+        let logs = [bank.embedder().await, informed];
+        let late = bank.cut_short(&logs[usize::from(first_knows)], erasure_of_ann("only", true)).await;
+        let log = &logs[1];
+        if !retry_knows {
+            give_up(log).await;
+        }
+        send(log, erasure_of_ann("only", true)).await;
+        give_up(log).await;
+        let (returned, life) = (send(log, rows("ann,1")).await, life_of_ann(log));
+        bank.copy_in(&late);
+        assert_eq!(served(log, "ann").await, Some(returned), "{first_knows} {retry_knows}");
+        assert_eq!(log.index().register().of(&key("ann")).len(), 2);
+        assert_eq!(life_of_ann(log), life);
+    }
+}
+
+#[tokio::test]
+async fn a_return_follows_both_positions_of_an_erasure_that_was_sent_twice_at_once() {
+    let mut with_two_positions = 0;
+    for seed in 0..300 {
+        let bank = bank();
+        let first = match seed % 2 {
+            0 => bank.embedder().await,
+            _ => lose(&bank, vec![rows("bob,1")]).await.1,
+        };
+        bank.restore(&Backup::new());
+        let logs = [first, bank.embedder().await];
+        *bank.store.delays.lock() = Some(rand::SeedableRng::seed_from_u64(seed));
+        let erase_and_return = async |at: usize| {
+            let erased = send(&logs[at], erasure_of_ann("only", true)).await;
+            (erased, life_of_ann(&logs[at]), send(&logs[at], rows(&format!("ann,{at}"))).await)
+        };
+        let (one, other) = tokio::join!(erase_and_return(0), erase_and_return(1));
+        with_two_positions += usize::from(one.0 != other.0);
+        assert!(one.0.max(other.0) < one.2.min(other.2), "seed {seed}");
+        assert_eq!(served(&logs[0], "ann").await, Some(one.2.max(other.2)), "seed {seed}");
+        assert_eq!([one.1, other.1], [life_of_ann(&logs[0]); 2], "seed {seed}");
+    }
+    assert!(with_two_positions > 0);
+}
+
+#[tokio::test]
+async fn an_erasure_is_taken_although_two_dead_attempts_knew_of_different_losses() {
+    let bank = bank();
+    bank.cut_short(&bank.embedder().await, erasure_of_ann("only", true)).await;
+    let first = bank.backup();
+    let (_, log) = lose(&bank, vec![rows("bob,1")]).await;
+    bank.cut_short(&log, erasure_of_ann("only", true)).await;
+    bank.copy_in(&first);
+    send(&log, erasure_of_ann("only", true)).await;
+    assert!(!life_of_ann(&log).is_empty());
+}
+
+#[tokio::test]
+async fn an_erasure_is_taken_beside_a_claim_that_does_not_say_which_batches_were_lost() {
+    let bank = bank();
+    let retry = erasure_of_ann("only", true);
+    let claims = BTreeMap::from([(retry.id, (17_u64, retry.body, false))]);
+    let bytes = pack::encode(&claims);
+    assert_eq!(pack::decode::<log::claims::Claims>(&bytes).unwrap().len(), 1);
+    bank.copy_in(&[(format!("{}/0", shelf::CLAIMED_IDS), bytes)].into());
+    let log = bank.embedder().await;
+    send(&log, retry).await;
+    assert!(!life_of_ann(&log).is_empty());
 }

@@ -165,6 +165,33 @@ async fn a_customer_whose_erasure_was_lost_with_the_banks_key_is_not_scored() {
     assert!(scene.status().await.lost_erasures.is_empty());
 }
 
+/// Payroll's embedders are kept down, which holds the moment before their first reply.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "open bug K21")]
+async fn an_erasure_under_the_banks_former_key_counts_before_its_only_holder_has_answered() {
+    let mut scene = Scene::with_short_leases().await;
+    let (erased, log) = (scene.world.customer(2), scene.cluster.store("payroll").join("updates"));
+    scene.forget_an_erasure_but_at(&["payroll"], &[erased]).await;
+    let hidden = scene.cluster.dir.join("hidden");
+    fs::rename(&log, &hidden).unwrap();
+    replace_secret(&mut scene, "bank").await;
+    scene.reconnect();
+    scene.kill("payroll-embedder").await;
+    fs::remove_dir_all(&log).ok();
+    fs::rename(&hidden, &log).unwrap();
+    assert!(scene.has_stored_the_erasure("payroll", erased).await);
+    let is_scored = async |it| scene.ask(0, it).await.is_some_and(|it| it.risk.is_some());
+    let other = scene.world.customer(3);
+    let is_refused_alone = async || {
+        let was_scoring = is_scored(other).await;
+        assert!(!is_scored(erased).await, "open bug K21: an erased customer is scored");
+        was_scoring && is_scored(other).await
+    };
+    for _ in 0..20 {
+        eventually("the gateway scores only the others", is_refused_alone).await;
+    }
+}
+
 /// Payroll's record is just what it would make with the stolen key.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn one_member_with_the_banks_former_key_erases_nobody_whom_the_bank_does_not_name() {
