@@ -11,4 +11,14 @@ Skipping a file whose bytes the log has was rejected, since the same file may ha
 
 **Test.** `a_repaired_file_without_its_position_follows_no_erasure_that_may_have_come_after_it` and `a_file_that_the_backup_has_does_not_outrank_the_table_that_followed_it`.
 
-**Cost.** More rows of returned customers are withheld by a repair, and must be sent again. Each file costs two passes over the remembered IDs. A file from before the backup, which the documents do not ask for, is recognised only while its ID is remembered.
+**Cost.** More rows of returned customers are withheld by a repair, and must be sent again. Each file costs two passes over the remembered IDs.
+
+## A file whose ID has expired
+
+The log cannot recognise such a file, so its row still passed an erasure from before the loss. Now, once any IDs have expired, a file with no position may be of any age, and follows no erasure.
+
+**Test.** `a_file_whose_id_has_expired_brings_no_erased_row_back_in_a_repair`.
+
+**Cost.** In a log that is more than a day or two old, a repair without positions withholds and lists its rows for everyone who was ever erased.
+
+**What stays.** For a customer who was never erased, such a file is taken for a lost one, and outranks the rows before the loss. A log that remembered every file could only ask, since the same bytes may have been sent again and lost. Only the operator knows.

@@ -12,3 +12,5 @@ Leaving these rows undated was rejected, since that halts every version whose ta
 **Test.** `a_file_that_is_only_said_to_be_newer_brings_back_no_row_from_before_an_erasure` and `an_estimated_position_is_on_neither_side_of_an_erasure`.
 
 **Cost.** A batch with estimated rows has one more field. All others keep their bytes. A number is still the operator's word.
+
+**Why a number cannot be checked.** A repair is needed only once every copy of a batch is gone. The gateways keep the ends of its stream, and nothing of a member's files. So whichever file had a lost position, every surviving byte is the same. To distrust all numbers would withhold the rows that a right one is promised to bring back.

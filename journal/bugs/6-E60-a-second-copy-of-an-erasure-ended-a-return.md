@@ -12,4 +12,4 @@
 
 **Tests.** `a_second_copy_of_an_erasure_ends_no_return_whatever_loss_each_attempt_knew_of` and `a_return_follows_both_positions_of_an_erasure_that_was_sent_twice_at_once`.
 
-**Cost.** A claim has one more field. No release has stored claims. If a restore removes the claim of an attempt whose put lands later, the names can still differ, and the return is withheld and listed.
+**Cost.** An erasure's claim has one more field, and one without it binds no name. If a restore removes the claim of an attempt whose put lands later, the names can still differ, and the return is withheld and listed.

@@ -12,4 +12,4 @@
 
 **Cost.** One listing at an embedder's start, and one after each large addition.
 
-**What stays.** If the embedder never returns and nobody sends the submission again, the room is held until the next version. Its peers cannot tell it from one that is paused, and a version that is overfull holds up every later row.
+**What stays.** If the embedder never returns and nobody sends the submission again, the room is held until the next version. Its peers cannot tell it from one that is paused, and a version that is overfull holds up every later row. No wait would settle it, since the store has no fence, and a put that was sent may land at any time. So whatever frees the room of a dead embedder also overfills the version beside a paused one. Nothing is lost or answered wrongly meanwhile, and a `refresh` frees it.

@@ -13,12 +13,21 @@ Comparing positions was rejected, since after a second restore a clock would the
 
 **Cost.** A new record has one more field, and old ones keep their digests.
 
-**Open.** A late erasure still ends a later return in two cases. The customer is then unknown and listed, until the bank sends their row again.
+## If 5.0.0 made the erasure
 
-- Release 5.0.0 made it, so it does not record its batch: `a_late_erasure_that_release_5_made_ends_no_return`. The bank could sign a copy that does.
-- The repair left it out: `a_late_erasure_that_the_repair_left_out_ends_no_return`. The erasure must still end the members' earlier rows. The bank's row could count, but it may be a feed's routine update that knew of no erasure.
+It records no batch, so nothing replaced it. Now a record without an origin is replaced by one that was made during a loss, since the earlier release ran first. A bank may have gone back to that release, so its positions must also not lie beyond the loss. If a member's fast clock puts one there, it still counts, and the return is withheld and listed.
+The new record states that position itself. Those that are already stored have none and replace nothing more, so no row loses the life that it was taken under.
 
-**What failed.** Commit 46956ac2 passed both tests. It let a record with no origin be replaced, and counted the bank's row if its writer had known of the erasure's batch, if only as lost. A tester (a model) then had erased customers scored in two ways, both through the second part, so the commit is undone.
+**Test.** `a_late_erasure_that_release_5_made_ends_no_return`.
+
+## If the repair left the erasure out
+
+The row is withheld, and that is right. No node had the erasure when the bank's row was taken, so the customer was being scored, and the row was no return. It may be a feed's routine update, or a lost file from before the erasure that was sent again without its ID. Its bytes are those of a row that was meant as a return, so a rule that counts one counts the others. A row that may be from before an erasure must not return, and `docs/updates.md` promises to withhold one whose embedder had not heard of it.
+`export new-customers` lists the customer, and the bank's next row adds them.
+
+**Test.** `a_late_erasure_that_the_repair_left_out_withholds_a_row_that_knew_nothing_of_it`, in place of an expected failure that demanded the opposite.
+
+**What failed.** Commit 46956ac2 served the return in both cases. It let a record with no origin be replaced, and counted the bank's row if its writer had known of the erasure's batch, if only as lost. A tester (a model) then had erased customers scored in two ways, both through the second part, so that part is undone.
 
 - An erasure that is made again under its first ID has the first one's name. A row between the two followed the first record, and so passed for following both.
 - A retry of rows from before the erasure was numbered after a ping had named the lost batches, and before the loss was noted. It passed for a new row that knew of them.
