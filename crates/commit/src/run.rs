@@ -104,6 +104,9 @@ pub struct Run {
     /// The alerts' history takes in the served version's updates up to this revision.
     #[serde(default)]
     pub examined_through: Option<Revision>,
+    /// Pinned with that: the members whose tables contain served updates that no peaks account for.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub doubted: Vec<String>,
     /// Whether [`Record::auc_verdicts`](crate::Record::auc_verdicts) has counted this run.
     #[serde(default)]
     pub is_judged_on_auc: bool,
@@ -237,6 +240,7 @@ impl Run {
             commits: Vec::new(),
             replies: vec![BTreeMap::new(); members],
             examined_through: None,
+            doubted: Vec::new(),
             is_judged_on_auc: false,
             candidate: None,
             version: None,

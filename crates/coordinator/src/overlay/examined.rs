@@ -3,6 +3,7 @@
 //! A member that is asked again for updates that have been served sends only its latest rows. Those can be judged only
 //! by someone who has examined all of its log up to its floor. If nobody at hand has, each row's peak is
 //! [unknown](model::alerts::UNKNOWN_PEAK), which is a `replay`, until someone who has turns up.
+//! If a table takes those updates in before the member has sent them again, every customer's peak is unknown.
 
 use std::collections::BTreeMap;
 
@@ -32,6 +33,17 @@ impl ExaminedLogs {
 
     pub fn covers(&self, member: &str, floor: &CursorSet) -> bool {
         floor.is_covered_by(self.0.get(member).unwrap_or(&LogCursor::EMPTY))
+    }
+
+    /// Whether a table that contains the member's log up to this position hides updates that were served, and are not among
+    /// these. Its version is sent only the later ones. Release 1's floors are unsigned, and are trusted.
+    pub fn fall_short_of(&self, member: &str, floor: &CursorSet, table: u64) -> bool {
+        let examined = self.0.get(member).map_or(0, LogCursor::position);
+        table > examined && !self.covers(member, floor) && floor.iter().any(|it| it.signer().is_some())
+    }
+
+    pub fn forget(&mut self, member: &str) {
+        self.0.remove(member);
     }
 
     pub fn is_empty(&self) -> bool {

@@ -78,6 +78,10 @@ pub async fn legacy_of(
             track = Track::sealed(cache, charter, publication).await?;
         }
         track.iter().for_each(|track| legacy.examined.merge(&track.tally().examined));
+        // Such a doubt is in a history that the heir has left behind, so it must raise its own.
+        for (_, member) in track.iter().flat_map(|it| &it.doubted).filter(|(by, _)| *by > target) {
+            legacy.examined.forget(member);
+        }
         let (track, mut peaks) = (track.take(), Arc::unwrap_or_clone(peaks));
         let has_history = track.as_ref().is_some_and(|it| it.has_history);
         let read = move || {

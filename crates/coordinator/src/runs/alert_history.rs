@@ -22,7 +22,7 @@ use commit::{
 };
 use data::Roster;
 use futures::{StreamExt, TryStreamExt, stream};
-use model::alerts::{History, Scope, Steps, Trace};
+use model::alerts::{History, Scope, Steps, Trace, UNKNOWN_PEAK};
 
 use super::{attempt::Attempt, labels::Pinned, leavers::Remembered};
 use crate::{
@@ -31,6 +31,7 @@ use crate::{
     overlay::{
         SealedLives, Track,
         absent::{AbsentAlerts, Waiting},
+        examined::ExaminedLogs,
         leavers::{Leaver, Leavers},
         listed::ListedAlerts,
         peaks::{self, LifeTag, Owner, Peaks},
@@ -41,6 +42,9 @@ use crate::{
 
 /// A warning lies in the ledger's record, which must stay small.
 const NAMED_CUSTOMERS: usize = 5;
+
+const ALL_IN_DOUBT: &str = "its table contains updates whose peaks the bank has lost, so every customer has a `replay` \
+    until `tribunal repair clear-alerts` ends it";
 
 /// Each present member's place in an earlier version.
 type Places = Vec<Option<MemberId>>;
@@ -74,7 +78,12 @@ impl Attempt<'_> {
         };
         let clearance = self.pinned(|run| run.cleared.clone());
         let chosen = clearance.iter().flat_map(|it| &it.customers).filter_map(|&id| pinned.roster.row(id));
-        let since = Arc::new(Since { said, leavers, places, chosen: chosen.collect(), clearance });
+        let doubted = self.pinned(|run| run.doubted.clone());
+        let doubted: MemberSet = doubted.iter().filter_map(|name| self.charter().member(name)).collect();
+        for member in doubted.iter() {
+            self.warn(member, ALL_IN_DOUBT).await;
+        }
+        let since = Arc::new(Since { said, leavers, places, doubted, chosen: chosen.collect(), clearance });
         let mut found = None;
         for kept in serving.past.iter().chain(&serving.active).rev() {
             if let Some(earlier) = self.earlier(&kept.manifest, pinned).await? {
@@ -126,9 +135,11 @@ impl Attempt<'_> {
             }
             let since = since.clone();
             let (cleared, file) = blocking(move || {
-                let cleared = since.apply(&mut history);
+                let mut cleared = since.apply(&mut history);
                 since
                     .take_back(&mut history, &roster, |row, it| is_present_life(customers.key(row), it.life));
+                cleared.extend(since.doubt(&mut history));
+                cleared.sort_unstable();
                 (cleared, history.into_bytes())
             })
             .await;
@@ -152,11 +163,6 @@ impl Attempt<'_> {
         }
         let head = hub.announced().await;
         let revision = self.pinned(|run| run.examined_through).unwrap_or(head.revision);
-        if self.pinned(|run| run.examined_through.is_none()) {
-            self.leader
-                .update(move |record: &mut Record| record.run_mut().examined_through = Some(revision))
-                .await;
-        }
         let mut track = None;
         if head.summary.firsts.get(&served.version).is_some_and(|&first| first <= revision) {
             track = Track::at(&hub.overlay.cache, self.charter(), served, (revision, &head)).await?;
@@ -165,19 +171,28 @@ impl Attempt<'_> {
                 self.warn(self.charter().bank(), warning).await;
             }
         }
-        let Legacy { peaks: unsent, alerts: mut owed, .. } =
+        let Legacy { peaks: unsent, alerts: mut owed, examined } =
             self.owed_to(served, track.as_deref(), (revision, &head)).await?;
         let contents = served.manifest.contents.clone();
+        if self.pinned(|run| run.examined_through.is_none()) {
+            let doubted = doubted(next, track.as_deref(), examined, &head);
+            let pin = move |record: &mut Record| {
+                let run = record.run_mut();
+                (run.examined_through, run.doubted) = (Some(revision), doubted.clone());
+            };
+            self.leader.update(pin).await;
+        }
         // Someone who leaves the roster may have a sealed alert.
         if track.is_none() && contents.roster != pinned.inputs.roster {
             track = Track::sealed(&hub.overlay.cache, self.charter(), served).await?;
         }
+        let doubted_now = self.pinned(|run| run.doubted.clone());
         let (line, history) = self.remembered((served, track.clone()), (revision, &head)).await?;
         let next_leavers = self.list_leavers(line.clone(), (next, &pinned.roster)).await?;
         let last = line.last().expect("it has the served version");
         let places = next.members.iter().map(|name| last.contents.place(name)).collect();
         let leavers = last.leavers.clone();
-        let ListedAlerts { absent, raised: raised_before, .. } =
+        let ListedAlerts { absent, raised: raised_before, mut doubted, .. } =
             history.map(|it| it.listed).unwrap_or_default();
         let as_served = |owner: Owner| owner.reseated(&last.contents, &contents);
         let listed =
@@ -186,6 +201,8 @@ impl Attempt<'_> {
         let kept =
             Vec::from_iter(self.leader.record().serving.past.iter().map(|it| it.manifest.contents.run));
         let (run, oldest) = (self.run, kept.into_iter().fold(contents.run, RunId::min));
+        doubted.retain(|(by, _)| *by > oldest);
+        doubted.extend(doubted_now.iter().map(|name| (run, name.clone())));
         let (charter, roster, customers) =
             (hub.node.charter.clone(), pinned.roster.clone(), pinned.customers.clone());
         let (erasures, is_present_life) = (hub.overlay.erasures.clone(), self.is_present_life(pinned));
@@ -209,6 +226,11 @@ impl Attempt<'_> {
                     &mut raised,
                     replays.filter_map(|(of, peak)| Some((of.reseated(&older.contents, &contents)?, peak))),
                 );
+            }
+            for member in doubted_now.iter().filter_map(|name| contents.place(name)) {
+                let is_absent = |stable| roster.rows_with(stable).next().is_none();
+                let absent = track.iter().flat_map(|it| it.peaks_among(0..=u64::MAX, is_absent));
+                raised.extend(absent.map(|(stable, life, _)| (Owner { member, stable, life }, UNKNOWN_PEAK)));
             }
 
             let mut said = Vec::new();
@@ -242,6 +264,7 @@ impl Attempt<'_> {
                 absent: AbsentAlerts(absent.collect()),
                 raised: for_rollbacks,
                 leavers: next_leavers,
+                doubted,
             };
             (said, listed.without_the_erased(&erasures), (leavers, places))
         })
@@ -289,7 +312,7 @@ impl Attempt<'_> {
         let first = head.summary.firsts.get(&served.version).copied().filter(|_| track.is_some());
         let on_disk = peaks::read(&folder, served, first.unwrap_or(revision.next())).await;
         let peaks = Arc::unwrap_or_clone(on_disk.peaks);
-        let mut owed = Legacy { alerts: peaks.clone(), peaks, ..Legacy::default() };
+        let mut owed = Legacy { alerts: peaks.clone(), peaks, examined: on_disk.examined };
         let behind: Option<MemberSet> = track.and_then(|it| it.tally().behind);
         let behind = behind.unwrap_or_else(|| head.summary.below_floors(&origin, &origin.cursors));
         let mut replaced = replaced::by_rollbacks(&record);
@@ -298,7 +321,7 @@ impl Attempt<'_> {
             replaced.extend(record.serving.past.last());
         }
         for earlier in replaced {
-            let Legacy { peaks, alerts, .. } = replaced::legacy_of(
+            let Legacy { peaks, alerts, examined } = replaced::legacy_of(
                 (&hub.overlay.cache, self.charter(), &folder),
                 (&replaced::back_from(&record, earlier.version), head),
                 &served.manifest.contents,
@@ -310,6 +333,7 @@ impl Attempt<'_> {
                 peaks.into_iter().filter(|(owner, _)| behind.contains(owner.member)),
             );
             peaks::merge(&mut owed.alerts, alerts);
+            owed.examined.merge(&examined);
         }
         Ok(owed)
     }
@@ -356,6 +380,16 @@ impl Attempt<'_> {
     }
 }
 
+/// The members whose `next` tables contain updates that neither the served version's `track` accounts for, nor what else
+/// has been `examined`. No node can tell whose rows those were.
+fn doubted(next: &Contents, track: Option<&Track>, mut examined: ExaminedLogs, head: &Head) -> Vec<String> {
+    track.iter().for_each(|it| examined.merge(&it.tally().examined));
+    let tables = next.members.iter().zip(&next.positions);
+    let hiding =
+        tables.filter(|&(name, &table)| examined.fall_short_of(name, head.summary.floor(name), table));
+    hiding.map(|(name, _)| name.clone()).collect()
+}
+
 /// A kept version's history, and how it is carried over to this run.
 struct Earlier {
     kept: KeptHistory,
@@ -372,6 +406,8 @@ struct Since {
     leavers: Leavers,
     /// In that version.
     places: Places,
+    /// See [`doubted`].
+    doubted: MemberSet,
     clearance: Option<Clearance>,
     /// The rows of the customers whom it names.
     chosen: BTreeSet<Row>,
@@ -417,6 +453,21 @@ impl Since {
                 }
             }
         }
+    }
+
+    /// Doubts every row of one shard, except those that this same run clears, which it returns.
+    fn doubt(&self, history: &mut History) -> Vec<Row> {
+        let (rows, mut spared) = (history.rows(), Vec::new());
+        for member in self.doubted.iter() {
+            let clearance = self.clearance.as_ref().filter(|it| it.member == member && !it.withdrawals);
+            for (at, row) in (0..).zip(rows.clone().map(|row| Row(row as u32))) {
+                match clearance.is_some_and(|it| it.customers.is_empty() || self.chosen.contains(&row)) {
+                    true => spared.push(row),
+                    false => history.doubt(member, Row(at)),
+                }
+            }
+        }
+        spared
     }
 
     fn clear(&self, history: &mut History) -> Vec<Row> {

@@ -201,8 +201,19 @@ impl History {
 
     /// Takes in a peak that an update has set.
     pub fn raise(&mut self, member: MemberId, row: Row, peak: Steps) {
+        self.members[member.index()].on_updates.set(row.0 as usize, true);
+        self.lift(member, row, peak);
+    }
+
+    /// An update that is lost may have set any peak. It is not known to have, so a rollback does not inherit this alert.
+    pub fn doubt(&mut self, member: MemberId, row: Row) {
+        self.lift(member, row, super::UNKNOWN_PEAK);
+        // Any view is a leap from this one, which starts the count of versions again.
+        self.members[member.index()].ages.insert(row, Age { versions: 1, view: super::UNKNOWN_PEAK });
+    }
+
+    fn lift(&mut self, member: MemberId, row: Row, peak: Steps) {
         let (past, at) = (&mut self.members[member.index()], row.0 as usize);
-        past.on_updates.set(at, true);
         if peak > past.peaks[at] {
             past.sealed_peaks.entry(row).or_insert(past.peaks[at]);
             past.peaks[at] = peak;

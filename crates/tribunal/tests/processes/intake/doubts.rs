@@ -2,6 +2,7 @@
 
 use bundle::entries::{Shelf, bank_keys};
 use cluster::store::Store;
+use control::operator::Published;
 
 use super::*;
 
@@ -117,9 +118,7 @@ async fn a_new_leader_doubts_the_rows_that_a_member_still_owes_for_added_custome
 }
 
 /// Payroll has lost its updates too, so nobody can say whose they were. Its next table contains them.
-#[tokio::test]
-#[should_panic(expected = "open bug K12")]
-async fn a_replay_outlasts_the_loss_of_its_peak_if_its_member_cannot_send_the_row_again() {
+async fn after_payroll_has_given_up(loses_the_peaks: bool) -> (Consortium, [CustomerId; 2]) {
     let mut consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
     consortium.train().await;
     let ([leaper, honest, _], risky) = consortium.safe_and_risky().await;
@@ -130,15 +129,57 @@ async fn a_replay_outlasts_the_loss_of_its_peak_if_its_member_cannot_send_the_ro
     }
     assert!(consortium.has_a_replay(leaper).await);
     consortium.state_all_updates("payroll").await;
-    consortium.lose_the_entries_and_the_peaks().await;
+    if loses_the_peaks {
+        consortium.lose_the_entries_and_the_peaks().await;
+    } else {
+        consortium.stop("coordinator").await;
+        fs::remove_dir_all(consortium.cluster.store("bank").join("overlay/entries")).unwrap();
+    }
     consortium.put_back("payroll", false).await;
     consortium.start("coordinator");
     consortium.noticed_loss("payroll").await;
     let give_up = ["repair", "lost-updates", "--member", "payroll", "--give-up"];
     eventually("the loss is given up", async || consortium.command(&give_up).await.status.success()).await;
+    (consortium, [leaper, honest])
+}
+
+const CLEAR_ALL: [&str; 5] = ["repair", "clear-alerts", "--member", "payroll", "--all"];
+
+#[tokio::test]
+async fn a_replay_outlasts_the_loss_of_its_peak_if_its_member_cannot_send_the_row_again() {
+    let (consortium, both @ [leaper, _]) = after_payroll_has_given_up(true).await;
+    let warning = consortium.json::<Published>(&["refresh"]).await.warning.unwrap_or_default();
+    consortium.until_all_have_answered(leaper).await;
+    assert!(consortium.has_a_replay(leaper).await, "nobody was doubted");
+    assert!(warning.contains("payroll: its table contains updates whose peaks"), "{warning}");
+    assert_eq!(consortium.ask_each(leaper).await[0].alerts.len(), 1, "another member is doubted");
+
+    for command in ["refresh", "rollback --to 1", "refresh"] {
+        success(consortium.command(&Vec::from_iter(command.split(' '))).await);
+    }
+    consortium.until_all_have_answered(leaper).await;
+    assert!(consortium.has_a_replay(leaper).await, "a rollback has ended the doubt");
+    for command in [&CLEAR_ALL[..], &["refresh"]] {
+        success(consortium.command(command).await);
+        consortium.until_all_have_answered(leaper).await;
+        assert_eq!(consortium.replays_of(both).await, [false; 2], "the bank cannot clear it");
+    }
+}
+
+#[tokio::test]
+async fn the_run_that_would_doubt_everyone_can_clear_them() {
+    let (consortium, both @ [leaper, honest]) = after_payroll_has_given_up(true).await;
+    success(consortium.command(&[&CLEAR_ALL[..4], &[honest.as_str()]].concat()).await);
+    consortium.until_all_have_answered(leaper).await;
+    assert_eq!(consortium.replays_of(both).await, [true, false]);
+}
+
+#[tokio::test]
+async fn a_member_that_cannot_send_its_rows_again_is_not_doubted_if_a_disk_has_their_peaks() {
+    let (consortium, both @ [leaper, _]) = after_payroll_has_given_up(false).await;
     success(consortium.command(&["refresh"]).await);
     consortium.until_all_have_answered(leaper).await;
-    assert!(consortium.has_a_replay(leaper).await, "open bug K12: nobody was doubted");
+    assert_eq!(consortium.replays_of(both).await, [true, false]);
 }
 
 #[tokio::test]
