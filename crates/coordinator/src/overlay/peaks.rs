@@ -30,7 +30,7 @@ use std::{
 
 use charter::{Contents, CustomerKey, Digest, Life, MemberId, MemberSet, Publication, Revision, Version};
 use cluster::{Node, blocking, wire};
-use model::alerts::Steps;
+use model::alerts::{Steps, UNKNOWN_PEAK};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -44,6 +44,8 @@ const HEADER_BYTES: usize = 32 + 8 + 8;
 const RISE_BYTES: usize = 1 + 8 + 8 + 2;
 /// Set in a record's count if it holds so many bytes of [`ExaminedLogs`], and no rises.
 const IS_EXAMINED: u64 = 1 << 63;
+/// Set in a rise's member if it [ends a doubt](Move::ends_doubt).
+const ENDS_DOUBT: u8 = 1 << 7;
 /// The extensions of a version's own file, and of what [`PeakFile::owe`] writes.
 pub const OWN: &str = "";
 pub const OWED: &str = "owed";
@@ -95,6 +97,21 @@ pub type Peaks = BTreeMap<Owner, Steps>;
 /// Peaks, and the members whose rows take them over.
 pub type PeaksFor = (Arc<Peaks>, MemberSet);
 
+/// A rise, as a file has it.
+#[derive(Clone, Copy)]
+pub struct Move {
+    pub owner: Owner,
+    pub peak: Steps,
+    /// It takes the place of the unknown peak of any earlier entry, whichever coordinator's file has that.
+    pub ends_doubt: bool,
+}
+
+impl From<Rise> for Move {
+    fn from((owner, peak): Rise) -> Self {
+        Self { owner, peak, ends_doubt: false }
+    }
+}
+
 /// What some files say.
 #[derive(Clone, Default)]
 pub struct Recalled {
@@ -111,7 +128,7 @@ pub struct PeakFile {
 }
 
 enum Request {
-    Note(Revision, Vec<Rise>, ExaminedLogs),
+    Note(Revision, Vec<Move>, ExaminedLogs),
     Owe(Peaks, ExaminedLogs),
     Recall(Revision, Sender<Recalled>),
 }
@@ -130,7 +147,7 @@ impl PeakFile {
         Self { requests, has_a_gap: false.into(), lost: Mutex::default() }
     }
 
-    pub fn note(&self, revision: Revision, rises: Vec<Rise>, examined: ExaminedLogs) {
+    pub fn note(&self, revision: Revision, rises: Vec<Move>, examined: ExaminedLogs) {
         let examined = if self.has_a_gap.load(Relaxed) { ExaminedLogs::default() } else { examined };
         let has_rises = !rises.is_empty();
         if self.requests.try_send(Request::Note(revision, rises, examined)).is_err() && has_rises {
@@ -279,8 +296,14 @@ fn serve(path: &Path, inbox: &Receiver<Request>) -> io::Result<()> {
                 Request::Owe(peaks, examined) => {
                     let owed = path.with_extension(OWED);
                     if !owed.exists()
-                        && let Err(error) =
-                            replace(&owed, &encode(Revision(0), &Vec::from_iter(peaks), &examined))
+                        && let Err(error) = replace(
+                            &owed,
+                            &encode(
+                                Revision(0),
+                                &Vec::from_iter(peaks.into_iter().map(Move::from)),
+                                &examined,
+                            ),
+                        )
                     {
                         tracing::warn!(%error, "cannot keep the alerts' peaks on this disk");
                     }
@@ -294,14 +317,14 @@ fn serve(path: &Path, inbox: &Receiver<Request>) -> io::Result<()> {
 }
 
 /// The rises come first, so that a torn file claims no more than it has.
-fn encode(revision: Revision, rises: &[Rise], examined: &ExaminedLogs) -> Vec<u8> {
+fn encode(revision: Revision, rises: &[Move], examined: &ExaminedLogs) -> Vec<u8> {
     let record = |count, body: &[u8]| {
         let rest = [[revision.0, count].map(u64::to_le_bytes).as_flattened(), body].concat();
         [&Digest::of(&rest).0[..], &rest].concat()
     };
     let mut body = Vec::new();
-    for &(Owner { member, stable, life }, peak) in rises {
-        body.push(member.0);
+    for &Move { owner: Owner { member, stable, life }, peak, ends_doubt } in rises {
+        body.push(if ends_doubt { member.0 | ENDS_DOUBT } else { member.0 });
         body.extend([stable, life.0].into_iter().flat_map(u64::to_le_bytes).chain(peak.to_le_bytes()));
     }
     let mut records = if rises.is_empty() { Vec::new() } else { record(rises.len() as u64, &body) };
@@ -331,21 +354,35 @@ fn records(mut file: &File) -> io::Result<impl Iterator<Item = (Revision, u64, V
 fn recall(own: &Path, first: Revision) -> io::Result<Recalled> {
     let mut peaks = Peaks::new();
     let mut examined = ExaminedLogs::default();
+    // The latest word on whether each peak is unknown. In a tie it is.
+    let mut doubts = BTreeMap::<Owner, (Revision, bool)>::new();
     let paths = fs::read_dir(own.parent().unwrap_or(own))?.flatten().map(|file| file.path());
     for path in paths.filter(|path| path.file_stem() == own.file_name()) {
         let file = File::open(path)?;
-        for (_, count, body) in records(&file)?.take_while(|&(revision, ..)| revision < first) {
+        for (revision, count, body) in records(&file)?.take_while(|&(revision, ..)| revision < first) {
             if count >= IS_EXAMINED {
                 examined.merge(&wire::document(&body).unwrap_or_default());
                 continue;
             }
+            let mut are_unknown = BTreeMap::new();
             for &[member, numbers @ .., low, high] in body.as_chunks::<RISE_BYTES>().0 {
                 let [stable, life] = [0, 1].map(|at| u64::from_le_bytes(numbers.as_chunks().0[at]));
-                let owner = Owner { member: MemberId(member), stable, life: LifeTag(life) };
-                merge(&mut peaks, [(owner, Steps::from_le_bytes([low, high]))]);
+                let owner = Owner { member: MemberId(member & !ENDS_DOUBT), stable, life: LifeTag(life) };
+                let known = Some(Steps::from_le_bytes([low, high])).filter(|&it| it != UNKNOWN_PEAK);
+                merge(&mut peaks, known.map(|peak| (owner, peak)));
+                if known.is_none() || member & ENDS_DOUBT != 0 {
+                    are_unknown.insert(owner, known.is_none());
+                }
+            }
+            // What a version is owed is of no entry, and none ends it.
+            let revision = if revision == Revision(0) { Revision(u64::MAX) } else { revision };
+            for (owner, is_unknown) in are_unknown {
+                let latest = doubts.entry(owner).or_default();
+                *latest = (revision, is_unknown).max(*latest);
             }
         }
     }
+    peaks.extend(doubts.into_iter().filter(|(_, it)| it.1).map(|(owner, _)| (owner, UNKNOWN_PEAK)));
     Ok(Recalled { peaks: peaks.into(), examined })
 }
 
@@ -355,8 +392,9 @@ fn only_the_peaks_from_before_a_loss_are_recalled_and_a_torn_end_costs_no_others
     let open = |version, oldest| {
         PeakFile::open(folder.path(), &format!("{version}-a"), Vec::new(), Version(oldest)..=Version(version))
     };
-    let rise = |stable, peak| (Owner { member, stable, life: LifeTag::of(Life::EMPTY) }, peak);
-    let peaks = |all: &[(u64, Steps)]| Peaks::from_iter(all.iter().map(|&(key, peak)| rise(key, peak)));
+    let owner = |stable| Owner { member, stable, life: LifeTag::of(Life::EMPTY) };
+    let rise = |stable, peak| Move::from((owner(stable), peak));
+    let peaks = |all: &[(u64, Steps)]| Peaks::from_iter(all.iter().map(|&(key, peak)| (owner(key), peak)));
     let file = open(1, 1);
     file.note(Revision(3), vec![rise(7, 40), rise(8, -5)], ExaminedLogs::default());
     file.note(Revision(4), vec![rise(8, -2), rise(7, 30)], ExaminedLogs::default());
@@ -407,4 +445,22 @@ fn a_file_accounts_for_the_updates_that_it_has_whole_and_for_those_of_versions_t
     let later = open(3);
     note(&later, 4);
     assert_eq!([reach(&later, 9), reach(&open(2), 9), reach(&open(1), 9)], [4, 4, 0]);
+}
+
+#[test]
+fn the_end_of_a_doubt_undoes_the_unknown_peaks_of_earlier_entries_in_every_file_and_no_others() {
+    let folder = tempfile::tempdir().unwrap();
+    let owner = |stable| Owner { member: MemberId(1), stable, life: LifeTag::of(Life::EMPTY) };
+    let doubt = |stable| Move::from((owner(stable), UNKNOWN_PEAK));
+    let end = |stable| Move { owner: owner(stable), peak: 40, ends_doubt: true };
+    for (name, revision, moves) in [
+        ("1-a", 5, &[doubt(1), end(1), end(2), end(3), doubt(3), end(4), end(5)][..]),
+        ("1-a.older", 3, &[doubt(2), doubt(6)]),
+        ("1-a.newer", 7, &[doubt(4)]),
+        ("1-a.owed", 0, &[doubt(5)]),
+    ] {
+        fs::write(folder.path().join(name), encode(Revision(revision), moves, &<_>::default())).unwrap();
+    }
+    let peaks = recall(&folder.path().join("1-a"), Revision(9)).unwrap().peaks;
+    assert_eq!(Vec::from_iter(peaks.values().copied()), [&[40; 2][..], &[UNKNOWN_PEAK; 4]].concat());
 }

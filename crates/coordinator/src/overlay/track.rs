@@ -1,7 +1,7 @@
 //! One version's overlay as a coordinator holds it: the roster's changes, and the alerts' state.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     ops::RangeInclusive,
     sync::{Arc, LazyLock},
 };
@@ -18,7 +18,7 @@ use charter::{
 use cluster::{blocking, cache::Cache, wire};
 use commit::overlay::Head;
 use futures::TryFutureExt;
-use model::alerts::{Inherited, Scope, Steps, Switch, Trace, Watch};
+use model::alerts::{Bearing, Inherited, Scope, Steps, Switch, Trace, UNKNOWN_PEAK, Watch};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -27,7 +27,7 @@ use super::{
     examined::ExaminedLogs,
     leavers::Leavers,
     listed::Doubted,
-    peaks::{self, LifeTag, Owner, Peaks, PeaksFor, Rise},
+    peaks::{self, LifeTag, Move, Owner, Peaks, PeaksFor, Rise},
     raised::RaisedAlerts,
     sealed_lives::SealedLives,
 };
@@ -74,6 +74,8 @@ pub struct Tally {
     /// The peaks that wait for a customer's next place: the version's [`AbsentAlerts`](super::absent::AbsentAlerts), and those
     /// of an added customer's earlier place.
     waiting: Peaks,
+    /// The unknown peaks of earlier places that are in doubt. They wait only until that doubt ends.
+    left_in_doubt: Peaks,
     /// Who was behind at the revision that [`Track::at`] has read up to.
     pub behind: Option<MemberSet>,
     pub examined: ExaminedLogs,
@@ -252,7 +254,40 @@ impl Track {
         };
         let mut peaks = earlier.replays(Scope::SinceSeal);
         peaks::merge(&mut peaks, earlier.by_owner(|watch, member| watch.peaks_over_seals(member).collect()));
-        peaks.into_iter().filter_map(reseat).collect()
+        let mut peaks = Peaks::from_iter(peaks.into_iter().filter_map(reseat));
+        if self.run > earlier.run {
+            // Those that the run has listed keep their allowance for other towers.
+            let is_news = |(owner, peak): &Rise| {
+                let mut listed = self.leavers.among(owner.stable..=owner.stable);
+                listed.all(|it| it.life != owner.life || it.peaks[owner.member.index()] < *peak)
+            };
+            peaks::merge(
+                &mut peaks,
+                earlier.peaks_of_the_withdrawn().into_iter().filter_map(reseat).filter(is_news),
+            );
+        }
+        peaks
+    }
+
+    /// The peaks of the added customers whose places have ended. No row brings those to the next version.
+    fn peaks_of_the_withdrawn(&self) -> Peaks {
+        let rows = {
+            let (tally, salt, mut withdrawn) = (self.tally(), self.base.roster.salt(), HashSet::new());
+            for change in &tally.roster_changes {
+                match change {
+                    RosterChange::Added(..) => withdrawn.remove(&change.key()),
+                    RosterChange::Erased(key) => withdrawn.insert(*key),
+                };
+            }
+            let rows = withdrawn
+                .iter()
+                .map(|key| key.fingerprint(&salt))
+                .filter_map(|it| self.places(&tally, it.stable()).remove(&it));
+            Vec::from_iter(rows.filter(|row| row.0 as usize >= self.base.roster.len()))
+        };
+        self.by_owner(|watch, member| {
+            rows.iter().filter_map(|&row| Some((row, watch.peak_of_record(member, row)?))).collect()
+        })
     }
 
     /// Those of these peaks, and of the ones that wait for a place here, that no row has taken over. A withheld row takes none.
@@ -269,7 +304,13 @@ impl Track {
         };
         peaks::merge(
             &mut owed,
-            tally.waiting.iter().chain(more).filter(is_owed).map(|(&of, &peak)| (of, peak)),
+            tally
+                .waiting
+                .iter()
+                .chain(&tally.left_in_doubt)
+                .chain(more)
+                .filter(is_owed)
+                .map(|(&of, &peak)| (of, peak)),
         );
         owed
     }
@@ -288,13 +329,17 @@ impl Track {
         peaks
     }
 
-    /// The peaks in the place that a customer had until now. The bank ends an added customer's place when it withdraws its
+    /// Keeps the peaks in the place that a customer had until now. The bank ends an added customer's place when it withdraws its
     /// record, and that is no erasure.
-    fn left_behind(&self, watch: &Watch, tally: &Tally, customer: Fingerprint) -> Vec<Rise> {
-        let Some(&row) = self.places(tally, customer.stable()).get(&customer) else { return Vec::new() };
+    fn leave_behind(&self, watch: &Watch, tally: &mut Tally, customer: Fingerprint) {
+        let Some(&row) = self.places(tally, customer.stable()).get(&customer) else { return };
         let (stable, life) = (customer.stable(), self.life_of(tally, row));
-        let of = |member| (Owner { member, stable, life }, watch.peak(member, row));
-        MemberSet::all(self.signed.len()).iter().map(of).filter(|&(_, peak)| peak > Steps::MIN).collect()
+        for member in MemberSet::all(self.signed.len()).iter() {
+            let (owner, undoubted) = (Owner { member, stable, life }, watch.undoubted_peak(member, row));
+            let peak = undoubted.unwrap_or_else(|| watch.peak(member, row));
+            peaks::merge(&mut tally.waiting, (peak > Steps::MIN).then_some((owner, peak)));
+            tally.left_in_doubt.extend(undoubted.map(|_| (owner, UNKNOWN_PEAK)));
+        }
     }
 
     /// Whether this version knows of an erasure that has ended this life of the customer's.
@@ -391,7 +436,11 @@ impl Track {
             let on_return = left.filter_map(|it| {
                 watch.on_return(member, row, it.peaks[member.index()], it.other_towers.contains(member))
             });
-            Some([on_return.max(), settlement].into_iter().flatten().map(move |it| (member, row, it)))
+            let mut doubts = peaks::of(&tally.left_in_doubt, member, customer.stable());
+            let is_doubted = doubts.any(|(owner, _)| !self.has_ended(&tally, customer, owner.life, erasures));
+            let doubt = (is_doubted && watch.settlement(member, row, UNKNOWN_PEAK).is_some())
+                .then_some(Inherited::DOUBT);
+            Some([on_return.max(), settlement, doubt].into_iter().flatten().map(move |it| (member, row, it)))
         };
         rows.filter_map(recall).flatten().collect()
     }
@@ -426,7 +475,7 @@ impl Track {
         &self,
         changes: &[(MemberId, VerifiedChanges)],
         peaks: &[Peak],
-    ) -> (Vec<Row>, Vec<Rise>) {
+    ) -> (Vec<Row>, Vec<Move>) {
         let (mut watch, mut touched) = (self.watch.lock(), Vec::new());
         let (mut rises, mut before) = (Vec::new(), Vec::new());
         for (member, changes) in changes {
@@ -453,8 +502,7 @@ impl Track {
             touched.extend(&changes.rows);
 
             let mut tally = self.tally.write();
-            let left = Vec::from_iter(added.iter().flat_map(|&it| self.left_behind(&watch, &tally, it)));
-            peaks::merge(&mut tally.waiting, left);
+            added.iter().for_each(|&it| self.leave_behind(&watch, &mut tally, it));
             tally.lacks_positions |= changes.lack_positions();
             tally.roster_changes.extend(&changes.roster_changes);
             tally.places.extend(added.iter().map(Fingerprint::stable).zip((first..).map(Row)));
@@ -474,16 +522,24 @@ impl Track {
             tally.bases.note(*member, changes);
             *tally.rows.entry(*member).or_default() += changes.rows.len() as u64;
         }
+        let vouched: MemberSet =
+            peaks.iter().filter(|it| it.2.bearing == Bearing::EndOfDoubt).map(|it| it.0).collect();
+        if !vouched.is_empty() {
+            self.tally.write().left_in_doubt.retain(|owner, _| !vouched.contains(owner.member));
+        }
         for &(member, row, peak) in peaks {
             before.push((member, row, watch.peak(member, row)));
             watch.inherit(member, row, peak);
         }
         let tally = self.tally();
         let customers = self.base.customers([&tally.added, &[]]);
-        for (member, row, _) in before.into_iter().filter(|&(member, row, was)| watch.peak(member, row) > was)
-        {
-            let (life, peak) = (self.life_of(&tally, row), watch.peak(member, row));
-            rises.extend(customers(row).map(|it| (Owner { member, stable: it.stable(), life }, peak)));
+        for (member, row, was) in before {
+            let peak = watch.peak(member, row);
+            let Some(customer) = customers(row).filter(|_| peak != was) else { continue };
+            // Only the end of a doubt lowers a peak, and only a customer's latest place speaks for them.
+            let ends_doubt = peak < was && self.places(&tally, customer.stable())[&customer] == row;
+            let owner = Owner { member, stable: customer.stable(), life: self.life_of(&tally, row) };
+            rises.push(Move { owner, peak, ends_doubt });
         }
         (touched, rises)
     }
@@ -497,7 +553,7 @@ impl Track {
         (earlier, owed, vouched, is_rollback): (&[Arc<Self>], &[PeaksFor], MemberSet, bool),
         erasures: &Erasures,
         secret: &Secret,
-    ) -> (Vec<wire::EntryPart>, Vec<Rise>) {
+    ) -> (Vec<wire::EntryPart>, Vec<Move>) {
         let (mut touched, mut rises) = self.apply(changes, &[]);
         // A track that has been set aside as lost stays loaded until the next `follow`.
         let earlier = earlier.iter().filter(|earlier| !std::ptr::eq(Arc::as_ptr(earlier), self));

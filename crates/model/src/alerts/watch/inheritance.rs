@@ -157,6 +157,11 @@ impl Watch {
         })
     }
 
+    /// The peak that a row which is in doubt would have otherwise.
+    pub fn undoubted_peak(&self, id: MemberId, row: Row) -> Option<Steps> {
+        self.pasts[id.index()].doubted.get(&row).map(|it| it.peak)
+    }
+
     /// What takes each of the member's rows out of doubt.
     pub fn ends_of_doubt(&self, id: MemberId) -> impl Iterator<Item = (Row, Inherited)> {
         let doubted = self.pasts[id.index()].doubted.iter();

@@ -430,6 +430,26 @@ async fn so_does_a_peak_that_is_set_after_the_candidate_which_lacks_the_customer
     assert!(scene.has_a_replay(leaver).await, "the row that was served set no peak");
 }
 
+#[tokio::test]
+async fn so_does_the_peak_of_a_customer_who_is_added_and_withdrawn_while_the_candidate_waits() {
+    let scene = Scene::new(&["gates.approval = true"]).await;
+    let (consortium, both) = (&scene.consortium, [scene.absent, scene.listed[0]]);
+    scene.refresh_without(&both).await;
+    let run = consortium.order("refresh").await;
+    for customer in both {
+        scene.add(customer).await;
+        consortium.update_with("payroll", customer, scene.risky).await;
+        scene.delete(customer).await;
+    }
+    success(consortium.command(&["approve"]).await);
+    success(run.await.unwrap());
+    consortium.update_with("payroll", both[0], both[0]).await;
+    for customer in both {
+        scene.add(customer).await;
+    }
+    assert_eq!(scene.replays(&both).await, [true, false], "the row that was served set no peak");
+}
+
 /// A39. Payroll's table never contains its updates, so every version is sent them again.
 #[tokio::test]
 async fn a_clearing_ends_a_leap_that_was_made_again_before_it_was_examined_and_no_later_one() {

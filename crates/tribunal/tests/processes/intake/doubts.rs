@@ -71,17 +71,16 @@ async fn a_coordinator_that_returns_with_the_peaks_ends_the_doubt_and_no_true_al
 }
 
 #[tokio::test]
-#[should_panic(expected = "open bug K12")]
 async fn nor_does_a_second_loss_bring_that_doubt_back() {
-    let (mut consortium, [leaper, _, honest]) = after_a_doubt().await;
+    let (mut consortium, [leaper, late_leaper, honest]) = after_a_doubt().await;
     let leader = consortium.leader().await.name;
     consortium.stop("coordinator").await;
     fs::remove_dir_all(consortium.cluster.store("bank").join("overlay/entries")).unwrap();
     consortium.start(&leader);
     consortium.update_with("payroll", leaper, leaper).await;
     consortium.until_all_have_answered(honest).await;
-    assert!(consortium.has_a_replay(leaper).await, "the alert has ended");
-    assert!(!consortium.has_a_replay(honest).await, "open bug K12: the files still have the unknown peak");
+    assert_eq!(consortium.replays_of([leaper, late_leaper]).await, [true; 2], "an alert has ended");
+    assert!(!consortium.has_a_replay(honest).await, "the files still have the unknown peak");
 }
 
 /// Payroll reaches its floor while the bank's embedder is down, so it still owes its row of the added customer.
@@ -183,12 +182,15 @@ async fn a_member_that_cannot_send_its_rows_again_is_not_doubted_if_a_disk_has_t
 }
 
 #[tokio::test]
-#[should_panic(expected = "open bug K12")]
 async fn a_doubt_ends_for_an_added_customer_whom_the_bank_has_withdrawn_and_sent_again() {
     let mut consortium =
         Consortium::up_with(world(), |it| it.amendments.push("privacy.label_epsilon = 'off'".into())).await;
     consortium.train().await;
-    let (([honest, ..], _), added) = (consortium.safe_and_risky().await, "newcomer".parse().unwrap());
+    let (([honest, ..], risky), added) = (consortium.safe_and_risky().await, "newcomer".parse().unwrap());
+    let leaper = "leaper".parse().unwrap();
+    for (member, donor) in [("bank", honest), ("payroll", risky), ("payroll", honest)] {
+        consortium.update_with(member, leaper, donor).await;
+    }
     for (member, customer) in [("bank", added), ("payroll", added), ("payroll", honest)] {
         consortium.update_with(member, customer, honest).await;
     }
@@ -197,13 +199,19 @@ async fn a_doubt_ends_for_an_added_customer_whom_the_bank_has_withdrawn_and_sent
     fs::remove_dir_all(consortium.cluster.store("bank").join("overlay/entries")).unwrap();
     consortium.lead_with_no_peaks(&last_leader).await;
     consortium.until_collected_anew().await;
-    consortium.until_all_have_answered(added).await;
-    consortium.delete("bank", added).await;
-    consortium.update_with("bank", added, honest).await;
-    consortium.until_all_have_answered(added).await;
-    assert_eq!(consortium.replays_of([added, honest]).await, [true; 2]);
+    for customer in [added, leaper] {
+        consortium.until_all_have_answered(customer).await;
+        consortium.delete("bank", customer).await;
+        consortium.update_with("bank", customer, honest).await;
+        consortium.until_all_have_answered(customer).await;
+    }
+    assert_eq!(consortium.replays_of([added, leaper, honest]).await, [true; 3]);
     consortium.start(&last_leader);
     eventually("the doubt has ended", async || !consortium.has_a_replay(honest).await).await;
     consortium.until_all_have_answered(added).await;
-    assert!(!consortium.has_a_replay(added).await, "open bug K12: the new place keeps the unknown peak");
+    assert!(!consortium.has_a_replay(added).await, "the new place keeps the unknown peak");
+    assert!(consortium.has_a_replay(leaper).await, "the true alert has ended");
+    success(consortium.command(&["refresh"]).await);
+    consortium.until_all_have_answered(leaper).await;
+    assert_eq!(consortium.replays_of([added, leaper]).await, [false, true]);
 }
