@@ -14,7 +14,7 @@ A peak goes by member, customer and life. A version *owes* it until some row the
 | The alerts of those whom the run's roster lacked | The header of the history's index, so it is lost, backed up and retired with that |
 | All peaks of an added customer's earlier place | Worked out from the version's entries |
 | The alerts of versions that rollbacks have replaced | Worked out from those versions while they are kept, and on the coordinators' disks |
-| Alerts off the roster that were raised after the run had read the served version | The coordinators' disks |
+| Alerts off the roster that were raised after the run had read the served version | The coordinators' disks, or else worked out from the version before |
 
 ## What a rollback inherits
 

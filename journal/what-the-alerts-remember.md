@@ -39,7 +39,16 @@ These were weighed by reading, and only the chosen one was built.
 
 The rule has not replaced everything. A switch still hands peaks over row by row, with a path of its own for an added customer's seal, since the allowance for other towers needs both views. Alerts that wait are still listed apart from other peaks, since nothing may fade or excuse them.
 
-[K12](bugs/6-K12-lost-peaks-end-a-replay.md) and [A35](bugs/6-A35-a-seal-ended-an-updates-anomaly.md) are open in part. Two more leads are from reading, and were not tried:
+[A35](bugs/6-A35-a-seal-ended-an-updates-anomaly.md) is open in part.
 
-- Only peaks are owed, so an update's `anomaly` is ranked anew if its member misses a rollback, or its entries are lost.
-- A peak that has raised no alert is forgotten if the bank adds and withdraws its customer while one candidate waits.
+## Leads that were tried
+
+Each was tried on real processes, with 3,000 customers and groups of ten.
+
+| lead | outcome |
+|---|---|
+| An update's `anomaly` is ranked anew if its member misses a rollback, or its entries are lost. | A bug, [A42](bugs/6-A42-an-anomaly-was-owed-to-nobody.md). |
+| A peak with no alert is forgotten if the bank adds and withdraws its customer while a candidate waits. | A bug, [A43](bugs/6-A43-a-withdrawn-newcomers-peak.md). |
+| Such a customer's alert is kept only by the coordinators. | A bug if all die at the switch, [A44](bugs/6-A44-no-coordinator-lived-through-a-switch.md). Later they have handed it over through the bank's store, and all ten outlasted the loss of both disks. |
+| Two of 46 alerts from 4.0.0 were gone after the upgrade, two rollbacks and a training. | Not repeated. Under two orders of rollbacks, a cluster from 4.0.0 and a control that was never upgraded had the same counts at every step. All 40 alerts on updates stayed. Five that only tables had raised went with a rollback to before those tables, as they should, which may be what was seen. |
+| An alert on a withdrawal that a good row follows ends at the next update or version. | No bug. After a safe row, all 20 stayed through more updates, three refreshes, a training and a rollback. They end if the row that follows is the risky one from before, since that takes the leap back. |

@@ -1,4 +1,4 @@
-# K12. A `replay` ended if the bank's store and every coordinator's disk lost its peak (open in part)
+# K12. A `replay` ended if the bank's store and every coordinator's disk lost its peak
 
 **Found by** a review (by a model) of the project's own limits, and repeated by a tester (a model) of suspected losses.
 
@@ -22,11 +22,23 @@ So that an ordinary restore doubts nobody, a coordinator keeps the files of all 
 
 **A new leader.** One that took over just after a member had reached its floor did not doubt the rows that it still owed for added customers, since only the old leader's memory had the doubt. Entries now carry the floor that nobody had examined. The test is `a_new_leader_doubts_the_rows_that_a_member_still_owes_for_added_customers`.
 
-**Open.** Each has a test in `intake::doubts` that is expected to fail.
+**A member that cannot send its rows again.** A run goes on without such a member, or one that answers for 300 s and sends nothing. If its table contained the rows, nobody was doubted, and the `replay` ended.
+No node knows whose rows they were, so the run now gives every customer an unknown peak against that member, and warns. It decides that once, as it pins its revision, since a later term would see higher floors.
+A rollback would need one entry with the whole roster to inherit that. So the history lists the doubt, and a rollback to before it counts the member's log as unexamined again.
 
-- A run goes on if a doubted member cannot send its rows again, or answers for 300 s and does not. If its table contains them, nobody is doubted. No node then knows whose rows they were, so the only sound answer is to doubt every customer, or to publish nothing. The only way out of either is to clear all of that member's alerts, which ends this one and all the true ones too. Neither was built.
-- The coordinators' files keep an unknown peak after its doubt has ended, so a second loss under the same version brings the false alert back. Letting a later record undo it was weighed and not built, since another coordinator's older copy of the file would still have it.
-- A doubt does not end for an added customer whom the bank withdraws and sends again during it, as a tester (a model) found. The new place takes the unknown peak from the old one as if it were a true one. No fix has been tried.
+This is costly. Every application is referred until the bank clears it, and `--all` ends that member's true alerts too. But that is then the bank's own act, and nothing is certified before it. The history keeps an age for every customer, which was not measured at full size.
+Halting the run was weighed. It would leave the member missing, which refers as many and has the same way out.
+
+The test is `a_replay_outlasts_the_loss_of_its_peak_if_its_member_cannot_send_the_row_again`, in `intake::doubts`. The first attempt also doubted everyone when a disk had the peaks, which `a_member_that_cannot_send_its_rows_again_is_not_doubted_if_a_disk_has_their_peaks` caught.
+
+Which rows a member sends again, and how much of its log a table contains, are still its own word.
+
+**False alerts that outlasted their doubt.** Both tests, like the first above, were expected to fail before.
+
+| fault | fix | test |
+|---|---|---|
+| The files kept an unknown peak, so a second loss brought it back. | They record a doubt's end with the true peak. The highest revision in any file decides, so an older copy does not undo it. In a tie the doubt stays. | `nor_does_a_second_loss_bring_that_doubt_back` |
+| An added customer's new place took the old one's unknown peak for a true one, as a tester (a model) found. | It takes the true peak, and the doubt as a doubt. | `a_doubt_ends_for_an_added_customer_whom_the_bank_has_withdrawn_and_sent_again` |
 
 **What the fix broke.** The suite, the case of R66 and a tester (a model) of the fixes found these.
 

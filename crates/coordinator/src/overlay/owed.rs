@@ -13,6 +13,8 @@ use super::{
 pub struct Owed {
     /// From the versions that rollbacks have [replaced](super::replaced).
     pub replaced: Vec<PeaksFor>,
+    /// The views of their updates that had an `anomaly`.
+    pub disputed: Option<PeaksFor>,
     pub on_disk: OnDisk,
     /// The active version, if this one is a rollback that is rolling out.
     pub outgoing: Option<(Arc<Track>, OnDisk)>,
@@ -34,6 +36,12 @@ impl OnDisk {
 }
 
 impl Owed {
+    /// This blocks.
+    pub fn disputes(&self) -> Vec<PeaksFor> {
+        let on_disk = (self.on_disk.read().disputed, MemberSet::all(MAX_MEMBERS));
+        self.disputed.iter().cloned().chain([on_disk]).collect()
+    }
+
     /// For a version whose history this `run` made. This blocks.
     pub fn peaks(&self, run: RunId) -> Vec<PeaksFor> {
         let (mut peaks, everyone) = (self.replaced.clone(), MemberSet::all(MAX_MEMBERS));

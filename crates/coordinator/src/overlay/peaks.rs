@@ -44,8 +44,8 @@ const HEADER_BYTES: usize = 32 + 8 + 8;
 const RISE_BYTES: usize = 1 + 8 + 8 + 2;
 /// Set in a record's count if it holds so many bytes of [`ExaminedLogs`], and no rises.
 const IS_EXAMINED: u64 = 1 << 63;
-/// Set in a rise's member if it [ends a doubt](Move::ends_doubt).
-const ENDS_DOUBT: u8 = 1 << 7;
+/// The bits of a rise's member that hold its [`Kind`].
+const KIND: u8 = 0b11 << 6;
 /// The extensions of a version's own file, and of what [`PeakFile::owe`] writes.
 pub const OWN: &str = "";
 pub const OWED: &str = "owed";
@@ -102,13 +102,21 @@ pub type PeaksFor = (Arc<Peaks>, MemberSet);
 pub struct Move {
     pub owner: Owner,
     pub peak: Steps,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Rise = 0,
+    /// It is no peak, but the view of an update that has taken an `anomaly` over.
+    Dispute = 1 << 6,
     /// It takes the place of the unknown peak of any earlier entry, whichever coordinator's file has that.
-    pub ends_doubt: bool,
+    EndOfDoubt = 1 << 7,
 }
 
 impl From<Rise> for Move {
     fn from((owner, peak): Rise) -> Self {
-        Self { owner, peak, ends_doubt: false }
+        Self { owner, peak, kind: Kind::Rise }
     }
 }
 
@@ -116,6 +124,8 @@ impl From<Rise> for Move {
 #[derive(Clone, Default)]
 pub struct Recalled {
     pub peaks: Arc<Peaks>,
+    /// See [`Kind::Dispute`].
+    pub disputed: Arc<Peaks>,
     pub examined: ExaminedLogs,
 }
 
@@ -156,12 +166,10 @@ impl PeakFile {
     }
 
     /// Keeps the peaks that the version has yet to take over, since it may be kept for longer than the versions that they
-    /// come from. The first copy stays.
+    /// come from. The first copy stays, unless it is empty.
     pub fn owe(&self, peaks: Peaks, examined: ExaminedLogs) {
-        if !peaks.is_empty() || !examined.is_empty() {
-            self.requests.try_send(Request::Owe(peaks, examined)).ok();
-            self.lost.lock().take();
-        }
+        self.requests.try_send(Request::Owe(peaks, examined)).ok();
+        self.lost.lock().take();
     }
 
     /// The peaks that the version is owed, and those from before the revision at which its entries now begin, if some have
@@ -201,6 +209,12 @@ pub async fn read(folder: &Path, publication: &Publication, before: Revision) ->
 pub async fn records_of(folder: &Path, publication: &Publication, extension: &str) -> io::Result<Vec<u8>> {
     let path = folder.join(name(publication)).with_extension(extension);
     on_disk(move || if path.exists() { fs::read(path) } else { Ok(Vec::new()) }).await
+}
+
+/// Whether this disk has never been told what the version is [owed](PeakFile::owe), even that it is nothing.
+pub async fn lacks_owed(folder: &Path, publication: &Publication) -> bool {
+    let path = folder.join(name(publication)).with_extension(OWED);
+    !on_disk(move || path.try_exists()).await.unwrap_or(true)
 }
 
 pub async fn keep_copy(
@@ -295,7 +309,7 @@ fn serve(path: &Path, inbox: &Receiver<Request>) -> io::Result<()> {
                 }
                 Request::Owe(peaks, examined) => {
                     let owed = path.with_extension(OWED);
-                    if !owed.exists()
+                    if !owed.metadata().is_ok_and(|it| it.len() > 0)
                         && let Err(error) = replace(
                             &owed,
                             &encode(
@@ -323,8 +337,8 @@ fn encode(revision: Revision, rises: &[Move], examined: &ExaminedLogs) -> Vec<u8
         [&Digest::of(&rest).0[..], &rest].concat()
     };
     let mut body = Vec::new();
-    for &Move { owner: Owner { member, stable, life }, peak, ends_doubt } in rises {
-        body.push(if ends_doubt { member.0 | ENDS_DOUBT } else { member.0 });
+    for &Move { owner: Owner { member, stable, life }, peak, kind } in rises {
+        body.push(member.0 | kind as u8);
         body.extend([stable, life.0].into_iter().flat_map(u64::to_le_bytes).chain(peak.to_le_bytes()));
     }
     let mut records = if rises.is_empty() { Vec::new() } else { record(rises.len() as u64, &body) };
@@ -352,7 +366,7 @@ fn records(mut file: &File) -> io::Result<impl Iterator<Item = (Revision, u64, V
 
 /// From a version's own file, and all that lie beside it.
 fn recall(own: &Path, first: Revision) -> io::Result<Recalled> {
-    let mut peaks = Peaks::new();
+    let (mut peaks, mut disputed) = (Peaks::new(), Peaks::new());
     let mut examined = ExaminedLogs::default();
     // The latest word on whether each peak is unknown. In a tie it is.
     let mut doubts = BTreeMap::<Owner, (Revision, bool)>::new();
@@ -367,10 +381,11 @@ fn recall(own: &Path, first: Revision) -> io::Result<Recalled> {
             let mut are_unknown = BTreeMap::new();
             for &[member, numbers @ .., low, high] in body.as_chunks::<RISE_BYTES>().0 {
                 let [stable, life] = [0, 1].map(|at| u64::from_le_bytes(numbers.as_chunks().0[at]));
-                let owner = Owner { member: MemberId(member & !ENDS_DOUBT), stable, life: LifeTag(life) };
+                let owner = Owner { member: MemberId(member & !KIND), stable, life: LifeTag(life) };
                 let known = Some(Steps::from_le_bytes([low, high])).filter(|&it| it != UNKNOWN_PEAK);
-                merge(&mut peaks, known.map(|peak| (owner, peak)));
-                if known.is_none() || member & ENDS_DOUBT != 0 {
+                let sum = if member & KIND == Kind::Dispute as u8 { &mut disputed } else { &mut peaks };
+                merge(sum, known.map(|peak| (owner, peak)));
+                if known.is_none() || member & KIND == Kind::EndOfDoubt as u8 {
                     are_unknown.insert(owner, known.is_none());
                 }
             }
@@ -383,7 +398,7 @@ fn recall(own: &Path, first: Revision) -> io::Result<Recalled> {
         }
     }
     peaks.extend(doubts.into_iter().filter(|(_, it)| it.1).map(|(owner, _)| (owner, UNKNOWN_PEAK)));
-    Ok(Recalled { peaks: peaks.into(), examined })
+    Ok(Recalled { peaks: peaks.into(), disputed: disputed.into(), examined })
 }
 
 #[test]
@@ -452,7 +467,7 @@ fn the_end_of_a_doubt_undoes_the_unknown_peaks_of_earlier_entries_in_every_file_
     let folder = tempfile::tempdir().unwrap();
     let owner = |stable| Owner { member: MemberId(1), stable, life: LifeTag::of(Life::EMPTY) };
     let doubt = |stable| Move::from((owner(stable), UNKNOWN_PEAK));
-    let end = |stable| Move { owner: owner(stable), peak: 40, ends_doubt: true };
+    let end = |stable| Move { owner: owner(stable), peak: 40, kind: Kind::EndOfDoubt };
     for (name, revision, moves) in [
         ("1-a", 5, &[doubt(1), end(1), end(2), end(3), doubt(3), end(4), end(5)][..]),
         ("1-a.older", 3, &[doubt(2), doubt(6)]),

@@ -46,6 +46,8 @@ pub struct Legacy {
     pub peaks: Peaks,
     /// Those behind a `replay`, and those that the versions were still owed themselves, by ones that may no longer be kept.
     pub alerts: Peaks,
+    /// The views of the updates that had an `anomaly`.
+    pub disputed: Peaks,
     pub examined: ExaminedLogs,
 }
 
@@ -70,7 +72,7 @@ pub async fn legacy_of(
             track = Track::at(cache, charter, publication, (head.revision, head)).await?;
         }
         let first = head.summary.firsts.get(&version).copied().filter(|_| track.is_some());
-        let Recalled { peaks, examined } =
+        let Recalled { peaks, disputed, examined } =
             peaks::read(folder, publication, first.unwrap_or(Revision(u64::MAX))).await;
         legacy.examined.merge(&examined);
         if track.is_none() {
@@ -85,15 +87,20 @@ pub async fn legacy_of(
         let (track, mut peaks) = (track.take(), Arc::unwrap_or_clone(peaks));
         let has_history = track.as_ref().is_some_and(|it| it.has_history);
         let read = move || {
-            let Some(track) = track else { return [peaks.clone(), peaks] };
+            let mut disputed = Arc::unwrap_or_clone(disputed);
+            let Some(track) = track else { return [peaks.clone(), peaks, disputed] };
+            disputed.extend(track.disputed());
             let mut alerts = track.owed_to_a_rollback(target, &peaks);
             peaks::merge(&mut alerts, track.replays(Scope::OnUpdates));
             peaks::merge(&mut peaks, track.leapt_from());
-            [peaks, alerts]
+            [peaks, alerts, disputed]
         };
         let reseat =
             |(owner, peak): Rise| Some((owner.reseated(&publication.manifest.contents, heir)?, peak));
-        for (sum, more) in [&mut legacy.peaks, &mut legacy.alerts].into_iter().zip(blocking(read).await) {
+        for (sum, more) in [&mut legacy.peaks, &mut legacy.alerts, &mut legacy.disputed]
+            .into_iter()
+            .zip(blocking(read).await)
+        {
             peaks::merge(sum, more.into_iter().filter_map(reseat));
         }
         if has_history {
@@ -112,6 +119,7 @@ pub struct Replaced {
     versions: BTreeMap<Version, Option<(Instant, AbortOnDropHandle<Legacy>)>>,
     peaks: Arc<Peaks>,
     alerts: Arc<Peaks>,
+    disputed: Arc<Peaks>,
     pub examined: ExaminedLogs,
     /// The last version for which they have been sent to the disk.
     kept_for: Option<Version>,
@@ -170,10 +178,11 @@ impl Replaced {
         let mut has_grown = false;
         for reading in self.versions.values_mut() {
             if let Some(read) = reading.as_mut().and_then(|(_, task)| task.now_or_never()) {
-                let Legacy { peaks, alerts, examined } = read.unwrap_or_default();
+                let Legacy { peaks, alerts, disputed, examined } = read.unwrap_or_default();
                 self.examined.merge(&examined);
                 peaks::merge(Arc::make_mut(&mut self.peaks), peaks);
                 peaks::merge(Arc::make_mut(&mut self.alerts), alerts);
+                peaks::merge(Arc::make_mut(&mut self.disputed), disputed);
                 *reading = None;
                 has_grown = true;
             }
@@ -202,12 +211,15 @@ impl Replaced {
             .any(|(since, _)| since.elapsed() < timers::REPLACED_PEAKS_AWAITED_FOR)
     }
 
-    /// The peaks for this version's rows. A version that a run has made since has
+    /// The peaks for this version's rows, and the disputed views. A version that a run has made since has
     /// them in its history instead.
-    pub fn owed_to(&self, version: Version, is_rollback: bool) -> Vec<PeaksFor> {
+    pub fn owed_to(&self, version: Version, is_rollback: bool) -> (Vec<PeaksFor>, Option<PeaksFor>) {
         match is_rollback || self.active == Some(version) {
-            true => vec![(self.peaks.clone(), self.owed), (self.alerts.clone(), MemberSet::all(MAX_MEMBERS))],
-            false => Vec::new(),
+            true => (
+                vec![(self.peaks.clone(), self.owed), (self.alerts.clone(), MemberSet::all(MAX_MEMBERS))],
+                Some((self.disputed.clone(), self.owed)),
+            ),
+            false => (Vec::new(), None),
         }
     }
 }

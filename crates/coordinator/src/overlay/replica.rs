@@ -21,6 +21,7 @@ use commit::{
     overlay::{Draft, Head, Offer, Summary},
 };
 use futures::{FutureExt, TryFutureExt};
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
@@ -46,6 +47,9 @@ pub struct Replica {
     peak_files: BTreeMap<Version, Arc<PeakFile>>,
     peak_folder: PathBuf,
     replaced: Replaced,
+    /// The last version that has been passed its [late alerts](Self::pass_on_late_alerts), or is about to be.
+    late_alerts_for: Option<Version>,
+    late_reading: Option<(Instant, AbortOnDropHandle<()>)>,
     /// What each of those versions is. A restore may give its number to another.
     manifests: BTreeMap<Version, charter::Manifest>,
     /// Whether the version that is rolling out is a rollback.
@@ -81,6 +85,8 @@ impl Replica {
             peak_files,
             peak_folder,
             replaced,
+            late_alerts_for: None,
+            late_reading: None,
             manifests,
             is_rollback: false,
             trusted: ExaminedLogs::default(),
@@ -98,6 +104,10 @@ impl Replica {
     /// Whether no entry may be written yet. See [`Replaced::is_awaited`].
     pub fn awaits_peaks(&self) -> bool {
         self.replaced.is_awaited()
+            || self
+                .late_reading
+                .as_ref()
+                .is_some_and(|(since, _)| since.elapsed() < timers::REPLACED_PEAKS_AWAITED_FOR)
     }
 
     /// Release 1's updates are collected anew, although nothing was lost. That must not put them in doubt.
@@ -148,6 +158,7 @@ impl Replica {
             self.load(publication, record);
         }
         self.replaced.keep_in(&self.peak_files);
+        self.read_late_alerts(record, head).await;
         for (version, following) in &mut self.loaded {
             match following.catch_up(head, &self.peak_files[version]).await {
                 Err(ReadError::Restarted(_)) => {
@@ -175,6 +186,34 @@ impl Replica {
         earlier.catch_up(head, &self.peak_files[&before]).await.ok();
         let file = self.peak_files[&active.version].clone();
         blocking(move || file.owe(heir.peaks_off_the_roster(&earlier.track), ExaminedLogs::default())).await;
+        self.late_alerts_for = Some(active.version);
+    }
+
+    /// The same from the store, for a coordinator that did not live through the switch. Perhaps none did.
+    async fn read_late_alerts(&mut self, record: &Record, head: &Head) {
+        if self.late_reading.take_if(|(_, task)| task.is_finished()).is_some() {
+            self.unsettle();
+        }
+        let Some((before, active)) = record.serving.past.last().zip(record.serving.active.as_ref()) else {
+            return;
+        };
+        let heir = self.loaded.get(&active.version).filter(|_| self.late_alerts_for != Some(active.version));
+        let Some(heir) = heir.map(|it| it.track.clone()) else { return };
+        let may_have_some =
+            head.summary.firsts.contains_key(&before.version) && replaced::by_rollbacks(record).is_empty();
+        if may_have_some && peaks::lacks_owed(&self.peak_folder, active).await {
+            let (cache, charter, file) =
+                (self.cache.clone(), self.charter.clone(), self.peak_files[&active.version].clone());
+            let (before, head) = (before.clone(), head.clone());
+            let task = tokio::spawn(async move {
+                let read = || Track::at(&cache, &charter, &before, (head.revision, &head));
+                let earlier = retry::until_ok(timers::LOAD_RETRY, read).await;
+                let late = move || earlier.map(|it| heir.peaks_off_the_roster(&it)).unwrap_or_default();
+                file.owe(blocking(late).await, ExaminedLogs::default());
+            });
+            self.late_reading = Some((Instant::now(), AbortOnDropHandle::new(task)));
+        }
+        self.late_alerts_for = Some(active.version);
     }
 
     fn load(&mut self, publication: &Publication, record: &Record) {
@@ -246,11 +285,11 @@ impl Replica {
             let first = summary.firsts.get(version).copied().unwrap_or(next);
             let on_disk =
                 OnDisk { file: self.peak_files[version].clone(), first, files_taken: self.files_taken };
-            let mut replaced = self.replaced.owed_to(*version, self.is_rollback);
+            let (mut replaced, disputed) = self.replaced.owed_to(*version, self.is_rollback);
             let unloaded = unloaded.iter().filter(|_| self.is_rollback);
             replaced.extend(unloaded.map(|it| (it.peaks.clone(), MemberSet::all(MAX_MEMBERS))));
             let own = self.is_rollback.then(|| (following.track.clone(), on_disk.clone()));
-            all.push(Owed { replaced, on_disk, outgoing: mem::replace(&mut outgoing, own) });
+            all.push(Owed { replaced, disputed, on_disk, outgoing: mem::replace(&mut outgoing, own) });
         }
         (all, unloaded.unwrap_or_default().examined)
     }
@@ -323,7 +362,7 @@ impl Replica {
         blocking(move || {
             let parts = batches.iter().flat_map(|(track, news, earlier, file, (owed, doubts))| {
                 let vouched = doubts.ended_by(&owed.on_disk.read().examined, &track.base.origin);
-                let past = (&earlier[..], &owed.peaks(track.run)[..], vouched, is_rollback);
+                let past = (&earlier[..], owed, vouched, is_rollback);
                 let (parts, rises) = track.examine(revision, news, past, &erasures, &secret);
                 file.note(revision, rises, track.tally().examined.clone());
                 parts

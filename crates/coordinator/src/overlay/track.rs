@@ -27,7 +27,8 @@ use super::{
     examined::ExaminedLogs,
     leavers::Leavers,
     listed::Doubted,
-    peaks::{self, LifeTag, Move, Owner, Peaks, PeaksFor, Rise},
+    owed::Owed,
+    peaks::{self, Kind, LifeTag, Move, Owner, Peaks, PeaksFor, Rise},
     raised::RaisedAlerts,
     sealed_lives::SealedLives,
 };
@@ -224,6 +225,14 @@ impl Track {
     /// The peaks behind this version's `replay` alerts, also of customers whose place has ended.
     pub fn replays(&self, scope: Scope) -> Peaks {
         self.by_owner(|watch, member| watch.replays(member, scope).collect())
+    }
+
+    /// The views of the updates that have an `anomaly`.
+    pub(super) fn disputed(&self) -> Peaks {
+        self.by_owner(|watch, member| {
+            let rows = (0..watch.rows() as u32).map(Row);
+            rows.filter_map(|row| Some((row, watch.disputed_view(member, row)?))).collect()
+        })
     }
 
     /// See [`Watch::raised_on_updates`].
@@ -445,6 +454,24 @@ impl Track {
         rows.filter_map(recall).flatten().collect()
     }
 
+    /// The same for an `anomaly`.
+    fn recalled_disputes(
+        &self,
+        rows: impl Iterator<Item = (MemberId, Row)>,
+        owed: &[PeaksFor],
+        erasures: &Erasures,
+    ) -> Vec<Peak> {
+        let (watch, tally) = (self.watch.lock(), self.tally());
+        let customers = self.base.customers([&tally.added, &[]]);
+        let recall = |(member, row)| {
+            let (customer, owed) = (customers(row)?, owed.iter().filter(|it| it.1.contains(member)));
+            let mut found = owed.flat_map(|(views, _)| peaks::of(views, member, customer.stable()));
+            found.find(|(owner, _)| !self.has_ended(&tally, customer, owner.life, erasures))?;
+            Some((member, row, watch.dispute(member, row)?))
+        };
+        rows.filter_map(recall).collect()
+    }
+
     /// All that these `members`' rows have yet to take over, now that they have caught up. Those that are `vouched` for are
     /// first taken out of doubt, and only then can their true peaks be seen to be missing, so ask until nothing is left.
     pub(super) fn settlements(
@@ -539,8 +566,13 @@ impl Track {
             // Only the end of a doubt lowers a peak, and only a customer's latest place speaks for them.
             let ends_doubt = peak < was && self.places(&tally, customer.stable())[&customer] == row;
             let owner = Owner { member, stable: customer.stable(), life: self.life_of(&tally, row) };
-            rises.push(Move { owner, peak, ends_doubt });
+            rises.push(Move { owner, peak, kind: if ends_doubt { Kind::EndOfDoubt } else { Kind::Rise } });
         }
+        let dispute = |&(member, row, _): &Peak| {
+            let owner = Owner { member, stable: customers(row)?.stable(), life: self.life_of(&tally, row) };
+            Some(Move { owner, peak: watch.view(member, row), kind: Kind::Dispute })
+        };
+        rises.extend(peaks.iter().filter(|it| it.2.is_disputed).filter_map(dispute));
         (touched, rises)
     }
 
@@ -550,10 +582,11 @@ impl Track {
         &self,
         revision: Revision,
         News { changes, answered, unexamined_floors, doubted, settling }: &News,
-        (earlier, owed, vouched, is_rollback): (&[Arc<Self>], &[PeaksFor], MemberSet, bool),
+        (earlier, owed, vouched, is_rollback): (&[Arc<Self>], &Owed, MemberSet, bool),
         erasures: &Erasures,
         secret: &Secret,
     ) -> (Vec<wire::EntryPart>, Vec<Move>) {
+        let (disputes, owed) = (owed.disputes(), &owed.peaks(self.run));
         let (mut touched, mut rises) = self.apply(changes, &[]);
         // A track that has been set aside as lost stays loaded until the next `follow`.
         let earlier = earlier.iter().filter(|earlier| !std::ptr::eq(Arc::as_ptr(earlier), self));
@@ -574,7 +607,8 @@ impl Track {
         rises.extend(self.apply(&[], &[&peaks[..], &of_seals].concat()).1);
         let rows =
             changes.iter().flat_map(|(member, changes)| changes.rows.iter().map(|&row| (*member, row)));
-        let mut recalled = self.recalled(rows, owed, erasures);
+        let mut recalled = self.recalled(rows.clone(), owed, erasures);
+        recalled.extend(self.recalled_disputes(rows, &disputes, erasures));
         for (member, changes) in changes.iter().filter(|it| doubted.contains(it.0) && !vouched.contains(it.0))
         {
             let updates = changes.iter().filter(|it| it.position != TABLE);

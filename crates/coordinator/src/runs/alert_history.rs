@@ -171,7 +171,7 @@ impl Attempt<'_> {
                 self.warn(self.charter().bank(), warning).await;
             }
         }
-        let Legacy { peaks: unsent, alerts: mut owed, examined } =
+        let Legacy { peaks: unsent, alerts: mut owed, disputed, examined } =
             self.owed_to(served, track.as_deref(), (revision, &head)).await?;
         let contents = served.manifest.contents.clone();
         if self.pinned(|run| run.examined_through.is_none()) {
@@ -240,6 +240,7 @@ impl Attempt<'_> {
             }
             let news = unsent.iter().map(|(&owner, &peak)| (owner, Said::Peak(peak)));
             let news = news.chain(owed.iter().map(|(&owner, &peak)| (owner, Said::Replay(peak))));
+            let news = news.chain(disputed.into_iter().map(|(owner, view)| (owner, Said::Dispute(view))));
             for (owner, news) in news.filter_map(|(owner, news)| Some((reseated(owner)?, news))) {
                 said.extend(rows_of(&owner).map(|row| (row, owner.member, news)));
             }
@@ -312,7 +313,8 @@ impl Attempt<'_> {
         let first = head.summary.firsts.get(&served.version).copied().filter(|_| track.is_some());
         let on_disk = peaks::read(&folder, served, first.unwrap_or(revision.next())).await;
         let peaks = Arc::unwrap_or_clone(on_disk.peaks);
-        let mut owed = Legacy { alerts: peaks.clone(), peaks, examined: on_disk.examined };
+        let disputed = Arc::unwrap_or_clone(on_disk.disputed);
+        let mut owed = Legacy { alerts: peaks.clone(), peaks, disputed, examined: on_disk.examined };
         let behind: Option<MemberSet> = track.and_then(|it| it.tally().behind);
         let behind = behind.unwrap_or_else(|| head.summary.below_floors(&origin, &origin.cursors));
         let mut replaced = replaced::by_rollbacks(&record);
@@ -321,7 +323,7 @@ impl Attempt<'_> {
             replaced.extend(record.serving.past.last());
         }
         for earlier in replaced {
-            let Legacy { peaks, alerts, examined } = replaced::legacy_of(
+            let Legacy { peaks, alerts, disputed, examined } = replaced::legacy_of(
                 (&hub.overlay.cache, self.charter(), &folder),
                 (&replaced::back_from(&record, earlier.version), head),
                 &served.manifest.contents,
@@ -333,8 +335,10 @@ impl Attempt<'_> {
                 peaks.into_iter().filter(|(owner, _)| behind.contains(owner.member)),
             );
             peaks::merge(&mut owed.alerts, alerts);
+            peaks::merge(&mut owed.disputed, disputed);
             owed.examined.merge(&examined);
         }
+        owed.disputed.retain(|owner, _| behind.contains(owner.member));
         Ok(owed)
     }
 
@@ -419,6 +423,7 @@ enum Said {
     Peak(Steps),
     /// The peak behind an alert that the served version has no row for.
     Replay(Steps),
+    Dispute(Steps),
 }
 
 impl Since {
@@ -429,6 +434,7 @@ impl Since {
         for &(Row(row), member, said) in &self.said[from..to] {
             match said {
                 Said::Trace(trace) => history.take_in(member, Row(row - first), trace),
+                Said::Dispute(view) => history.dispute(member, Row(row - first), view),
                 Said::Peak(peak) | Said::Replay(peak) => history.raise(member, Row(row - first), peak),
             }
         }

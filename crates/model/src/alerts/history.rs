@@ -205,6 +205,11 @@ impl History {
         self.lift(member, row, peak);
     }
 
+    /// Takes in the view of an update that had an `anomaly`, and that the served version has yet to be sent.
+    pub fn dispute(&mut self, member: MemberId, row: Row, view: Steps) {
+        self.members[member.index()].disputed.entry(row).or_insert(view);
+    }
+
     /// An update that is lost may have set any peak. It is not known to have, so a rollback does not inherit this alert.
     pub fn doubt(&mut self, member: MemberId, row: Row) {
         self.lift(member, row, super::UNKNOWN_PEAK);

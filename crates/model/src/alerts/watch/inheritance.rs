@@ -86,10 +86,7 @@ impl Watch {
         // An added customer has no history, so only a peak says that the member has held a record of them.
         let is_withdrawn = theirs.held.holds(at) && !theirs.records.holds(at);
         let if_withdrawn = || (is_withdrawn && self.is_added(row)).then(|| earlier.peak(their_id, their_row));
-        let is_disputed = theirs.changed.holds(at)
-            && theirs.records.holds(at)
-            && earlier.is_disputed(their_id.index(), at, &earlier.all_marks(their_row))
-            && !self.has_accepted(id, row);
+        let is_disputed = earlier.disputed_view(their_id, their_row).is_some() && !self.has_accepted(id, row);
         let peak = earlier.leapt_from(their_id, their_row).or_else(if_withdrawn);
         let mut peak = peak.or(is_disputed.then_some(Steps::MIN))?;
         // Other towers see an unchanged row differently, and no seal shows that of an added customer. The bank cannot
@@ -154,6 +151,25 @@ impl Watch {
         rows.filter_map(move |&row| {
             let inherited = self.settlement(id, row, self.marks(id.index(), row).view)?;
             Some((row, Inherited { is_raised: false, ..inherited }))
+        })
+    }
+
+    /// The view of an update that has an `anomaly` of its own.
+    pub fn disputed_view(&self, id: MemberId, row: Row) -> Option<Steps> {
+        let at = row.0 as usize;
+        let is_sent = self.is_changed(id, row) && self.pasts[id.index()].records.holds(at);
+        (is_sent && self.is_disputed(id.index(), at, &self.all_marks(row)))
+            .then(|| self.marks(id.index(), row).view)
+    }
+
+    /// What an update takes over of the `anomaly` that it had in entries that are lost, or under a version that is gone.
+    pub fn dispute(&self, id: MemberId, row: Row) -> Option<Inherited> {
+        let nothing = Inherited::recalled(Steps::MIN, Bearing::OnUpdate);
+        let is_sent = self.is_changed(id, row) && self.pasts[id.index()].records.holds(row.0 as usize);
+        (is_sent && !self.has_accepted(id, row)).then_some(Inherited {
+            is_raised: false,
+            is_disputed: true,
+            ..nothing
         })
     }
 

@@ -365,6 +365,10 @@ impl Watch {
         Some(Alerts::from_bytes(&self.in_table(row)?[self.pasts.len() * MARKS_BYTES..]))
     }
 
+    pub fn view(&self, id: MemberId, row: Row) -> Steps {
+        self.marks(id.index(), row).view
+    }
+
     /// The riskiest view that the member has had of the row.
     pub fn peak(&self, id: MemberId, row: Row) -> Steps {
         self.marks(id.index(), row).peak

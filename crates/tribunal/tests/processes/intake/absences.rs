@@ -198,15 +198,15 @@ async fn a_replay_outlasts_undoing_that_rollback() {
 
 #[tokio::test]
 async fn a_replay_that_comes_after_the_candidate_was_examined_waits_too() {
-    leap_while_a_candidate_waits("keep_versions = 3").await;
+    leap_while_a_candidate_waits("keep_versions = 3").await.returns_with_a_replay().await;
 }
 
 #[tokio::test]
 async fn so_it_does_if_no_past_version_is_kept() {
-    leap_while_a_candidate_waits("keep_versions = 0").await;
+    leap_while_a_candidate_waits("keep_versions = 0").await.returns_with_a_replay().await;
 }
 
-async fn leap_while_a_candidate_waits(term: &str) {
+async fn leap_while_a_candidate_waits(term: &str) -> Scene {
     let scene = Scene::new(&["gates.approval = true", term]).await;
     let run = scene.consortium.order("refresh").await;
     scene.add(scene.absent).await;
@@ -214,8 +214,28 @@ async fn leap_while_a_candidate_waits(term: &str) {
     scene.delete(scene.absent).await;
     success(scene.consortium.command(&["approve"]).await);
     success(run.await.unwrap());
-    scene.add(scene.absent).await;
-    assert!(scene.has_a_replay(scene.absent).await, "the alert has ended");
+    scene
+}
+
+impl Scene {
+    async fn returns_with_a_replay(&self) {
+        self.add(self.absent).await;
+        assert!(self.has_a_replay(self.absent).await, "the alert has ended");
+    }
+}
+
+/// Their files are left as they are if every coordinator dies just as the switch is decided.
+#[tokio::test]
+async fn so_it_does_if_no_coordinator_lives_through_the_switch() {
+    let mut scene = leap_while_a_candidate_waits("keep_versions = 3").await;
+    scene.consortium.stop("coordinator").await;
+    fs::remove_dir_all(scene.consortium.cluster.store("bank").join("handed-peaks")).ok();
+    for node in scene.consortium.nodes("coordinator") {
+        let files = fs::read_dir(node.data_dir.join("peaks")).unwrap().map(|it| it.unwrap().path());
+        files.filter(|it| it.extension().is_some()).for_each(|it| fs::remove_file(it).unwrap());
+    }
+    scene.consortium.start("coordinator");
+    scene.returns_with_a_replay().await;
 }
 
 #[tokio::test]

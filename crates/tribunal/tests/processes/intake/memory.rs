@@ -14,7 +14,7 @@ impl Consortium {
         alerts.iter().any(|it| it.kind == AlertKind::Replay && it.member.as_deref() == Some("payroll"))
     }
 
-    async fn lose_the_entries(&mut self) {
+    pub(super) async fn lose_the_entries(&mut self) {
         self.stop("coordinator").await;
         fs::remove_dir_all(self.cluster.store("bank").join("overlay/entries")).unwrap();
         self.start("coordinator");

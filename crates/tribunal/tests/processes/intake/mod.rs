@@ -6,6 +6,7 @@ mod candidates;
 mod cited_rows;
 mod consent;
 mod cut_short;
+mod disputes;
 mod doubts;
 mod far_positions;
 mod faults;
