@@ -198,15 +198,15 @@ async fn a_replay_outlasts_undoing_that_rollback() {
 
 #[tokio::test]
 async fn a_replay_that_comes_after_the_candidate_was_examined_waits_too() {
-    leap_while_a_candidate_waits("keep_versions = 3").await;
+    leap_while_a_candidate_waits("keep_versions = 3").await.returns_with_a_replay().await;
 }
 
 #[tokio::test]
 async fn so_it_does_if_no_past_version_is_kept() {
-    leap_while_a_candidate_waits("keep_versions = 0").await;
+    leap_while_a_candidate_waits("keep_versions = 0").await.returns_with_a_replay().await;
 }
 
-async fn leap_while_a_candidate_waits(term: &str) {
+async fn leap_while_a_candidate_waits(term: &str) -> Scene {
     let scene = Scene::new(&["gates.approval = true", term]).await;
     let run = scene.consortium.order("refresh").await;
     scene.add(scene.absent).await;
@@ -214,8 +214,28 @@ async fn leap_while_a_candidate_waits(term: &str) {
     scene.delete(scene.absent).await;
     success(scene.consortium.command(&["approve"]).await);
     success(run.await.unwrap());
-    scene.add(scene.absent).await;
-    assert!(scene.has_a_replay(scene.absent).await, "the alert has ended");
+    scene
+}
+
+impl Scene {
+    async fn returns_with_a_replay(&self) {
+        self.add(self.absent).await;
+        assert!(self.has_a_replay(self.absent).await, "the alert has ended");
+    }
+}
+
+/// Their files are left as they are if every coordinator dies just as the switch is decided.
+#[tokio::test]
+async fn so_it_does_if_no_coordinator_lives_through_the_switch() {
+    let mut scene = leap_while_a_candidate_waits("keep_versions = 3").await;
+    scene.consortium.stop("coordinator").await;
+    fs::remove_dir_all(scene.consortium.cluster.store("bank").join("handed-peaks")).ok();
+    for node in scene.consortium.nodes("coordinator") {
+        let files = fs::read_dir(node.data_dir.join("peaks")).unwrap().map(|it| it.unwrap().path());
+        files.filter(|it| it.extension().is_some()).for_each(|it| fs::remove_file(it).unwrap());
+    }
+    scene.consortium.start("coordinator");
+    scene.returns_with_a_replay().await;
 }
 
 #[tokio::test]
@@ -428,6 +448,26 @@ async fn so_does_a_peak_that_is_set_after_the_candidate_which_lacks_the_customer
     consortium.update_with("payroll", leaver, leaver).await;
     scene.add(leaver).await;
     assert!(scene.has_a_replay(leaver).await, "the row that was served set no peak");
+}
+
+#[tokio::test]
+async fn so_does_the_peak_of_a_customer_who_is_added_and_withdrawn_while_the_candidate_waits() {
+    let scene = Scene::new(&["gates.approval = true"]).await;
+    let (consortium, both) = (&scene.consortium, [scene.absent, scene.listed[0]]);
+    scene.refresh_without(&both).await;
+    let run = consortium.order("refresh").await;
+    for customer in both {
+        scene.add(customer).await;
+        consortium.update_with("payroll", customer, scene.risky).await;
+        scene.delete(customer).await;
+    }
+    success(consortium.command(&["approve"]).await);
+    success(run.await.unwrap());
+    consortium.update_with("payroll", both[0], both[0]).await;
+    for customer in both {
+        scene.add(customer).await;
+    }
+    assert_eq!(scene.replays(&both).await, [true, false], "the row that was served set no peak");
 }
 
 /// A39. Payroll's table never contains its updates, so every version is sent them again.
