@@ -1,16 +1,16 @@
-# K46. A full store passed for `running`, and four tests had races
+# K46. A full store passed for `running`, and two tests had races
 
 **Found by** runs of the suite at a load of 200 to 600, where each test failed once. We ran them on two crowded cores, and gave two the fault that we suspected.
 
 | test | repeated | cause | change |
 |---|---|---|---|
 | `a_full_store_is_one_steady_pause_until_there_is_room` | 1 of 1 | The bug below. | None. |
-| `five_organisations_follow_the_tutorial_to_answers_updates_and_erasures` | 1 of 2 | A gateway that is held up [refuses for overload](../../docs/serving.md), so as to blame no member. | It asks again after that refusal, and no other. |
+| `five_organisations_follow_the_tutorial_to_answers_updates_and_erasures` | 1 of 2 | A gateway that is held up [refuses for overload](../../docs/serving.md), so as to blame no member. | None. It passed when it asked again after that refusal, but that is a looser test, so it can still fail on starved cores. |
 | `one_missing_member_degrades_answers_and_two_refuse_them` | 2 of 2 | Its refusal named nobody, as that one does. The test did not print the reason, and now does. | The same. |
 | `an_old_ledger_is_refused_until_it_is_restored_from_the_banks_store` | 0 of 1, and 1 of 1 with the leader paused in mid-run | It checked where the run's last term had resumed. After a change of leader, that is a later step. | It holds the first term after the repair, and checks that. |
 | `the_check_fails_once_both_copies_are_gone_although_the_gateway_lives` | 0 of 2, and 2 of 2 with the gateway's puts delayed | The gateway was stopped with a file in hand. It stored that when it woke, so fewer decisions were lost than the test meant. | The store refuses those files. |
 
-Each then passed at least three times on those cores. The first messages of the last three were lost, so they may have had other causes.
+The other three then passed at least three times on those cores. The first messages of the last three were lost, so they may have had other causes.
 
 **How the bug showed.** While a member's store was full, `status` said `running` for part of each term, and the pause's age began again. `TrainingPaused` needs ten minutes without a break, so it might never have fired.
 

@@ -166,10 +166,10 @@ async fn a_refresh_serves_new_data_under_the_same_weights() {
 async fn one_missing_member_degrades_answers_and_two_refuse_them() {
     let mut consortium = Consortium::up().await;
     consortium.train().await;
-    let full = past_overload(async || consortium.answers().await).await;
+    let full = consortium.answers().await;
 
     consortium.lose("telecom").await;
-    for (full, degraded) in full.iter().zip(past_overload(async || consortium.answers().await).await) {
+    for (full, degraded) in full.iter().zip(consortium.answers().await) {
         let missing = vec!["telecom".into()];
         assert_eq!(
             degraded,
@@ -178,8 +178,7 @@ async fn one_missing_member_degrades_answers_and_two_refuse_them() {
     }
 
     consortium.lose("payroll").await;
-    let ask = async || vec![consortium.client().score(consortium.customers()[0], true).await.unwrap()];
-    let refused = past_overload(ask).await.remove(0);
+    let refused = consortium.client().score(consortium.customers()[0], true).await.unwrap();
     assert_eq!((refused.status, refused.risk), (Status::Refused, None));
     assert_eq!(refused.missing, ["payroll", "telecom"], "{refused:?}");
 

@@ -391,18 +391,6 @@ pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
     }
 }
 
-/// A gateway that a busy machine has held up cannot tell who is absent, so it refuses for overload and names nobody.
-/// Any other refusal is returned.
-pub async fn past_overload(mut ask: impl AsyncFnMut() -> Vec<Answer>) -> Vec<Answer> {
-    let mut answers = Vec::new();
-    eventually("nothing is refused for overload", async || {
-        answers = ask().await;
-        answers.iter().all(|it| it.reason.as_deref() != Some("overload"))
-    })
-    .await;
-    answers
-}
-
 pub fn text(path: &Path) -> &str {
     path.to_str().unwrap()
 }

@@ -122,17 +122,8 @@ async fn five_organisations_follow_the_tutorial_to_answers_updates_and_erasures(
             printed += &machine.run(block, &bank, &post).await;
         }
     }
-    let dir = machines[0].root.join("etc/tribunal");
-    let operator = |command: &[&str]| tribunal(&[command, &["--dir", text(&dir)]].concat());
-    let score = async |id: &str| {
-        let ask = async || vec![serde_json::from_str(&success(operator(&["score", id]).await)).unwrap()];
-        past_overload(ask).await.remove(0)
-    };
-    let mut answer: Answer =
+    let answer: Answer =
         serde_json::from_str(printed.lines().rfind(|line| line.starts_with('{')).unwrap()).unwrap();
-    if answer.reason.as_deref() == Some("overload") {
-        answer = score(&answer.customer_id).await;
-    }
     assert!(answer.version == Some(1) && answer.status != Status::Refused, "{answer:?}");
 
     let posted: String =
@@ -143,6 +134,8 @@ async fn five_organisations_follow_the_tutorial_to_answers_updates_and_erasures(
     }
 
     // The bank sees nothing of another member's machine, and still finds what is wrong there.
+    let dir = machines[0].root.join("etc/tribunal");
+    let operator = |command: &[&str]| tribunal(&[command, &["--dir", text(&dir)]].concat());
     for command in [&["status"][..], &["review", "members", "--json"]] {
         success(operator(command).await);
     }
@@ -159,10 +152,10 @@ async fn five_organisations_follow_the_tutorial_to_answers_updates_and_erasures(
         .unwrap();
     let update = ["update", "--dir", text(&its_dir), "--member", "telecom", "--json", text(&row)];
     let updated: Value = serde_json::from_str(&success(tribunal(&update).await)).unwrap();
-    let later = score(id).await;
+    let later: Answer = serde_json::from_str(&success(operator(&["score", id]).await)).unwrap();
     assert!(later.revision >= updated["revision"].as_u64() && later.revision > answer.revision, "{later:?}");
     success(operator(&["erase", id]).await);
-    assert_eq!(score(id).await.reason.as_deref(), Some("unknown customer"));
+    assert!(String::from_utf8(operator(&["score", id]).await.stdout).unwrap().contains("unknown customer"));
     assert!(
         success(tribunal(&["status", "--dir", text(&its_dir)]).await)
             .contains("telecom last signed version 1")
