@@ -516,7 +516,7 @@ fn so_is_a_float_in_a_csv_update_if_the_table_writes_no_id_like_it() {
 
 #[test]
 fn so_is_an_id_that_may_be_one_of_the_tables_with_zeros_lost_or_gained() {
-    let with_ids = |ids: &str| described("id_form.remove = '.'", &format!("customer_id,x\n{ids}\n"));
+    let with_ids = |ids: &str| described("id_form.remove = '.'", format!("customer_id,x\n{ids}\n"));
     let table = with_ids("271,1\n2.710,2\n1.234.560,3");
     let bins = table.fit().unwrap();
     let grade = |id| with_ids(&format!("{id},1")).source().unwrap().for_each_binned(&bins, |_| Ok(()));
