@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
-use charter::CustomerId;
+use charter::{CustomerId, Digest};
 use futures::future::select_ok;
 use http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use http_body_util::BodyExt;
@@ -63,6 +63,9 @@ pub struct Accepted {
     /// About cells that were taken, but that the served version may not read as they were meant.
     #[serde(default)]
     pub warnings: Vec<String>,
+    /// Of lost rows, the digests of the repaired files that take the place of some. Each must be a newer file.
+    #[serde(default)]
+    pub outranked_by: Vec<Digest>,
     #[serde(flatten)]
     pub withheld: Withheld,
 }

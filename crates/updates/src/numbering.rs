@@ -193,7 +193,7 @@ impl<'a> Draft<'a> {
         let dating = repair.map(|it| it.dating);
         let sent_from = match dating {
             Some(Dating::Exact) => Some(position),
-            Some(Dating::Estimated | Dating::Undated) => Some(self.index.earliest_sending(body)),
+            Some(_) => Some(self.index.earliest_sending(body)),
             None => Some(position).filter(|&position| position < self.first),
         };
         let origin = Origin { receipt, dating, sent_from };
@@ -243,9 +243,9 @@ impl<'a> Draft<'a> {
             receipt,
             rows,
             is_repaired: dating.is_some(),
-            is_undated: dating == Some(Dating::Undated),
+            is_undated: matches!(dating, Some(Dating::Undated | Dating::Newer)),
             source: None,
-            is_estimated: dating == Some(Dating::Estimated),
+            is_estimated: matches!(dating, Some(Dating::Estimated | Dating::Newer)),
         };
         self.parts.push((Content::Rows(list), cells));
     }

@@ -52,6 +52,8 @@ pub trait Batches {
     fn were_parted(&self, one: BatchId, other: BatchId) -> bool;
     /// Whether a note says that a journal has put this batch back.
     fn was_put_back(&self, batch: BatchId) -> bool;
+    /// Whether a note says that this batch was still lost when `other` was written.
+    fn was_lost_at(&self, batch: BatchId, other: BatchId) -> bool;
     /// From the lowest to the highest position that is still missing of this loss, unless all of it has come back.
     fn still_lost(&self, loss: RangeInclusive<u64>) -> Option<RangeInclusive<u64>>;
 }
@@ -327,8 +329,14 @@ impl<'a, R: Logged> History<'a, R> {
         let Some((first, last)) = row.undated_from().zip(self.rivals(row).last()) else {
             return Standing::Newer;
         };
-        match self.batches.still_lost(first..=row.position()) {
-            Some(lost) if *lost.end() > last.position() && !last.has_body_of(row) => {
+        // The operator's word `newer` says nothing of a row that was lost when it was given.
+        let is_vouched_for = || {
+            row.is_estimated()
+                && !self.rivals(row).any(|it| self.batches.was_lost_at(it.batch(), row.batch()))
+        };
+        match self.batches.still_lost(first..=row.position()).filter(|lost| *lost.end() > last.position()) {
+            Some(_) if is_vouched_for() => Standing::Newer,
+            Some(lost) if !last.has_body_of(row) => {
                 let may_be_older =
                     *lost.start() < last.position() || self.rivals(row).any(|it| it.has_body_of(row));
                 if may_be_older { Standing::Unknown } else { Standing::Newer }
@@ -428,6 +436,9 @@ mod tests {
         }
         fn was_put_back(&self, batch: BatchId) -> bool {
             self.put_back.contains(&batch.number)
+        }
+        fn was_lost_at(&self, batch: BatchId, _: BatchId) -> bool {
+            self.was_put_back(batch)
         }
         fn still_lost(&self, _: RangeInclusive<u64>) -> Option<RangeInclusive<u64>> {
             self.lost.clone()

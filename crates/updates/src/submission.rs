@@ -106,6 +106,12 @@ impl Submission {
         Self { repair: Some(Repair { position, dating: Dating::Estimated, lost_from: None }), ..self }
     }
 
+    /// Likewise, at the loss's end. The rows follow what has survived, and are undated against what comes back later.
+    #[must_use]
+    pub fn repaired_as_newer(self, position: u64) -> Self {
+        Self { repair: Some(Repair { position, dating: Dating::Newer, lost_from: None }), ..self }
+    }
+
     /// The repair's position was chosen for a gap that began here. It would outrank what has come back from there since.
     #[must_use]
     pub fn while_lost_from(self, lost_from: Option<u64>) -> Self {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, path::PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use charter::CustomerId;
+use charter::{CustomerId, Digest};
 use clap::Args;
 use client::{Losses, Span};
 
@@ -59,7 +59,7 @@ impl LostUpdates {
         let in_table = in_table || (erase.is_empty() && files.is_empty());
         let intake = intake_in(&dir, &member)?;
         // A file that cannot be read must stop the repair before any of it is served.
-        let files = files.iter().map(|file| read_rows(file)).collect::<anyhow::Result<Vec<_>>>()?;
+        let bodies = files.iter().map(|file| read_rows(file)).collect::<anyhow::Result<Vec<_>>>()?;
         let Losses { lost, recovered, has_erasures, may_be_more } = intake.losses_to_repair().await?;
         let span =
             lost.or(recovered).with_context(|| format!("{member} has lost no updates that it knows of"))?;
@@ -103,14 +103,29 @@ impl LostUpdates {
                 _ => intake.erase_again_as_of(&random_id()?, customers, last, position).await?,
             };
         }
-        for (at, rows) in files.into_iter().enumerate().rev() {
+        let digests = Vec::from_iter(bodies.iter().map(|it| Digest::of(it)));
+        for (at, rows) in bodies.into_iter().enumerate().rev() {
+            let (name, newer) = (files[at].display(), &digests[at + 1..]);
             let (id, rows) = (random_id()?, rows.into());
             let first_at =
                 if lost.is_some() { first_at.get(at).map(String::as_str) } else { Some("before-recovered") };
             let accepted = match first_at {
-                Some(position) => intake.update_again_as_of(&id, rows, after, position).await?,
-                None => intake.update_again(&id, rows, after).await?,
+                Some(position) => intake.update_again_as_of(&id, rows, after, position).await,
+                None => intake.update_again(&id, rows, after).await,
             };
+            let accepted = accepted.with_context(|| match newer {
+                [] => format!("the repair stopped at {name}"),
+                _ => format!(
+                    "the repair stopped at {name}, and the files that you listed after it stay stored"
+                ),
+            })?;
+            ensure!(
+                accepted.outranked_by.iter().all(|it| newer.contains(it)),
+                "an earlier attempt at this repair has stored rows that outrank some in {name}, from a file that you do \
+                 not list after it. If that file is newer, list it so. If not, give the position at which each file was \
+                 first acknowledged, with one `--first-at` for each. Failing that, hand in the present rows of this \
+                 file's customers with `tribunal update`, and run the repair again while that waits"
+            );
             if accepted.withheld.rows > 0 {
                 eprintln!("warning: {}", in_doubt(&accepted.withheld));
             }

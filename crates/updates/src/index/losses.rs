@@ -59,6 +59,12 @@ impl Losses {
         self.absent.contains(batch)
     }
 
+    /// Whether it has been given up or put back since this position.
+    pub fn was_lost_after(&self, batch: BatchId, position: u64) -> bool {
+        let later = self.notes.iter().rev().take_while(|((at, ..), _)| *at > position);
+        later.map(|(_, (_, batches))| batches).chain([&self.unnoted]).any(|it| it.contains(batch))
+    }
+
     pub fn read(&mut self, head: &Head, part: &Part) {
         let (note, batches) = match &part.content {
             Content::WrittenOff { batches, in_table } => (Note::WrittenOff { in_table: *in_table }, batches),

@@ -108,6 +108,11 @@ pub struct LoggedRow {
 }
 
 impl LoggedRow {
+    /// A repair has handed it in without the position at which it was first acknowledged.
+    pub fn is_guessed(&self) -> bool {
+        self.undated_from.is_some() || self.is_estimated
+    }
+
     fn new(head: &Head, list: &RowList, row: &RowHead) -> Self {
         let Receipt { id, body, position, .. } = list.receipt;
         let name = [&id.unwrap_or_default().0[..], &body.0, &position.to_be_bytes()].concat();
@@ -447,6 +452,10 @@ impl rule::Batches for Index {
 
     fn was_put_back(&self, batch: BatchId) -> bool {
         self.losses.put_back.contains(batch)
+    }
+
+    fn was_lost_at(&self, batch: BatchId, other: BatchId) -> bool {
+        self.losses.was_lost_after(batch, self.heads.get(&other).map_or(0, |held| held.head.position))
     }
 
     fn still_lost(&self, loss: RangeInclusive<u64>) -> Option<RangeInclusive<u64>> {

@@ -210,6 +210,10 @@ impl Batches for Told<'_> {
         }
     }
 
+    fn was_lost_at(&self, batch: BatchId, other: BatchId) -> bool {
+        self.index.was_lost_at(batch, other)
+    }
+
     fn still_lost(&self, loss: RangeInclusive<u64>) -> Option<RangeInclusive<u64>> {
         self.index.still_lost(loss)
     }

@@ -145,7 +145,7 @@ impl MembersLog {
         let losses = index.write_offs().into_iter().map(|it| it.loss).chain(index.gap());
         for loss in losses.filter(|loss| (loss.first..loss.last).contains(&position)) {
             let mut rows = index.customers().flat_map(|customer| index.history(&customer));
-            if rows.any(|row| row.undated_from.is_some() && (loss.first..=loss.last).contains(&row.position))
+            if rows.any(|row| row.undated_from.is_some() && !row.is_estimated && loss.contains(row.position))
             {
                 return Err(TableError::WithinARepair { position, lost: loss.last });
             }

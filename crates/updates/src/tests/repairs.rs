@@ -247,3 +247,30 @@ async fn an_erasure_is_taken_beside_a_claim_that_does_not_say_which_batches_were
     send(&log, retry).await;
     assert!(!life_of_ann(&log).is_empty());
 }
+
+/// E91. Monday's row has survived, and the operator has only Tuesday's file.
+#[tokio::test]
+async fn a_file_that_is_called_newer_is_so_only_than_what_had_survived() {
+    let member = Member::default();
+    let (writer, mut days) = (member.embedder().await, Vec::new());
+    for file in ["bob,0", "ann,1", "ann,2", "ann,3", "bob,4"] {
+        let before = member.backup();
+        let position = send(&writer, rows(file)).await;
+        let mut objects = member.backup();
+        objects.retain(|name, _| !before.contains_key(name));
+        days.push((position, objects));
+    }
+    member.restore(&days[1].1);
+    let log = member.embedder().await;
+    log.show(&cursor(&writer));
+    log.look().await.unwrap();
+    let loss = log.index().gap().unwrap();
+    assert!(loss.contains(days[1].0));
+    send(&log, Submission { id: Digest::of(b"again"), ..rows("ann,2") }.repaired_as_newer(loss.last)).await;
+    give_up(&log).await;
+    assert_eq!(served(&log, "ann").await, Some(loss.last));
+    for (day, expected) in [(0, Some(loss.last)), (3, None), (4, Some(days[3].0))] {
+        member.copy_in(&days[day].1);
+        assert_eq!(served(&member.embedder().await, "ann").await, expected, "day {day}");
+    }
+}

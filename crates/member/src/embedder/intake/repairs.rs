@@ -8,7 +8,10 @@ use cluster::blocking;
 use data::Rows;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use updates::{Index, Loss, Submission};
+use updates::{
+    Index, LoggedRow, Loss, Submission,
+    rule::{Contains, Verdict},
+};
 
 use super::{
     Intake,
@@ -105,8 +108,12 @@ impl Intake {
         let gap = self.home.log.index().gap().filter(|gap| gap.first <= after);
         let position = self.place(first_at, gap, after, digest, &pieces).await?;
         let submission = blocking(move || {
-            // The files of one repair share a position, and the newest comes first.
-            let is_first = |index: &Index, key| index.history(&key).iter().all(|it| it.position != position);
+            // The files of one repair share a position, and the newest comes first. But rows that came with no `First-At`
+            // keep out none that have one.
+            let is_placed = matches!(first_at, Some(FirstAt::Position(_) | FirstAt::Newer));
+            let gives_way = |it: &LoggedRow| is_placed && it.undated_from.is_some() && !it.is_estimated;
+            let has_place = |it: &LoggedRow| it.position == position && !gives_way(it);
+            let is_first = |index: &Index, key| !index.history(&key).iter().any(has_place);
             let unrepaired = |rows: &Rows| {
                 let chosen = home.with_index(rows.customers(), |index, id| Some(is_first(index, id.key())));
                 rows.filter(&Vec::from_iter(chosen))
@@ -116,9 +123,8 @@ impl Intake {
             let lost_from = gap.map(|gap| gap.first);
             match first_at {
                 Some(FirstAt::Position(_)) => submission.repaired_at(position, false),
-                Some(FirstAt::Older | FirstAt::Newer) => {
-                    submission.repaired_about(position).while_lost_from(lost_from)
-                }
+                Some(FirstAt::Older) => submission.repaired_about(position).while_lost_from(lost_from),
+                Some(FirstAt::Newer) => submission.repaired_as_newer(position).while_lost_from(lost_from),
                 Some(FirstAt::BeforeRecovered) => submission.repaired_at(position, true),
                 None => submission.repaired_at(position, true).while_lost_from(lost_from),
             }
@@ -127,6 +133,30 @@ impl Intake {
             submission if submission.rows() == 0 => Ok(position),
             submission => self.commit(posted, submission, None).await,
         }
+    }
+
+    /// The repaired files that would be served in place of rows of this one, which has taken this position. Each must be
+    /// later in the sender's list, or else an earlier attempt has left it.
+    pub async fn outranking(&self, body: Digest, position: u64, pieces: Vec<Rows>) -> BTreeSet<Digest> {
+        let (home, Some(gap)) = (self.home.clone(), self.home.log.index().gap()) else {
+            return BTreeSet::new();
+        };
+        blocking(move || {
+            let bodies = home.with_index(pieces.iter().flat_map(Rows::customers), |index, id| {
+                let rows = index.history(&id.key());
+                let history = home.history(index, &id.key(), &rows);
+                let winner = history.winner(&Contains::NOTHING)?;
+                // A higher copy of this very file does harm only by hiding a row that follows its present place.
+                let is_hidden =
+                    |it: &LoggedRow| it.position > position && it.body != body && !it.is_guessed();
+                let is_other = winner.body != body || rows.iter().any(is_hidden);
+                let is_of_this_loss =
+                    winner.is_repaired && winner.position >= position && gap.contains(winner.position);
+                (is_other && is_of_this_loss && history.judge(winner) == Verdict::Good).then_some(winner.body)
+            });
+            bodies.collect()
+        })
+        .await
     }
 
     /// The position that a file takes.

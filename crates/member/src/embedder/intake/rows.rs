@@ -47,12 +47,19 @@ impl Intake {
                 self.commit(&posted, submission, looked).await?
             }
         };
+        if !is_repair {
+            return Ok(acknowledgement(
+                rows,
+                position,
+                &warnings,
+                self.outcome_at_once(position, sent).await,
+            ));
+        }
         // `/v1/served` has the outcome too, but nobody waits for a repair to be served.
-        let outcome = match is_repair {
-            true => self.outcome(position, Some(sent)).await.ok(),
-            false => self.outcome_at_once(position, sent).await,
-        };
-        Ok(acknowledgement(rows, position, &warnings, outcome))
+        let outcome = self.outcome(position, Some(sent.clone())).await.ok();
+        let mut reply = acknowledgement(rows, position, &warnings, outcome);
+        reply["outranked_by"] = json!(self.outranking(digest, position, sent).await);
+        Ok(reply)
     }
 
     pub(super) async fn outcome_at_once(&self, position: u64, sent: Vec<Rows>) -> Option<Outcome> {

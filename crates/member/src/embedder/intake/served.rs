@@ -261,17 +261,21 @@ impl Home {
         customer: &CustomerKey,
         position: u64,
     ) -> Option<Fate> {
-        if is_plain(index, table, customer) {
+        // In a repair, a guess that an earlier attempt has left can put anyone's row in doubt.
+        if is_plain(index, table, customer) && index.gaps().is_empty() {
             return None;
         }
-        let row = index.history(customer).into_iter().find(|it| it.position == position)?;
+        let rows = index.history(customer).into_iter().filter(|it| it.position == position);
+        let row = rows.min_by_key(LoggedRow::is_guessed)?;
         // An erasure that a repair makes again ends all the bank's lost rows, although one may have been a return.
         let in_doubt = if self.is_bank && row.is_repaired {
             &[Verdict::Withheld, Verdict::Ended][..]
         } else {
             &[Verdict::Withheld]
         };
-        if self.winner_if(in_doubt, index, table, customer).is_some_and(|it| it.is_copy_of(&row)) {
+        let stands_for_it =
+            |it: LoggedRow| it.is_copy_of(&row) || row.is_repaired && it.undated_from.is_some();
+        if self.winner_if(in_doubt, index, table, customer).is_some_and(stands_for_it) {
             return Some(Fate::Withheld(row));
         }
         let was_added = || {

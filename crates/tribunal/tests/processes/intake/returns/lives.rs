@@ -174,3 +174,24 @@ async fn reasons_explain_the_sealed_row_of_a_return_if_an_earlier_release_served
     consortium.store_of("payroll").series(cluster::folders::SIGNATURES).save(2, note.into()).await.unwrap();
     assert_ne!(consortium.payrolls_reasons(returned, &[]).await["no_record"], true);
 }
+
+#[tokio::test]
+#[should_panic(expected = "open bug E92")]
+async fn an_update_fails_if_it_crosses_an_erasure_that_no_coordinator_has_yet_read() {
+    let mut consortium = Consortium::for_returns().await;
+    let [returned, donor] = consortium.opposites().await;
+    consortium.kill("coordinator").await;
+    let bank = consortium.intake("bank");
+    bank.erase("erasure", &[returned]).await.unwrap();
+    let added = bank.update("return", consortium.lent("bank", &[(returned, returned)])).await.unwrap();
+    consortium.kill("bank-embedder").await;
+    consortium.start("coordinator");
+    let file = consortium.lend("payroll", &[(returned, donor)]);
+    let sent = consortium.command(&["update", "--member", "payroll", text(&file)]).await;
+    consortium.start("bank-embedder");
+    bank.served(added.position).await.unwrap();
+    let payroll = consortium.intake("payroll");
+    eventually("it is withheld", async || payroll.new_customers().await.is_ok_and(|it| it == [returned]))
+        .await;
+    assert!(!sent.status.success(), "open bug E92: the sender was told that the row is served");
+}

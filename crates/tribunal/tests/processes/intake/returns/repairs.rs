@@ -317,3 +317,161 @@ async fn a_repair_takes_a_file_whose_rows_have_all_been_replaced_since_the_loss(
     let held = consortium.held_from("payroll").await;
     assert_eq!([&held[&early.key()], &held[&late.key()]], [&held[&donor.key()], &held[&safe.key()]]);
 }
+
+/// Payroll loses two files for one customer and, if it `goes_on`, a third for another. A repair with the first alone is
+/// refused for a file from before the loss, once it has stored that one. Returns the customer, their donor in the second
+/// file, and the lost files with their positions.
+async fn refuse_a_wrong_list(
+    consortium: &mut Consortium,
+    goes_on: bool,
+) -> ([CustomerId; 2], Vec<String>, Vec<String>) {
+    let [safe, risky] = consortium.opposites().await;
+    let mut others = consortium.customers().into_iter().filter(|it| ![safe, risky].contains(it));
+    let [early, late] = [(); 2].map(|()| others.next().unwrap());
+    let days = [(early, safe), (early, risky), (late, safe), (late, risky)];
+    let (mut files, mut positions) = (Vec::new(), Vec::new());
+    for (day, row) in days.into_iter().chain(goes_on.then_some((safe, safe))).enumerate() {
+        if day == 2 {
+            consortium.back_up_payroll().await;
+        }
+        positions.push(format!("--first-at={}", consortium.send_row("payroll", row.0, row.1).await));
+        files.push(text(&consortium.lend("payroll", &[row])).to_owned());
+    }
+    consortium.put_back("payroll", false).await;
+    consortium.noticed_loss("payroll").await;
+    let wrong = consortium.command(&[&REPAIR[..], &[&files[0], &files[2]]].concat()).await;
+    assert_fails_naming(wrong, &["still has this file"]);
+    ([late, risky], files.split_off(2), positions.split_off(2))
+}
+
+fn repair_of<'a>(files: &'a [String], positions: &'a [String]) -> Vec<&'a str> {
+    REPAIR.into_iter().chain(files.iter().chain(positions).map(String::as_str)).collect()
+}
+
+/// E90.
+#[tokio::test]
+async fn a_true_position_outranks_what_a_refused_repair_has_left() {
+    let mut consortium = Consortium::for_returns().await;
+    let ([late, donor], files, positions) = refuse_a_wrong_list(&mut consortium, false).await;
+    success(consortium.command(&repair_of(&files, &positions)).await);
+    consortium.update_with("payroll", donor, donor).await;
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&late.key()], held[&donor.key()]);
+}
+
+/// The loss may go further than anybody knows, and a file from there can only be called `newer`.
+#[tokio::test]
+async fn a_file_that_is_called_newer_outranks_the_one_at_the_end_of_the_loss() {
+    let mut consortium = Consortium::for_returns().await;
+    let [safe, risky] = consortium.opposites().await;
+    let changed = consortium.customers().into_iter().find(|it| ![safe, risky].contains(it)).unwrap();
+    consortium.update_with("payroll", safe, safe).await;
+    consortium.back_up_payroll().await;
+    let sent = consortium.send_row("payroll", changed, safe).await;
+    consortium.put_back("payroll", false).await;
+    let last = consortium.noticed_loss("payroll").await.last;
+    let files = [safe, risky].map(|it| text(&consortium.lend("payroll", &[(changed, it)])).to_owned());
+    let newest = fs::read(&files[1]).unwrap().into();
+    consortium.intake("payroll").update_again("first attempt", newest, last).await.unwrap();
+    let positions = [format!("--first-at={sent}"), "--first-at=newer".into()];
+    success(consortium.command(&repair_of(&files, &positions)).await);
+    consortium.update_with("payroll", safe, safe).await;
+    assert_eq!(consortium.payrolls_part(changed).await, consortium.payrolls_part(risky).await);
+}
+
+/// E90.
+#[tokio::test]
+async fn a_repair_lists_those_whom_a_refused_one_has_left_in_doubt() {
+    let mut consortium = Consortium::for_returns().await;
+    let ([late, donor], files, positions) = refuse_a_wrong_list(&mut consortium, true).await;
+    let repaired = consortium.command(&repair_of(&files, &positions)).await;
+    let said = String::from_utf8_lossy(&repaired.stderr).into_owned();
+    assert!(repaired.status.success() && said.contains(&format!("rows for {late} are withheld")), "{said}");
+    consortium.update_with("payroll", donor, donor).await;
+    assert!(consortium.lacks(late, &["payroll"], true).await);
+}
+
+/// E90.
+#[tokio::test]
+async fn a_repair_stops_while_what_a_refused_one_has_left_outranks_it() {
+    let mut consortium = Consortium::for_returns().await;
+    let ([late, donor], files, _) = refuse_a_wrong_list(&mut consortium, false).await;
+    let repair = repair_of(&files, &[]);
+    assert_fails_naming(consortium.command(&repair).await, &["an earlier attempt", &files[1]]);
+    let update = ["update", "--member", "payroll", &files[1]];
+    let repaired =
+        eventually("the repair passes", async || consortium.command(&repair).await.status.success());
+    success(tokio::join!(consortium.command(&update), repaired).0);
+    let held = consortium.held_from("payroll").await;
+    assert_eq!(held[&late.key()], held[&donor.key()]);
+}
+
+#[tokio::test]
+async fn a_repair_that_was_cut_short_passes_with_the_same_list() {
+    let mut consortium = Consortium::for_returns().await;
+    let [safe, risky] = consortium.opposites().await;
+    let changed = consortium.customers().into_iter().find(|it| ![safe, risky].contains(it)).unwrap();
+    consortium.update_with("payroll", safe, safe).await;
+    consortium.back_up_payroll().await;
+    let files = [risky, safe, risky].map(|it| text(&consortium.lend("payroll", &[(changed, it)])).to_owned());
+    for file in &files {
+        success(consortium.command(&["update", "--member", "payroll", file]).await);
+    }
+    consortium.put_back("payroll", false).await;
+    let (intake, last) = (consortium.intake("payroll"), consortium.noticed_loss("payroll").await.last);
+    for file in files[1..].iter().rev() {
+        intake.update_again(file, fs::read(file).unwrap().into(), last).await.unwrap();
+    }
+    success(consortium.command(&repair_of(&files, &[])).await);
+    consortium.update_with("payroll", safe, safe).await;
+    assert_eq!(consortium.payrolls_part(changed).await, consortium.payrolls_part(risky).await);
+}
+
+/// E91.
+#[tokio::test]
+async fn a_file_that_is_called_newer_does_not_outrank_what_a_journal_brings_back_later() {
+    let mut consortium = Consortium::for_returns().await;
+    let [safe, risky] = consortium.opposites().await;
+    let changed = consortium.customers().into_iter().find(|it| ![safe, risky].contains(it)).unwrap();
+    for donor in [safe, risky] {
+        consortium.send_row("payroll", changed, donor).await;
+    }
+    let journal = consortium.set_payrolls_journal_aside().await;
+    fs::remove_dir_all(consortium.cluster.store("payroll").join("updates")).unwrap();
+    consortium.start("payroll-embedder");
+    consortium.noticed_loss("payroll").await;
+    let monday = consortium.lend("payroll", &[(changed, safe)]);
+    success(consortium.command(&[&REPAIR[..], &[text(&monday), "--first-at", "newer"]].concat()).await);
+    consortium.update_with("payroll", safe, safe).await;
+    assert_eq!(consortium.payrolls_part(changed).await, consortium.payrolls_part(safe).await);
+
+    consortium.give_payroll_its_journal_back(journal).await;
+    consortium.start("payroll-embedder");
+    eventually("the later row is served", async || {
+        let held = consortium.held_from("payroll").await;
+        held[&changed.key()] == held[&risky.key()]
+    })
+    .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "open bug E91b")]
+async fn a_file_from_before_the_loss_is_recognised_in_other_bytes() {
+    let mut consortium = Consortium::for_returns().await;
+    let [safe, risky] = consortium.opposites().await;
+    let mut others = consortium.customers().into_iter().filter(|it| ![safe, risky].contains(it));
+    let [one, other] = [(); 2].map(|()| (others.next().unwrap(), safe));
+    let [monday, saved_again] = [[one, other], [other, one]].map(|rows| consortium.lend("payroll", &rows));
+    success(consortium.command(&["update", "--member", "payroll", text(&monday)]).await);
+    consortium.send_row("payroll", one.0, risky).await;
+    consortium.back_up_payroll().await;
+    consortium.update_with("payroll", safe, safe).await;
+    consortium.put_back("payroll", false).await;
+    consortium.noticed_loss("payroll").await;
+
+    if consortium.command(&[&REPAIR[..], &[text(&saved_again)]].concat()).await.status.success() {
+        consortium.update_with("payroll", safe, safe).await;
+        let held = consortium.held_from("payroll").await;
+        assert!(held[&one.0.key()] == held[&risky.key()], "open bug E91b: the replaced row is back");
+    }
+}
