@@ -447,6 +447,7 @@ async fn a_file_that_is_called_newer_does_not_outrank_what_a_journal_brings_back
 
     consortium.give_payroll_its_journal_back(journal).await;
     consortium.start("payroll-embedder");
+    consortium.update_with("payroll", safe, safe).await;
     eventually("the later row is served", async || {
         let held = consortium.held_from("payroll").await;
         held[&changed.key()] == held[&risky.key()]
