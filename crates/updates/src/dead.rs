@@ -1,13 +1,16 @@
 //! Which rows can change no answer under any kept version. Like the rule, it reads no file and no clock.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashSet},
+    sync::Arc,
+};
 
-use charter::{CustomerKey, LogCursor, Version};
+use charter::{BatchId, CustomerKey, LogCursor, Version};
 
 use crate::{
     Index, LoggedRow, RowKind,
     batch::Keep,
-    rule::{History, Hold, Verdict},
+    rule::{Batches, History, Hold, Verdict},
     version_table::VersionTable,
     waits::{STRANGERS_KEPT, Waits},
 };
@@ -56,10 +59,15 @@ pub(crate) fn dead_rows(index: &Index, needs: &Needs, waits: &Waits, customer: &
     let last_original = originals.iter().copied().rfind(|row| is_served(row) && row.undated_from.is_none());
     let (replaced, candidates) =
         served.split_at(served.iter().position(|&row| Some(row) == last_original).unwrap_or(0));
+    let parted = parted_batches(
+        &Vec::from_iter(rows.iter().map(|row| (row.position, row.batch))),
+        |batch, other| index.lists_as_seen(batch, other),
+        |one, other| index.were_parted(one, other),
+    );
     // The rule reads all of such a customer's rows to find the winner.
     let has_repeat = originals.len() < rows.len()
         || history.has_a_contested_repair()
-        || rows[replaced.len()..].iter().any(|row| history.is_unordered(row));
+        || rows[replaced.len()..].iter().any(|row| parted.contains(&row.batch) && history.is_unordered(row));
 
     // Elsewhere than at the bank, a run keeps a customer who is off the roster only because the log has their row.
     let is_settled = needs.tables.iter().all(|table| {
@@ -129,4 +137,57 @@ pub(crate) fn dead_rows(index: &Index, needs: &Needs, waits: &Waits, customer: &
         }
     }
     dead
+}
+
+/// Those that were parted from the batch of a row that is no higher. Only their rows can be [unordered](History::is_unordered).
+/// The rows come by position.
+fn parted_batches(
+    rows: &[(u64, BatchId)],
+    lists_as_seen: impl Fn(BatchId, BatchId) -> bool,
+    were_parted: impl Fn(BatchId, BatchId) -> bool,
+) -> BTreeSet<BatchId> {
+    let (mut by_stream, mut parted) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new());
+    for level in rows.chunk_by(|a, b| a.0 == b.0) {
+        for &(_, batch) in level {
+            by_stream.entry(batch.stream).or_default().insert(batch);
+        }
+        for &(_, batch) in level {
+            let others = by_stream.iter().filter(|&(&stream, _)| stream != batch.stream);
+            // A writer that had seen a batch had seen all before it in its stream.
+            let mut unseen =
+                others.flat_map(|(_, lower)| lower.iter().rev().take_while(|&&it| !lists_as_seen(batch, it)));
+            if unseen.any(|&other| were_parted(batch, other)) {
+                parted.insert(batch);
+            }
+        }
+    }
+    parted
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use charter::StreamId;
+
+    use super::*;
+
+    /// E94. Two streams take turns, and each batch has seen all lower ones, unless they were parted.
+    #[test]
+    fn parted_batches_are_found_with_a_few_questions_a_row() {
+        let batch = |number| BatchId { stream: StreamId { first_position: 1, random: number % 2 }, number };
+        let rows = Vec::from_iter((1..=1000).map(|at| (at, batch(at))));
+        for (parted, found) in [([0, 0], None), ([501, 500], Some(batch(501)))] {
+            let questions = Cell::new(0);
+            let were_parted = |one: BatchId, other: BatchId| {
+                questions.set(questions.get() + 1);
+                [one.number, other.number] == parted
+            };
+            let lists = |one, other| !were_parted(one, other);
+            assert_eq!(parted_batches(&rows, lists, were_parted), BTreeSet::from_iter(found));
+            assert!(questions.get() < 2 * rows.len());
+        }
+        let level = [(7, batch(1)), (7, batch(2))];
+        assert_eq!(parted_batches(&level, |_, _| false, |_, _| true), [batch(1), batch(2)].into());
+    }
 }

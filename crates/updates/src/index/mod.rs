@@ -200,6 +200,11 @@ impl Index {
         self.history_among(customer, |place| exact.contains_row(self.batch_of(place), place.offset))
     }
 
+    /// Whether the cursor in this batch's head has the other, as it stands. If so, they were not parted.
+    pub(crate) fn lists_as_seen(&self, batch: BatchId, other: BatchId) -> bool {
+        self.heads.get(&batch).is_some_and(|it| it.head.seen.contains(other))
+    }
+
     fn history_among(&self, customer: &CustomerKey, is_wanted: impl Fn(&&Place) -> bool) -> Vec<LoggedRow> {
         let places = self.places_from(customer.prefix()).take_while(|it| it.key_prefix == customer.prefix());
         let rows = places
