@@ -14,7 +14,9 @@ use super::{
 };
 use crate::embedder::Home;
 
-type Waiting = (Vec<Submission>, Option<Looked>, oneshot::Sender<Result<Vec<Appended>, String>>);
+/// A submission with the room that is held for it. They travel together, since a write outlasts a caller that hangs up.
+type Admitted = (Submission, Option<Reservation>);
+type Waiting = (Vec<Admitted>, Option<Looked>, oneshot::Sender<Result<Vec<Appended>, String>>);
 
 pub struct Committer(Arc<Line<Waiting>>);
 
@@ -31,13 +33,15 @@ async fn commit(home: Arc<Home>, line: Arc<Line<Waiting>>) {
         let group = line.take(usize::MAX).await;
         let looks: Option<Vec<_>> = group.iter().map(|&(_, looked, _)| looked).collect();
         let looked = looks.and_then(|it| it.into_iter().max());
-        let (mut submissions, mut replies) = (Vec::new(), Vec::new());
+        let (mut admitted, mut replies) = (Vec::new(), Vec::new());
         for (some, _, reply) in group {
-            replies.push((submissions.len()..submissions.len() + some.len(), reply));
-            submissions.extend(some);
+            replies.push((admitted.len()..admitted.len() + some.len(), reply));
+            admitted.extend(some);
         }
+        let (submissions, reservations): (Vec<_>, Vec<_>) = admitted.into_iter().unzip();
         let appended =
             home.log.append_after(looked, &submissions).await.map_err(|error| format!("{error:#}"));
+        drop(reservations);
         // The bank may already have been told how far this embedder came.
         let appended =
             if home.closed.is_cancelled() { Err("this embedder is stopping".into()) } else { appended };
@@ -56,8 +60,8 @@ impl Intake {
         looked: Option<Looked>,
     ) -> Result<u64, Refusal> {
         let reservation = self.reserve(&submission).await?;
-        let position = self.append(vec![submission.made_after(posted.made_after)], looked).await.remove(0)?;
-        drop(reservation);
+        let admitted = (submission.made_after(posted.made_after), reservation);
+        let position = self.append(vec![admitted], looked).await.remove(0)?;
         self.require_record_of(posted).await.map(|()| position)
     }
 
@@ -67,7 +71,7 @@ impl Intake {
         self.home.until_recorded(unless_repair).await.map_err(unavailable)
     }
 
-    /// The result must be held until the submission has been [appended](Self::append).
+    /// The result must be [appended](Self::append) with the submission.
     pub(super) async fn reserve(&self, submission: &Submission) -> Result<Option<Reservation>, Refusal> {
         match self.headroom.reserve(&self.home, submission.id(), submission).await {
             Ok(reservation) => Ok(Some(reservation)),
@@ -85,10 +89,10 @@ impl Intake {
     /// They go into one batch, side by side.
     pub(super) async fn append(
         &self,
-        submissions: Vec<Submission>,
+        submissions: Vec<Admitted>,
         looked: Option<Looked>,
     ) -> Vec<Result<u64, Refusal>> {
-        let rows = Vec::from_iter(submissions.iter().map(Submission::rows));
+        let rows = Vec::from_iter(submissions.iter().map(|(it, _)| it.rows()));
         let (reply, appended) = oneshot::channel();
         let _place = self.committer.0.join((submissions, looked, reply));
         let appended = appended.await.unwrap_or_else(|error| Err(error.to_string()));

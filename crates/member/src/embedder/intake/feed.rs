@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use charter::Digest;
 use cluster::blocking;
-use data::{Doubt, LoneRow, Rows};
+use data::{CustomerList, Doubt, LoneRow, Rows};
 use futures::future::join_all;
 use serde_json::Value;
 use tokio::{
@@ -52,7 +52,13 @@ impl Intake {
         Some(match position {
             Ok(position) => {
                 let outcome = match self.plain_outcome(&rows.customer(line).key()) {
-                    None => self.outcome_at_once(position, vec![rows.slice(line, 1)]).await,
+                    None => {
+                        self.outcome_at_once(
+                            position,
+                            Arc::new(CustomerList::from_iter([rows.customer(line)])),
+                        )
+                        .await
+                    }
                     plain => plain,
                 };
                 Ok(super::rows::acknowledgement(1, position, &warnings, outcome))
@@ -90,17 +96,16 @@ impl Intake {
         });
         let submissions = Vec::from_iter(submissions);
         let reservations = join_all(submissions.iter().map(|it| self.reserve(it))).await;
-        let (mut admitted, mut reserved, mut replies) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut admitted, mut replies) = (Vec::new(), Vec::new());
         for ((submission, reservation), (waiting, read)) in
             submissions.into_iter().zip(reservations).zip(group)
         {
             if let Ok(reservation) = reservation {
-                admitted.push(submission);
-                reserved.push(reservation);
+                admitted.push((submission, reservation));
                 replies.push((waiting.reply, read));
             }
         }
-        let ids = Vec::from_iter(admitted.iter().map(Submission::id));
+        let ids = Vec::from_iter(admitted.iter().map(|(it, _)| it.id()));
         let all_have_left = async {
             for (reply, _) in &mut replies {
                 reply.closed().await;
@@ -110,7 +115,6 @@ impl Intake {
             positions = self.append(admitted, looked) => positions,
             () = all_have_left => return,
         };
-        drop(reserved);
         let committed = ids.into_iter().zip(&positions).filter(|(_, it)| it.is_ok()).map(|(id, _)| id);
         let committed = Vec::from_iter(committed);
         let recorded = self.home.until_recorded(committed).await;

@@ -1,12 +1,15 @@
 //! `POST /v1/updates`: checks a member's rows against the served version, and commits them.
 
-use std::path::Path;
+use std::{path::Path, sync::Arc};
 
 use charter::{Digest, SignedVersion};
 use cluster::blocking;
-use data::{Doubt, Rows};
+use data::{CustomerList, Doubt, Rows};
 use serde_json::{Value, json};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::OwnedSemaphorePermit,
+    time::{sleep, timeout},
+};
 use updates::{PART_ROWS, Submission};
 
 use super::{
@@ -18,6 +21,18 @@ use crate::{consent_note::WITHDRAWN, signed, timers};
 
 const EXPORT_AFRESH: &str =
     "if the store has lost the served version, export the table afresh, repair with no files, and train";
+
+/// A body that has been decoded, which may take a hundred times its length.
+struct Parsed {
+    digest: Digest,
+    /// Each fits one reply to the coordinator.
+    pieces: Vec<Rows>,
+    /// Each row's customer.
+    sent: Arc<CustomerList>,
+    warnings: Vec<String>,
+    /// Holding it for as long as the pieces bounds their memory.
+    parser: OwnedSemaphorePermit,
+}
 
 impl Intake {
     pub async fn take_rows(&self, posted: Posted<'_>) -> Result<Value, Refusal> {
@@ -33,17 +48,24 @@ impl Intake {
             None => return Err(self.no_version().await),
         };
         let looked = self.prepare_to_write(is_repair).await?;
-        let (digest, pieces, warnings) = match self.parse(&posted, &version).await {
+        let Parsed { digest, pieces, sent, warnings, parser } = match self.parse(&posted, &version).await {
             Ok(parsed) => parsed,
             Err(refusal) => return self.refuse(&posted, &version, refusal).await,
         };
 
-        let rows: usize = pieces.iter().map(Rows::len).sum();
-        let (id, sent) = (posted.id, pieces.clone());
+        let (id, rows) = (posted.id, sent.len());
         let position = match posted.repair_after {
-            Some(after) => self.repair_rows(&posted, after, digest, pieces).await?,
+            Some(after) => {
+                // A repair waits for the store, and no erasure may wait behind it for a parser.
+                drop(parser);
+                self.repair_rows(&posted, after, digest, pieces).await?
+            }
             None => {
-                let submission = blocking(move || Submission::of_rows(id, digest, &pieces)).await;
+                let submission = blocking(move || {
+                    let (_parser, pieces) = (parser, pieces);
+                    Submission::of_rows(id, digest, &pieces)
+                })
+                .await;
                 self.commit(&posted, submission, looked).await?
             }
         };
@@ -55,16 +77,11 @@ impl Intake {
         Ok(acknowledgement(rows, position, &warnings, outcome))
     }
 
-    pub(super) async fn outcome_at_once(&self, position: u64, sent: Vec<Rows>) -> Option<Outcome> {
+    pub(super) async fn outcome_at_once(&self, position: u64, sent: Arc<CustomerList>) -> Option<Outcome> {
         timeout(timers::OUTCOME_AWAITED_FOR, self.outcome(position, Some(sent))).await.ok()?.ok()
     }
 
-    /// Gives the body's digest, its rows in pieces that each fit one reply to the coordinator, and warnings about them.
-    async fn parse(
-        &self,
-        posted: &Posted<'_>,
-        version: &SignedVersion,
-    ) -> Result<(Digest, Vec<Rows>, Vec<String>), Refusal> {
+    async fn parse(&self, posted: &Posted<'_>, version: &SignedVersion) -> Result<Parsed, Refusal> {
         let advice = String::from_iter(posted.repair_after.map(|_| format!("; {EXPORT_AFRESH}")));
         let sealed = self.home.versions.get(version).await;
         let sealed = sealed.map_err(|error| unavailable(format!("{error:#}{advice}")))?;
@@ -74,16 +91,18 @@ impl Intake {
         let is_repair = posted.repair_after.is_some();
         // A repair only puts back what was taken before, and the member is missing for everyone until it has.
         let takes_values = is_repair || self.home.may_embed(&sealed);
-        let parser = self.parsers.clone().acquire_owned().await;
+        let parser = self.parsers.clone().acquire_owned().await.map_err(unavailable)?;
         blocking(move || {
-            let (_parser, digest) = (parser, Digest::of(&body));
+            let digest = Digest::of(&body);
             let source = description.open_rows(Path::new("the update"), body);
             // No column is left out, since a version that was made under another charter may read it.
             let pieces = source.and_then(|it| it.whole_rows(is_bank, &sealed.binner, PART_ROWS));
             let pieces = match pieces {
                 // A feed may have had nothing to say.
                 Err(error) if error.is_empty() && !is_repair => {
-                    return Ok((Digest::of(b""), Vec::new(), Vec::new()));
+                    let (pieces, sent, warnings) =
+                        (Vec::new(), Arc::new(CustomerList::from_iter([])), Vec::new());
+                    return Ok(Parsed { digest: Digest::of(b""), pieces, sent, warnings, parser });
                 }
                 pieces => pieces.map_err(malformed)?,
             };
@@ -91,7 +110,8 @@ impl Intake {
                 return Err(conflict(WITHDRAWN));
             }
             let warnings = sealed.binner.doubts(&pieces).iter().map(Doubt::with_advice).collect();
-            Ok((digest, pieces, warnings))
+            let sent = Arc::new(pieces.iter().flat_map(Rows::customers).collect());
+            Ok(Parsed { digest, pieces, sent, warnings, parser })
         })
         .await
     }

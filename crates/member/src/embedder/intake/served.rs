@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use axum::http::StatusCode;
 use charter::{CursorSet, CustomerId, CustomerKey, Digest, Revision};
 use cluster::blocking;
-use data::Rows;
+use data::CustomerList;
 use serde::Serialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -118,8 +118,8 @@ impl Intake {
             .then(|| Outcome { unmatched: Some(0), ..Outcome::default() })
     }
 
-    /// Of the submission at this position. Its rows are fetched if they are needed, and were not just `sent`.
-    pub async fn outcome(&self, position: u64, sent: Option<Vec<Rows>>) -> Result<Outcome> {
+    /// Of the submission at this position. Its rows are fetched if they are needed, unless their customers were just `sent`.
+    pub async fn outcome(&self, position: u64, sent: Option<Arc<CustomerList>>) -> Result<Outcome> {
         let home = self.home.clone();
         let customers = blocking(move || home.log.index().customers_at(position)).await;
         let home = self.home.clone();
@@ -140,8 +140,8 @@ impl Intake {
         }
 
         // The files of one repair share a position.
-        if let Some(pieces) = sent.clone().filter(|_| withheld.iter().any(|it| it.is_repaired)) {
-            let keys = move || pieces.iter().flat_map(Rows::customers).map(|id| id.key()).collect();
+        if let Some(sent) = sent.clone().filter(|_| withheld.iter().any(|it| it.is_repaired)) {
+            let keys = move || sent.iter().map(|id| id.key()).collect();
             let own: HashSet<_> = blocking(keys).await;
             withheld.retain(|it| own.contains(&it.customer));
         }
@@ -164,15 +164,18 @@ impl Intake {
         Ok(Outcome { withheld: withheld.len(), withheld_ids, unmatched })
     }
 
-    async fn ids_of(&self, rows: &[LoggedRow], sent: Option<Vec<Rows>>) -> Result<Vec<CustomerId>> {
-        let pieces = match sent {
+    async fn ids_of(&self, rows: &[LoggedRow], sent: Option<Arc<CustomerList>>) -> Result<Vec<CustomerId>> {
+        let fetched = match sent {
             _ if rows.is_empty() => return Ok(Vec::new()),
-            Some(pieces) => pieces,
-            None => self.home.log.rows(rows).await?.into_iter().map(|it| it.rows).collect(),
+            Some(_) => Vec::new(),
+            None => self.home.log.rows(rows).await?,
         };
         let keys: HashSet<_> = rows.iter().map(|it| it.customer).collect();
-        let find =
-            move || pieces.iter().flat_map(Rows::customers).filter(|id| keys.contains(&id.key())).collect();
+        let find = move || {
+            let ids =
+                sent.iter().flat_map(|it| it.iter()).chain(fetched.iter().flat_map(|it| it.rows.customers()));
+            ids.filter(|id| keys.contains(&id.key())).collect()
+        };
         Ok(blocking(find).await)
     }
 

@@ -1,6 +1,8 @@
 //! More new customers than a version has room for.
 
-use std::fmt::Write;
+use std::{fmt::Write, sync::OnceLock};
+
+use rustix::fs::{CWD, Mode, OFlags, mkfifoat, open};
 
 use super::*;
 
@@ -94,4 +96,37 @@ async fn a_claim_that_a_crash_has_left_ends_with_its_embedders_restart_or_its_su
     consortium.ready("bank-embedder").await;
     eventually("its own claim goes", async || store.list("updates/claims").await.unwrap().len() == 2).await;
     intake.update("retried", rows(0..70_000)).await.unwrap();
+}
+
+/// E93.
+#[tokio::test]
+async fn room_is_held_while_a_batch_is_written_although_its_caller_has_hung_up() {
+    let consortium = with_narrow_tables(1).await;
+    let (intake, store) = (consortium.intake("bank"), consortium.store_of("bank"));
+    intake.update("few", rows(0..10)).await.unwrap();
+    store.put(&format!("updates/claims/1-{}-another", ROOM - 100_000), Bytes::new()).await.unwrap();
+    // A commit reads the other claims to IDs, so it waits for as long as this pipe is open.
+    let claims = consortium.cluster.store("bank").join("updates/claims-of-ids");
+    let pipe = claims.join("silent");
+    fs::create_dir_all(claims).unwrap();
+    mkfifoat(CWD, &pipe, Mode::RWXU).unwrap();
+    let writer = OnceLock::new();
+    let is_read = async || {
+        open(&pipe, OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())
+            .is_ok_and(|it| writer.set(it).is_ok())
+    };
+    tokio::select! {
+        reply = intake.update("abandoned", rows(0..70_000)) => panic!("the commit did not wait: {reply:?}"),
+        () = eventually("the commit has begun", is_read) => drop(intake),
+    }
+
+    let (intake, embedder) = (consortium.intake("bank"), consortium.nodes("bank-embedder").remove(0));
+    let refused = async || embedder.metric("tribunal_embedder_requests_refused_total").await;
+    let before = refused().await;
+    tokio::select! {
+        reply = intake.update("other", rows(70_000..140_000)) => panic!("it was not put off: {reply:?}"),
+        () = eventually("it is put off", async || refused().await > before) => {}
+    }
+    let abandoned = charter::Digest::of(b"abandoned").to_string();
+    assert!(store.list("updates/claims").await.unwrap().iter().any(|it| it.contains(&abandoned)));
 }
