@@ -1,4 +1,4 @@
-//! The `replay` alerts of customers who are not on a version's roster.
+//! The alerts of customers who are not on a version's roster.
 //!
 //! An alert belongs to a customer in one life, and not to a row. The alert history has a row only for those on the
 //! roster, so each run lists the others' alerts beside it. A customer who gets a place again, by an update or in a later

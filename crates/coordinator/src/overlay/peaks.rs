@@ -1,4 +1,4 @@
-//! The peaks that one version's updates have raised, on a coordinator's own disk.
+//! The peaks that one version's updates have raised or fallen from, on a coordinator's own disk.
 //!
 //! If the bank's store loses entries, the members send only their latest rows again. Without the peaks that those rows
 //! have fallen from, a `replay` would end. It also says [how far it goes](super::examined).

@@ -54,6 +54,8 @@ pub struct Track {
     pub(super) run: RunId,
     pub(super) has_history: bool,
     raised_before: RaisedAlerts,
+    /// The disputed views of the customers whom its roster lacks.
+    absent_disputes: Arc<Peaks>,
     pub(super) doubted: Doubted,
     pub leavers: Leavers,
     towers: Vec<Digest>,
@@ -124,6 +126,7 @@ impl Track {
             run: publication.manifest.contents.run,
             has_history: kept.is_some(),
             raised_before: kept.as_ref().map(|it| it.listed.raised.clone()).unwrap_or_default(),
+            absent_disputes: kept.as_ref().map(|it| it.listed.disputed.peaks()).unwrap_or_default().into(),
             doubted: kept.as_ref().map(|it| it.listed.doubted.clone()).unwrap_or_default(),
             leavers,
             towers: publication.manifest.contents.towers.clone(),
@@ -235,6 +238,13 @@ impl Track {
         })
     }
 
+    /// The same, and those that the seals keep up.
+    pub fn all_disputed(&self) -> Peaks {
+        let mut all = self.by_owner(|watch, member| watch.sealed_disputes(member).collect());
+        all.extend(self.disputed());
+        all
+    }
+
     /// See [`Watch::raised_on_updates`].
     pub fn raised_on_updates(&self) -> Peaks {
         self.by_owner(|watch, member| watch.raised_on_updates(member).collect())
@@ -300,13 +310,15 @@ impl Track {
     }
 
     /// Those of these peaks, and of the ones that wait for a place here, that no row has taken over. A withheld row takes none.
+    /// Nor does the seal of a member that is behind, which may be about to send the row that leapt.
     pub fn still_owed(&self, more: &Peaks) -> Peaks {
         let mut owed = self.by_owner(|watch, member| watch.unjudged(member).collect());
         let (watch, tally) = (self.watch.lock(), self.tally());
         let is_owed = |&(owner, &peak): &(&Owner, &Steps)| {
             let has_it = |row: Row| {
-                let has_a_view =
-                    (row.0 as usize) < self.base.roster.len() || watch.is_changed(owner.member, row);
+                let is_behind = tally.behind.is_some_and(|it| it.contains(owner.member));
+                let has_a_view = (row.0 as usize) < self.base.roster.len() && !is_behind
+                    || watch.is_changed(owner.member, row);
                 has_a_view && self.life_of(&tally, row) == owner.life && watch.peak(owner.member, row) >= peak
             };
             !self.places(&tally, owner.stable).into_values().any(has_it)
@@ -424,7 +436,7 @@ impl Track {
     }
 
     /// The peaks that these rows had reached in entries that are lost, under a version that is gone, or in an earlier
-    /// place, if they are higher than the present ones.
+    /// place, if they [change anything](Watch::settlement).
     fn recalled(
         &self,
         rows: impl Iterator<Item = (MemberId, Row)>,
@@ -497,7 +509,8 @@ impl Track {
         self.tally.read()
     }
 
-    /// Takes in one entry's changes, the bank's first. Returns the rows that they add or change, and the peaks that move.
+    /// Takes in one entry's changes, the bank's first. Returns the rows that they add or change, and the peaks that move or
+    /// are newly fallen from.
     pub(super) fn apply(
         &self,
         changes: &[(MemberId, VerifiedChanges)],
@@ -505,6 +518,7 @@ impl Track {
     ) -> (Vec<Row>, Vec<Move>) {
         let (mut watch, mut touched) = (self.watch.lock(), Vec::new());
         let (mut rises, mut before) = (Vec::new(), Vec::new());
+        let standing = |watch: &Watch, member, row| (watch.peak(member, row), watch.has_fallen(member, row));
         for (member, changes) in changes {
             let added: Vec<_> = self.base.additions(&changes.roster_changes).collect();
             let first = watch.rows() as u32;
@@ -516,7 +530,7 @@ impl Track {
             if !given.is_empty() {
                 let (rows, embeddings): (Vec<_>, Vec<_>) =
                     given.iter().map(|it| (it.row, it.embedding)).unzip();
-                before.extend(rows.iter().map(|&row| (*member, row, watch.peak(*member, row))));
+                before.extend(rows.iter().map(|&row| (*member, row, standing(&watch, *member, row))));
                 let (watch, has_record) = (&mut *watch, |at: usize| given[at].has_record);
                 EXAMINERS.install(|| watch.update(*member, &rows, &embeddings.concat(), has_record));
             }
@@ -555,14 +569,15 @@ impl Track {
             self.tally.write().left_in_doubt.retain(|owner, _| !vouched.contains(owner.member));
         }
         for &(member, row, peak) in peaks {
-            before.push((member, row, watch.peak(member, row)));
+            before.push((member, row, standing(&watch, member, row)));
             watch.inherit(member, row, peak);
         }
         let tally = self.tally();
         let customers = self.base.customers([&tally.added, &[]]);
-        for (member, row, was) in before {
-            let peak = watch.peak(member, row);
-            let Some(customer) = customers(row).filter(|_| peak != was) else { continue };
+        for (member, row, (was, had_fallen)) in before {
+            let (peak, has_fallen) = standing(&watch, member, row);
+            let is_news = peak != was || has_fallen && !had_fallen;
+            let Some(customer) = customers(row).filter(|_| is_news) else { continue };
             // Only the end of a doubt lowers a peak, and only a customer's latest place speaks for them.
             let ends_doubt = peak < was && self.places(&tally, customer.stable())[&customer] == row;
             let owner = Owner { member, stable: customer.stable(), life: self.life_of(&tally, row) };
@@ -586,7 +601,8 @@ impl Track {
         erasures: &Erasures,
         secret: &Secret,
     ) -> (Vec<wire::EntryPart>, Vec<Move>) {
-        let (disputes, owed) = (owed.disputes(), &owed.peaks(self.run));
+        let (mut disputes, owed) = (owed.disputes(), &owed.peaks(self.run));
+        disputes.push((self.absent_disputes.clone(), MemberSet::all(MAX_MEMBERS)));
         let (mut touched, mut rises) = self.apply(changes, &[]);
         // A track that has been set aside as lost stays loaded until the next `follow`.
         let earlier = earlier.iter().filter(|earlier| !std::ptr::eq(Arc::as_ptr(earlier), self));

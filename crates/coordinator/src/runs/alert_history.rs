@@ -171,7 +171,7 @@ impl Attempt<'_> {
                 self.warn(self.charter().bank(), warning).await;
             }
         }
-        let Legacy { peaks: unsent, alerts: mut owed, disputed, examined } =
+        let Legacy { peaks: unsent, alerts: mut owed, mut disputed, examined } =
             self.owed_to(served, track.as_deref(), (revision, &head)).await?;
         let contents = served.manifest.contents.clone();
         if self.pinned(|run| run.examined_through.is_none()) {
@@ -192,11 +192,12 @@ impl Attempt<'_> {
         let last = line.last().expect("it has the served version");
         let places = next.members.iter().map(|name| last.contents.place(name)).collect();
         let leavers = last.leavers.clone();
-        let ListedAlerts { absent, raised: raised_before, mut doubted, .. } =
+        let ListedAlerts { absent, disputed: absent_disputes, raised: raised_before, mut doubted, .. } =
             history.map(|it| it.listed).unwrap_or_default();
         let as_served = |owner: Owner| owner.reseated(&last.contents, &contents);
-        let listed =
-            AbsentAlerts(absent.0.into_iter().filter_map(|(of, it)| Some((as_served(of)?, it))).collect());
+        let [listed, absent_disputes] = [absent, absent_disputes].map(|all| {
+            AbsentAlerts(all.0.into_iter().filter_map(|(of, it)| Some((as_served(of)?, it))).collect())
+        });
         let raised_before = raised_before.filter_map(as_served);
         let kept =
             Vec::from_iter(self.leader.record().serving.past.iter().map(|it| it.manifest.contents.run));
@@ -216,6 +217,7 @@ impl Attempt<'_> {
                 Some(Owner { member: charter.member(&contents.members[owner.member.index()])?, ..owner })
             };
             peaks::merge(&mut owed, listed.peaks());
+            peaks::merge(&mut disputed, absent_disputes.peaks());
             let (owed, mut raised) = match &track {
                 Some(track) => (track.still_owed(&owed), track.replays(Scope::All)),
                 None => (owed, Peaks::new()),
@@ -240,7 +242,7 @@ impl Attempt<'_> {
             }
             let news = unsent.iter().map(|(&owner, &peak)| (owner, Said::Peak(peak)));
             let news = news.chain(owed.iter().map(|(&owner, &peak)| (owner, Said::Replay(peak))));
-            let news = news.chain(disputed.into_iter().map(|(owner, view)| (owner, Said::Dispute(view))));
+            let news = news.chain(disputed.iter().map(|(&owner, &view)| (owner, Said::Dispute(view))));
             for (owner, news) in news.filter_map(|(owner, news)| Some((reseated(owner)?, news))) {
                 said.extend(rows_of(&owner).map(|row| (row, owner.member, news)));
             }
@@ -253,16 +255,21 @@ impl Attempt<'_> {
             let for_rollbacks = raised_before.next(run, taken_in, oldest).filter_map(reseated);
 
             let lifetime = charter.policy.alert_versions;
-            let raised =
-                raised.into_iter().map(|(owner, peak)| (owner, Waiting { peak, versions: lifetime }));
-            let owed = owed
-                .into_iter()
-                .filter_map(|(owner, peak)| Some((owner, listed.next(&owner, peak, lifetime)?)));
-            // What is still owed is higher than any peak that the version has for the same customer, so it comes last.
-            let absent = raised.chain(owed).filter(|(owner, _)| rows_of(owner).next().is_none());
-            let absent = absent.filter_map(|(owner, it)| Some((reseated(owner)?, it)));
+            let of_the_absent = |raised: Peaks, owed: Peaks, listed: &AbsentAlerts| {
+                let raised =
+                    raised.into_iter().map(|(owner, peak)| (owner, Waiting { peak, versions: lifetime }));
+                let owed = owed
+                    .into_iter()
+                    .filter_map(|(owner, peak)| Some((owner, listed.next(&owner, peak, lifetime)?)));
+                // What is still owed is higher than any peak that the version has for the same customer, so it comes last.
+                let absent = raised.chain(owed).filter(|(owner, _)| rows_of(owner).next().is_none());
+                AbsentAlerts(absent.filter_map(|(owner, it)| Some((reseated(owner)?, it))).collect())
+            };
+            let disputed_now = track.as_ref().map(|it| it.all_disputed()).unwrap_or_default();
+            disputed.retain(|owner, _| !disputed_now.contains_key(owner));
             let listed = ListedAlerts {
-                absent: AbsentAlerts(absent.collect()),
+                absent: of_the_absent(raised, owed, &listed),
+                disputed: of_the_absent(disputed_now, disputed, &absent_disputes),
                 raised: for_rollbacks,
                 leavers: next_leavers,
                 doubted,

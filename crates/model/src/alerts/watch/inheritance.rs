@@ -127,11 +127,19 @@ impl Watch {
     }
 
     /// What a row takes over of a peak that it is owed, once its member has caught up and so has nothing more to send.
+    /// Rises that came after a leap may be sent again with it or before it. So a peak that is no higher than the row's own
+    /// still counts, if only a lifted threshold hides the fall.
     pub fn settlement(&self, id: MemberId, row: Row, peak: Steps) -> Option<Inherited> {
         let is_sent = self.is_changed(id, row) || self.pasts[id.index()].withheld.contains(&row);
         let bearing = if is_sent { Bearing::OnUpdate } else { Bearing::OnSeal };
         let has_a_row = is_sent || self.serves_the_seal(id, row);
-        (has_a_row && peak > self.peak(id, row)).then_some(Inherited::recalled(peak, bearing))
+        let (past, Marks { view, peak: present }) = (&self.pasts[id.index()], self.marks(id.index(), row));
+        let is_hidden = self.is_changed(id, row)
+            && !self.has_fallen(id, row)
+            && peak > view
+            && present.saturating_sub(view) > past.threshold.sealed
+            && !self.keeps_its_excuse(id, row);
+        (has_a_row && peak > present || is_hidden).then_some(Inherited::recalled(peak, bearing))
     }
 
     /// What an added customer's row takes over of the peak that they left an earlier version with. Other towers are allowed
@@ -160,6 +168,11 @@ impl Watch {
         let is_sent = self.is_changed(id, row) && self.pasts[id.index()].records.holds(at);
         (is_sent && self.is_disputed(id.index(), at, &self.all_marks(row)))
             .then(|| self.marks(id.index(), row).view)
+    }
+
+    /// The views of earlier versions' updates, whose `anomaly` this version's seals keep up.
+    pub fn sealed_disputes(&self, id: MemberId) -> impl Iterator<Item = (Row, Steps)> {
+        self.pasts[id.index()].sealed_disputes.iter().map(|(&row, &view)| (row, view))
     }
 
     /// What an update takes over of the `anomaly` that it had in entries that are lost, or under a version that is gone.

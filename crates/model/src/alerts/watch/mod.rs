@@ -102,6 +102,8 @@ struct Past {
     came_raised: BTreeSet<Row>,
     /// The rows that have taken over an `anomaly`, each with the view that was disputed.
     came_disputed: BTreeMap<Row, Steps>,
+    /// See [`MemberHistory::disputed`].
+    sealed_disputes: BTreeMap<Row, Steps>,
     doubted: BTreeMap<Row, Undoubted>,
     /// How many leaps of their own updates have made in each row with a sealed alert. Its last view need not show them.
     leaps_again: BTreeMap<Row, i16>,
@@ -170,6 +172,7 @@ impl WatchBuilder {
             fallen: HashMap::new(),
             came_raised: BTreeSet::new(),
             came_disputed: BTreeMap::new(),
+            sealed_disputes: BTreeMap::new(),
             doubted: BTreeMap::new(),
             leaps_again: BTreeMap::new(),
             leaps_heard: BTreeMap::new(),
@@ -197,11 +200,13 @@ impl WatchBuilder {
                 just_ended,
                 left_out,
                 leaps_heard,
+                disputed,
                 ..
             } = history;
             let past = &mut self.watch.pasts[at];
             past.left_out.extend(left_out.into_iter().map(on_roster));
             past.leaps_heard.extend(leaps_heard.into_iter().map(|(row, leaps)| (on_roster(row), leaps)));
+            past.sealed_disputes.extend(disputed.into_iter().map(|(row, view)| (on_roster(row), view)));
             past.records.place(first..first + rows, &records.0);
             past.on_updates.place(first..first + rows, &on_updates.0);
             past.held.place(first..first + rows, &records.0);
@@ -346,15 +351,24 @@ impl Watch {
     fn judge_fall(&mut self, id: MemberId, row: Row, is_raised: bool) {
         let Marks { view, peak } = self.marks(id.index(), row);
         let is_raised = is_raised || self.sealed(row.0 as usize).is_some_and(|it| it.replay.contains(id));
-        let has_sealed_peak = self.sealed_marks(id.index(), row).is_some_and(|it| it.peak == peak);
-        let Past { fallen, departed, threshold: Threshold { sealed, now, .. }, .. } =
-            &mut self.pasts[id.index()];
+        let is_excused = !is_raised && self.keeps_its_excuse(id, row);
+        let Past { fallen, threshold: Threshold { sealed, now, .. }, .. } = &mut self.pasts[id.index()];
         let first_exceeded = fallen.remove(&row);
         let threshold = if is_raised { *sealed } else { first_exceeded.unwrap_or(*now) };
-        let is_excused = !is_raised && has_sealed_peak && !departed.holds(row.0 as usize);
         if peak.saturating_sub(view) > threshold && !is_excused {
             fallen.insert(row, threshold);
         }
+    }
+
+    /// Whether the row's updates have said nothing that its seal did not.
+    fn keeps_its_excuse(&self, id: MemberId, row: Row) -> bool {
+        self.sealed_marks(id.index(), row).is_some_and(|it| it.peak == self.peak(id, row))
+            && !self.pasts[id.index()].departed.holds(row.0 as usize)
+    }
+
+    /// Whether a changed row's fall exceeds its threshold. That is a `replay`, unless the other members bear it out.
+    pub fn has_fallen(&self, id: MemberId, row: Row) -> bool {
+        self.pasts[id.index()].fallen.contains_key(&row)
     }
 
     fn is_added(&self, row: Row) -> bool {
@@ -467,14 +481,16 @@ impl Watch {
     }
 
     /// Whether a changed row has an `anomaly` of its own: the other members dispute it, or its towers dispute each other.
+    /// As with a seal, a view that has been accepted has none.
     fn is_disputed(&self, member: usize, row: usize, marks: &[Marks]) -> bool {
         let views =
             ByMember::of_views(marks.len(), |at| self.pasts[at].records.holds(row).then_some(marks[at].view));
         let (past, view, others) = (&self.pasts[member], marks[member].view, views.others_view(member));
         let stays = |&disputed| is_still_disputed((view, others), disputed, past.threshold.sealed);
-        past.outlying.holds(row)
+        let is_found = past.outlying.holds(row)
             || past.safest.is_disputed(view, others)
-            || past.came_disputed.get(&Row(row as u32)).is_some_and(stays)
+            || past.came_disputed.get(&Row(row as u32)).is_some_and(stays);
+        is_found && !self.has_accepted(MemberId(member as u8), Row(row as u32))
     }
 
     pub fn alerts(&self, row: Row) -> Alerts {

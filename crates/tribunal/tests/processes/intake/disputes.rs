@@ -6,7 +6,7 @@ use super::*;
 const SAFEST: f32 = -4.0;
 
 /// Nearly normal.
-fn value(member: &str, number: usize) -> f32 {
+pub(super) fn value(member: &str, number: usize) -> f32 {
     let hash = charter::Digest::of_json(&(member, number));
     hash.0[..12].iter().map(|&byte| (f32::from(byte) - 127.5) / 256.0).sum()
 }
@@ -32,7 +32,7 @@ impl Consortium {
             .unwrap();
     }
 
-    async fn trained_on_values(crowded: bool) -> Self {
+    pub(super) async fn trained_on_values(crowded: bool) -> Self {
         let consortium = Self::under(world(), &["privacy.label_epsilon = 'off'"]).await;
         MEMBERS.iter().for_each(|it| consortium.export_values(it, false, 0.9));
         consortium.export_values("payroll", crowded, -1.9);
@@ -45,7 +45,7 @@ impl Consortium {
         success(self.command(&["refresh", "--accept-data-change", "payroll"]).await);
     }
 
-    async fn send_value(&self, member: &str, customer: &str, value: f32) -> Value {
+    pub(super) async fn send_value(&self, member: &str, customer: &str, value: f32) -> Value {
         let file = self.cluster.dir.join("value.csv");
         fs::write(&file, format!("customer_id,value\n{customer},{value:.2}\n")).unwrap();
         self.json::<Value>(&["update", "--member", member, text(&file)]).await["position"].take()
@@ -106,4 +106,50 @@ async fn an_anomaly_that_a_version_has_taken_over_outlasts_the_loss_of_its_entri
     consortium.lose_the_entries().await;
     consortium.send_value("payroll", "c1", 0.0).await;
     assert!(consortium.has_an_anomaly("added").await, "the alert has ended");
+}
+
+/// A50. The customer returns once in the bank's table, and once by its update.
+#[tokio::test]
+async fn an_anomaly_waits_for_a_customer_whom_the_banks_tables_lack() {
+    let consortium = Consortium::trained_on_values(false).await;
+    let position = consortium.send_value("payroll", "listed", SAFEST).await;
+    consortium.export_values("payroll", true, SAFEST);
+    let description = format!("source = 'payroll.csv'\ncontains_updates = {position}");
+    fs::write(consortium.settings.data.join("payroll.toml"), description).unwrap();
+    success(consortium.command(&["refresh", "--accept-data-change", "payroll"]).await);
+    assert!(consortium.has_an_anomaly("listed").await);
+
+    let file = consortium.settings.data.join("bank.csv");
+    let with = fs::read_to_string(&file).unwrap();
+    let without = with.replace("listed,0.9,\n", "");
+    assert_ne!(with, without);
+    let refresh = async |table: &str| {
+        fs::write(&file, table).unwrap();
+        success(consortium.command(&["refresh"]).await);
+    };
+    for table in [&without, &without, &with] {
+        refresh(table).await;
+    }
+    assert!(consortium.has_an_anomaly("listed").await, "the alert has ended in the table");
+    refresh(&without).await;
+    consortium.send_value("bank", "listed", 0.9).await;
+    assert!(consortium.has_an_anomaly("listed").await, "the alert has ended in the update");
+    consortium.send_value("payroll", "listed", 1.0).await;
+    assert!(!consortium.has_an_anomaly("listed").await, "the member cannot take it back");
+}
+
+/// A51.
+#[tokio::test]
+async fn a_clearing_ends_the_anomaly_of_an_update_that_the_table_lacks_and_no_other() {
+    let consortium = Consortium::trained_on_values(false).await;
+    consortium.send_value("bank", "added", 0.9).await;
+    for customer in ["listed", "added"] {
+        consortium.send_value("payroll", customer, SAFEST).await;
+        assert!(consortium.has_an_anomaly(customer).await);
+    }
+    for command in [&["repair", "clear-alerts", "--member", "payroll", "listed"][..], &["refresh"]] {
+        success(consortium.command(command).await);
+        assert!(!consortium.has_an_anomaly("listed").await, "it is raised after {command:?}");
+        assert!(consortium.has_an_anomaly("added").await);
+    }
 }

@@ -26,6 +26,7 @@ mod restored_stores;
 mod returns;
 mod stories;
 mod sweeps;
+mod thresholds;
 mod two_sites;
 mod unanswered;
 mod unheard;
