@@ -8,23 +8,18 @@ what an independent attempt to break the fix found, and what the fix cost. A *ca
 These faults have been seen, and have no test:
 
 - At 250 million customers, [a switch](../the-number-at-the-target.md#the-second-visit) missed 3,102 requests, and changed rows then took up to 44 s. With no fault, an embedder twice found updates missing from a busy Garage, and put them back from its journal.
-- A grader gives no warning if a flag with a rare third value turns all `N`, or if a count that is non-zero in a quarter of the rows turns all 0.
-- Garage's listings walk the names that were deleted lately, and each commit of updates deletes two. After a tester (a model) had planted those of 12,000 commits, an acknowledgement took 1,080 ms in place of 215, on a busy machine. That may be the cause of K17.
-- Two attempts at one erasure get different names if a loss is noticed or given up between them, and a late copy then has a return withheld. That was seen on a pretend store. Its fix went with [U40's](6-U40-a-late-journal-erased-a-return-again.md), in 46956ac2.
-- A retry can bring erased customers back. One of the bank's embedders acknowledged a file and then its customers' erasure while the other was paused. The first lost its disk, and the store was put back. The file was sent again under its ID just as the second woke and heard of the loss, with listings slowed to 500 ms. It was taken as new, and a tester (a model) had all 150 scored even after `repair lost-updates --erase`. The cause is not confirmed.
-- Two of 46 `replay` alerts from 4.0.0 were gone after the upgrade, two rollbacks and a training. There was no control.
+- Two of 46 `replay` alerts from 4.0.0 were gone after the upgrade, two rollbacks and a training. It did not repeat beside a control.
 - Once, on a busy machine, a gateway refused for 40 s after a rollback without a member and the loss of the coordinators' disks.
-- Four tries saw no join of the decision log's files within 8 s.
-- In ten minutes at 15,000 requests a second on an overloaded machine, 4.7% got no answer, and some refreshes have taken minutes there. Nobody has looked for another cause than the load.
-- `one_missing_member_degrades_answers_and_two_refuse_them` and `the_check_fails_once_both_copies_are_gone_although_the_gateway_lives` each failed once at a load average of about 200. Their messages were lost.
+- In ten minutes at 15,000 requests a second on an overloaded machine, 4.7% got no answer. Nobody has looked for another cause than the load.
 
 These leads were read from the code, or seen only in passing:
 
 - A row of the bank's that is acknowledged just while a repair makes that customer's erasure again may be ended by it. The two overlap in time, so either order is allowed.
-- An alert that is raised after a run has examined, on a customer who is withdrawn before the switch, is kept only by the coordinators (E4).
-- [Two on what the alerts remember](../what-the-alerts-remember.md#what-is-left).
+- After the ledger and the bank's store are both restored, a run that cannot catch up may go by the old floors, and doubt nobody (K12). Nor is a customer doubted whose row a repair has left out.
+- An update's `anomaly` may not survive a rollback to a version that lacks its customer, and seems not to age while no table has the row. A member that returns from a missed rollback during a roll-out may give the next version a leap first (A60).
+- An overdue withdrawal of the bank's was once answered as `degraded`, and not refused.
+- Recovery once took 79 s after a loss of power in a join of the decision log's files.
 - After a backup is killed, the log of updates is not tidied until its hold has run out, and acknowledgements on S3 slow down meanwhile.
-- An alert on a withdrawal that a good row follows often ends at the next update or version.
 
 These have no test, or have not been tried:
 
@@ -37,24 +32,31 @@ These have no test, or have not been tried:
 Some are open only in part. Each entry says what has been tried.
 
 - [A35](6-A35-a-seal-ended-an-updates-anomaly.md). An `anomaly` on an update ended once the table had the same row.
+- [A44](6-A44-no-coordinator-lived-through-a-switch.md). A withdrawn customer's `replay` ended if every coordinator died at a switch.
+- [B50](6-B50-a-snapshot-of-an-old-store.md). A backup of a store that had gone back passed for the best.
 - [E3b](6-E3b-a-table-could-not-move-on.md). A table could not move on from an update that it had once had.
-- [E70](6-E70-a-reading-outlasted-its-description.md). What was found of a table outlasted its description.
+- [E80](6-E80-a-retry-brought-erased-customers-back.md). A retry brought erased customers back.
+- [E91](6-E91-a-file-called-newer-outranked-a-late-journal.md). A file that was called `newer` outranked later rows that a journal brought back.
+- [E92](6-E92-an-update-succeeds-and-an-earlier-erasure-withholds-it.md). `update` succeeds for a row that an earlier erasure then withholds.
 - [K7](6-K7-batches-missing-from-a-busy-garage.md). Batches went missing from a busy Garage.
-- [K12](6-K12-lost-peaks-end-a-replay.md). A `replay` ends if the bank's store and every coordinator's disk lose its peak.
 - [K17](6-K17-rows-waited-after-a-switch.md). Changed rows waited 44 s after a switch.
 - [K18](6-K18-a-frozen-seaweedfs-server.md). One frozen SeaweedFS server stalled all writes.
-- [K27](6-K27-two-torn-copies-leave-a-stream-unclosed.md). A stream stays `unclosed` after two torn copies, although nothing is missing (open).
+- [K21](6-K21-an-erasure-lost-with-the-banks-secret.md). An erasure that is lost with the bank's secret does not count.
+- [K27](6-K27-two-torn-copies-leave-a-stream-unclosed.md). A stream stays `unclosed` after two torn copies, although nothing is missing.
+- [K28](6-K28-slow-refreshes-on-a-busy-machine.md). Refreshes of 3,000 customers took minutes (no hang found).
+- [K29](6-K29-a-recorded-run-that-did-not-end.md). A recorded run did not end (not repeated).
 - [K30](6-K30-late-answers-with-no-fault.md). Answers were late or refused with no explanation.
 - [K31](6-K31-a-slow-ledger-stopped-the-coordinators.md). A slow ledger stopped the coordinators.
 - [K32](6-K32-a-rollback-beside-a-hung-store.md). After a rollback, a member whose store hangs is missing.
 - [K46](6-K46-a-torn-draft-was-swept.md). A test lost the torn file that it looked for.
+- [K46](6-K46-five-tests-on-starved-cores.md). A full store passed for `running`, and two tests had races.
 - [K46](6-K46-two-tests-failed-under-load.md). Two tests failed on a busy machine.
 - [K49](6-K49-small-steps-on-a-busy-machine.md). Trainings outlasted their waits on a busy machine.
-- [U40 again](6-U40-a-late-journal-erased-a-return-again.md). A late journal erases a customer whom the bank has added since the repair.
+- [S40](6-S40-garage-walks-deleted-names.md). Updates on Garage slow down with every recent commit.
 
 ## Fixed in 6.0.0
 
-Testers (models) found most of these in 5.0.0, on real processes. Their numbers begin again, so their files begin with `6-`. If an older entry's tests have been replaced, its last line names their *heirs*.
+Testers (models) found most of these in 5.0.0, on real processes. Their numbers begin again, so their files begin with `6-`. If an older entry's tests have been replaced, its last line names their *heirs*. [Some leads](6-leads-that-needed-no-fix.md) needed no fix.
 
 - [A2](6-A2-a-replaced-row-came-back-after-an-erasure.md). A withdrawn or replaced row came back after an erasure and a return.
 - [A3](6-A3-lifting-a-threshold-ends-replays.md). A few updates towards decline ended `replay` alerts.
@@ -71,6 +73,11 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [A39](6-A39-a-leap-made-again-could-not-be-cleared.md). A leap that was made again could neither be cleared nor age.
 - [A40](6-A40-a-lost-history-took-older-leavers-along.md). A run that passed over a lost version forgot absent customers.
 - [A41](6-A41-a-peak-outlived-an-erasure-under-release-4.md). A peak outlived its customer's erasure in a version from 4.0.0.
+- [A42](6-A42-an-anomaly-was-owed-to-nobody.md). An update's `anomaly` ended if its member missed a rollback, or its entries were lost.
+- [A43](6-A43-a-withdrawn-newcomers-peak.md). A customer who was added and withdrawn while a candidate waited could leap with no alert.
+- [A50](6-A50-an-anomaly-did-not-wait-for-an-absent-customer.md). An update's `anomaly` ended if the bank's table lacked its customer for a night.
+- [A51](6-A51-a-clearing-left-an-updates-anomaly.md). A clearing did not end an update's `anomaly`.
+- [A60](6-A60-a-later-lift-hid-a-leap-that-was-sent-again.md). A rollback or a restore ended `replay` alerts, once the member had lifted its threshold.
 - [B1](6-B1-a-backup-lacked-answered-decisions.md). A backup lacked decisions that were answered before it began.
 - [B2](6-B2-receipts-after-the-upgrade.md). The upgrade from 4.0.0 lost the receipts of updated customers.
 - [B3](6-B3-a-damaged-file-over-a-sound-one.md). `restore` put a damaged file over a sound one.
@@ -87,6 +94,9 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [B24](6-B24-a-backup-just-after-a-restore.md). A backup within a minute of a restore failed.
 - [B40](6-B40-a-run-of-release-4-blamed-the-store.md). A run that 4.0.0 had begun said falsely that the store had lost its labels.
 - [B41](6-B41-a-backup-of-a-half-restored-store.md). A backup of a half-restored store became the newest snapshot.
+- [B51](6-B51-a-restore-put-back-a-note.md). `restore` put an older note over one that a node had just written.
+- [B52](6-B52-a-backup-left-out-hidden-objects.md). A backup left out objects that were hidden for a moment.
+- [B53](6-B53-a-restore-lost-its-backup.md). A restore whose backup went away passed for finished.
 - [C2](6-C2-a-decimal-id-went-to-another-customer.md). A `Decimal` ID updated another customer.
 - [C3](6-C3-plain-http-went-to-a-web-proxy.md). Raw rows and tokens went to a web proxy in the clear.
 - [C4](6-C4-nginx-passes-on-refused-batches.md). nginx passed on batches that a cut-off gateway refused.
@@ -105,6 +115,8 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [C20](6-C20-python-erased-a-frames-column-names.md). Python erased a frame's column names.
 - [C30](6-C30-each-spelling-of-bearer-had-a-share.md). nginx gave a token one share for each spelling of `Bearer`.
 - [C50](6-C50-abandoned-submissions-stayed-in-memory.md). An embedder whose disk hung kept every abandoned submission in memory.
+- [C60](6-C60-cancelled-calls-closed-a-connection.md). Cancelled calls closed an HTTP/2 connection.
+- [C61](6-C61-waiting-submissions-kept-decoded-rows.md). Waiting submissions kept their decoded rows.
 - [E1](6-E1-a-second-return-lost-members-rows.md). A customer who had once been erased lost the members' rows on coming back a second time.
 - [E2](6-E2-rollback-ends-replays-of-new-customers.md). A rollback ended the `replay` of a customer whom its version lacked.
 - [E3](6-E3-a-stale-export-discarded-updates.md). A stale export with a fresh date discarded acknowledged updates.
@@ -124,7 +136,12 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [E30](6-E30-a-repair-took-a-revision-for-a-position.md). A repair took a revision for a position.
 - [E31](6-E31-an-undated-file-outranked-a-later-row.md). A repaired file with no position outranked a later row that was never lost.
 - [E50](6-E50-an-erasure-stalled-the-banks-updates.md). Erasing a much-updated customer stalled the bank's updates.
+- [E60](6-E60-a-second-copy-of-an-erasure-ended-a-return.md). A second copy of an erasure ended a return.
 - [E61](6-E61-a-crash-held-a-versions-room.md). A crash during a large addition held a version's room.
+- [E70](6-E70-a-reading-outlasted-its-description.md). What was found of a table outlasted its description.
+- [E90](6-E90-a-refused-repair-outranked-the-corrected-one.md). A repair that was refused left rows that outranked the corrected one.
+- [E93](6-E93-a-hang-up-freed-room-during-the-write.md). A caller that hung up freed its room while its batch was being written.
+- [E94](6-E94-unserved-rows-stalled-the-tidying.md). One customer's many unserved rows stalled a member's updates.
 - [F1](6-F1-first-history-waives-the-gates.md). The first history waived every gate that compares.
 - [F2](6-F2-other-customers-waive-the-auc-gate.md). A history of other customers waived `max_auc_drop`.
 - [F3](6-F3-new-customers-count-as-unchanged.md). `max_changed_actions` counted new customers as unchanged.
@@ -147,6 +164,7 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [F31](6-F31-a-book-listed-a-customer-whom-no-version-knew.md). A candidate's book listed a withdrawn customer whom no served version knew.
 - [F40](6-F40-a-refresh-cancelled-an-amendments-training.md). A refresh cancelled the training that an amendment causes.
 - [F50](6-F50-one-tokens-newcomers-hid-anothers.md). One token's added applicants watered down another's.
+- [F60](6-F60-gates-compared-other-loans.md). Once a history was gone, the gates compared answers for other loans.
 - [H1](6-H1-one-mirror-counted-as-two-disks.md). One mirror under two addresses counted as two disks.
 - [H2](6-H2-a-damaged-file-was-never-sent-again.md). A damaged file of decisions was never replaced from the nodes' copies.
 - [H3](6-H3-slow-reads-stopped-scoring.md). A store that was slow to read stopped scoring.
@@ -163,12 +181,12 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [K9](6-K9-check-after-a-loss.md). `check` faulted right answers after the bank's store was put back.
 - [K10](6-K10-limits-that-followed-a-failure.md). The limits on updates that were written after a failing run.
 - [K11](6-K11-two-bodies-under-one-id.md). Two bodies under one ID both applied.
+- [K12](6-K12-lost-peaks-end-a-replay.md). A `replay` ends if the bank's store and every coordinator's disk lose its peak.
 - [K13](6-K13-a-repair-loses-a-return.md). A repair that is given everything still loses a customer's return.
 - [K14](6-K14-the-witness-misread-a-stand-in.md). The witness took a missing member's stand-in for a stale row.
 - [K15](6-K15-a-fast-clock-passed-an-erased-row.md). A fast clock brought back a row from before an erasure.
 - [K16](6-K16-the-relays-false-alarms.md). The relay cut off live servers on a saturated disk.
 - [K20](6-K20-bugs-that-had-lost-their-tests.md). Past bugs had lost their tests, and others' had been changed.
-- [K21](6-K21-an-erasure-lost-with-the-banks-secret.md). An erasure that is lost with the bank's secret does not count.
 - [K22](6-K22-a-folder-out-of-listings.md). A folder may stay out of SeaweedFS's listings.
 - [K23](6-K23-a-table-left-out-an-updated-customer.md). A table that left a customer out dropped their update.
 - [K24](6-K24-a-half-written-batch-is-served.md). A batch whose put never ended can be served, and then vanish.
@@ -176,8 +194,9 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [K25](6-K25-restore-takes-a-run-from-the-audit.md). A restore took a signed run from a member's `audit`.
 - [K26](6-K26-never-made-dates-of-amounts-and-slow-drift-passed.md). Amounts became dates, and a slow change of unit passed.
 - [K33](6-K33-a-trainer-that-answers-only-pings.md). A trainer that answered only pings kept its seat.
-- [K37](6-K37-a-whole-stream-can-be-forged.md). Whoever can write to the bank's store can add a whole stream (open).
-- [K37b](6-K37b-a-late-restore-was-left-out.md). K37b. True decisions from a late restore were left out, and two readers took forged ones.
+- [K34](6-K34-a-lone-trainer-held-its-table-twice.md). A trainer without workers held its table on disk twice.
+- [K37](6-K37-a-whole-stream-can-be-forged.md). Whoever can write to the bank's store can add a whole stream.
+- [K37b](6-K37b-a-late-restore-was-left-out.md). True decisions from a late restore were left out, and two readers took forged ones.
 - [K38](6-K38-an-older-charter-passed-for-the-newest.md). A node took an older charter than it had run under.
 - [K39](6-K39-one-token-filled-the-logs-disk.md). One token could fill the log's disk, and stop every other.
 - [K44](6-K44-garages-syncs-were-off-in-a-test.md). The test of two sites turned Garage's syncs off.
@@ -187,6 +206,7 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [R65](6-R65-an-entry-from-a-lost-record.md). No full answer for three minutes after the ledger and the bank's store were put back.
 - [R66](6-R66-new-secret-after-a-restore.md). After a restore and a new secret, the bank could neither train nor repair.
 - [S30](6-S30-a-returned-site-had-no-copy.md). A site that `start` had brought back had no copy of what it had missed.
+- [S30b](6-S30b-start-never-ended-under-a-feed.md). `start` never ended under a steady feed.
 - [T1](6-T1-a-dotted-id-went-to-another-customer.md). An update with a dotted ID went to another customer.
 - [T2](6-T2-bare-numbers-among-dates.md). Bare numbers among dates, and dates among numbers, were published.
 - [T3](6-T3-the-next-version-misread-an-update.md). The next version misread an acknowledged update.
@@ -216,11 +236,15 @@ Testers (models) found most of these in 5.0.0, on real processes. Their numbers 
 - [T53](6-T53-a-json-arrays-error.md). A JSON array got a misleading error.
 - [T54](6-T54-a-sound-gbk-file-was-refused.md). A sound file in GBK was refused.
 - [T55](6-T55-a-code-among-percentages.md). The code `-99.9` was refused among percentages.
-- [T56](6-T56-a-grader-refused-alike-customers.md). A grader refused an update of 1,000 customers who were alike.
+- [T56](6-T56-a-grader-refused-alike-customers.md). A grader refused an update of 1,000 customers who were alike. It still does, since the fix weakened a promise.
 - [T57](6-T57-a-grader-passed-booleans-that-were-all-false.md). A grader passed booleans that had all turned `false`.
 - [T58](6-T58-score-frame-dropped-an-index.md). `score_frame` dropped an index of `application_id`.
 - [T59](6-T59-a-count-in-another-unit-passed-a-grader.md). A count in another unit passed a grader.
 - [T60](6-T60-a-grader-refused-a-new-label.md). A grader refused a new name in a column that it does not use.
+- [T70](6-T70-a-grader-passed-a-column-that-was-stuck.md). A grader passed a flag or a count that was stuck at one value.
+- [T80](6-T80-an-id-that-had-lost-a-zero.md). In CSV, `2.71` updated customer 271 in place of 2710.
+- [T81](6-T81-a-grader-took-the-placeholder.md). A grader took Debezium's placeholder for a value in CSV and Parquet.
+- [U40 again](6-U40-a-late-journal-erased-a-return-again.md). A late journal erases a customer whom the bank has added since the repair.
 - [U56 again](6-U56-a-late-put-made-an-update-fresh-again.md). A put that is answered late makes an overdue update fresh.
 - [U88 again](6-U88-a-cache-outlived-a-thinning.md). A standby can serve a dropped row for 10 s.
 - [V50](6-V50-an-etcd-that-can-fork.md). An etcd that can fork was accepted in silence.

@@ -227,7 +227,19 @@ impl Scene {
 /// Their files are left as they are if every coordinator dies just as the switch is decided.
 #[tokio::test]
 async fn so_it_does_if_no_coordinator_lives_through_the_switch() {
-    let mut scene = leap_while_a_candidate_waits("keep_versions = 3").await;
+    after_a_switch_that_nobody_saw("keep_versions = 3").await.returns_with_a_replay().await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "open bug A44")]
+async fn so_it_does_if_no_past_version_is_kept_either() {
+    let scene = after_a_switch_that_nobody_saw("keep_versions = 0").await;
+    scene.add(scene.absent).await;
+    assert!(scene.has_a_replay(scene.absent).await, "open bug A44: the alert has ended");
+}
+
+async fn after_a_switch_that_nobody_saw(term: &str) -> Scene {
+    let mut scene = leap_while_a_candidate_waits(term).await;
     scene.consortium.stop("coordinator").await;
     fs::remove_dir_all(scene.consortium.cluster.store("bank").join("handed-peaks")).ok();
     for node in scene.consortium.nodes("coordinator") {
@@ -235,7 +247,7 @@ async fn so_it_does_if_no_coordinator_lives_through_the_switch() {
         files.filter(|it| it.extension().is_some()).for_each(|it| fs::remove_file(it).unwrap());
     }
     scene.consortium.start("coordinator");
-    scene.returns_with_a_replay().await;
+    scene
 }
 
 #[tokio::test]
