@@ -2,7 +2,7 @@
 
 Each bug's own entry says what its fix refuses or withholds. This page has the times. They are from release builds on one quiet machine of 32 cores, with 5.0.0 and the new code run alternately, three times each. Every run is given.
 
-The runs of updates and of a gateway's death compare 536c4d53 with 0919d12a. The host was short of processors for 2, 7 and 4 s in all in 5.0.0's runs, and for 6, 102 and 7 s in the new code's, which also included a site's loss.
+The runs of updates and of a gateway's death compare 536c4d53 with a9753352. The host was short of processors for 2, 7 and 4 s in all in 5.0.0's runs, and for 6, 102 and 7 s in the new code's, which also included a site's loss.
 
 ## Updates
 
@@ -44,7 +44,7 @@ In `bench/number.sh`, no answer was late in any run. The new code's p99 was abov
 
 We also measured twice before: first after the fixes to K1 and K11, and before those to K39 and W10, and then at e791021d. These are medians, with 5.0.0's from the same occasion in brackets. The difference between the first two is what K6's wait, K22's listing and the other fixes between them cost together. That in an answer's p99 is within the runs' spread.
 
-| | after K1 and K11 | e791021d | 0919d12a |
+| | after K1 and K11 | e791021d | a9753352 |
 |---|---|---|---|
 | durable on a folder at 50 a second, p50 in ms | 12 (6) | 46 (8) | 43 (6) |
 | the same at 5,000 | 25 (18) | 57 (18) | 59 (18) |
@@ -63,7 +63,7 @@ We also measured twice before: first after the fixes to K1 and K11, and before t
 [K1's fix](bugs/6-K1-a-lost-site-took-answered-decisions.md) first had every answer wait for the store while a site was away. At 5,000 a second, 37,378, 40,835 and 41,921 of 55,106 requests were then missed in the first 10 s, and 65,173, 62,167 and 65,880 of 69,906 in the next 14 s. Release 5.0.0 missed none.
 So two sites now have an embedder at the third, and [that entry](bugs/6-K1b-a-lost-site-made-answers-late.md) has its runs.
 
-At 0919d12a, `bench/lost_site.py` lost south at 30,000 a second. No run missed a request before the loss. We did not run 5.0.0 again.
+At a9753352, `bench/lost_site.py` lost south at 30,000 a second. No run missed a request before the loss. We did not run 5.0.0 again.
 
 | in the 24 s after the loss | 6.0.0 |
 |---|---|

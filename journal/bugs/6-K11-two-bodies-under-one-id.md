@@ -10,7 +10,7 @@
 
 **Test.** `updates::tests::ids`, and the schedules' invariant "applied once". `no_acknowledged_update_is_lost_repeated_or_reordered_while_embedders_fail_and_versions_change` again demands one position for each submission, and no other.
 
-**Cost.** A commit makes two puts, three listings and a deletion, where it made one put and one listing. It also reads any peer's claim. The effect on the rate has not been measured. No stored format changes.
+**Cost.** A commit makes two puts, three listings and a deletion, where it made one put and one listing. It also reads any peer's claim. [The effect on the rate](../costs-of-release-6.md) was measured with other fixes. No stored format changes.
 
 **A retry's second position.** It remains in two cases, and no fix is possible in either. If a restore has removed an unacknowledged attempt and its claim, nothing that the retry can reach has the first position. If two attempts died with different claims, nothing says which of them had won and sent its put, and to refuse the ID for good would break the promise that a retry is safe.
 In both, the first position was never acknowledged, the submission applies once, and a change that was sent meanwhile overlapped it, so either order is allowed. An attempt that was acknowledged is now [known to a gateway](../acknowledging-after-the-bank.md), so its retry is refused as a lost ID unless every such gateway is away.

@@ -1,11 +1,14 @@
 //! What the member's store has lost, and the repair by hand of whatever no journal has.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use axum::http::HeaderValue;
 use charter::{CustomerKey, Digest, Erasure};
 use cluster::blocking;
-use data::Rows;
+use data::{CustomerList, Rows};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use updates::{
@@ -137,12 +140,12 @@ impl Intake {
 
     /// The repaired files that would be served in place of rows of this one, which has taken this position. Each must be
     /// later in the sender's list, or else an earlier attempt has left it.
-    pub async fn outranking(&self, body: Digest, position: u64, pieces: Vec<Rows>) -> BTreeSet<Digest> {
+    pub async fn outranking(&self, body: Digest, position: u64, sent: Arc<CustomerList>) -> BTreeSet<Digest> {
         let (home, Some(gap)) = (self.home.clone(), self.home.log.index().gap()) else {
             return BTreeSet::new();
         };
         blocking(move || {
-            let bodies = home.with_index(pieces.iter().flat_map(Rows::customers), |index, id| {
+            let bodies = home.with_index(sent.iter(), |index, id| {
                 let rows = index.history(&id.key());
                 let history = home.history(index, &id.key(), &rows);
                 let winner = history.winner(&Contains::NOTHING)?;
