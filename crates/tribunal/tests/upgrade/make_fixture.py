@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """Makes the stopped consortium that `processes/onboarding/former_release.rs` upgrades.
 
+    make_fixture.py 6.0.0-alerts.tar.xz PROGRAM-6.0.0
+    make_fixture.py 6.0.0.tar.xz PROGRAM-6.0.0
     make_fixture.py 5.0.0.tar.xz PROGRAM-5.0.0
     make_fixture.py 4.0.0.tar.xz PROGRAM-4.0.0
     make_fixture.py 1.0.0.tar.xz PROGRAM-4.0.0 PROGRAM-1.0.0
@@ -43,6 +45,10 @@ CAST = [f"{era}-{fate}" for era in ERAS for fate in ON_THE_ROSTER + ADDED] + lis
 # A customer's answer has these whichever release gives it.
 ANSWER = ("customer_id", "version", "status", "prediction", "action", "risk", "risk_bounds", "missing", "alerts")
 SWEEP_SECONDS = 6
+# The telecom replays a safe row for three customers of each kind.
+REPLAYS = ("in-a-table", "in-an-update", "then-withdrawn", "then-left-out", "then-cleared", "before-the-rollback")
+RISKY: list[object] = [3.0, 3.0, "a"]
+SAFE: list[object] = [-1.5, -1.5, "a"]
 
 
 class Consortium:
@@ -61,7 +67,7 @@ class Consortium:
         self.steps: list[dict[str, Any]] = []
         for folder in ("data", "files"):
             (root / folder).mkdir()
-        self.is_release_5 = self.run("--version").split()[-1].startswith("5.")
+        self.release = int(self.run("--version").split()[-1].split(".")[0])
 
     def cells(self, label: int) -> list[object]:
         level, trend = (round(self.random.gauss(1.5 * label, 1), 3) for _ in range(2))
@@ -209,7 +215,7 @@ def live_through(it: Consortium, era: str) -> None:
     it.keep_receipts(era, updated, returned, added, BYSTANDERS[0])
 
 
-def short_history(it: Consortium) -> None:
+def begin(it: Consortium) -> None:
     for member in MEMBERS:
         it.export(member, states_position=False)
     # A busy machine must not make a member absent, and no date may make a version too old to explain.
@@ -217,6 +223,10 @@ def short_history(it: Consortium) -> None:
     settings = [word for term in terms for word in ("--set", term)]
     it.command("up", "--data", it.root / "data", "--label-epsilon", 3, "--deadline-ms", 2000, *settings, "--detach")
     it.publish("train")
+
+
+def short_history(it: Consortium) -> None:
+    begin(it)
     live_through(it, "early")
     time.sleep(SWEEP_SECONDS)
 
@@ -262,7 +272,7 @@ def history(it: Consortium) -> None:
     file = it.update("bank", "lost-return", "returned-by-repair")
     time.sleep(SWEEP_SECONDS)
     it.restore("bank", loses_journals=True)
-    if it.is_release_5:
+    if it.release >= 5:
         it.command("repair", "lost-updates", "--member", "bank", "--erase", "erased-by-repair", "--give-up")
         it.erase("erasure-made-again", "returned-by-repair")
         it.update("bank", "return-made-again", "returned-by-repair")
@@ -277,7 +287,7 @@ def history(it: Consortium) -> None:
     it.change("insurer", "next-insurer", "while-expelled", "late-updated", "late-erased")
     reasons = (f'[[reason]]\ncode = "{name}"\ntext = "Your {name}"\ncolumns = ["{name}"]\n' for name in COLUMNS)
     (it.root / "files" / "codes.toml").write_text("\n".join(reasons))
-    if it.is_release_5:
+    if it.release >= 5:
         tables = ("--table", it.root / "data/telecom.csv", "--labels", it.root / "data/bank.csv")
         it.run("grade", "fit", *tables, "--out", it.root / "files/grader.json")
         it.command("backup", "--member", "retailer", "--out", it.root / "files/backup")
@@ -320,7 +330,7 @@ def questions(it: Consortium) -> None:
     it.ask_scores("the served version")
     it.ask_cluster("the status", "status", "--json", keep=status)
     ask_about_the_past(it)
-    if it.is_release_5:
+    if it.release >= 5:
         graded = ("--table", it.root / "data/telecom.csv", "--grader", it.root / "files/grader.json")
         it.ask("the grades", "grade", "reasons", "--json", *graded, *BYSTANDERS[:20])
         it.ask_cluster("a restore", "restore", "--member", "retailer", it.root / "files/backup", keep=())
@@ -344,6 +354,66 @@ def questions(it: Consortium) -> None:
         it.ask_cluster(f"new rows from {member}", "update", "--member", member, file, "--json", keep=("rows",))
     it.ask_cluster("a new erasure", "erase", "early-returned", "late-added", keep=())
     it.ask_scores("waiting rows count, and erased ones do not")
+
+
+def replayed(*kinds: str) -> list[str]:
+    return [f"{kind}-{number}" for kind in kinds for number in range(3)]
+
+
+def history_of_replays(it: Consortium) -> None:
+    """Leaves replays and peaks in every place that can hold one, with a rollback as the served version."""
+    for customer in map(str, range(400, 2000)):
+        it.labels[customer] = int(it.random.random() < 0.25)
+        for rows in it.sources.values():
+            rows[customer] = it.cells(it.labels[customer])
+    for customer in replayed(*REPLAYS, "after-the-rollback", "after-the-upgrade", "across-the-upgrade"):
+        it.labels[customer] = 1
+        for rows in it.sources.values():
+            rows[customer] = RISKY
+    begin(it)
+
+    it.sources["telecom"].update(dict.fromkeys(replayed("in-a-table", "then-left-out", "then-cleared"), SAFE))
+    it.export("telecom", states_position=True)
+    it.publish("refresh")
+    it.command("repair", "clear-alerts", "--member", "telecom", *replayed("then-cleared"))
+    replay(it, "in-an-update", "then-withdrawn")
+    withdrawals = it.root / "files/withdrawals.ndjson"
+    lines = (json.dumps({"customer_id": customer, "__deleted": True}) for customer in replayed("then-withdrawn"))
+    withdrawals.write_text("\n".join(lines))
+    it.submit("bank", "withdrawals", "update", "--member", "bank", str(withdrawals))
+    leavers = replayed("then-withdrawn", "then-left-out", "across-the-upgrade")
+    it.write(it.root / "files/returns.csv", "bank", leavers)
+    for customer in leavers:
+        del it.sources["bank"][customer]
+    it.export("bank", states_position=True)
+    it.publish("refresh")
+    it.publish("refresh")
+    replay(it, "before-the-rollback")
+    it.publish("rollback")
+    replay(it, "after-the-rollback")
+    late = replayed("after-the-upgrade", "across-the-upgrade")
+    it.sources["telecom"].update(dict.fromkeys(late, SAFE))
+    it.write(it.root / "files/late.csv", "telecom", late)
+    time.sleep(SWEEP_SECONDS)
+
+
+def replay(it: Consortium, *kinds: str) -> None:
+    it.sources["telecom"].update(dict.fromkeys(replayed(*kinds), SAFE))
+    file = it.write(it.root / "files" / f"{kinds[0]}.csv", "telecom", replayed(*kinds))
+    it.submit("telecom", kinds[0], "update", "--member", "telecom", str(file))
+
+
+def questions_on_alerts(it: Consortium) -> None:
+    present = replayed("in-a-table", "in-an-update", "then-cleared", "before-the-rollback", "after-the-rollback")
+    late, returned = replayed("after-the-upgrade", "across-the-upgrade"), replayed("then-withdrawn", "then-left-out")
+    alerts = ("customer_id", "alerts")
+    it.ask_cluster("the served version", "score", *present, *BYSTANDERS, keep=alerts)
+    it.ask_cluster("the leavers return", "update", "--member", "bank", it.root / "files/returns.csv", keep=())
+    it.ask_cluster("leaps from stored peaks", "update", "--member", "telecom", it.root / "files/late.csv", keep=())
+    it.ask_cluster("the returns and leaps", "score", *present, *late, *returned, *BYSTANDERS, keep=alerts)
+    for order in ("refresh", "rollback"):
+        it.ask_cluster(f"a {order}", order, keep=())
+        it.ask_cluster(f"after a {order}", "score", *present, *late, *returned, *BYSTANDERS, keep=alerts)
 
 
 def make_portable(folder: Path, it: Consortium) -> None:
@@ -373,6 +443,8 @@ def anonymous(entry: tarfile.TarInfo) -> tarfile.TarInfo:
 def main(out: str, *programs: str) -> None:
     reader, writer = (Path(programs[at]).resolve() for at in (0, -1))
     live_on, ask = (history, questions) if reader == writer else (short_history, short_questions)
+    if "alerts" in Path(out).name:
+        live_on, ask = history_of_replays, questions_on_alerts
     with tempfile.TemporaryDirectory() as live, tempfile.TemporaryDirectory() as stopped:
         it, packed = Consortium(writer, Path(live)), Path(stopped)
         try:

@@ -51,6 +51,22 @@ struct Upgraded {
 }
 
 #[tokio::test]
+async fn what_release_6_stored_gives_the_same_answers() {
+    upgrade_from("6.0.0", 0).await;
+}
+
+/// The served version is a rollback. The replays came in tables and in updates, some of their customers have left the
+/// roster, and some leaps come only after the upgrade.
+#[tokio::test]
+async fn every_alert_and_peak_that_release_6_stored_outlasts_the_upgrade() {
+    let _turn = turn().await;
+    let mut upgraded = Upgraded::unpack("6.0.0-alerts");
+    upgraded.start("6.0.0").await;
+    let differences = upgraded.repeat_steps().await;
+    assert!(differences.is_empty(), "{}", differences.join("\n"));
+}
+
+#[tokio::test]
 async fn what_release_5_stored_gives_the_same_answers() {
     upgrade_from("5.0.0", 0).await;
 }
@@ -93,10 +109,7 @@ async fn upgrade_from(release: &str, codes_within_noise: usize) {
     if release == "5.0.0" {
         upgraded.expect_the_alert_that_a_rollback_ended();
     }
-    let mut differences = Vec::new();
-    for step in &upgraded.steps {
-        differences.extend(step.repeat().await.into_iter().map(|it| format!("{}: {it}", step.what)));
-    }
+    let mut differences = upgraded.repeat_steps().await;
     let lost = Vec::from_iter(differences.extract_if(.., |it| it.ends_with(LOST_CODE)));
     assert!(differences.is_empty(), "{}", differences.join("\n"));
     assert_eq!(lost.len(), codes_within_noise, "{}", lost.join("\n"));
@@ -197,6 +210,15 @@ impl Upgraded {
         .await;
     }
 
+    /// Returns how today's program differs from the former release.
+    async fn repeat_steps(&self) -> Vec<String> {
+        let mut differences = Vec::new();
+        for step in &self.steps {
+            differences.extend(step.repeat().await.into_iter().map(|it| format!("{}: {it}", step.what)));
+        }
+        differences
+    }
+
     /// An alert on an update outlasts rollbacks. Release 5.0.0 lost one of this customer's two, so its answer was wrong.
     fn expect_the_alert_that_a_rollback_ended(&mut self) {
         let mut swap = |what: &str, alerts: Value| {
@@ -278,7 +300,7 @@ impl Upgraded {
         tables.unwrap().for_each(|table| exported.write(&table.unwrap()).unwrap());
         assert!(exported.into_inner() == printed.as_bytes());
         let has = |is_old| printed.contains(&format!(r#""positions_are_cursors":{is_old}"#));
-        assert_eq!([has(true), has(false)], [release != "5.0.0", true]);
+        assert_eq!([has(true), has(false)], [matches!(release, "1.0.0" | "4.0.0"), true]);
     }
 
     async fn command(&self, arguments: &[&str]) -> std::process::Output {
