@@ -26,6 +26,7 @@ use cluster::{
     work::Kinds,
 };
 use control::ledger::heartbeat::{self, News};
+use futures::future::LocalBoxFuture;
 use tokio::net::TcpListener;
 use tonic::service::Routes;
 
@@ -39,7 +40,18 @@ pub fn tasks(kinds: Kinds) -> Kinds {
     runs::tasks(kinds)
 }
 
-pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListener) -> anyhow::Result<()> {
+/// A coordinator's whole life. It is boxed so as to be compiled here, since an `async fn` is compiled by the crate that
+/// awaits it, and the tests' build does not optimise that one.
+#[inline(never)]
+pub fn run(
+    node: Arc<Node>,
+    config: CoordinatorConfig,
+    listener: TcpListener,
+) -> LocalBoxFuture<'static, anyhow::Result<()>> {
+    Box::pin(serve(node, config, listener))
+}
+
+async fn serve(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListener) -> anyhow::Result<()> {
     let hub = Arc::new(Hub::new(&node, config)?);
     let crew = hub.crew.clone();
     let admit = move |peer: Peer| matches!(peer.role, Role::Trainer | Role::Embedder) || crew.admits(peer);

@@ -30,13 +30,33 @@ mod witness;
 
 use std::sync::Arc;
 
-use cluster::work::{Kinds, Workshop, from_an_employer};
+use cluster::{
+    Node,
+    config::{EmbedderConfig, TrainerConfig},
+    work::{Kinds, Workshop, from_an_employer},
+};
+use futures::future::LocalBoxFuture;
+use tokio::net::TcpListener;
 use tonic::service::{Routes, interceptor::InterceptedService};
 
 pub use archive::check_patches;
 pub use holdings::{is_belied_by, is_belied_by_trainer};
 pub use signed::exactly as signed_manifest;
 pub use weights::Weights;
+
+/// A node's whole life. It is boxed so as to be compiled here, since an `async fn` is compiled by the crate that awaits it,
+/// and the tests' build does not optimise that one.
+type Running = LocalBoxFuture<'static, anyhow::Result<()>>;
+
+#[inline(never)]
+pub fn run_trainer(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) -> Running {
+    Box::pin(trainer::run(node, config, listener))
+}
+
+#[inline(never)]
+pub fn run_embedder(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener) -> Running {
+    Box::pin(embedder::run(node, config, listener))
+}
 
 /// Adds the tasks that a trainer gives to its workers.
 pub fn tasks(kinds: Kinds) -> Kinds {

@@ -106,8 +106,8 @@ async fn serve(config: NodeConfig) -> anyhow::Result<()> {
 
     tracing::info!(release = cluster::release::number(), address = %config.listen, "starting");
     match config.role {
-        RoleConfig::Trainer(config) => member::trainer::run(node, config, listener).await,
-        RoleConfig::Embedder(config) => member::embedder::run(node, config, listener).await,
+        RoleConfig::Trainer(config) => member::run_trainer(node, config, listener).await,
+        RoleConfig::Embedder(config) => member::run_embedder(node, config, listener).await,
         RoleConfig::Coordinator(config) => coordinator::run(node, config, listener).await,
         RoleConfig::Gateway(config) => gateway::run(node, config, listener).await,
         RoleConfig::Worker(config) => {

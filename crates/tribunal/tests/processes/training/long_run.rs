@@ -14,7 +14,7 @@ async fn all_crash_with_the_bank_at_step_91_200_and_the_telecom_at_91_180() {
             "learning = { tower_hidden = 2, embedding_width = 1, head_hidden = 2 }",
         ],
     };
-    let mut trial = Trial::up_with(shape, 20, |settings| settings.replicas = 1).await;
+    let mut trial = Trial::up_beside_fault_free(shape, 20, |settings| settings.replicas = 1).await;
     let newest = |trial: &Trial, member, kind| trial.checkpoints(member, kind).pop();
     let train = trial.order_until(1000).await;
     let long_ago = Backup::of(&trial.store("telecom"));

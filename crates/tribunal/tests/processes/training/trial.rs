@@ -15,6 +15,7 @@ use cluster::config::RoleConfig;
 use commit::Record;
 use control::operator::{Operator, Published, State, Training};
 use data::synth;
+use futures::future::{BoxFuture, FutureExt, Shared};
 use lab::proxy::{GoBetween, Message};
 use local::{LocalNode, Settings};
 use rustix::process::Signal;
@@ -68,7 +69,7 @@ pub type Train = AbortOnDropHandle<Output>;
 
 pub struct Trial {
     pub operator: Operator,
-    fault_free: Digest,
+    fault_free: Shared<BoxFuture<'static, Digest>>,
     go_betweens: Vec<(LocalNode, GoBetween)>,
     /// The trainer at which the trap that is set has last caught something.
     caught: Arc<Mutex<Option<LocalNode>>>,
@@ -84,7 +85,24 @@ impl Trial {
 
     pub async fn up_with(shape: Shape, commit_steps: u64, adjust: impl FnOnce(&mut Settings)) -> Self {
         let fault_free = shape.fault_free().await;
-        let mut consortium = shape.up(commit_steps, adjust).await;
+        Self::on(shape.up(commit_steps, adjust).await, async move { fault_free }.boxed()).await
+    }
+
+    /// For a long run of a shape that no other test has. The fault-free run goes on beside it, if there is a turn for each.
+    pub async fn up_beside_fault_free(
+        shape: Shape,
+        commit_steps: u64,
+        adjust: impl FnOnce(&mut Settings),
+    ) -> Self {
+        let twin = shape.clone();
+        let mut fault_free = async move { twin.fault_free().await }.boxed();
+        // That run must ask for its turn first, or this one could hold the only turn while waiting for it.
+        assert!(futures::poll!(&mut fault_free).is_pending());
+        let fault_free = AbortOnDropHandle::new(tokio::spawn(fault_free)).map(Result::unwrap).boxed();
+        Self::on(shape.up(commit_steps, adjust).await, fault_free).await
+    }
+
+    async fn on(mut consortium: Consortium, fault_free: BoxFuture<'static, Digest>) -> Self {
         let mut go_betweens = Vec::new();
         for trainer in consortium.nodes("telecom-trainer") {
             let go_between = GoBetween::stand_before(&mut consortium.cluster, &trainer.name).await.unwrap();
@@ -105,7 +123,14 @@ impl Trial {
         }
         let operator = consortium.operator();
         let oracle = watch(operator.clone());
-        Self { operator, fault_free, go_betweens, caught: Arc::default(), oracle, consortium }
+        Self {
+            operator,
+            fault_free: fault_free.shared(),
+            go_betweens,
+            caught: Arc::default(),
+            oracle,
+            consortium,
+        }
     }
 
     pub fn order(&self) -> Train {
@@ -120,7 +145,7 @@ impl Trial {
 
     pub async fn succeeds(&self, train: Train) -> Version {
         let published: Published = serde_json::from_str(&success(train.await.unwrap())).unwrap();
-        assert_eq!(published.model_digest, self.fault_free);
+        assert_eq!(published.model_digest, self.fault_free.clone().await);
         assert!(!self.oracle.is_finished(), "the committed step fell");
         published.version
     }
