@@ -12,7 +12,7 @@ use cluster::{
     wire::{self, BacklogReply, BacklogRequest, MAX_ASKED_CUSTOMERS},
 };
 use tonic::Status;
-use updates::{PART_ROWS, StepKind};
+use updates::{Effect, PART_ROWS, StepKind};
 
 use super::Home;
 
@@ -23,7 +23,8 @@ const SUBMISSIONS_PER_CALL: usize = 4096;
 /// One submission that a gateway lacks, or a piece of a large one.
 struct Waiting {
     customers: Vec<CustomerKey>,
-    erases: bool,
+    /// For each of them, whether it makes them unknown, as the bank's erasure or withdrawal does.
+    removes: Vec<bool>,
     through: LogCursor,
 }
 
@@ -55,10 +56,10 @@ impl Home {
         let [mut listed, through] = span.map(|it| self.log.index().expand(&it));
         let (waiting, has_more) = self.waiting(&listed, &through);
         let mut reply = BacklogReply { has_more, ..BacklogReply::default() };
-        // For each customer who has an update, whether one erases them.
+        // For each customer who has an update, whether one makes them unknown.
         let mut sealed = BTreeMap::<u32, bool>::new();
         let mut added: HashMap<u64, Option<bool>> = request.added.iter().map(|&it| (it, None)).collect();
-        for Waiting { customers, erases, through } in waiting {
+        for Waiting { customers, removes, through } in waiting {
             let rows = table.roster.rows_of_keys(if added.is_empty() { &customers } else { &[] });
             // Customers who are not on the roster take no room in the reply.
             if !sealed.is_empty() && sealed.len() + rows.iter().flatten().count() > PART_ROWS {
@@ -66,17 +67,20 @@ impl Home {
                 break;
             }
             reply.has_others |= rows.contains(&None);
-            rows.iter().flatten().for_each(|row| *sealed.entry(row.0).or_default() |= erases);
-            for customer in customers {
-                if let Some(is_erased) = added.get_mut(&customer.prefix()) {
-                    *is_erased.get_or_insert_default() |= erases;
+            for (row, removes) in rows.iter().zip(&removes).filter_map(|(row, it)| Some(((*row)?, it))) {
+                *sealed.entry(row.0).or_default() |= removes;
+            }
+            for (customer, removes) in customers.iter().zip(removes) {
+                if let Some(is_removed) = added.get_mut(&customer.prefix()) {
+                    *is_removed.get_or_insert_default() |= removes;
                 }
             }
             listed = through;
         }
         let asked = (request.first_added..=u32::MAX).zip(&request.added);
-        for (row, erases) in sealed.into_iter().chain(asked.filter_map(|(row, it)| Some((row, added[it]?)))) {
-            if erases { &mut reply.erased } else { &mut reply.changed }.push(row);
+        for (row, removes) in sealed.into_iter().chain(asked.filter_map(|(row, it)| Some((row, added[it]?))))
+        {
+            if removes { &mut reply.erased } else { &mut reply.changed }.push(row);
         }
         reply.through = self.log.index().shorten(&listed).to_bytes().into();
         Ok(reply)
@@ -96,11 +100,14 @@ impl Home {
             if rows >= ROWS_PER_CALL || waiting.len() >= SUBMISSIONS_PER_CALL {
                 return (waiting, true);
             }
-            let erases = step.kind() == StepKind::Erasure;
             // Another member's copy of an erasure changes nothing that it has sent.
-            let customers = if erases && !self.is_bank { Vec::new() } else { step.customers() };
+            let effects =
+                if step.kind() == StepKind::Erasure && !self.is_bank { Vec::new() } else { step.effects() };
+            let removals =
+                effects.into_iter().map(|(key, effect)| (key, self.is_bank && effect != Effect::Row));
+            let (customers, removes): (Vec<_>, _) = removals.unzip();
             (rows, reached) = (rows + customers.len(), further);
-            waiting.push(Waiting { customers, erases, through: reached.clone() });
+            waiting.push(Waiting { customers, removes, through: reached.clone() });
         }
         (waiting, false)
     }

@@ -77,6 +77,32 @@ async fn with_no_coordinator_only_the_customers_with_waiting_updates_lack_a_memb
 }
 
 #[tokio::test]
+async fn an_overdue_withdrawal_is_refused_like_an_erasure_only_if_it_is_the_banks() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let [withdrawn, payrolls, other] = consortium.customers()[..3].try_into().unwrap();
+    let added: CustomerId = "added".parse().unwrap();
+    consortium.update_with("bank", added, other).await;
+
+    consortium.kill("coordinator").await;
+    for (member, customers) in [("bank", &[withdrawn, added][..]), ("payroll", &[payrolls])] {
+        let rows = String::from_iter(customers.iter().map(|it| format!("{it},true\n")));
+        let rows = format!("customer_id,__deleted\n{rows}");
+        consortium.intake(member).update("waiting", rows.into()).await.unwrap();
+    }
+    eventually("both backlogs are known", async || {
+        consortium.lacks(payrolls, &["payroll"], true).await
+            && consortium.ask_each(withdrawn).await.iter().all(|it| it.missing == ["bank"])
+            && consortium.lacks(other, &[], true).await
+    })
+    .await;
+    for customer in [withdrawn, added] {
+        let answers = consortium.ask_each(customer).await;
+        assert!(answers.iter().all(|it| it.status == Status::Refused), "{answers:?}");
+    }
+}
+
+#[tokio::test]
 async fn a_false_backlog_makes_only_the_liar_missing() {
     let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
     consortium.train().await;
