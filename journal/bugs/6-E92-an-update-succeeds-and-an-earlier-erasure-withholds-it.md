@@ -1,6 +1,6 @@
 # E92. `update` succeeds for a row that an earlier erasure then withholds
 
-**Found by** a tester (a model) of the core. **It is open.**
+**Found by** a tester (a model) of the core. It was open in 6.0.0, and [has since been fixed](7-J6-a-served-row-was-then-withheld.md).
 
 **How it shows.** The coordinators are cut from the bank's embedders. The bank erases a customer and adds them again, and payroll then sends their row. `update` succeeds. Once the link heals, the row is withheld, against P161's word that `update` fails and names them. No answer is wrong: payroll is in `missing`, and `export new-customers` lists the customer.
 

@@ -88,8 +88,13 @@ impl Erasures {
 
     /// Whether this member has yet to store an erasure that the coordinator has.
     pub fn are_lacked_by(&self, member: &str) -> bool {
+        self.stored_by(member) < self.count()
+    }
+
+    /// How many of the records, in the order in which they came, this member is known to have stored.
+    pub fn stored_by(&self, member: &str) -> usize {
         let level = self.charter.member(member).and_then(|it| self.members.borrow().get(&it).copied());
-        level.map_or(0, |it| it.arrivals) < self.count()
+        level.map_or(0, |it| it.arrivals)
     }
 
     /// The life that a customer had when the bank's log had come as far as this position.

@@ -1,5 +1,6 @@
 //! Drives the roll-out state machine against the ledger, and declares updates served once the gateways have them.
 
+mod clearance;
 mod fence;
 mod lull;
 
@@ -26,7 +27,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use self::lull::Lull;
+use self::{clearance::Clearance, lull::Lull};
 use crate::{leader::Leader, sequencer, timers};
 
 type Listing = Vec<(String, GatewayStatus)>;
@@ -55,17 +56,28 @@ impl Gateways {
         }
     }
 
-    /// Declares each head of updates served, by the rule in [`commit::rollout::Attendance`].
+    /// Declares each head of updates served, by the rule in [`commit::rollout::Attendance`], as far as it has [`clearance`].
     pub async fn keep_declaring(&self, leader: &Leader) -> Infallible {
+        let clearance = Clearance::default();
+        tokio::select! {
+            never = clearance.keep_clearing(leader) => never,
+            never = self.declare_each(leader, &clearance) => never,
+        }
+    }
+
+    async fn declare_each(&self, leader: &Leader, clearance: &Clearance) -> Infallible {
         let ledger = &leader.hub.ledger;
         let mut heads = ledger.changes(&[keys::OVERLAY, keys::RECORD]);
         let mut registrations = ledger.changes(&[GATEWAYS]);
-        let mut awaited = None;
+        let (mut awaited, mut cleared) = (None, clearance.changes());
         loop {
             let had_one = awaited.is_some();
-            match self.declare(leader, &mut awaited).await {
+            match self.declare(leader, clearance, &mut awaited).await {
                 // The ledger is also read now and then with no news, since it may have been restored.
-                Ok(false) => heads.wait(timers::LEDGER_REREAD).await,
+                Ok(false) => tokio::select! {
+                    () = heads.wait(timers::LEDGER_REREAD) => {}
+                    _ = cleared.changed() => {}
+                },
                 // The gateways may have reached a later head already.
                 Ok(true) if had_one && awaited.is_none() => {}
                 declared => registrations.wait_or_retry(declared.is_ok(), timers::DECLARE_EVERY).await,
@@ -74,21 +86,30 @@ impl Gateways {
     }
 
     /// Returns whether there was a head to declare.
-    async fn declare(&self, leader: &Leader, awaited: &mut Option<Awaited>) -> Result<bool, ReadError> {
+    async fn declare(
+        &self,
+        leader: &Leader,
+        clearance: &Clearance,
+        awaited: &mut Option<Awaited>,
+    ) -> Result<bool, ReadError> {
         let (ledger, began) = (&leader.hub.ledger, clock::now());
         let (Served { head: served, declaration }, revision) = keys::served(ledger).await?;
         let Awaited { head, read_at, mut answered } = match awaited.take() {
             Some(awaited) => awaited,
             None => Awaited { head: keys::overlay(ledger).await?.0, read_at: began, answered: None },
         };
+        let limited = |head| clearance.limit(head, &served, &leader.hub.charter().label_holder);
         if head.revision <= served.revision {
             // A declaration holds for one version, and under one key.
             let (version, charter) = (leader.record().serving.version(), leader.hub.charter());
             let is_old = |it: Declaration| Some(it.version) < version || !it.is_by_the_bank(charter);
             // A head that was declared while no version was active has none, and the bank's reports wait for one.
             let is_lacking = version.is_some() && served.revision.0 > 0;
-            if head == served && declaration.map_or(is_lacking, is_old) {
-                leader.put(SERVED, declared(leader, served), revision).await?;
+            let is_same_entry = (head.revision, head.digest) == (served.revision, served.digest);
+            // A member whose floor was held back may have been cleared since.
+            let head = limited(head);
+            if is_same_entry && (head != served || declaration.map_or(is_lacking, is_old)) {
+                leader.put(SERVED, declared(leader, head), revision).await?;
             }
             return Ok(false);
         }
@@ -114,7 +135,7 @@ impl Gateways {
         // A gateway that returns must find this head in the ledger, and a restored one may lack it.
         if ledger.unbroken_since() <= read_at {
             match is_served {
-                true => _ = leader.put(SERVED, declared(leader, head), revision).await?,
+                true => _ = leader.put(SERVED, declared(leader, limited(head)), revision).await?,
                 false => *awaited = Some(Awaited { head, read_at, answered }),
             }
         }

@@ -18,16 +18,25 @@ use super::{
 
 impl Home {
     pub async fn exchange(self: &Arc<Self>, request: ExchangeRequest) -> Result<ExchangeReply, Status> {
+        let unavailable = |error: anyhow::Error| Status::unavailable(cluster::quote(format!("{error:#}")));
+        if request.reads_log_first {
+            self.read_log_if_mounted().await.map_err(unavailable)?;
+        }
         let (home, turn) = (self.clone(), self.exchanging.clone().lock_owned().await);
         on_own_thread(async move {
             let _turn = turn;
             let pushed = exchange::pushed(&request, &home.bank_key)
                 .map_err(|error| Status::invalid_argument(format!("the coordinator {error}")))?;
-            let stored = home.store_erasures(pushed).await;
-            stored.map_err(|error| Status::unavailable(cluster::quote(format!("{error:#}"))))?;
+            home.store_erasures(pushed).await.map_err(unavailable)?;
             Ok(exchange::answer(home.log.index().register(), &request))
         })
         .await
+    }
+
+    /// A folder that is not mounted reads as a log with no news.
+    async fn read_log_if_mounted(&self) -> Result<()> {
+        ensure!(!self.lack.is_seen() || is_mounted(&self.store).await?, LACKS_THE_VERSION);
+        self.log.look_ahead().await.map(drop)
     }
 
     /// After a new key, the bank also signs its register again here, or it would leave the exchange.

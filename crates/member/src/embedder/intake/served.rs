@@ -94,6 +94,10 @@ impl Intake {
         let Ok(revision) = timeout(timers::GATEWAYS_AWAITED_FOR, served).await else {
             return Ok(json!({ "revision": null }));
         };
+        // A peer may have stored an erasure that these rows crossed, just before they were declared served.
+        if !self.home.is_bank {
+            self.home.log.look_ahead().await.map_err(unavailable)?;
+        }
         let mut reply = json!(self.outcome(own_position, None).await.map_err(unavailable)?);
         reply["revision"] = json!(revision);
         Ok(reply)

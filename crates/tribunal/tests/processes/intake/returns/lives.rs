@@ -1,5 +1,7 @@
 //! What is known of a customer goes by their key and life, whether or not a roster has them.
 
+use control::ledger::keys;
+
 use super::*;
 
 impl Consortium {
@@ -176,7 +178,6 @@ async fn reasons_explain_the_sealed_row_of_a_return_if_an_earlier_release_served
 }
 
 #[tokio::test]
-#[should_panic(expected = "open bug E92")]
 async fn an_update_fails_if_it_crosses_an_erasure_that_no_coordinator_has_yet_read() {
     let mut consortium = Consortium::for_returns().await;
     let [returned, donor] = consortium.opposites().await;
@@ -186,12 +187,20 @@ async fn an_update_fails_if_it_crosses_an_erasure_that_no_coordinator_has_yet_re
     let added = bank.update("return", consortium.lent("bank", &[(returned, returned)])).await.unwrap();
     consortium.kill("bank-embedder").await;
     consortium.start("coordinator");
-    let file = consortium.lend("payroll", &[(returned, donor)]);
-    let sent = consortium.command(&["update", "--member", "payroll", text(&file)]).await;
+    let (payroll, ledger) = (consortium.intake("payroll"), consortium.ledger());
+    let rows = consortium.lent("payroll", &[(returned, donor)]);
+    let position = payroll.update("crossing", rows).await.unwrap().position;
+    eventually("every gateway has the row", async || {
+        let (head, _) = keys::overlay(&ledger).await.unwrap();
+        let (served, _) = keys::served(&ledger).await.unwrap();
+        head.summary.floor("payroll").position() >= position && served.head.revision == head.revision
+    })
+    .await;
+    let early = tokio::time::timeout(PRESENCE, payroll.served(position)).await;
+    assert!(early.is_err(), "the sender was told that the row is served");
+
     consortium.start("bank-embedder");
+    assert_eq!(payroll.served_as("crossing", position).await.unwrap().withheld.customers, [returned]);
     bank.served(added.position).await.unwrap();
-    let payroll = consortium.intake("payroll");
-    eventually("it is withheld", async || payroll.new_customers().await.is_ok_and(|it| it == [returned]))
-        .await;
-    assert!(!sent.status.success(), "open bug E92: the sender was told that the row is served");
+    eventually("it is listed", async || payroll.new_customers().await.is_ok_and(|it| it == [returned])).await;
 }
