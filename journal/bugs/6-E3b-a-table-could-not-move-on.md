@@ -37,3 +37,5 @@ So the notes of refusals are gone, and `archive/openings.rs` turns the rule roun
 - A cell that returns to an earlier bin. In a wide table some cell usually does.
 - A row that is absent, or whose update was a withdrawal.
 - A customer who was ever erased, or whom an earlier roster of the bank's own table lacked.
+
+**Since.** [The rule was removed](7-E3b-no-row-moves-on.md), and its tests with it.

@@ -49,8 +49,8 @@ pub use roster_slice::RosterSlice;
 pub use rows::{LoneRow, Rows};
 pub use scratch::Scratch;
 pub use source::{
-    CellComparison, Comparison, Description, Entry, Helpers, MAX_COLUMNS, Overlap, Question, S3Access, Shape,
-    Source, Storage, Stretch, Survey, digest_of_both, history_in, members_in,
+    Comparison, Description, Entry, Helpers, IdRewriter, MAX_COLUMNS, Overlap, Question, S3Access, Shape,
+    Source, Storage, Stretch, Survey, UnclearId, digest_of_both, history_in, members_in,
 };
 pub use spill::{KeyRange, Shelf, Spill};
 pub use table::{Shard, Table};

@@ -4,12 +4,12 @@
 //! that reads a plain table may have lost the file too, and halt for that, so the mark holds until a later run is served.
 //! Beside it is every way in which runs have read the table, so that an embedder can tell that its own copy is out of date.
 
-use charter::{Digest, RunId};
+use charter::{CustomerId, CustomerKey, Digest, RunId};
 use cluster::{
     store::{Store, StoreError, unless_lost},
     wire,
 };
-use data::{Description, Source};
+use data::{Description, IdRewriter, Source};
 
 use crate::signed;
 
@@ -19,6 +19,8 @@ const SHAPES: &str = "described/shapes";
 /// It is there once a run has read a table that had a `customer_id` beside its column of IDs. It stays, since the
 /// member's feeds may still send that key after its export has dropped it.
 const OTHER_CUSTOMER_ID: &str = "described/other-customer-id";
+/// Each `id_form` by which a run has read the table, under its digest. It is for commands, which have no TOML file.
+const ID_FORMS: &str = "described/id-forms";
 
 pub async fn last_run(store: &Store) -> Result<Option<RunId>, StoreError> {
     store.read_json(MARK).await
@@ -39,7 +41,23 @@ pub async fn note(store: &Store, run: RunId, table: &Source) -> Result<(), Store
     if table.has_other_customer_id() && !has_other_customer_id(store).await? {
         store.put(OTHER_CUSTOMER_ID, wire::json(&true)).await?;
     }
+    if table.id_rewriter() != IdRewriter::default() {
+        store.save(ID_FORMS, wire::json(&table.id_rewriter())).await?;
+    }
     note_shape(store, run, table.shape()).await
+}
+
+/// These customers as they are written, and as each `id_form` rewrites them by which a run has read the table.
+pub async fn keys_in_every_form(store: &Store, customers: &[CustomerId]) -> anyhow::Result<Vec<CustomerKey>> {
+    let mut keys = Vec::from_iter(customers.iter().map(CustomerId::key));
+    for digest in store.list(ID_FORMS).await?.iter().filter_map(|name| name.rsplit('/').next()?.parse().ok())
+    {
+        let form: IdRewriter = wire::document(&store.load(ID_FORMS, digest).await?)?;
+        for &customer in customers {
+            keys.extend(form.rewrite(customer)?.map(|it| it.key()));
+        }
+    }
+    Ok(keys)
 }
 
 pub async fn has_other_customer_id(store: &Store) -> Result<bool, StoreError> {

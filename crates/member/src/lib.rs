@@ -4,7 +4,7 @@
 mod archive;
 pub mod audit;
 mod consent_note;
-mod described;
+pub mod described;
 pub mod disclosure;
 mod draw_notes;
 pub mod embedder;

@@ -16,7 +16,7 @@ use charter::CustomerId;
 
 pub use self::lone::LoneRow;
 use crate::{
-    DataError, GRADE_COLUMN, ID_COLUMN, Preprocessing, Problem, RowBinner, Source,
+    DataError, ID_COLUMN, Preprocessing, Problem, RowBinner, Source,
     preprocessing::{Recorded, Shown},
     source::{Batch, Cells, DecimalMark, Deletions, Notation, find_columns},
 };
@@ -36,8 +36,6 @@ pub(crate) const WITHDRAWN: &str = "\0withdrawn";
 const RECORDED: &str = "units";
 const UNITS: &str = "typed";
 const DATES: &str = "dated";
-/// As [`DATES`], and the submission [has every line](Rows::has_every_line).
-const EVERY_LINE: &str = "every";
 /// A small Parquet file can hold a vast table.
 const MAX_MEGABYTES: usize = 1024;
 
@@ -111,8 +109,6 @@ impl Source {
             }
             None => None,
         };
-        // A grader keeps only each customer's last line too, and its output does not say whether there were others.
-        let mut has_every_line = names != [GRADE_COLUMN];
         let mut take = |batch: &Batch| {
             if binner.preprocessing.has_dotted_ids != Some(true) {
                 batch.refuse_dotted_ids()?;
@@ -137,7 +133,6 @@ impl Source {
                 }
                 None => rows,
             };
-            has_every_line &= rows.len() == batch.ids.keys.len();
             bytes += rows.0.get_array_memory_size() + rows.len() * size_of::<charter::CustomerKey>();
             if bytes > MAX_MEGABYTES << 20 {
                 return Err(Problem::TooMany { what: "megabytes of cells", limit: MAX_MEGABYTES });
@@ -165,8 +160,7 @@ impl Source {
             Reading::Whole => binner.finish_check(&shown).map_err(|problem| self.error(problem))?,
         }
         let join = |parts: Vec<RecordBatch>| {
-            concat_batches(parts[0].schema_ref(), &parts)
-                .and_then(|it| Rows(it).settled(binner, &shown, has_every_line))
+            concat_batches(parts[0].schema_ref(), &parts).and_then(|it| Rows(it).settled(binner, &shown))
         };
         pieces.into_iter().map(join).collect::<Result<_, _>>().map_err(|_| self.error(Problem::Corrupt))
     }
@@ -209,7 +203,7 @@ fn stored(name: &str, cells: &Cells) -> (Field, ArrayRef) {
 impl Rows {
     /// Writes down how each of the binner's columns was read, so that a later version, whose table may write its dates
     /// the other way round, reads the same values.
-    fn settled(self, binner: &RowBinner, shown: &[Shown], has_every_line: bool) -> Result<Self, ArrowError> {
+    fn settled(self, binner: &RowBinner, shown: &[Shown]) -> Result<Self, ArrowError> {
         let (mut fields, mut columns) = (self.0.schema_ref().fields().to_vec(), self.0.columns().to_vec());
         let places = find_columns(&Vec::from_iter(binner.preprocessing.columns()), &self.names());
         for (column, (at, shown)) in places.into_iter().zip(shown).enumerate() {
@@ -223,8 +217,7 @@ impl Rows {
                 (fields[at], columns[at]) = (field.into(), cells);
             }
         }
-        let schema =
-            Schema::new(fields).with_metadata([(RECORDED, if has_every_line { EVERY_LINE } else { DATES })]);
+        let schema = Schema::new(fields).with_metadata([(RECORDED, DATES)]);
         RecordBatch::try_new(schema.into(), columns).map(Self)
     }
 
@@ -257,15 +250,11 @@ impl Rows {
         ids.value(line).parse().expect("every ID was checked")
     }
 
-    /// Whether it is sure that no line of their submission gave way to a later one. Releases before 6.0.0 did not say.
-    pub fn has_every_line(&self) -> bool {
-        self.0.schema_ref().metadata().get(RECORDED).is_some_and(|it| it == EVERY_LINE)
-    }
-
     pub(crate) fn recorded(&self) -> Recorded {
         match self.0.schema_ref().metadata().get(RECORDED) {
             None => Recorded::Nothing,
             Some(value) if value == UNITS => Recorded::Units,
+            // Release 6.0.0 also wrote `every` for this.
             Some(_) => Recorded::Dates,
         }
     }

@@ -30,13 +30,6 @@ pub struct Comparison {
     latest: HashMap<CustomerKey, Update>,
 }
 
-/// A [`Comparison`] that says which cells differ. It holds a hash of each cell, so it is for fewer customers.
-pub struct CellComparison {
-    rows: Comparison,
-    /// By column. Only those that the update has mean anything.
-    cells: HashMap<CustomerKey, Vec<u64>>,
-}
-
 struct Column {
     name: String,
     /// It says whether `NA` is a category or a null, and which number `1.250` is.
@@ -123,46 +116,6 @@ impl Comparison {
         // A row that is absent or deleted is one of nulls.
         let needs_row = |it: &Update| it.hash != Some(NULL) || roster_differs(it, false);
         differing.extend(self.latest.iter().filter(|(_, it)| needs_row(it)).map(|(customer, _)| customer));
-        Ok(differing)
-    }
-}
-
-impl CellComparison {
-    pub fn new(table: &Source, preprocessing: &Preprocessing, is_label_holder: bool) -> Self {
-        Self { rows: Comparison::new(table, preprocessing, is_label_holder), cells: HashMap::new() }
-    }
-
-    pub fn update(&mut self, rows: &Rows) {
-        self.rows.update(rows);
-        let (columns, lines) = (&self.rows.columns, Vec::from_iter(0..rows.len()));
-        let found = columns.iter().zip(rows.columns(columns.iter().map(|it| &*it.name)));
-        let hashes = Vec::from_iter(found.map(|(column, cells)| Some(column.hashes(&cells?, &lines))));
-        let row = |line: usize| hashes.iter().map(|it| it.as_ref().map_or(NULL, |it| it[line])).collect();
-        self.cells.extend(rows.customers().enumerate().map(|(line, customer)| (customer.key(), row(line))));
-    }
-
-    /// The table's features.
-    pub fn columns(&self) -> Vec<String> {
-        self.rows.columns.iter().map(|it| it.name.clone()).collect()
-    }
-
-    /// For each customer, the places of the [columns](Self::columns) in which the table differs from their update. A
-    /// customer is left out unless both are live rows that can be compared.
-    pub fn differing(self, table: &Source) -> Result<HashMap<CustomerKey, Vec<usize>>, DataError> {
-        let (Comparison { columns, shapes, mut latest, .. }, mut differing) = (self.rows, HashMap::new());
-        latest.retain(|_, update| update.hash.is_some() && !update.is_withdrawn);
-        table.scan(&Vec::from_iter(columns.iter().map(|it| it.name.as_str())), |batch| {
-            let (places, customers): (Vec<_>, Vec<&CustomerKey>) =
-                batch.live().filter(|(_, key)| latest.contains_key(key)).unzip();
-            let found = columns.par_iter().zip(&batch.columns);
-            let found: Vec<_> = found.map(|(column, cells)| column.both_ways(cells, &places)).collect();
-            for (at, customer) in customers.into_iter().enumerate() {
-                let (has, update) = (&shapes[latest[customer].shape], &self.cells[customer]);
-                let differs = |&it: &usize| has[it] && found[it].iter().all(|way| way[at] != update[it]);
-                differing.insert(*customer, (0..columns.len()).filter(differs).collect());
-            }
-            Ok(())
-        })?;
         Ok(differing)
     }
 }

@@ -17,6 +17,7 @@ mod hybrid;
 pub(crate) mod id_form;
 mod ids;
 mod label_copies;
+mod lone_id;
 mod lookup;
 mod lowest;
 mod names;
@@ -58,9 +59,10 @@ pub(crate) use self::{
     stretch::slab_rows,
 };
 pub use self::{
-    comparison::{CellComparison, Comparison},
+    comparison::Comparison,
     description::{Description, S3Access, members_in},
     helpers::{Helpers, Question},
+    lone_id::{IdRewriter, UnclearId},
     shape::Shape,
     storage::{Entry, Storage},
     stretch::Stretch,

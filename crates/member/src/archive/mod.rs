@@ -4,8 +4,6 @@
 //! [`patch`] that holds only the rows that differ. So the newest table is whole, each older one leans on
 //! the next, and the oldest can be deleted with no work.
 
-mod earlier;
-mod openings;
 mod patch;
 mod snapshot;
 mod whole;
@@ -25,8 +23,6 @@ use cluster::{
 
 use self::patch::Patch;
 pub use self::{
-    earlier::SignedTables,
-    openings::Opening,
     snapshot::{Sample, Snapshot},
     whole::TableId,
 };

@@ -1,18 +1,22 @@
 //! Reading the member's files. That needs no roster, so it can begin while the bank is still making one.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
+use std::{
+    cmp::Reverse,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
-use charter::{CursorSet, Digest, RunId, Version};
+use charter::{Contents, CursorSet, Digest, RunId, Version};
 use cluster::{blocking, folders, wire, work::PileId};
 use data::{Preprocessing, RowBinner, Spill};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 use updates::{
     rule::Contains,
-    tables::{self, Found, MembersLog, Table},
+    tables::{self, Found, MembersLog, SignedTables, Table},
     version_table::{LeftOut, WithheldReturns},
 };
 
@@ -21,12 +25,7 @@ use super::{
     binning::{Reading, Sorted},
     table,
 };
-use crate::{
-    archive::{Opening, SignedTables},
-    described,
-    error::TrainerError,
-    signed, waiting,
-};
+use crate::{archive::TableId, described, error::TrainerError, signed, waiting};
 
 /// What a run wants read.
 #[derive(Clone, Copy, PartialEq)]
@@ -119,13 +118,12 @@ impl Home {
         };
         let turn = Arc::new(self.reader.turn.clone().lock_owned().await);
         let (store, log) = (self.cache.store().clone(), self.read_log().await?);
-        let signed = self.last_signed().await.map_err(TrainerError::Log)?;
+        let signed = self.signed_contents().await.map_err(TrainerError::Log)?;
+        let last_signed = self.signed_table(signed.first()).await.map_err(TrainerError::Log)?;
         let is_label_holder = self.node.identity.name() == self.node.charter.label_holder;
         let home = self.clone();
         let open = move || table::open_with(&home.crew, wanted.run, false).map(|current| (turn, current));
         let (turn, current) = blocking(open).await?;
-        let opening = Opening::of(wanted.run, &current.0, wanted.history);
-        opening.note(&store).await?;
         let home = self.clone();
         let fit = move || {
             current.0.stated_position()?;
@@ -168,18 +166,20 @@ impl Home {
         let preprocessing = bins.preprocessing.clone();
         let table = Arc::new(Table { source, digest: current.digest, preprocessing, is_label_holder });
         described::note(&store, wanted.run, &table.source).await?;
+        let signed = SignedTables {
+            last: last_signed.as_ref().map(|(contains, _)| contains.clone()),
+            same_bytes: self.last_signed_with(table.digest, &signed).await.map_err(TrainerError::Log)?,
+        };
         // This may read the table again, so it keeps the turn until it has ended, even if nobody waits for it.
         let preprocessing = table.preprocessing.clone();
-        let earlier =
-            SignedTables::new(store, self.node.identity.name(), &self.node.charter.label_holder, opening);
         let find = async move {
             let _turn = turn;
-            let found = tables::find(&log, table.clone(), signed.as_ref().map(|(it, _)| it), earlier).await?;
+            let found = tables::find(&log, table.clone(), &signed).await?;
             if is_label_holder {
                 return Ok((found, WithheldReturns::new(), LeftOut::new()));
             }
             let contains = found.contains.clone();
-            let left_out = log.left_out(&table, &contains, signed).await?;
+            let left_out = log.left_out(&table, &contains, last_signed).await?;
             let withheld = blocking(move || log.withheld_returns(&table.source, &contains)).await?;
             Ok::<_, TrainerError>((found, withheld, left_out))
         };
@@ -210,14 +210,24 @@ impl Home {
         *self.reader.floor.lock() = believed;
     }
 
-    /// What the last table contains that this member has signed for. A rollback signs for an earlier one again.
-    async fn last_signed(&self) -> anyhow::Result<Option<(Contains, LeftOut)>> {
+    /// What this member has signed for, the latest run's first. A rollback signs for an earlier run's again.
+    async fn signed_contents(&self) -> anyhow::Result<Vec<Contents>> {
         let manifests = signed::manifests(self.cache.store()).await?;
-        match manifests.iter().map(|manifest| &manifest.contents).max_by_key(|contents| contents.run) {
-            Some(newest) => {
-                waiting::contains_and_left_out(self.cache.store(), newest, self.node.identity.name()).await
-            }
-            None => Ok(None),
-        }
+        let mut signed = Vec::from_iter(manifests.into_iter().map(|manifest| manifest.contents));
+        signed.sort_by_key(|contents| Reverse(contents.run));
+        Ok(signed)
+    }
+
+    async fn signed_table(&self, signed: Option<&Contents>) -> anyhow::Result<Option<(Contains, LeftOut)>> {
+        let Some(contents) = signed else { return Ok(None) };
+        waiting::contains_and_left_out(self.cache.store(), contents, self.node.identity.name()).await
+    }
+
+    /// What the first of these tables contains that was read from a file with this digest.
+    async fn last_signed_with(&self, file: Digest, signed: &[Contents]) -> anyhow::Result<Option<Contains>> {
+        let notes = signed.iter().map(|it| TableId::of(it, self.node.identity.name()).note_of_source(file));
+        let notes = try_join_all(notes.map(async |note| self.cache.store().get(&note).await)).await?;
+        let same = signed.iter().zip(notes).find_map(|(contents, note)| note.and(Some(contents)));
+        Ok(self.signed_table(same).await?.map(|(contains, _)| contains))
     }
 }

@@ -20,7 +20,7 @@ pub struct FormerErasures {
 
 impl FormerErasures {
     pub async fn run(self) -> anyhow::Result<()> {
-        let customers = self.customers.iter().map(CustomerId::key).collect();
+        let customers = member::described::keys_in_every_form(&self.target.store()?, &self.customers).await?;
         self.target.operator()?.confirm_former_erasures(customers).await?;
         println!(
             "A lone erasure under the former key now counts only for those whom the bank has named. `train` goes on."

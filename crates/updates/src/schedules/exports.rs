@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     rule::Contains,
-    tables::{self, Table, TableError},
+    tables::{self, SignedTables, Table, TableError},
 };
 
 /// For each customer who has a row, the number of the submission that it is from, or [`FIRST`].
@@ -46,7 +46,6 @@ pub fn bins() -> &'static Preprocessing {
 pub struct Files {
     runtime: Runtime,
     notes: [Store; 2],
-    taken: [parking_lot::Mutex<Vec<tables::EarlierTable>>; 2],
     folder: TempDir,
 }
 
@@ -55,7 +54,7 @@ impl Files {
         let folder = tempfile::tempdir().unwrap();
         let notes = NAMES.map(|name| Store::open(&StoreConfig::folder(&folder.path().join(name))).unwrap());
         let runtime = Builder::new_current_thread().enable_all().build().unwrap();
-        Self { runtime, notes, taken: <_>::default(), folder }.into()
+        Self { runtime, notes, folder }.into()
     }
 
     /// A third customer's ID makes tables of two editions differ in their bytes.
@@ -116,14 +115,9 @@ impl World {
         let table = files.write(cells, stated, if number.is_multiple_of(5) { 0 } else { self.now });
 
         let log = self.read_log(party).unwrap().noting_in(files.notes[party].clone());
-        let signed = &self.kept.last().unwrap().tables[party].shipped.contains;
-        let earlier = files.taken[party].lock().clone();
-        let found = files.runtime.block_on(tables::find(&log, table.clone(), Some(signed), earlier));
-        files.taken[party].lock().extend(found.iter().map(|found| tables::EarlierTable {
-            contains: found.contains.clone(),
-            preprocessing: bins().clone(),
-            rows: table.source.cells_of(bins(), KEYS.iter().copied()).unwrap(),
-        }));
+        let last = Some(self.kept.last().unwrap().tables[party].shipped.contains.clone());
+        let found =
+            files.runtime.block_on(tables::find(&log, table, &SignedTables { last, same_bytes: None }));
         match found {
             Ok(found) => Ok(Some((
                 found.contains,

@@ -19,6 +19,12 @@ pub enum TableError {
     )]
     NoSuchPosition { stated: u64, head: u64 },
     #[error(
+        "its table was not exported again. Check the export and run it again, or else state `contains_updates = {had}`. \
+         The table has the very bytes with which a version was signed at that position, but states \
+         `contains_updates = {stated}`, which would discard rows that were updated since"
+    )]
+    NotExportedAgain { had: u64, stated: u64 },
+    #[error(
         "its table contains the updates up to position {position}, but its log no longer keeps those up to {dropped}, \
          which later tables had; export a table that has them, and state `contains_updates = {dropped}` or more"
     )]

@@ -6,20 +6,20 @@
 //! 1. The table's description states a position.
 //! 2. An earlier run read the same bytes, and found what they contain. If the description has changed since, that
 //!    [reading](readings) must be confirmed, or the run halts.
-//! 3. The table has each customer's latest update, or has [moved on](moved_on) from it. It then contains the batches that
-//!    were compared. What the table before it contained is not enough, since this one may come from a stale replica. So
+//! 3. The table has each customer's latest update. It then contains the batches that were compared.
+//!    What the table before it contained is not enough, since this one may come from a stale replica. So
 //!    no update may be lost, even if a repair has made up for it, and the log may have let go of none. It keeps each
 //!    customer's latest until every kept table [states](Contains::by_statement) that it contains it.
 //! 4. Otherwise the run halts. A row that differs from its update may be older or newer, and only its owner knows.
 //!
 //! A stated position must be 0, or lie among those that the log has given out or reported as lost. A run also halts on
-//! a table that lacks updates which the log has let go of. It only warns if a changed table repeats the last position
-//! and differs from later updates, or if an earlier table is put back under a later position.
+//! a table that lacks updates which the log has let go of, and on a signed version's very bytes under a higher position, if
+//! they lack a row that has come between. It only warns if no version was signed with those bytes, if an earlier table is
+//! put back under a later position, or if a changed table repeats the last position and differs from later updates.
 
 mod dropped;
 mod error;
 mod left_out;
-mod moved_on;
 mod pending;
 mod readings;
 mod roster;
@@ -35,7 +35,6 @@ use self::readings::Reading;
 pub use self::{
     dropped::{require_later_updates, will_drop},
     error::TableError,
-    moved_on::{Earlier, EarlierTable, EarlierTables},
     pending::MembersLog,
     roster::Erased,
 };
@@ -56,14 +55,18 @@ pub struct Found {
     pub warning: Option<String>,
 }
 
+/// What the tables contained in the versions that the member has signed.
+#[derive(Default)]
+pub struct SignedTables {
+    /// That of the latest run.
+    pub last: Option<Contains>,
+    /// That of the latest run which read the same bytes as tonight's.
+    pub same_bytes: Option<Contains>,
+}
+
 /// Finds what the table contains, and remembers it. `log` was read before the table was opened, so that updates which
-/// come meanwhile are not held against it. `signed` is what the member's last signed table contains.
-pub async fn find(
-    log: &MembersLog,
-    table: Arc<Table>,
-    signed: Option<&Contains>,
-    earlier: impl EarlierTables,
-) -> Result<Found, TableError> {
+/// come meanwhile are not held against it.
+pub async fn find(log: &MembersLog, table: Arc<Table>, signed: &SignedTables) -> Result<Found, TableError> {
     let store = log.store();
     let readings = Reading::all(store).await?;
     let known = readings.iter().find(|it| it.digest == table.digest);
@@ -73,7 +76,7 @@ pub async fn find(
         (Some(stated), _) => check_statement(log, &table, stated, &readings, signed).await,
         (None, Some(claim)) if known.is_some_and(|it| it.holds_under(description)) => Ok(plainly(claim)),
         (None, Some(claim)) => confirm(log, &table, claim).await.map(plainly),
-        (None, None) => compare(log, &table, &readings, earlier).await.map(plainly),
+        (None, None) => compare(log, &table).await.map(plainly),
     }?;
     // One that is too old is remembered too, since the next export may be made from it.
     // So is one that is already the last, or a put that failed in an earlier run could yet come after it.
@@ -98,7 +101,7 @@ async fn check_statement(
     table: &Arc<Table>,
     stated: u64,
     readings: &[Reading],
-    signed: Option<&Contains>,
+    signed: &SignedTables,
 ) -> Result<Found, TableError> {
     let was_accepted = stated <= log.position() && readings.iter().any(|it| it.contains().stated == stated);
     if stated > 0 && !was_accepted && !log.has_given_out(stated) {
@@ -108,34 +111,47 @@ async fn check_statement(
         }
     }
     let (contains, known) = (Contains::up_to(stated), readings.iter().find(|it| it.digest == table.digest));
-    let is_repeated = known.is_none() && stated > 0 && signed == Some(&contains);
-    let put_back =
-        known.filter(|&known| readings.last() != Some(known)).map(|it| it.contains().highest_position());
+    if let Some(had) = signed.same_bytes.as_ref().filter(|had| had.highest_position() < stated)
+        && lacks_later_rows(log, table, had, &contains).await?
+    {
+        return Err(TableError::NotExportedAgain { had: had.highest_position(), stated });
+    }
+    let is_repeated = known.is_none() && stated > 0 && signed.last.as_ref() == Some(&contains);
     let warning = if is_repeated && !log.differing(table, &contains).await?.is_empty() {
         Some(format!(
             "its table has changed, but still states `contains_updates = {stated}`, so the later updates outrank its \
              rows; raise that if the table was exported after them"
         ))
+    } else if let Some(had) = known.map(Reading::contains).filter(|had| had.highest_position() < stated)
+        && (readings.last() != known || lacks_later_rows(log, table, &had, &contains).await?)
+    {
+        Some(format!(
+            "its table has been put back to one that contained the updates up to position {}, or was not exported \
+             again, but states `contains_updates = {stated}`; correct that line unless it has the later ones",
+            had.highest_position()
+        ))
     } else {
-        put_back.filter(|&had| had < stated).map(|had| {
-            format!(
-                "its table has been put back to one that contained the updates up to position {had}, but states \
-                 `contains_updates = {stated}`; correct that line unless it has the later ones"
-            )
-        })
+        None
     };
     Ok(Found { contains, warning })
 }
 
-async fn compare(
+/// Whether a table that contained only `had` would discard a row if it were taken to contain `claim`. Rows that the log
+/// has let go of cannot be compared, and so count as lacking.
+async fn lacks_later_rows(
     log: &MembersLog,
     table: &Arc<Table>,
-    readings: &[Reading],
-    earlier: impl EarlierTables,
-) -> Result<Contains, TableError> {
+    had: &Contains,
+    claim: &Contains,
+) -> Result<bool, TableError> {
+    Ok(dropped::lacked_by(log.store(), had).await?.is_some()
+        || !log.differing_between(table, had, claim).await?.is_empty())
+}
+
+async fn compare(log: &MembersLog, table: &Arc<Table>) -> Result<Contains, TableError> {
     require_every_update(log).await?;
     let differing = log.differing(table, &Contains::NOTHING).await?;
-    if differing.is_empty() || log.have_moved_on(&differing, table, readings, earlier).await? {
+    if differing.is_empty() {
         return Ok(log.with_every_row());
     }
     Err(TableError::InDoubt { head: log.position(), differing: differing.len() })
@@ -147,7 +163,7 @@ async fn confirm(log: &MembersLog, table: &Arc<Table>, claim: Contains) -> Resul
     if claim.highest_position() > claim.stated {
         require_every_update(log).await?;
     }
-    match log.differing_within(table, &claim).await?.len() {
+    match log.differing_between(table, &Contains::NOTHING, &claim).await?.len() {
         0 => Ok(claim),
         differing => Err(TableError::InDoubt { head: log.position(), differing }),
     }

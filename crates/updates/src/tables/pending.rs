@@ -79,13 +79,6 @@ impl MembersLog {
         Self::read(&self.store, &self.member, self.key.as_ref(), self.floor.clone()).await
     }
 
-    /// The log as it is now, in which these customers' histories also have the rows that were replaced.
-    pub(super) async fn with_dead_rows(&self, customers: &HashSet<CustomerKey>) -> Result<Self> {
-        let known = self.view.index().cursor().clone();
-        let view = LogView::read(&self.store, &known).await?.with_dead_rows(customers, 0).await?;
-        Ok(Self { view: view.into(), ..self.clone() })
-    }
-
     pub(super) fn store(&self) -> &Store {
         &self.store
     }
@@ -163,16 +156,17 @@ impl MembersLog {
         self.differing_from(table, blocking(move || log.pending(&left_out)).await).await
     }
 
-    /// The same, of those inside `claim`.
-    pub(super) async fn differing_within(
+    /// The customers for whom the table lacks the latest update, of those that `claim` has and `had` has not.
+    pub(super) async fn differing_between(
         &self,
         table: &Arc<Table>,
+        had: &Contains,
         claim: &Contains,
     ) -> Result<Vec<CustomerKey>, TableError> {
-        let (log, claim) = (self.clone(), claim.clone());
+        let (log, had, claim) = (self.clone(), had.clone(), claim.clone());
         let claimed = blocking(move || {
             let outranked: HashSet<_> = log.pending(&claim).iter().map(|row| row.customer).collect();
-            let mut rows = log.pending(&Contains::NOTHING);
+            let mut rows = log.pending(&had);
             rows.retain(|row| !outranked.contains(&row.customer));
             rows
         });

@@ -1,7 +1,8 @@
 mod descriptions;
-mod moving_on;
+mod unchanged_bytes;
 
 use std::{
+    collections::HashMap,
     fs::{self, File},
     path::Path,
     time::{Duration, SystemTime},
@@ -10,7 +11,6 @@ use std::{
 use charter::{CustomerKey, Erasure, ErasureBounds, LogCursor, Secret};
 use cluster::store::{Store, StoreConfig};
 use data::{Description, RowBinner};
-use parking_lot::Mutex;
 use tempfile::TempDir;
 
 use super::*;
@@ -32,14 +32,8 @@ struct Member {
     signed: Option<Contains>,
     /// How far the next export's date lies behind the present.
     age: Duration,
-    /// Every table that a run has taken. One that halts is as if never tried, so that each halt has its own reason.
-    archive: Mutex<Vec<EarlierTable>>,
-}
-
-impl EarlierTables for Vec<EarlierTable> {
-    async fn next(&mut self, _: &[CustomerKey]) -> anyhow::Result<Earlier> {
-        Ok(self.pop().map_or(Earlier::NoMore, |it| Earlier::Table(it.into())))
-    }
+    /// By their rows, what the tables contained with which a version was last signed.
+    signed_with: HashMap<String, Contains>,
 }
 
 impl Member {
@@ -57,8 +51,14 @@ impl Member {
             floor: LogCursor::EMPTY,
             signed: None,
             age: Duration::ZERO,
-            archive: Mutex::default(),
+            signed_with: HashMap::new(),
         }
+    }
+
+    fn train_on(&mut self, rows: impl Iterator<Item = String>) {
+        let (file, rows) = (self.folder.path().join("history.csv"), Vec::from_iter(rows));
+        fs::write(&file, csv(&rows.join(" "))).unwrap();
+        self.binner = RowBinner::new(Preprocessing::fit(&Source::at(&file).unwrap(), false).unwrap());
     }
 
     async fn embedder(&self, disk: &str) -> UpdateLog {
@@ -88,15 +88,10 @@ impl Member {
         fs::write(&description, format!("source = 'table.csv'\n{line}")).unwrap();
         let source = Source::at(&description).unwrap();
         let (digest, preprocessing) = (source.digest().unwrap(), self.binner.preprocessing.clone());
-        let customers = (1..10).map(|it| CustomerKey::of(&it.to_string()));
-        let rows = source.cells_of(&preprocessing, customers).unwrap_or_default();
-        let table =
-            Table { source, digest, preprocessing: preprocessing.clone(), is_label_holder: self.is_bank };
-        let earlier = self.archive.lock().clone();
-        let found = find(&self.log().await, table.into(), self.signed.as_ref(), earlier).await?;
-        let contains = found.contains.clone();
-        self.archive.lock().push(EarlierTable { contains, preprocessing, rows });
-        Ok(found)
+        let table = Table { source, digest, preprocessing, is_label_holder: self.is_bank };
+        let signed =
+            SignedTables { last: self.signed.clone(), same_bytes: self.signed_with.get(rows).cloned() };
+        find(&self.log().await, table.into(), &signed).await
     }
 
     async fn export(&self, rows: &str) -> Result<Contains, TableError> {
@@ -181,7 +176,11 @@ async fn a_table_that_is_copied_or_put_back_contains_what_it_did_whatever_its_da
     assert_eq!(member.position("1,1 2,2").await, Some(0));
     assert_eq!(member.position("1,7 2,3").await, Some(update));
     assert_eq!(member.position("1,7 2,4").await, Some(update));
-    assert_eq!(member.position("1,8 2,3").await, Some(update));
+    assert_eq!(
+        member.position("1,8 2,3").await,
+        None,
+        "a stale replica may have a value that no table showed"
+    );
     assert_eq!(member.position("1,1 2,3").await, None, "it may be older than the update, or newer");
     assert_eq!(member.position("1,1 2,2").await, Some(0));
 }
@@ -221,7 +220,7 @@ async fn a_stated_position_counts_only_if_the_log_has_given_it_out() {
     let log = member.embedder("disk").await;
     let (first, last) = (append(&log, member.rows("1,1")).await, append(&log, member.rows("1,2")).await);
     for position in [0, first, last] {
-        let found = member.state("1,9", position).await.unwrap();
+        let found = member.state(&format!("1,9 2,{position}"), position).await.unwrap();
         assert_eq!((found.contains, found.warning), (Contains::up_to(position), None));
     }
     for position in [1, 2, first / 1000, last + 1] {
@@ -444,14 +443,4 @@ async fn a_table_that_is_read_again_gets_a_list_that_outranks_a_failed_put() {
         member.store.list("tables").await.unwrap()
     };
     assert_ne!(lists().await, lists().await);
-}
-
-#[tokio::test]
-async fn a_table_may_move_on_from_an_update_that_an_earlier_one_had() {
-    let member = Member::new();
-    assert_eq!(member.position("1,1 2,2").await, Some(0));
-    let update = append(&member.embedder("disk").await, member.rows("1,7")).await;
-    assert_eq!(member.position("1,1 2,2").await, Some(0));
-    assert_eq!(member.position("1,7 2,3").await, Some(update));
-    assert_eq!(member.position("1,8 2,3").await, Some(update));
 }

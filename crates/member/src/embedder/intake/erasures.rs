@@ -1,12 +1,13 @@
 //! `POST /v1/erasures`: the bank signs an erasure, which says where it falls in each member's log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use axum::http::StatusCode;
 use bundle::entries::Shelf;
 use charter::{CustomerId, CustomerKey, Digest, Erasure, ErasureBounds};
 use cluster::blocking;
 use commit::overlay::Head;
+use data::IdRewriter;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -25,6 +26,21 @@ struct Erasures {
     customer_ids: Vec<CustomerId>,
 }
 
+/// One customer who is to be erased, under each ID that may name them.
+///
+/// The table's `id_form` says what the bank's ID means now. A kept version may be from before that form, and an erasure
+/// must hold there too, so the ID is also erased as it was written.
+struct Named {
+    written: CustomerId,
+    rewritten: Option<CustomerKey>,
+}
+
+impl Named {
+    fn keys(&self) -> impl Iterator<Item = CustomerKey> {
+        std::iter::once(self.written.key()).chain(self.rewritten)
+    }
+}
+
 impl Intake {
     pub async fn take_erasures(&self, posted: Posted<'_>) -> Result<Value, Refusal> {
         if !self.home.is_bank {
@@ -36,19 +52,20 @@ impl Intake {
             return Err(self.no_version().await);
         }
         self.require_fit_to_write(posted.repair_after.is_some()).await?;
+        let form = self.description().await?.id_rewriter();
         let (body, parser) = (posted.body.clone(), self.parsers.clone().acquire_owned().await);
         let (ids, keys, digest) = blocking(move || {
-            let (_parser, ids) = (parser, parse(&body)?);
-            let keys = Vec::from_iter(ids.iter().map(CustomerId::key));
+            let (_parser, ids) = (parser, parse(&body, &form)?);
+            let keys = Vec::from_iter(ids.iter().flat_map(Named::keys));
             // Two clients may write the same list as different JSON.
-            let digest = Digest::of(&Vec::from_iter(keys.iter().flat_map(|key| key.0)));
+            let digest = Digest::of(&Vec::from_iter(ids.iter().flat_map(|it| it.written.key().0)));
             Ok((ids, keys, digest))
         })
         .await?;
 
         let mut bounds = self.bounds_of_members().await;
         let Some(after) = posted.repair_after else {
-            let rows = keys.len();
+            let rows = ids.len();
             let position =
                 self.commit(&posted, self.erasure([posted.id, digest], keys, bounds, None), None).await?;
             return Ok(json!({ "rows": rows, "position": position, "unknown": self.unknown(ids).await }));
@@ -60,8 +77,9 @@ impl Intake {
             None | Some(FirstAt::Newer) => (self.left_to_erase(after, keys).await?, after),
             Some(_) => return Err(malformed("an erasure's first-at must be a position or `newer`")),
         };
-        let (rows, mut position) =
-            (standing.len() + returned.len(), self.home.log.index().cursor().position());
+        let left: HashSet<_> = standing.iter().chain(&returned).collect();
+        let rows = ids.iter().filter(|it| it.keys().any(|key| left.contains(&key))).count();
+        let mut position = self.home.log.index().cursor().position();
         for (id, keys, made_by) in
             [(Digest::of(&posted.id.0), returned, Some(made_by)), (posted.id, standing, None)]
         {
@@ -125,15 +143,16 @@ impl Intake {
     }
 
     /// An erasure stands even for these, since an older version or a later file may have the customer.
-    async fn unknown(&self, ids: Vec<CustomerId>) -> Vec<CustomerId> {
+    async fn unknown(&self, ids: Vec<Named>) -> Vec<CustomerId> {
         let (home, Some(version)) = (self.home.clone(), self.home.served_version()) else {
             return Vec::new();
         };
         let Ok((_, table)) = home.versions.with_table(&version).await else { return Vec::new() };
         blocking(move || {
             let unknown = home.with_index(ids, |index, id| {
-                let key: CustomerKey = id.key();
-                (table.roster.row_of_key(&key).is_none() && index.history(&key).is_empty()).then_some(id)
+                let is_unknown =
+                    |key| table.roster.row_of_key(&key).is_none() && index.history(&key).is_empty();
+                id.keys().all(is_unknown).then_some(id.written)
             });
             unknown.collect()
         })
@@ -141,7 +160,14 @@ impl Intake {
     }
 }
 
-fn parse(body: &[u8]) -> Result<Vec<CustomerId>, Refusal> {
+fn parse(body: &[u8], form: &IdRewriter) -> Result<Vec<Named>, Refusal> {
     let Erasures { customer_ids } = serde_json::from_slice(body).map_err(malformed)?;
-    if customer_ids.is_empty() { Err(malformed("name at least one customer")) } else { Ok(customer_ids) }
+    if customer_ids.is_empty() {
+        return Err(malformed("name at least one customer"));
+    }
+    let named = |written| {
+        let rewritten = form.rewrite(written).map_err(malformed)?;
+        Ok(Named { written, rewritten: rewritten.map(|it| it.key()) })
+    };
+    customer_ids.into_iter().map(named).collect()
 }

@@ -79,7 +79,7 @@ async fn no_date_decides_which_updates_a_table_contains() {
 
     export_dated_early(safe);
     consortium.state_position("payroll", position);
-    night_gives(safe, "this one has moved on from it").await;
+    night_gives(safe, "this one states that it is later").await;
 
     // The log drops the update once every kept version's table states it, so the first table will no longer do.
     for _ in 0..3 {

@@ -1,4 +1,4 @@
-//! Exports that state no position, and differ from an update which an earlier export had.
+//! Exports that lack an update, and do not say so.
 
 use super::*;
 
@@ -67,13 +67,6 @@ impl Debts {
         assert_eq!(held[&self.customers[0].key()], held[&self.customers[debt].key()]);
     }
 
-    /// A run has been given 5. An update replaces that, a table has the update, and a stale one has 5 again.
-    async fn cannot_go_back_to_5(&self) {
-        self.update(18).await;
-        self.night_serves(18).await;
-        self.night_halts(5).await;
-    }
-
     fn rewrite_the_export(&self, change: impl Fn(String) -> String) {
         let file = self.consortium.settings.data.join(self.source());
         fs::write(&file, change(fs::read_to_string(&file).unwrap())).unwrap();
@@ -89,91 +82,19 @@ impl Debts {
 }
 
 #[tokio::test]
-async fn an_export_may_move_on_from_an_update_but_not_go_back_to_a_replaced_row() {
-    // No row moves on after a halt, so each replaced row needs a consortium in which no run has halted.
-    for replaced in [1, 3] {
-        let debts = Debts::trained("payroll", 1).await;
-        debts.update(3).await;
-        debts.update(7).await;
-        debts.night_serves(7).await;
-        debts.night_serves(18).await;
-        debts.night_serves(12).await;
-        debts.night_halts(replaced).await;
-        debts.night_halts(15).await;
-        debts.night_serves(7).await;
+async fn an_export_that_differs_from_an_update_must_state_its_position() {
+    let debts = Debts::trained("payroll", 1).await;
+    debts.update(3).await;
+    let position = debts.update(7).await;
+    debts.night_serves(7).await;
+    // No table or update has shown 18, but a stale replica may have it.
+    for debt in [18, 3, 1] {
+        debts.night_halts(debt).await;
     }
-}
-
-#[tokio::test]
-async fn nor_go_back_to_a_row_of_the_banks_that_a_withdrawal_kept_off_the_roster() {
-    let debts = Debts::trained("bank", 1).await;
-    debts.consortium.delete("bank", debts.customers[0]).await;
-    debts.export(3, "contains_updates = 0");
+    debts.night_serves(7).await;
+    debts.export(18, &format!("contains_updates = {position}"));
     success(debts.consortium.command(&["refresh"]).await);
-    debts.update(18).await;
-    debts.night_serves(18).await;
-    debts.night_halts(3).await;
-}
-
-#[tokio::test]
-async fn nor_to_a_row_of_an_export_that_could_not_be_read() {
-    for is_repeated in [false, true] {
-        let debts = Debts::trained("payroll", 1).await;
-        debts.export(5, "");
-        let row = format!("\n{},3", debts.customers[3]);
-        let broken = if is_repeated { row.repeat(2) } else { format!("\n{},#REF!", debts.customers[3]) };
-        debts.rewrite_the_export(|table| table.replace(&row, &broken));
-        assert_fails_naming(debts.consortium.command(&["refresh"]).await, &["payroll"]);
-        debts.cannot_go_back_to_5().await;
-    }
-}
-
-#[tokio::test]
-async fn nor_to_a_row_of_the_history() {
-    let debts = Debts::trained("payroll", 1).await;
-    debts.export(5, "");
-    let data = &debts.consortium.settings.data;
-    let files = Vec::from_iter(fs::read_dir(data).unwrap().map(Result::unwrap));
-    fs::create_dir(data.join("history")).unwrap();
-    for file in files {
-        fs::copy(file.path(), data.join("history").join(file.file_name())).unwrap();
-    }
-    debts.export(1, "");
-    success(debts.consortium.command(&["train"]).await);
-    debts.cannot_go_back_to_5().await;
-}
-
-#[tokio::test]
-async fn nor_to_a_row_of_a_version_that_a_restore_took_away() {
-    let debts = Debts::trained("payroll", 1).await;
-    let (it, backup) = (&debts.consortium, tempfile::tempdir().unwrap());
-    success(it.command(&["backup", "--member", "payroll", "--out", text(backup.path())]).await);
-    debts.night_serves(5).await;
-    it.kill("payroll").await;
-    fs::remove_dir_all(it.cluster.store("payroll")).unwrap();
-    success(it.command(&["restore", "--member", "payroll", text(backup.path())]).await);
-    let mut debts = debts;
-    debts.consortium.start("payroll");
-    debts.export(1, "contains_updates = 0");
-    success(debts.consortium.command(&["train"]).await);
-    debts.consortium.ready("payroll-embedder").await;
-    debts.cannot_go_back_to_5().await;
-}
-
-#[tokio::test]
-async fn nor_to_a_row_whose_id_was_read_in_another_form() {
-    const FORM: &str = "id_form = { remove = '_' }";
-    let debts = Debts::trained("payroll", 1).await;
-    let night = async |debt, line| {
-        let first = debts.customers[0];
-        debts.export(debt, line);
-        debts.rewrite_the_export(|table| table.replace(&format!("\n{first},"), &format!("\n{first}_,")));
-        debts.consortium.command(&["refresh"]).await
-    };
-    success(night(5, "").await);
-    debts.update(18).await;
-    success(night(18, FORM).await);
-    assert_fails_naming(night(5, FORM).await, &["payroll", "1 of its rows differ"]);
+    debts.assert_serves(18).await;
 }
 
 #[tokio::test]
@@ -191,12 +112,31 @@ async fn a_stale_export_is_compared_again_once_its_description_is_corrected() {
 }
 
 #[tokio::test]
-async fn an_old_export_does_not_keep_a_position_whose_line_was_removed() {
+async fn last_nights_export_under_tonights_position_halts_the_run() {
     for member in ["payroll", "bank"] {
         let debts = Debts::trained(member, 1).await;
         let (old, position) = (debts.source(), debts.update(7).await);
+        let tonights = format!("contains_updates = {position}");
         success(debts.night_on(&old, "csv.dates = 'day-first'").await);
+        let halted = debts.night_on(&old, &tonights).await;
+        assert_fails_naming(halted, &[member, "not exported again", "`contains_updates = 0`"]);
         debts.assert_serves(7).await;
+        success(debts.night_on(&old, "contains_updates = 0").await);
+        debts.assert_serves(7).await;
+
+        debts.export(7, &tonights);
+        success(debts.consortium.command(&["refresh"]).await);
+        assert_fails_naming(debts.night_on(&old, &tonights).await, &[member, "not exported again"]);
+    }
+}
+
+#[tokio::test]
+async fn an_old_export_does_not_keep_a_position_whose_line_was_removed() {
+    for member in ["payroll", "bank"] {
+        let debts = Debts::trained(member, 1).await;
+        let position = debts.update(7).await;
+        debts.export(1, "");
+        let old = debts.source();
         success(debts.night_on(&old, &format!("contains_updates = {position}")).await);
         assert_fails_naming(debts.night_on(&old, "").await, &[member, "1 of its rows differ"]);
         success(debts.night_on(&old, "contains_updates = 0").await);
