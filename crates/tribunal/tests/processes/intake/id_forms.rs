@@ -36,7 +36,6 @@ async fn an_erasure_goes_through_the_banks_id_form_and_holds_in_a_version_from_b
     // This repair goes through no embedder.
     consortium.kill("").await;
     replace_secret(&mut consortium, "bank").await;
-    consortium.reconnect();
     consortium.ready("ledger").await;
     success(consortium.command(&["repair", "former-erasures", erased.as_str()]).await);
     let charter = consortium.operator().charter.clone();

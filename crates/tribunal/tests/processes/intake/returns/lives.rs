@@ -191,9 +191,11 @@ async fn an_update_fails_if_it_crosses_an_erasure_that_no_coordinator_has_yet_re
     let rows = consortium.lent("payroll", &[(returned, donor)]);
     let position = payroll.update("crossing", rows).await.unwrap().position;
     eventually("every gateway has the row", async || {
-        let (head, _) = keys::overlay(&ledger).await.unwrap();
-        let (served, _) = keys::served(&ledger).await.unwrap();
-        head.summary.floor("payroll").position() >= position && served.head.revision == head.revision
+        tokio::try_join!(keys::overlay(&ledger), keys::served(&ledger)).is_ok_and(
+            |((head, _), (served, _))| {
+                head.summary.floor("payroll").position() >= position && served.head.revision == head.revision
+            },
+        )
     })
     .await;
     let early = tokio::time::timeout(PRESENCE, payroll.served(position)).await;
