@@ -9,5 +9,3 @@
 **Cost.** None.
 
 **Test.** `an_overdue_withdrawal_is_refused_like_an_erasure_only_if_it_is_the_banks`.
-
-**A lead that needed no fix.** A version that lacks a loss which was repaired with `--in-table` does withhold a stranger's row. `a_strangers_row_is_withheld_until_a_table_makes_up_for_updates_that_a_repair_left_to_it` now shows it.

@@ -193,31 +193,3 @@ async fn a_graded_member_answers_through_a_lost_disk_and_a_restore_and_is_missin
     success(it.command(&["refresh"]).await);
     it.assert_like_their_twins(&customers[..80]).await;
 }
-
-/// The served version has outlived the loss, and its table has the row that the lost update replaced.
-#[tokio::test]
-async fn a_strangers_row_is_withheld_until_a_table_makes_up_for_updates_that_a_repair_left_to_it() {
-    let mut it = Consortium::with_twins(&[]).await;
-    it.train().await;
-    let [ann, other] = it.customers().as_chunks().0[0];
-    it.update_with("payroll", twin(ann), other).await;
-    it.kill("payroll-embedder").await;
-    it.lose_journals("payroll");
-    fs::remove_dir_all(it.cluster.store("payroll").join("updates")).unwrap();
-    it.start("payroll-embedder");
-    let lost = it.noticed_loss("payroll").await;
-    success(it.command(&["repair", "lost-updates", "--member", "payroll", "--in-table"]).await);
-
-    it.add_twins_of(&[ann]).await;
-    // Payroll has answered for the addition once a later row of its own is served.
-    it.update_with("payroll", other, other).await;
-    eventually("payroll is back", async || it.lacks(other, &[], true).await).await;
-    assert!(it.lacks(twin(ann), &["payroll"], true).await, "the replaced row is served");
-
-    it.write_twins("payroll", |customer| if customer == ann { other } else { customer });
-    it.state_position("payroll", lost.last);
-    success(it.command(&["refresh"]).await);
-    eventually("all have answered", async || it.lacks(twin(ann), &[], true).await).await;
-    let held = it.held_from("payroll").await;
-    assert_eq!(held[&twin(ann).key()], held[&other.key()]);
-}

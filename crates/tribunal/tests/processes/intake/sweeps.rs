@@ -44,9 +44,20 @@ impl Consortium {
         table.borrowed(pairs).unwrap().write(&file).unwrap();
     }
 
+    /// A new position comes with a new export, which here has the same rows in other bytes. Otherwise a run would take it
+    /// for one that had failed.
     pub(super) fn state_position(&self, member: &str, position: impl std::fmt::Display) {
         let description = format!("source = '{member}.parquet'\ncontains_updates = {position}");
-        fs::write(self.settings.data.join(format!("{member}.toml")), description).unwrap();
+        let file = self.settings.data.join(format!("{member}.toml"));
+        if fs::read_to_string(&file).ok().as_ref() != Some(&description) {
+            // Nothing points to the bytes just before a Parquet file's footer, whose length is in its last eight.
+            let mut table = fs::read(self.file(member)).unwrap();
+            let footer = 8 + u32::from_le_bytes(table[table.len() - 8..][..4].try_into().unwrap()) as usize;
+            let at = table.len() - footer;
+            table.splice(at..at, description.bytes());
+            fs::write(self.file(member), table).unwrap();
+        }
+        fs::write(file, description).unwrap();
     }
 
     /// Runs a `refresh`, and waits until payroll has swept its log under the new version. The sign of that is
