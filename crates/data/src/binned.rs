@@ -1,12 +1,10 @@
 //! A file as it streams past, for tools that work on a member's own machine and need no roster.
 
-use std::collections::HashMap;
-
 use arrow_array::ArrayRef;
 use charter::CustomerKey;
 
 use crate::{
-    DataError, Doubt, MISSING, Preprocessing, RowBinner, SHARD_ROWS, Source,
+    DataError, Doubt, Preprocessing, RowBinner, SHARD_ROWS, Source,
     preprocessing::{Binner, Extent},
     source::Ids,
     transpose::transpose,
@@ -64,27 +62,6 @@ impl Source {
         visit: impl FnMut(Binned) -> Result<(), DataError> + Send,
     ) -> Result<Vec<Doubt>, DataError> {
         self.bin_each(preprocessing, Extent::WholeTable, visit)
-    }
-
-    /// These customers' rows in a whole table. One that is absent or deleted is a row of nulls.
-    pub fn cells_of(
-        &self,
-        preprocessing: &Preprocessing,
-        customers: impl Iterator<Item = CustomerKey>,
-    ) -> Result<HashMap<CustomerKey, Vec<u8>>, DataError> {
-        let columns = preprocessing.columns().len();
-        let mut rows: HashMap<_, _> = customers.map(|it| (it, vec![MISSING; columns])).collect();
-        self.for_each_of_table(preprocessing, |binned| {
-            for (at, customer) in binned.keys().iter().enumerate() {
-                let cells = &binned.cells[at * columns..][..columns];
-                // A customer who was deleted and made again has a row of nulls too.
-                if let Some(row) = rows.get_mut(customer).filter(|_| crate::has_record(cells)) {
-                    row.copy_from_slice(cells);
-                }
-            }
-            Ok(())
-        })?;
-        Ok(rows)
     }
 
     fn bin_each(

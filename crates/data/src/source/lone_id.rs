@@ -18,11 +18,11 @@ pub enum UnclearId {
     #[error(
         "the ID `{0}` is written as a float, and is too long for one to hold exactly; write it with no fraction"
     )]
-    Rounded(CustomerId),
+    Rounded(String),
     #[error(
         "the ID `{written}` may be a float, but the table's `id_form` makes it `{formed}`; write it as applications do"
     )]
-    Dotted { written: CustomerId, formed: String },
+    Dotted { written: String, formed: String },
 }
 
 impl Description {
@@ -41,9 +41,11 @@ impl IdRewriter {
     /// The ID that the form makes of this one, if that is another.
     pub fn rewrite(&self, written: CustomerId) -> Result<Option<CustomerId>, UnclearId> {
         let mut formed = String::new();
-        self.0.apply(written.as_str(), &mut formed).map_err(|Rounded| UnclearId::Rounded(written))?;
+        self.0
+            .apply(written.as_str(), &mut formed)
+            .map_err(|Rounded| UnclearId::Rounded(written.to_string()))?;
         if self.0.confuses(written.as_str()) {
-            return Err(UnclearId::Dotted { written, formed });
+            return Err(UnclearId::Dotted { written: written.to_string(), formed });
         }
         // What is no ID, such as an empty text, names nobody in any table.
         Ok(formed.parse().ok().filter(|&it| it != written))
