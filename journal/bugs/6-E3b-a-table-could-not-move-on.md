@@ -38,4 +38,4 @@ So the notes of refusals are gone, and `archive/openings.rs` turns the rule roun
 - A row that is absent, or whose update was a withdrawal.
 - A customer who was ever erased, or whom an earlier roster of the bank's own table lacked.
 
-**Since.** [The rule was removed](7-E3b-no-row-moves-on.md), and its tests with it.
+**Heirs.** [The rule was removed](7-E3b-no-row-moves-on.md). `an_export_that_differs_from_an_update_must_state_its_position` shows that no row moves on.

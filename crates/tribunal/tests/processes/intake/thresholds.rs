@@ -11,6 +11,12 @@ struct Scene {
 }
 
 impl Scene {
+    /// Payroll's rows in other bytes, so that a run does not take a new position for that of a failed export.
+    fn export_again(&self) {
+        let file = self.consortium.settings.data.join("payroll.csv");
+        fs::write(&file, fs::read_to_string(&file).unwrap() + "\n").unwrap();
+    }
+
     /// Also returns who has a `replay`. Version 2 is served.
     async fn new() -> (Self, Vec<usize>) {
         let consortium = Consortium::trained_on_values(false).await;
@@ -49,6 +55,7 @@ impl Scene {
 #[tokio::test]
 async fn a_rollback_brings_back_the_replays_from_before_a_lift_and_no_others() {
     let (scene, replays) = Scene::new().await;
+    scene.export_again();
     let description = format!("source = 'payroll.csv'\ncontains_updates = {}", scene.position);
     fs::write(scene.consortium.settings.data.join("payroll.toml"), description).unwrap();
     success(scene.consortium.command(&["refresh", "--accept-data-change", "payroll"]).await);
@@ -69,6 +76,7 @@ async fn so_does_a_rollback_that_the_member_misses() {
 #[tokio::test]
 async fn so_does_a_second_rollback_after_a_run_that_began_while_the_member_was_away() {
     let (mut scene, replays) = Scene::new().await;
+    scene.export_again();
     let description = format!("source = 'payroll.csv'\ncontains_updates = {}", scene.position);
     let consortium = &mut scene.consortium;
     consortium.kill("payroll-embedder").await;
