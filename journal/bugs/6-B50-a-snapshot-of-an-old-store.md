@@ -12,4 +12,4 @@
 
 **Cost.** `restore` reads the lists of all snapshots of the newest version.
 
-**Open.** If the store goes back within one version, and takes a later update before the backup, the names show nothing. The loss is still reported, and the earlier snapshot mends it by its number. `nor_does_one_whose_store_has_since_taken_a_later_update` is expected to fail.
+**Since then.** A later update or a training could hide the loss. [7.0.0 fixed that](7-B50-a-snapshot-that-lacks-updates.md).

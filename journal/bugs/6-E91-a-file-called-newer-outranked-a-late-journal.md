@@ -12,10 +12,10 @@
 
 **Cost.** If only part of the loss returns, or the surviving row is itself lost and put back later, the customer's row may be withheld until another is sent. Rows that were stored before the fix keep their rank.
 
-## Still open: E91b, the same rows in other bytes
+## Open until [7.0.0](7-E91b-a-file-that-was-saved-again.md): E91b, the same rows in other bytes
 
 **How it shows.** A repair lists a file from before the backup that has been saved again, and leaves out the later file that replaced its rows. It succeeds, and the old rows are served.
 
 **Cause.** The guard knows a file by the digest of its bytes.
 
-**Why it stays.** No fix was built. The index has no cells, and the log drops a replaced row once its successor is served, so there may be nothing to compare the rows with. A digest of the rows in each receipt would change the stored format. To ask for positions whenever a customer has an earlier row would refuse most sound repairs. `docs/limits.md` states the limit, and `a_file_from_before_the_loss_is_recognised_in_other_bytes` is expected to fail.
+**Why it stays.** No fix was built. The index has no cells, and the log drops a replaced row once its successor is served, so there may be nothing to compare the rows with. A digest of the rows in each receipt would change the stored format. To ask for positions whenever a customer has an earlier row would refuse most sound repairs.

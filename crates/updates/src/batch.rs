@@ -1,6 +1,11 @@
 //! What one group commit holds.
 
-use std::{collections::BTreeMap, num::NonZeroU64, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZeroU64,
+    ops::Range,
+    sync::Arc,
+};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -8,7 +13,10 @@ use charter::{BatchId, CustomerKey, Digest, Erasure, Life, LogCursor, StreamId};
 use data::Rows;
 use serde::{Deserialize, Serialize};
 
-use crate::batch_set::{BatchSet, Point, Span};
+use crate::{
+    Likeness,
+    batch_set::{BatchSet, Point, Span},
+};
 
 /// A larger submission takes several parts. They become durable together, but may be served in turn.
 pub const PART_ROWS: usize = 8192;
@@ -102,6 +110,9 @@ pub(crate) struct Receipt {
     pub position: u64,
     /// IDs had expired up to this position, so a submission there with the same ID is another one, and not a copy.
     pub forgotten: u64,
+    /// Fields are stored by their order, so only the last may be left out.
+    #[serde(default, skip_serializing_if = "Likeness::is_unknown")]
+    pub likeness: Likeness,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -149,6 +160,17 @@ impl RowHead {
 }
 
 impl Content {
+    /// A note in as many parts as its customers need. With no batches, it only has them served afresh.
+    pub fn found(batches: &BatchSet, by_journal: bool, customers: BTreeSet<CustomerKey>) -> Vec<Self> {
+        let customers = Vec::from_iter(customers);
+        let pieces = customers
+            .chunks(PART_ROWS)
+            .chain((customers.is_empty() && !batches.is_empty()).then_some(&[][..]));
+        pieces
+            .map(|it| Self::Found { batches: batches.clone(), by_journal, customers: it.to_vec() })
+            .collect()
+    }
+
     pub fn len(&self) -> usize {
         match self {
             Self::Rows(list) => list.rows.len(),
@@ -196,12 +218,16 @@ impl Head {
         }
     }
 
-    /// Whether its writer surely found no sign of the other batch, nor of its claim.
     pub fn was_blind_to(&self, other: &Self) -> bool {
-        let misses = |overlapped: &BTreeMap<_, u64>| overlapped.get(&other.id.stream) < Some(&other.position);
-        self.id.stream != other.id.stream
-            && other.position > self.seen.omitted()
-            && !self.seen.contains(other.id)
+        self.had_no_sign_of(other.id, other.position)
+    }
+
+    /// Whether its writer surely found no sign of the batch with this name and position, nor of its claim.
+    pub fn had_no_sign_of(&self, other: BatchId, position: u64) -> bool {
+        let misses = |overlapped: &BTreeMap<_, u64>| overlapped.get(&other.stream) < Some(&position);
+        self.id.stream != other.stream
+            && position > self.seen.omitted()
+            && !self.seen.contains(other)
             && self.overlapped.as_ref().is_some_and(misses)
     }
 

@@ -7,7 +7,7 @@
 
 use charter::Digest;
 
-use crate::Index;
+use crate::{Index, Likeness};
 
 /// What a repaired file's position is worth.
 #[derive(Clone, Copy, PartialEq)]
@@ -24,13 +24,13 @@ pub(crate) enum Dating {
 
 impl Index {
     /// The lowest position at which a file of a repair can first have been sent.
-    pub(crate) fn earliest_sending(&self, body: Digest) -> u64 {
+    pub(crate) fn earliest_sending(&self, body: Digest, likeness: Likeness) -> u64 {
         // It may be one that the log has had, and can no longer recognise.
         if self.forgotten() > 0 {
             return 0;
         }
         // The log does not record which backup was restored, or which of its losses came from one restore.
         let since_a_backup = self.first_ever_lost().unwrap_or(0);
-        self.first_position_of(body).map_or(since_a_backup, |copy| copy.min(since_a_backup))
+        self.first_position_of(body, likeness).map_or(since_a_backup, |copy| copy.min(since_a_backup))
     }
 }

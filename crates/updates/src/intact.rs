@@ -1,10 +1,12 @@
 //! Checking the log's objects for a backup, which cannot tell from their names whether they are whole.
 
 use bytes::Bytes;
+use cluster::store::backup::BatchRun;
 use serde::de::IgnoredAny;
 
 use crate::{
-    pack::{Pack, decode},
+    batch_set::Span,
+    pack::{Layout, Pack, decode},
     shelf::{DEAD, INDEX, LOG, MISSED, PACKS, WAITS},
 };
 
@@ -25,6 +27,18 @@ pub fn is_intact(name: &str, bytes: &Bytes) -> Option<bool> {
         _ => false,
     };
     is_ours.then(|| Pack::from_bytes(bytes).is_ok())
+}
+
+/// `None` unless it is a pack whose label can be read.
+pub fn batches_in_pack(name: &str, bytes: &Bytes) -> Option<Vec<BatchRun>> {
+    name.strip_prefix(PACKS)?;
+    let (label, _) = Layout::read(bytes).and_then(|layout| layout.label(bytes)).ok()?;
+    let run = |it: Span| BatchRun {
+        stream: it.stream.to_string(),
+        first: it.after.number + 1,
+        last: it.through.number,
+    };
+    Some(label.batches.spans().map(run).collect())
 }
 
 #[test]

@@ -19,6 +19,7 @@ pub mod former;
 mod index;
 mod intact;
 mod journal;
+mod likeness;
 mod log;
 mod numbering;
 mod pack;
@@ -45,7 +46,8 @@ pub use self::{
     expiry::{expire, expired_below},
     fetch::Fetched,
     index::{Index, Known, LoggedRow, Step, StepKind, WriteOff},
-    intact::is_intact,
+    intact::{batches_in_pack, is_intact},
+    likeness::Likeness,
     log::{Looked, Settings, UpdateLog},
     numbering::EPOCH_UNIX_US,
     submission::{Appended, Submission},

@@ -11,7 +11,7 @@ use charter::{BatchId, CustomerKey, Digest, Erasure, ErasureOrigin, Life, LogCur
 use data::Rows;
 
 use crate::{
-    Appended, Index, Submission,
+    Appended, BatchSet, Index, Submission,
     batch::{Batch, Content, Head, Receipt, RowHead, RowList, compress},
     batch_set::Point,
     dating::Dating,
@@ -147,6 +147,12 @@ impl<'a> Draft<'a> {
     }
 
     pub fn add(&mut self, content: Content) {
+        // Rows that were taken with no word of the loss may have been served before it came to light. They must be
+        // withheld before the write-off lets the member be present again.
+        if let Content::WrittenOff { batches, .. } = &content {
+            let afresh = Content::found(&BatchSet::default(), false, self.index.customers_blind_to(batches));
+            self.parts.extend(afresh.into_iter().map(|note| (note, Bytes::new())));
+        }
         self.parts.push((content, Bytes::new()));
     }
 
@@ -168,7 +174,7 @@ impl<'a> Draft<'a> {
     }
 
     fn take(&mut self, submission: &Submission) -> Appended {
-        let &Submission { id, body, made_after, repair, .. } = submission;
+        let &Submission { id, body, likeness, made_after, repair, .. } = submission;
         let stored = || self.index.submission(id).map(|known| (known.body, known.position));
         match self.taken.get(&id).copied().or_else(stored) {
             Some((known, position)) if known == body => return Appended::At(position),
@@ -189,11 +195,11 @@ impl<'a> Draft<'a> {
         self.adopted = self.adopted.or(claimed);
         let repaired = repair.filter(|_| !submission.erases()).map(|it| it.position);
         let position = repaired.or(claimed).unwrap_or_else(|| self.position());
-        let receipt = Receipt { id: Some(id), body, position, forgotten: self.index.forgotten() };
+        let receipt = Receipt { id: Some(id), body, position, forgotten: self.index.forgotten(), likeness };
         let dating = repair.map(|it| it.dating);
         let sent_from = match dating {
             Some(Dating::Exact) => Some(position),
-            Some(_) => Some(self.index.earliest_sending(body)),
+            Some(_) => Some(self.index.earliest_sending(body, likeness)),
             None => Some(position).filter(|&position| position < self.first),
         };
         let origin = Origin { receipt, dating, sent_from };

@@ -16,6 +16,7 @@
 //! [replaced](Erasure::replaces). An ended row still outranks a table that lacks it, since that table has the row which it replaced.
 //!
 //! A row is also withheld if a restore hid it and a lower one from each other, since only clocks have ordered those.
+//! So is one that was taken after a restore with no word of the loss, while that lasts, since it may be a lost one's retry.
 
 use std::{ops::RangeInclusive, sync::Arc};
 
@@ -40,6 +41,10 @@ pub trait Logged {
     fn is_estimated(&self) -> bool;
     /// Whether both came in the same bytes, under whatever IDs.
     fn has_body_of(&self, other: &Self) -> bool;
+    /// Whether one may be from the other's file, saved again.
+    fn may_have_rows_of(&self, other: &Self) -> bool {
+        self.has_body_of(other)
+    }
     /// It says that the member has no record.
     fn is_withdrawal(&self) -> bool;
 }
@@ -50,6 +55,8 @@ pub trait Batches {
     fn has_seen(&self, batch: BatchId, other: BatchId) -> bool;
     /// Whether a restore hid each of these from the other's writer. Two commits that merely overlapped were not parted.
     fn were_parted(&self, one: BatchId, other: BatchId) -> bool;
+    /// Whether it was written after a restore, with no sign of a batch that is still lost.
+    fn was_blind_to_a_loss(&self, batch: BatchId) -> bool;
     /// Whether a note says that a journal has put this batch back.
     fn was_put_back(&self, batch: BatchId) -> bool;
     /// Whether a note says that this batch was still lost when `other` was written.
@@ -206,13 +213,19 @@ impl<'a, R: Logged> History<'a, R> {
         let is_ended =
             |copy: &R| !copy.is_estimated() && self.erasures.iter().any(|(_, it)| copy.position() <= it.ends);
         if self.follows_the_erasures(row) {
-            let is_in_doubt = self.standing(row) == Standing::Unknown || self.is_unordered(row);
+            let is_in_doubt =
+                self.standing(row) == Standing::Unknown || self.is_unordered(row) || self.may_be_a_retry(row);
             if is_in_doubt { Verdict::Withheld } else { Verdict::Good }
         } else if self.copies(row).any(is_ended) {
             Verdict::Ended
         } else {
             Verdict::Withheld
         }
+    }
+
+    /// Whether it may repeat a lost submission, whose ID its embedder could not know and had no reason to doubt.
+    fn may_be_a_retry(&self, row: &R) -> bool {
+        self.copies(row).all(|copy| !copy.is_repaired() && self.batches.was_blind_to_a_loss(copy.batch()))
     }
 
     /// Whether every copy either knew of each erasure, or was numbered after it.
@@ -309,6 +322,7 @@ impl<'a, R: Logged> History<'a, R> {
     pub fn adds_in_either_order(&self, row: &R) -> bool {
         self.is_unordered(row)
             && self.follows_the_erasures(row)
+            && !self.may_be_a_retry(row)
             && !row.is_withdrawal()
             && !self.is_parted_from(row, R::is_withdrawal)
     }
@@ -337,8 +351,9 @@ impl<'a, R: Logged> History<'a, R> {
         match self.batches.still_lost(first..=row.position()).filter(|lost| *lost.end() > last.position()) {
             Some(_) if is_vouched_for() => Standing::Newer,
             Some(lost) if !last.has_body_of(row) => {
-                let may_be_older =
-                    *lost.start() < last.position() || self.rivals(row).any(|it| it.has_body_of(row));
+                let is_its_file =
+                    |it: &R| it.has_body_of(row) || it.may_have_rows_of(row) && !last.may_have_rows_of(row);
+                let may_be_older = *lost.start() < last.position() || self.rivals(row).any(is_its_file);
                 if may_be_older { Standing::Unknown } else { Standing::Newer }
             }
             _ => Standing::NoNewer,
@@ -432,6 +447,9 @@ mod tests {
             self.saw.contains(&(batch.number, other.number))
         }
         fn were_parted(&self, _: BatchId, _: BatchId) -> bool {
+            false
+        }
+        fn was_blind_to_a_loss(&self, _: BatchId) -> bool {
             false
         }
         fn was_put_back(&self, batch: BatchId) -> bool {

@@ -7,7 +7,7 @@ use charter::{CustomerKey, Digest, Erasure, ErasureOrigin};
 use data::Rows;
 
 use crate::{
-    Effect, RowKind,
+    Effect, Likeness, RowKind,
     batch::{RowHead, compress},
     dating::Dating,
 };
@@ -20,6 +20,7 @@ type Sign = dyn Fn(Digest, Vec<CustomerKey>, u64, ErasureOrigin) -> Erasure + Se
 pub struct Submission {
     pub(crate) id: Digest,
     pub(crate) body: Digest,
+    pub(crate) likeness: Likeness,
     pub(crate) change: Change,
     pub(crate) made_after: Option<u64>,
     pub(crate) repair: Option<Repair>,
@@ -58,13 +59,25 @@ impl Submission {
     /// No piece may have more than [`crate::PART_ROWS`] rows. It blocks.
     pub fn of_rows(id: Digest, body: Digest, pieces: &[Rows]) -> Self {
         let piece = |rows: &Rows| ((0..rows.len()).map(|line| head(rows, line)).collect(), compress(rows));
-        let change = Change::Rows(Arc::new(pieces.iter().map(piece).collect()));
-        Self { id, body, change, made_after: None, repair: None }
+        let made: Vec<(Vec<_>, _)> = pieces.iter().map(piece).collect();
+        let lines = made.iter().enumerate().flat_map(|(piece, (rows, _))| {
+            rows.iter().enumerate().map(move |(line, row)| (row.customer, piece, line))
+        });
+        let likeness = Likeness::of_lines(pieces, lines);
+        Self { id, body, likeness, change: Change::Rows(made.into()), made_after: None, repair: None }
     }
 
     /// One line of these rows. Neighbours in a batch that are lines of the same rows are stored together.
     pub fn of_line(id: Digest, body: Digest, rows: Arc<Rows>, line: usize) -> Self {
-        Self { id, body, change: Change::Line(head(&rows, line), rows, line), made_after: None, repair: None }
+        let row = head(&rows, line);
+        let likeness = Likeness::of_lines(std::slice::from_ref(&rows), [(row.customer, 0, line)].into_iter());
+        Self { id, body, likeness, change: Change::Line(row, rows, line), made_after: None, repair: None }
+    }
+
+    /// Its rows are some of those in a file with this likeness.
+    #[must_use]
+    pub fn part_of(self, likeness: Likeness) -> Self {
+        Self { likeness, ..self }
     }
 
     pub fn id(&self) -> Digest {
@@ -81,6 +94,7 @@ impl Submission {
         Self {
             id,
             body,
+            likeness: Likeness::default(),
             change: Change::Erasure(customers.into(), Arc::new(sign)),
             made_after: None,
             repair: None,

@@ -358,8 +358,7 @@ async fn a_snapshot_of_a_store_that_had_gone_back_does_not_pass_for_the_best() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "open bug B50")]
-async fn nor_does_one_whose_store_has_since_taken_a_later_update() {
+async fn a_snapshot_that_lacks_an_update_is_refused_although_it_has_a_later_one() {
     let [dir, out] = [(); 2].map(|()| TempDir::new().unwrap());
     let (lost, later) = ("updates/log/0000000000000010-stream-1", "updates/log/0000000000000020-other-1");
     let store = store_with(dir.path(), &[lost]).await;
@@ -370,8 +369,23 @@ async fn nor_does_one_whose_store_has_since_taken_a_later_update() {
         store.put(name, "{}".into()).await.unwrap();
     }
     back_up(&store, out.path()).await.unwrap();
-    let is_refused = restore(&store, out.path(), None).await.is_err();
-    assert!(is_refused || store.get(lost).await.unwrap().is_some(), "open bug B50: the update stays lost");
+    let error = restore(&store, out.path(), None).await.unwrap_err().to_string();
+    assert!(error.contains("`--snapshot 1`, and then `--snapshot 2`"), "{error}");
+
+    // A training gives the store the latest version too, and the store then goes back once more.
+    store.delete(later).await.unwrap();
+    store.put(&named_by_digest("signed/2-", "{}"), "{}".into()).await.unwrap();
+    back_up(&store, out.path()).await.unwrap();
+    let before = contents(&store).await;
+    let error = restore(&store, out.path(), None).await.unwrap_err().to_string();
+    assert!(error.contains("`--snapshot 1`, `--snapshot 2`, and then `--snapshot 3`"), "{error}");
+    assert_eq!(contents(&store).await, before);
+    for snapshot in 1..=3 {
+        restore(&store, out.path(), Some(snapshot)).await.unwrap();
+    }
+    back_up(&store, out.path()).await.unwrap();
+    let whole = restored(out.path(), None).await;
+    assert!([lost, later].iter().all(|name| whole.contains_key(*name)));
 }
 
 #[tokio::test]
@@ -471,4 +485,45 @@ async fn a_store_whose_restore_was_cut_short_is_not_backed_up_until_that_has_bee
     assert!(back_up(&new, backup.path()).await.unwrap_err().to_string().contains("cut short"));
     assert_eq!(restore(&new, backup.path(), None).await.unwrap().objects, 101);
     assert_eq!(back_up(&new, backup.path()).await.unwrap().objects, 101);
+}
+
+/// A pack's bytes are the numbers of its first and last batch.
+#[tokio::test]
+async fn a_snapshot_lacks_no_batch_that_has_gone_into_a_pack_unless_the_pack_is_lost() {
+    let read_pack: cluster::store::backup::ReadPack = |name, bytes| {
+        let run = || cluster::store::backup::BatchRun {
+            stream: "a".into(),
+            first: bytes[0].into(),
+            last: bytes[1].into(),
+        };
+        name.starts_with("updates/packs/").then(|| vec![run()])
+    };
+    let owner = || Owner { member: "bank".into(), consortium: None };
+    // Snapshots from before release 7.0.0 record no batches.
+    for records in [read_pack, |_, _| None] {
+        let [dir, out] = [(); 2].map(|()| TempDir::new().unwrap());
+        let loose = ["updates/log/10-a-1", "updates/log/20-a-2"];
+        let store = store_with(dir.path(), &loose).await;
+        let back_up_and_restore = async || {
+            let backup = Backup::begin(&store, owner(), out.path()).await?;
+            backup.reading_packs(records).finish(|_| ()).await?;
+            Restore::begin(&store, owner(), out.path(), None)
+                .await?
+                .reading_packs(read_pack)
+                .finish(|_| ())
+                .await
+        };
+        back_up_and_restore().await.unwrap();
+        for name in loose {
+            store.delete(name).await.unwrap();
+        }
+        store.put("updates/log/41-summary-x-0", "{}".into()).await.unwrap();
+        for (name, batches) in [("updates/packs/10-x", [1, 1]), ("updates/packs/40-y", [2, 4])] {
+            store.put(name, batches.to_vec().into()).await.unwrap();
+        }
+        back_up_and_restore().await.unwrap();
+        store.delete("updates/packs/40-y").await.unwrap();
+        let error = back_up_and_restore().await.unwrap_err().to_string();
+        assert!(error.contains("Restore `--snapshot 2`, and then `--snapshot 3`"), "{error}");
+    }
 }

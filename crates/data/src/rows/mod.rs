@@ -1,5 +1,6 @@
 //! Whole rows as their owner handed them in. They stay raw, since each version bins them in its own way.
 
+mod likeness;
 mod lone;
 
 use std::sync::Arc;

@@ -89,7 +89,11 @@ impl Backup {
         }
         let bar = progress_bar().with_message("copying");
         bar.set_length(backup.bytes());
-        let copied = backup.checking(OWN_CHECK).finish(move |bytes| bar.inc(bytes)).await?;
+        let copied = backup
+            .checking(OWN_CHECK)
+            .reading_packs(updates::batches_in_pack)
+            .finish(move |bytes| bar.inc(bytes))
+            .await?;
         if let Some(gaps) = gaps {
             gaps.accept_gaps().await?;
         }
@@ -106,7 +110,8 @@ impl Restore {
         bar.set_length(restore.bytes());
         let disowned = restore.disowned().iter().filter_map(|name| name.parse().ok()).collect();
         let streams = &decisions::streams_among(&restore.names()) - &disowned;
-        let mut copied = restore.checking(OWN_CHECK).finish(move |bytes| bar.inc(bytes)).await;
+        let restore = restore.checking(OWN_CHECK).reading_packs(updates::batches_in_pack);
+        let mut copied = restore.finish(move |bytes| bar.inc(bytes)).await;
         if self.to.member == charter.label_holder {
             // A restore that fails for a damaged file has put the others back.
             let taken_in = take_in(&dir, &store, identity, &streams).await;

@@ -179,7 +179,7 @@ fn add_id_alone(batch: &mut Batch, entry: &Entry) {
 /// The former log has settled which of two entries with one ID counts, so neither is a copy of the other.
 fn receipt(entry: &Entry, position: u64) -> Receipt {
     let (id, body) = entry.submission.unzip();
-    Receipt { id, body: body.unwrap_or_default(), position, forgotten: entry.position }
+    Receipt { id, body: body.unwrap_or_default(), position, forgotten: entry.position, ..Receipt::default() }
 }
 
 fn members_bounds(entry: &Entry, bank: &Bank) -> BTreeMap<String, ErasureBounds> {

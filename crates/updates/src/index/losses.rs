@@ -46,6 +46,8 @@ pub(super) struct Losses {
     notes: BTreeMap<(u64, BatchId, u32), (Note, BatchSet)>,
     pub written_off: BatchSet,
     pub put_back: BatchSet,
+    /// How far each stream is known to have been in a gap at some time.
+    pub once_lost: LogCursor,
     /// What has been put back without a note so far.
     unnoted: BatchSet,
     /// Erasures whose batches were lost after they had been read. By their digests.
@@ -63,6 +65,13 @@ impl Losses {
     pub fn was_lost_after(&self, batch: BatchId, position: u64) -> bool {
         let later = self.notes.iter().rev().take_while(|((at, ..), _)| *at > position);
         later.map(|(_, (_, batches))| batches).chain([&self.unnoted]).any(|it| it.contains(batch))
+    }
+
+    /// The latest note which says that this batch has turned up.
+    pub fn last_turned_up(&self, batch: BatchId) -> Option<BatchId> {
+        let names_it =
+            |(note, batches): &(Note, BatchSet)| *note == Note::TurnedUp && batches.contains(batch);
+        self.notes.iter().rfind(|(_, it)| names_it(it)).map(|(&(_, note, _), _)| note)
     }
 
     pub fn read(&mut self, head: &Head, part: &Part) {
@@ -104,6 +113,9 @@ impl Losses {
         let lost = self.absent.without(&self.at_hand).without(&self.written_off);
         self.lapsing = lost.spans().filter(|span| has_only_notes(span.stream) && !self.lacks_names).collect();
         self.gaps = lost.without(&self.lapsing);
+        if !self.gaps.is_empty() {
+            self.once_lost = self.once_lost.union(&self.gaps.cursor());
+        }
     }
 }
 
@@ -244,6 +256,10 @@ impl Index {
                 .filter(move |it| it.head.repairs_from.is_some_and(|first| first <= found.last))
         });
         heads.flat_map(|held| held.head.rows()).map(|row| row.customer)
+    }
+
+    pub(crate) fn note_once_lost(&mut self, lost: &LogCursor) {
+        self.losses.once_lost = self.losses.once_lost.union(lost);
     }
 
     pub(crate) fn unnoted(&mut self) -> &mut BatchSet {

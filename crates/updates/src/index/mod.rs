@@ -1,6 +1,7 @@
 //! What one reader knows of the log. It is a function of the batches that it was given, in whatever order, and it
 //! reads no file and no clock.
 
+mod blind;
 mod bounds;
 mod cursors;
 mod losses;
@@ -12,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use charter::{BatchId, CustomerKey, Digest, Life, LogCursor, Register, StreamId};
+use charter::{BatchId, CustomerKey, Digest, Life, LogCursor, Register, StreamId, StreamMark};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::bounds::{Recall, Saved};
@@ -22,7 +23,7 @@ pub use self::{
     losses::WriteOff,
 };
 use crate::{
-    BatchSet, RowKind,
+    BatchSet, Likeness, RowKind,
     batch::{Content, Head, Keep, Receipt, RowHead, RowList},
     pack::Heads,
     rule,
@@ -81,6 +82,8 @@ pub struct Known {
     pub position: u64,
     pub batch: BatchId,
     pub erases: bool,
+    #[serde(default)]
+    pub likeness: Likeness,
 }
 
 /// A row without its cells.
@@ -90,6 +93,7 @@ pub struct LoggedRow {
     /// The same in every copy of a submission, within one customer's history.
     pub submission: Digest,
     pub body: Digest,
+    pub likeness: Likeness,
     pub position: u64,
     pub batch: BatchId,
     /// For [`LogCursor::contains_row`].
@@ -114,12 +118,13 @@ impl LoggedRow {
     }
 
     fn new(head: &Head, list: &RowList, row: &RowHead) -> Self {
-        let Receipt { id, body, position, .. } = list.receipt;
+        let Receipt { id, body, position, likeness, .. } = list.receipt;
         let name = [&id.unwrap_or_default().0[..], &body.0, &position.to_be_bytes()].concat();
         Self {
             customer: row.customer,
             submission: Digest::of(&name),
             body,
+            likeness,
             position,
             batch: head.id,
             row: row.offset,
@@ -172,9 +177,24 @@ impl Index {
         self.submissions.get(&id).copied()
     }
 
-    /// The lowest position at which these bytes were handed in, under any ID that has not expired.
-    pub fn first_position_of(&self, body: Digest) -> Option<u64> {
-        self.submissions.values().filter(|known| known.body == body).map(|known| known.position).min()
+    /// The lowest position at which these bytes or rows like them were handed in, under any ID that has not expired.
+    pub fn first_position_of(&self, body: Digest, likeness: Likeness) -> Option<u64> {
+        let copies = self.submissions.values().filter(|it| it.body == body || it.likeness.matches(likeness));
+        copies.map(|known| known.position).min()
+    }
+
+    /// The lowest position of rows that [`Self::first_position_of`] might not know again, since their ID has expired or
+    /// an earlier release took them. It is 0 if the log cannot say.
+    pub fn first_unrecognisable(&self) -> Option<u64> {
+        let unknown = self.submissions.values().filter(|it| !it.erases && it.likeness.is_unknown());
+        let has_forgotten = self.forgotten > 0 || self.named.mark(StreamId::CONVERTED).is_some();
+        unknown.map(|it| it.position).chain(has_forgotten.then_some(0)).min()
+    }
+
+    /// Whether this batch is part of a repair of the loss that is open now.
+    pub fn repairs_the_gap(&self, batch: BatchId) -> bool {
+        let from = self.heads.get(&batch).and_then(|it| it.head.repairs_from);
+        from.is_some() && from == self.gap().map(|gap| gap.first)
     }
 
     pub(crate) fn forgotten(&self) -> u64 {
@@ -185,9 +205,11 @@ impl Index {
         &self.held
     }
 
-    /// Whether the position lies within one of the streams, lost ones too. A count of submissions does not.
+    /// Whether the position lies within one of the streams, lost ones too, or a repair has named it. A count of
+    /// submissions does neither.
     pub fn has_given_out(&self, position: u64) -> bool {
         self.named.marks().any(|(stream, mark)| (stream.first_position..=mark.position).contains(&position))
+            || self.submissions.values().any(|known| known.position == position)
     }
 
     /// The customer's life, by the erasures that this log had stored below a position.
@@ -248,9 +270,11 @@ impl Index {
         })
     }
 
-    /// Those who have rows in two batches that [a restore parted](rule::Batches::were_parted). Some may come twice.
+    /// Those who have rows in two batches that [a restore parted](rule::Batches::were_parted), or in one that it parted
+    /// from a batch that is still lost. Some may come twice.
     pub fn customers_with_parted_rows(&self) -> Vec<CustomerKey> {
-        let (mut alike, mut customers) = (Vec::<&Place>::new(), Vec::new());
+        let (mut alike, mut customers) =
+            (Vec::<&Place>::new(), Vec::from_iter(self.customers_blind_to_a_loss()));
         for place in &self.places {
             if alike.last().is_some_and(|other| other.key_prefix != place.key_prefix) {
                 alike.clear();
@@ -272,14 +296,7 @@ impl Index {
         let mut customers = Vec::new();
         for (stream, mark) in self.named.marks().filter(|(_, mark)| mark.position >= position) {
             // Positions rise with the numbers, but for the rows of a repair.
-            let reaches =
-                |number| self.heads_from(stream, number).next().is_none_or(|it| it.head.position >= position);
-            let (mut low, mut high) = (0, mark.number);
-            while low < high {
-                let middle = low.midpoint(high);
-                (low, high) = if reaches(middle) { (low, middle) } else { (middle + 1, high) };
-            }
-            let heads = self.heads_from(stream, low).enumerate();
+            let heads = self.heads_reaching(stream, mark, position).enumerate();
             for (_, Held { head, .. }) in
                 heads.take_while(|(at, it)| *at == 0 || it.head.repairs_from.is_some())
             {
@@ -292,6 +309,23 @@ impl Index {
         customers.sort_unstable();
         customers.dedup();
         customers
+    }
+
+    /// A stream's batches, from the first whose position is at least this.
+    fn heads_reaching(
+        &self,
+        stream: StreamId,
+        end: StreamMark,
+        position: u64,
+    ) -> impl Iterator<Item = &Held> {
+        let reaches =
+            |number| self.heads_from(stream, number).next().is_none_or(|it| it.head.position >= position);
+        let (mut low, mut high) = (0, end.number);
+        while low < high {
+            let middle = low.midpoint(high);
+            (low, high) = if reaches(middle) { (low, middle) } else { (middle + 1, high) };
+        }
+        self.heads_from(stream, low)
     }
 
     fn heads_from(&self, stream: StreamId, number: u64) -> impl Iterator<Item = &Held> {
@@ -382,8 +416,8 @@ impl Index {
         }
         for part in &head.parts {
             let erases = matches!(part.content, Content::Erasure { .. });
-            if let Some(&Receipt { id: Some(id), body, position, .. }) = part.content.receipt() {
-                let copy = Known { body, position, batch: head.id, erases };
+            if let Some(&Receipt { id: Some(id), body, position, likeness, .. }) = part.content.receipt() {
+                let copy = Known { body, position, batch: head.id, erases, likeness };
                 let highest = self.submissions.entry(id).or_insert(copy);
                 *highest = std::cmp::max_by_key(*highest, copy, |it| (it.position, it.batch));
             }
@@ -455,6 +489,10 @@ impl rule::Batches for Index {
         heads.is_some_and(|(a, b)| a.head.was_blind_to(&b.head) && b.head.was_blind_to(&a.head))
     }
 
+    fn was_blind_to_a_loss(&self, batch: BatchId) -> bool {
+        self.follows_a_loss_blindly(batch)
+    }
+
     fn was_put_back(&self, batch: BatchId) -> bool {
         self.losses.put_back.contains(batch)
     }
@@ -503,6 +541,10 @@ impl rule::Logged for LoggedRow {
 
     fn has_body_of(&self, other: &Self) -> bool {
         self.body == other.body
+    }
+
+    fn may_have_rows_of(&self, other: &Self) -> bool {
+        self.has_body_of(other) || self.likeness.matches(other.likeness)
     }
 
     fn is_withdrawal(&self) -> bool {

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 
 use super::{UpdateLog, Writer, joining::LOOSE_BATCHES};
 use crate::{
-    BatchSet, Index, Loss, PART_ROWS,
+    BatchSet, Index, Loss,
     batch::Content,
     pack::{Encoded, Pack, decode, encode},
     reader::Depth,
@@ -36,7 +36,9 @@ impl UpdateLog {
             let index = self.index();
             let turned_up = index.turned_up();
             let customers = index.customers_in(&turned_up).chain(index.repaired_for(&turned_up));
-            let mut notes = found(&turned_up, false, customers.collect());
+            let customers = customers.chain(index.customers_blind_to(&turned_up));
+            let mut notes = Content::found(&turned_up, false, customers.collect());
+            notes.extend(index.ends_of_blindness());
             let lapsing = Some(index.lapsing()).filter(|it| !it.is_empty());
             notes.extend(lapsing.map(|batches| Content::Lapsed { batches: batches.clone() }));
             let erasures = index.unstored_erasures().cloned();
@@ -71,7 +73,10 @@ impl UpdateLog {
     }
 
     pub(super) async fn recall_gaps(&self) -> Result<()> {
-        shelf::missed(&*self.reader.store, self.own_key).await?.iter().for_each(|it| self.show(it));
+        for missed in shelf::missed(&*self.reader.store, self.own_key).await? {
+            self.show(&missed);
+            self.reader.index.write().note_once_lost(&missed);
+        }
         Ok(())
     }
 
@@ -80,7 +85,7 @@ impl UpdateLog {
         let mut writer = self.writer.lock().await;
         self.follow(Depth::Quick).await?;
         self.mend(&mut writer).await?;
-        let note = found(&BatchSet::default(), false, customers);
+        let note = Content::found(&BatchSet::default(), false, customers);
         ensure!(self.note(&mut writer, &note).await?, "the member's store seems not to be mounted");
         Ok(())
     }
@@ -139,7 +144,7 @@ impl UpdateLog {
             });
             if needs_note {
                 let customers = heads.iter().flat_map(|head| head.rows()).map(|row| row.customer).collect();
-                self.note_put_back(writer, found(&batches, true, customers)).await?;
+                self.note_put_back(writer, Content::found(&batches, true, customers)).await?;
             }
             if objects.len() >= LOOSE_BATCHES {
                 objects = vec![Encoded::of(Pack::union(objects).await?).await];
@@ -168,12 +173,4 @@ impl UpdateLog {
         self.at_hand.lock().clone_from(journal.batches());
         objects
     }
-}
-
-/// A note in as many parts as its customers need.
-fn found(batches: &BatchSet, by_journal: bool, customers: BTreeSet<CustomerKey>) -> Vec<Content> {
-    let customers = Vec::from_iter(customers);
-    let pieces =
-        customers.chunks(PART_ROWS).chain((customers.is_empty() && !batches.is_empty()).then_some(&[][..]));
-    pieces.map(|it| Content::Found { batches: batches.clone(), by_journal, customers: it.to_vec() }).collect()
 }

@@ -35,6 +35,8 @@ pub enum Flaw {
     SameBatch,
     /// A journal puts batches back without a note.
     NoNote,
+    /// A row that was taken with no word of a loss counts although the loss has come to light.
+    BlindIsNew,
     /// An erasure judges a copy, and not its submission.
     JudgeByCopy,
     /// Do not number above the kept tables' positions.
@@ -112,6 +114,10 @@ pub const FLAWS: &[(Flaw, &str)] = &[
     (
         Flaw::SameBatch,
         "send B1 818; step B1 96; send B0 611; send B1 525; step B0 564; step B1 534; send B0 291; send B0 407; step B1 725; finish B0 758; finish B1 333; retry B1 784; finish B1 211",
+    ),
+    (
+        Flaw::BlindIsNew,
+        "send M0 0; finish M0 1; send M0 0; finish M0 1; collect M0 0; old_disk M0 0; hide M0 8; retry M1 1; finish M1 1",
     ),
     (
         Flaw::NoNote,
@@ -200,6 +206,10 @@ impl Batches for Told<'_> {
 
     fn were_parted(&self, one: BatchId, other: BatchId) -> bool {
         self.index.were_parted(one, other)
+    }
+
+    fn was_blind_to_a_loss(&self, batch: BatchId) -> bool {
+        self.flaw != Some(Flaw::BlindIsNew) && self.index.was_blind_to_a_loss(batch)
     }
 
     fn was_put_back(&self, batch: BatchId) -> bool {

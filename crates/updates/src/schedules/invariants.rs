@@ -9,7 +9,7 @@ use super::{
     oracle::{Event, Outcome, Sent, need},
     world::{Answer, BANK, Customer, KEYS, MEMBER, Party, World},
 };
-use crate::batch::Content;
+use crate::{batch::Content, numbering::has_only_notes};
 
 /// One party's answer for one customer.
 struct Check<'a> {
@@ -27,13 +27,17 @@ struct Check<'a> {
     held: &'a BTreeSet<BatchId>,
     /// The batches that a note among those says were put back.
     put_back: BTreeSet<BatchId>,
+    /// Those that a note among them gives up.
+    written_off: BTreeSet<BatchId>,
+    /// The faults have ended, and the hub has caught up.
+    is_healed: bool,
 }
 
 impl World {
     pub fn check_served(&self) -> Outcome {
         let [bank, member] = &self.hub.parties;
         let served = &(&bank.served.batches | &member.served.batches) - &self.oracle.given_up;
-        self.check(&|it| it.acked.is_some_and(|acked| served.contains(&acked.batch)), &served)
+        self.check(&|it| it.acked.is_some_and(|acked| served.contains(&acked.batch)), &served, false)
     }
 
     pub fn check_at_the_end(&mut self) -> Outcome {
@@ -48,6 +52,7 @@ impl World {
         self.check(
             &|it| it.acked.is_some_and(|acked| alive.contains(&acked.batch) || is_registered(it)),
             &alive,
+            true,
         )?;
         // A version goes on serving the rows that it had before they were given up, until it is collected anew.
         if !self.oracle.given_up.is_subset(&alive) {
@@ -134,19 +139,22 @@ impl World {
         Ok(())
     }
 
-    fn check(&self, counts: &dyn Fn(&Sent) -> bool, held: &BTreeSet<BatchId>) -> Outcome {
+    fn check(&self, counts: &dyn Fn(&Sent) -> bool, held: &BTreeSet<BatchId>, is_healed: bool) -> Outcome {
         let oracle = &self.oracle;
         for (party, customer) in [(BANK, 0), (BANK, 1), (MEMBER, 0), (MEMBER, 1)] {
             let Some(given) = self.hub.answer(BANK, customer).and(self.hub.answer(party, customer)) else {
                 continue;
             };
             let own = oracle.submissions.iter().filter(|it| it.customer == customer);
-            let mut put_back = BTreeSet::new();
+            let (mut put_back, mut written_off) = (BTreeSet::new(), BTreeSet::new());
             for content in
                 held.iter().filter_map(|it| oracle.batches[party].get(it)).flat_map(|it| it.head.contents())
             {
                 if let Content::Found { batches, by_journal: true, .. } = content {
                     put_back.extend(oracle.batches_that(party, |batch| batches.contains(batch)));
+                }
+                if let Content::WrittenOff { batches, .. } = content {
+                    written_off.extend(oracle.batches_that(party, |batch| batches.contains(batch)));
                 }
             }
             let source = match given {
@@ -162,8 +170,20 @@ impl World {
             };
             let rows = own.clone().filter(|it| !it.erases && it.party == party).collect();
             let erasures = own.filter(|it| it.erases).collect();
-            let check =
-                Check { world: self, party, customer, given, source, rows, erasures, counts, held, put_back };
+            let check = Check {
+                world: self,
+                party,
+                customer,
+                given,
+                source,
+                rows,
+                erasures,
+                counts,
+                held,
+                put_back,
+                written_off,
+                is_healed,
+            };
             oracle.count(Event::AnswerChecked);
             check.all().map_err(|mut broken| {
                 broken.how += &format!(": party {party}, customer {customer}");
@@ -193,9 +213,30 @@ impl Check<'_> {
         submissions.iter().copied().filter(|it| (self.counts)(it))
     }
 
-    /// A limit: a retry after a restore, whose original nobody had heard of, and is still away.
+    /// A limit: a retry after a restore, whose original nobody had heard of, and is still away. It ends once the answers
+    /// reflect that loss's write-off, unless a wrong clock may have put the retry below the loss.
     fn is_an_orphan(&self, it: &Sent) -> bool {
-        it.was_blind && it.copies.len() > 1 && !it.copies.is_subset(self.held) && !it.original_was_heard_of
+        let has_come_to_light = !self.world.oracle.has_wrong_clocks
+            && it.copies.difference(self.held).all(|lost| self.written_off.contains(lost));
+        it.was_blind
+            && it.copies.len() > 1
+            && !it.copies.is_subset(self.held)
+            && !it.original_was_heard_of
+            && !has_come_to_light
+    }
+
+    /// It was numbered with no sign of a batch of submissions that a store has lost, and that the answer still lacks.
+    fn may_be_a_retry(&self, row: &Sent) -> bool {
+        let batches = &self.world.oracle.batches[self.party];
+        let is_away = |batch: &BatchId| {
+            batches[batch].is_stored && !has_only_notes(batch.stream) && !self.is_back(*batch)
+        };
+        row.copies.iter().any(|copy| batches[copy].blind_to.iter().any(is_away))
+    }
+
+    /// The answers catch up with a return only through a note, so this goes by the end of the schedule.
+    fn is_back(&self, batch: BatchId) -> bool {
+        self.is_healed && self.held.contains(&batch)
     }
 
     fn no_erased_row(&self, erasure: &Sent) -> Outcome {
@@ -224,7 +265,7 @@ impl Check<'_> {
         Ok(())
     }
 
-    /// Only a row is withheld that could not have known of an erasure or of another row, or that a run missed.
+    /// Only a row is withheld that could not have known of an erasure, of another row or of a loss, or that a run missed.
     fn withheld_for_a_reason(&self) -> Outcome {
         let (hub, key) = (&self.world.hub, &KEYS[self.customer]);
         let may_have_missed = |row: &Sent, erasure: &Sent| {
@@ -236,6 +277,7 @@ impl Check<'_> {
         };
         let has_reason = self.erasures.iter().any(is_in_doubt)
             || self.rows.iter().any(|one| self.rows.iter().any(|other| self.have_no_order(one, other)))
+            || self.rows.iter().any(|row| self.may_be_a_retry(row))
             || !hub.version.tables[self.party].kept.contains(&self.customer)
             || hub.version.register.life(key) != hub.register.life(key);
         need(self.given != Answer::Withheld || has_reason, "nothing lost", "withheld for no reason")

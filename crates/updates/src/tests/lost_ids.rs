@@ -59,13 +59,91 @@ async fn a_copy_of_an_erasure_that_the_bank_has_not_lost_refuses_no_id() {
     send(&bank.embedder().await, rows("bob,2").made_after(0)).await;
 }
 
+/// E80.
 #[tokio::test]
-#[should_panic(expected = "open bug E80")]
 async fn a_retry_that_is_stored_before_any_word_of_the_loss_brings_no_erased_row_back() {
     let member = Member::default();
     let (log, lost, erasure) = wake_after_a_loss(&member).await;
     log.store_erasures(vec![erasure]).await.unwrap();
     log.append(&[rows("ann,1").made_after(0)]).await.unwrap();
     log.show(&lost);
-    assert_eq!(served(&log, "ann").await, None, "open bug E80: the retry has passed for a new row");
+    assert_eq!(served(&log, "ann").await, None, "the retry has passed for a new row");
+}
+
+/// Ann's two rows are served and then lost, and a peer that has heard nothing takes a retry of the first, and a row for Bob.
+/// Returns that peer, the lost cursor, the journal that has it, and a backup that has it.
+async fn retry_blindly(member: &Member) -> (UpdateLog, LogCursor, Arc<PretendDisk>, Backup) {
+    let disk = Arc::default();
+    let away = member.on(&disk).await;
+    send(&away, rows("cy,1")).await;
+    let earlier = member.backup();
+    send(&away, rows("ann,1")).await;
+    send(&away, rows("ann,2")).await;
+    let later = member.backup();
+    member.restore(&earlier);
+    *member.clock.unix_us.lock() = EPOCH_UNIX_US + 1_000_000;
+    let log = member.embedder().await;
+    send(&log, rows("ann,1").made_after(0)).await;
+    send(&log, rows("bob,1")).await;
+    (log, cursor(&away), disk, later)
+}
+
+/// The customers whose values the bank is given again, if it has come as far as this.
+fn served_afresh(log: &UpdateLog, since: &LogCursor) -> HashSet<CustomerKey> {
+    log.index().outside(since).flat_map(|step| step.customers()).collect()
+}
+
+/// E80.
+#[tokio::test]
+async fn rows_that_were_taken_with_no_word_of_a_loss_are_withheld_and_listed_until_they_are_sent_again() {
+    let member = Member::default();
+    let (log, lost, ..) = retry_blindly(&member).await;
+    assert!(served(&log, "bob").await.is_some());
+    let before = cursor(&log);
+    log.show(&lost);
+    log.look().await.unwrap();
+    let loss = log.index().gap().unwrap();
+    send(&log, Submission { id: Digest::of(b"again"), ..rows("ann,2") }.repaired_at(loss.last, false)).await;
+    log.write_off(loss, false).await.unwrap();
+
+    let both = HashSet::from([key("ann"), key("bob")]);
+    assert_eq!(served_afresh(&log, &before), both);
+    for log in [&log, &member.embedder().await] {
+        assert_eq!([served(log, "ann").await, served(log, "bob").await], [None; 2]);
+        assert!(served(log, "cy").await.is_some());
+        assert_eq!(HashSet::from_iter(log.index().customers_with_parted_rows()), both);
+    }
+    let present = send(&log, rows("ann,3")).await;
+    assert_eq!(served(&log, "ann").await, Some(present));
+}
+
+/// E80.
+#[tokio::test]
+async fn rows_that_were_withheld_for_a_loss_are_served_afresh_once_however_it_comes_back() {
+    for (by_journal, is_given_up, has_restarted) in (0..8).map(|it| (it & 1 > 0, it & 2 > 0, it & 4 > 0)) {
+        let member = Member::default();
+        let (mut log, lost, journal, backup) = retry_blindly(&member).await;
+        log.show(&lost);
+        assert_eq!(served(&log, "bob").await, None);
+        if is_given_up {
+            let loss = log.index().gap().unwrap();
+            log.write_off(loss, false).await.unwrap();
+        }
+        let before = cursor(&log);
+        match by_journal {
+            true => drop(member.on(&journal).await),
+            false => member.copy_in(&backup),
+        }
+        if has_restarted {
+            log = member.embedder().await;
+        }
+        assert!(served(&log, "bob").await.is_some());
+        assert!(
+            served_afresh(&log, &before).contains(&key("bob")),
+            "{by_journal} {is_given_up} {has_restarted}"
+        );
+        let settled = cursor(&log);
+        log.look().await.unwrap();
+        assert_eq!(cursor(&member.embedder().await), settled, "it keeps writing notes");
+    }
 }

@@ -203,9 +203,9 @@ async fn a_return_follows_both_positions_of_an_erasure_that_was_sent_twice_at_on
     let mut with_two_positions = 0;
     for seed in 0..300 {
         let bank = bank();
-        let first = match seed % 2 {
-            0 => bank.embedder().await,
-            _ => lose(&bank, vec![rows("bob,1")]).await.1,
+        let (journal, first) = match seed % 2 {
+            0 => (Arc::default(), bank.embedder().await),
+            _ => lose(&bank, vec![rows("bob,1")]).await,
         };
         bank.restore(&Backup::new());
         let logs = [first, bank.embedder().await];
@@ -217,6 +217,12 @@ async fn a_return_follows_both_positions_of_an_erasure_that_was_sent_twice_at_on
         let (one, other) = tokio::join!(erase_and_return(0), erase_and_return(1));
         with_two_positions += usize::from(one.0 != other.0);
         assert!(one.0.max(other.0) < one.2.min(other.2), "seed {seed}");
+        if served(&logs[0], "ann").await.is_none() {
+            // The second embedder took the last return before any word of Bob's loss.
+            assert!(seed % 2 == 1 && other.2 > one.2, "seed {seed}");
+            assert!(logs[0].index().customers_with_parted_rows().contains(&key("ann")), "seed {seed}");
+            bank.on(&journal).await;
+        }
         assert_eq!(served(&logs[0], "ann").await, Some(one.2.max(other.2)), "seed {seed}");
         assert_eq!([one.1, other.1], [life_of_ann(&logs[0]); 2], "seed {seed}");
     }
@@ -273,4 +279,43 @@ async fn a_file_that_is_called_newer_is_so_only_than_what_had_survived() {
         member.copy_in(&days[day].1);
         assert_eq!(served(&member.embedder().await, "ann").await, expected, "day {day}");
     }
+}
+
+/// E91b.
+#[tokio::test]
+async fn a_submission_is_known_by_its_rows_until_its_id_expires() {
+    let member = Member::default();
+    let log = member.embedder().await;
+    let position = send(&log, rows("ann,1250 bob,2")).await;
+    let find = |csv: &str| log.index().first_position_of(Digest::default(), Likeness::of(&read(csv.into())));
+    assert_eq!(find("debt,customer_id\r\n2.0,bob\r\n1.25e3,\"ann\"\r\n"), Some(position));
+    for other in ["ann,2\nbob,1250", "ann,1250", "ann,1251\nbob,2", "ann,1250\ncy,2"] {
+        assert_eq!(find(&format!("customer_id,debt\n{other}\n")), None, "{other}");
+    }
+    assert_eq!(member.embedder().await.index().first_unrecognisable(), None);
+
+    let of_an_earlier_release = send(&log, rows("cy,1").part_of(Likeness::default())).await;
+    assert_eq!(member.embedder().await.index().first_unrecognisable(), Some(of_an_earlier_release));
+    for _ in 0..4 {
+        log.tidy(thinning::needs(&log, 1, [member.table(&log, 0)])).await.unwrap();
+        member.wait(DAY);
+    }
+    assert_eq!(log.index().first_unrecognisable(), Some(0));
+}
+
+/// B50.
+#[tokio::test]
+async fn a_backup_can_tell_which_batches_a_pack_has() {
+    let member = Member::default();
+    let log = member.embedder().await;
+    for row in ["ann,1", "ann,2", "ann,3"] {
+        send(&log, rows(row)).await;
+    }
+    let loose = member.names(shelf::LOG);
+    log.join().await.unwrap();
+    let runs =
+        Vec::from_iter(member.backup().iter().flat_map(|(name, it)| batches_in_pack(name, it)).flatten());
+    let [run] = &runs[..] else { panic!("{runs:?}") };
+    assert_eq!((run.first, run.last), (1, 3));
+    assert!(loose[2].ends_with(&format!("-{}-3", run.stream)));
 }

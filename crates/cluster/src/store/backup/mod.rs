@@ -9,6 +9,7 @@
 //! Nothing there is deleted, so neither an interrupted backup nor one of a damaged store spoils an earlier snapshot.
 //! In neither direction does a copy replace a [sounder](Soundness) one.
 
+mod regress;
 mod restore;
 mod shelf;
 mod soundness;
@@ -24,7 +25,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
-pub use self::{restore::Restore, shelf::Owner, soundness::OwnCheck};
+pub use self::{
+    regress::{BatchRun, ReadPack},
+    restore::Restore,
+    shelf::Owner,
+    soundness::OwnCheck,
+};
 use self::{
     shelf::{Lock, Saved, Shelf, Snapshot},
     soundness::{Judge, Soundness},
@@ -69,6 +75,7 @@ pub struct Backup {
     owner: Owner,
     listed: BTreeMap<String, Listed>,
     own_check: OwnCheck,
+    read_pack: ReadPack,
     disowned: Vec<String>,
     number: u64,
     last: BTreeMap<String, Saved>,
@@ -106,6 +113,7 @@ impl Backup {
             owner,
             listed,
             own_check: |_, _| None,
+            read_pack: |_, _| None,
             disowned: Vec::new(),
             number,
             last,
@@ -118,6 +126,12 @@ impl Backup {
     #[must_use]
     pub fn checking(self, own_check: OwnCheck) -> Self {
         Self { own_check, ..self }
+    }
+
+    /// The same backup, which also records the batches in each pack of updates.
+    #[must_use]
+    pub fn reading_packs(self, read_pack: ReadPack) -> Self {
+        Self { read_pack, ..self }
     }
 
     /// The same backup, which notes these for [`Restore::disowned`]. Their objects are saved like any other.
@@ -144,7 +158,7 @@ impl Backup {
             self.listed.into_iter().partition(|(name, _)| top_folder(name) == hold::UPDATES);
         let mut taken = anyhow::Ok(Vec::new());
         for (listed, hold) in [(updates, self.holds.0), (rest, self.holds.1)] {
-            let save = |name, it| Self::save(store, shelf, judge, last.get(name), name, it);
+            let save = |name, it| Self::save(store, shelf, judge, self.read_pack, last.get(name), name, it);
             let more =
                 async { Ok([taken?, each(&listed, |it| it.bytes, &progress, save).await?].concat()) }.await;
             taken = hold.release().await.and(more);
@@ -153,7 +167,12 @@ impl Backup {
         taken.iter().for_each(|it| _ = vanished.remove(&it.name));
         if !vanished.is_empty() {
             let now = store.list("").await?;
-            if was_used && !shows_use(now.iter()) || now.iter().any(|name| vanished.contains(name)) {
+            let mut was_hidden = was_used && !shows_use(now.iter());
+            // Garage can go on listing a name that has been deleted, so only a read shows that one is back.
+            for name in now.iter().filter(|name| vanished.contains(*name)) {
+                was_hidden = was_hidden || store.get_part(name, 0..1).await?.is_some();
+            }
+            if was_hidden {
                 bail!(
                     "the store {} hid some objects for a while, so no snapshot is made; is it mounted?",
                     store.url
@@ -188,6 +207,7 @@ impl Backup {
         store: &Store,
         shelf: &Shelf,
         judge: &Judge,
+        read_pack: ReadPack,
         last: Option<&Saved>,
         name: &str,
         listed: &Listed,
@@ -201,13 +221,19 @@ impl Backup {
             && last.stamp == listed.stamp
             && last.soundness > Some(Soundness::Damaged)
         {
-            return take(last.clone(), false, false);
+            let batches = held.and_then(|(_, bytes)| read_pack(name, &bytes));
+            return take(Saved { batches, ..last.clone() }, false, false);
         }
         let Some(bytes) = store.get(name).await? else { return Ok(None) };
         let digest = digest(bytes.clone()).await;
-        let soundness = judge.of(name, digest, &bytes).await?;
+        // A store that still lists an object whose bytes it has lost gives none.
+        let has_lost_its_bytes = bytes.is_empty() && listed.bytes > 0;
+        let soundness =
+            if has_lost_its_bytes { Soundness::Damaged } else { judge.of(name, digest, &bytes).await? };
         let (stamp, written) = (listed.stamp.clone(), listed.written);
-        let saved = Saved { bytes: bytes.len() as u64, stamp, written, digest, soundness: Some(soundness) };
+        let batches = read_pack(name, &bytes);
+        let saved =
+            Saved { bytes: bytes.len() as u64, stamp, written, digest, soundness: Some(soundness), batches };
         let is_damaged = soundness == Soundness::Damaged;
         match held {
             Some((same, _)) if same == digest => return take(saved, false, is_damaged),
@@ -221,6 +247,7 @@ impl Backup {
                         written: last.map_or(SystemTime::UNIX_EPOCH, |last| last.written),
                         digest: earlier,
                         soundness: Some(before),
+                        batches: read_pack(name, &held),
                     };
                     return take(kept, false, true);
                 }

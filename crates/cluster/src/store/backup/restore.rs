@@ -11,7 +11,9 @@ use anyhow::{Context, Result, bail, ensure};
 use charter::Digest;
 
 use super::{
-    Copied, Judge, OwnCheck, Owner, RESTORING, Saved, Shelf, Snapshot, Soundness, each, shows_use,
+    Copied, Judge, OwnCheck, Owner, RESTORING, ReadPack, Saved, Shelf, Snapshot, Soundness, each,
+    regress::{highest_signed, require_furthest},
+    shows_use,
     soundness::is_written_once,
 };
 use crate::{
@@ -31,7 +33,10 @@ pub struct Restore {
     live: BTreeMap<String, Listed>,
     /// The store is a copy from before the snapshot's version, so its notes are too, whatever dates the copying gave them.
     is_older_copy: bool,
+    /// The operator has not named the snapshot, and so expects the best one.
+    is_default: bool,
     own_check: OwnCheck,
+    read_pack: ReadPack,
     hold: Hold,
 }
 
@@ -54,14 +59,6 @@ impl Restore {
                 );
             }
         }
-        if snapshot.is_none()
-            && let Some(earlier) = further_than(&shelf, &owner, number, &objects)
-        {
-            bail!(
-                "snapshot {number} lacks versions or updates that snapshot {earlier} has, so its store had gone back. \
-                 Restore `--snapshot {earlier}`, and then `--snapshot {number}`"
-            );
-        }
         // The store may have gone on from an older state, and its nodes would then dispute the backup's history.
         let (signed, saved) =
             (highest_signed(&store.list(folders::SIGNED).await?), highest_signed(objects.keys()));
@@ -80,7 +77,9 @@ impl Restore {
             disowned,
             live,
             is_older_copy,
+            is_default: snapshot.is_none(),
             own_check: |_, _| None,
+            read_pack: |_, _| None,
             hold,
         })
     }
@@ -89,6 +88,12 @@ impl Restore {
     #[must_use]
     pub fn checking(self, own_check: OwnCheck) -> Self {
         Self { own_check, ..self }
+    }
+
+    /// The same restore, which can also tell the batches in packs that a snapshot has not recorded.
+    #[must_use]
+    pub fn reading_packs(self, read_pack: ReadPack) -> Self {
+        Self { read_pack, ..self }
     }
 
     pub fn names(&self) -> Vec<String> {
@@ -105,6 +110,16 @@ impl Restore {
         self.objects.values().map(|it| it.bytes).sum()
     }
 
+    /// Fails if the newest snapshot was chosen by default, and lacks what an earlier one has.
+    async fn require_best_unless_named(&self) -> Result<()> {
+        match self.is_default {
+            true => {
+                require_furthest(&self.shelf, &self.owner, self.number, &self.objects, self.read_pack).await
+            }
+            false => Ok(()),
+        }
+    }
+
     /// If some of the backup's files are damaged, it restores the others, and then fails.
     pub async fn finish(self, progress: impl Fn(u64)) -> Result<Copied> {
         // The ledger's records go first. Nodes that see them tidy nothing away, even if this restore is cut short.
@@ -115,6 +130,7 @@ impl Restore {
             each(objects, |it| it.bytes, &progress, |name, it| self.put_back(&judge, &former, name, it)).await
         };
         let outcomes = async {
+            self.require_best_unless_named().await?;
             self.store.put(RESTORING, bytes::Bytes::new()).await?;
             let outcomes = [put_back(&first).await?, put_back(&rest).await?];
             ensure!(
@@ -234,25 +250,4 @@ enum Outcome {
 
 fn is_of_the_ledger(name: &str) -> bool {
     [folders::LEDGER_COPIES, commit::Chain::HEADS].contains(&top_folder(name))
-}
-
-fn highest_signed<'a>(names: impl IntoIterator<Item = &'a String>) -> Option<u64> {
-    highest_in(folders::SIGNED, names)
-}
-
-fn highest_in<'a>(folder: &str, names: impl IntoIterator<Item = &'a String>) -> Option<u64> {
-    let number =
-        |name: &String| name.strip_prefix(folder)?.strip_prefix('/')?.split_once('-')?.0.parse().ok();
-    names.into_iter().filter_map(number).max()
-}
-
-/// The latest snapshot before this one that has a later version, or the same version and later updates.
-fn further_than(shelf: &Shelf, owner: &Owner, number: u64, objects: &BTreeMap<String, Saved>) -> Option<u64> {
-    let reach = |objects: &BTreeMap<String, Saved>| {
-        (highest_signed(objects.keys()), highest_in(folders::UPDATE_LOG, objects.keys()))
-    };
-    let own = reach(objects);
-    // One that cannot be read could not be restored either.
-    let earlier = (1..number).rev().filter_map(|it| Some((it, reach(&shelf.snapshot(it, owner).ok()?))));
-    earlier.take_while(|(_, its)| its.0 >= own.0).find(|(_, its)| *its > own).map(|(it, _)| it)
 }

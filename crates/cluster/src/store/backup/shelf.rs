@@ -13,7 +13,7 @@ use bytes::Bytes;
 use charter::Digest;
 use serde::{Deserialize, Serialize};
 
-use super::{SIGNS_OF_USE, Soundness};
+use super::{BatchRun, SIGNS_OF_USE, Soundness};
 use crate::{
     folders,
     store::{
@@ -53,6 +53,9 @@ pub struct Saved {
     pub digest: Digest,
     /// Backups before release 6.0.0 checked nothing.
     pub soundness: Option<Soundness>,
+    /// In a pack of updates.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub batches: Option<Vec<BatchRun>>,
 }
 
 /// Closing the file would not release it while a child process that is being started shares the descriptor.

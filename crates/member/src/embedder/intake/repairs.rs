@@ -12,7 +12,7 @@ use data::{CustomerList, Rows};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use updates::{
-    Index, LoggedRow, Loss, Submission,
+    EPOCH_UNIX_US, Index, Likeness, LoggedRow, Loss, Submission,
     rule::{Contains, Verdict},
 };
 
@@ -29,6 +29,13 @@ struct Repair {
     in_table: bool,
 }
 
+/// How the log knows a file again.
+#[derive(Clone, Copy)]
+struct File {
+    body: Digest,
+    likeness: Likeness,
+}
+
 /// The header `First-At`.
 #[derive(Clone, Copy, PartialEq)]
 pub enum FirstAt {
@@ -42,14 +49,17 @@ pub enum FirstAt {
 
 impl FirstAt {
     pub fn read(header: &HeaderValue, repair_after: Option<u64>) -> Result<Self, Refusal> {
-        let after = repair_after.ok_or_else(|| malformed("only lost rows have an old position"))?;
+        repair_after.ok_or_else(|| malformed("only lost rows have an old position"))?;
         match header.to_str().map_err(malformed)? {
             "older" => Ok(Self::Older),
             "newer" => Ok(Self::Newer),
             "before-recovered" => Ok(Self::BeforeRecovered),
-            text => text.parse().ok().filter(|it| (1..=after).contains(it)).map(Self::Position).ok_or_else(|| {
-                malformed("the header first-at must be `older`, `newer` or a position, which cannot be beyond the loss")
-            }),
+            text => text
+                .parse()
+                .ok()
+                .filter(|&it| it > 0)
+                .map(Self::Position)
+                .ok_or_else(|| malformed("the header first-at must be `older`, `newer` or a position")),
         }
     }
 }
@@ -109,20 +119,25 @@ impl Intake {
         }
         let (home, id, first_at) = (self.home.clone(), posted.id, posted.first_at);
         let gap = self.home.log.index().gap().filter(|gap| gap.first <= after);
-        let position = self.place(first_at, gap, after, digest, &pieces).await?;
+        let (likeness, pieces) = blocking(move || (Likeness::of(&pieces), pieces)).await;
+        let position = self.place(first_at, gap, after, File { body: digest, likeness }, &pieces).await?;
         let submission = blocking(move || {
             // The files of one repair share a position, and the newest comes first. But rows that came with no `First-At`
             // keep out none that have one.
             let is_placed = matches!(first_at, Some(FirstAt::Position(_) | FirstAt::Newer));
             let gives_way = |it: &LoggedRow| is_placed && it.undated_from.is_some() && !it.is_estimated;
-            let has_place = |it: &LoggedRow| it.position == position && !gives_way(it);
+            // A file that is called `newer` lies at the end of the loss, and is still newer than one from beyond that.
+            let is_called_newer = |it: &LoggedRow| it.position == after && it.undated_from.is_some();
+            let has_place = |it: &LoggedRow| {
+                (it.position == position || position > after && is_called_newer(it)) && !gives_way(it)
+            };
             let is_first = |index: &Index, key| !index.history(&key).iter().any(has_place);
             let unrepaired = |rows: &Rows| {
                 let chosen = home.with_index(rows.customers(), |index, id| Some(is_first(index, id.key())));
                 rows.filter(&Vec::from_iter(chosen))
             };
             let pieces = Vec::from_iter(pieces.iter().map(unrepaired).filter(|it| it.len() > 0));
-            let submission = Submission::of_rows(id, digest, &pieces);
+            let submission = Submission::of_rows(id, digest, &pieces).part_of(likeness);
             let lost_from = gap.map(|gap| gap.first);
             match first_at {
                 Some(FirstAt::Position(_)) => submission.repaired_at(position, false),
@@ -153,8 +168,9 @@ impl Intake {
                 let is_hidden =
                     |it: &LoggedRow| it.position > position && it.body != body && !it.is_guessed();
                 let is_other = winner.body != body || rows.iter().any(is_hidden);
-                let is_of_this_loss =
-                    winner.is_repaired && winner.position >= position && gap.contains(winner.position);
+                let is_of_this_loss = winner.is_repaired
+                    && winner.position >= position.min(gap.last)
+                    && (gap.contains(winner.position) || index.repairs_the_gap(winner.batch));
                 (is_other && is_of_this_loss && history.judge(winner) == Verdict::Good).then_some(winner.body)
             });
             bodies.collect()
@@ -168,7 +184,7 @@ impl Intake {
         first_at: Option<FirstAt>,
         gap: Option<Loss>,
         after: u64,
-        body: Digest,
+        file: File,
         pieces: &[Rows],
     ) -> Result<u64, Refusal> {
         match (first_at, gap) {
@@ -183,64 +199,81 @@ impl Intake {
             ))),
             (Some(FirstAt::Newer), Some(_)) => Ok(after),
             (Some(FirstAt::Older), Some(gap)) => {
-                let (first, _) = self.span_of(body, gap.first, after).await?;
-                self.require_not_replaced(body, first, pieces.to_vec()).await.map(|()| first)
+                let (first, _) = self.span_of(file, gap.first, after).await?;
+                self.require_not_replaced(file, first, pieces.to_vec()).await.map(|()| first)
             }
             (None, Some(gap)) => {
-                let (first, tables) = self.span_of(body, gap.first, after).await?;
+                let (first, tables) = self.span_of(file, gap.first, after).await?;
                 self.require_nothing_inside(Loss { first, last: after }, tables, pieces.to_vec()).await?;
-                self.require_not_replaced(body, after, pieces.to_vec()).await.map(|()| after)
+                self.require_not_replaced(file, after, pieces.to_vec()).await.map(|()| after)
             }
         }
     }
 
-    /// A revision, or a number with a digit missing, would put a change below all that the log has.
+    /// A revision, or a number with a digit missing, would put a change below all that the log has. One with a digit too
+    /// many would put it above what is acknowledged from now on.
+    ///
+    /// A loss ends where the last survivor's knowledge does, so any position from there to the present may be true.
     fn require_given_out(&self, position: u64) -> Result<(), Refusal> {
         let index = self.home.log.index();
-        let is_given = index.has_given_out(position) || index.gap().is_some_and(|gap| gap.contains(position));
-        is_given.then_some(()).ok_or_else(|| {
+        let now = (cluster::clock::unix_us().max(0) as u64).saturating_sub(EPOCH_UNIX_US);
+        let may_be_lost = |gap: Loss| (gap.first..=gap.last.max(now)).contains(&position);
+        let is_given = index.has_given_out(position) || index.gap().is_some_and(may_be_lost);
+        is_given.then(|| self.home.log.number_above(position)).ok_or_else(|| {
             conflict(format!(
-                "this log never gave out position {position}. Give the `position` that was acknowledged, and not the revision"
+                "this log never gave out position {position}. Give the `position` that was acknowledged, and not the revision. \
+                 If a clock that was ahead gave it, say `newer`"
             ))
         })
     }
 
     /// From where a file must be ordered against what has survived, and the kept tables between there and `after`.
-    /// That is the gap's start, unless the log has the same bytes below a table that is older than the gap.
-    async fn span_of(&self, body: Digest, gap: u64, after: u64) -> Result<(u64, Vec<u64>), Refusal> {
+    /// That is the gap's start, unless the log has the same rows below a table that is older than the gap.
+    async fn span_of(&self, file: File, gap: u64, after: u64) -> Result<(u64, Vec<u64>), Refusal> {
         let home = self.home.clone();
         let mut tables = BTreeSet::from_iter(home.positions_of_kept_tables().await.map_err(unavailable)?);
         if let Some(served) = home.served_version() {
             tables.insert(home.versions.get(&served).await.map_err(unavailable)?.highest_position);
         }
-        let copy = blocking(move || home.log.index().first_position_of(body)).await;
+        let copy = blocking(move || home.log.index().first_position_of(file.body, file.likeness)).await;
         let first = copy.filter(|&copy| tables.iter().any(|it| (copy..gap).contains(it))).unwrap_or(gap);
         Ok((first, tables.range(first..after).copied().collect()))
     }
 
     /// A file that the log still has, and whose rows have since been replaced, was either never lost or was sent again.
+    /// So may any file be, if the log has had one that it would not know again.
     async fn require_not_replaced(
         &self,
-        body: Digest,
+        file: File,
         position: u64,
         pieces: Vec<Rows>,
     ) -> Result<(), Refusal> {
         let home = self.home.clone();
         let replaced = blocking(move || {
-            let copy = home.log.index().first_position_of(body)?;
+            let copy = home.log.index().first_position_of(file.body, file.likeness);
+            let earliest = copy.into_iter().chain(home.log.index().first_unrecognisable()).min()?;
             let mut later = home.with_index(pieces.iter().flat_map(Rows::customers), |index, id| {
                 let rows = index.history(&id.key());
                 // A later file of this repair then has the place, or a later row outranks it, so this one changes nothing.
                 let is_taken = rows.iter().any(|it| it.position >= position);
-                rows.into_iter().find(|it| !is_taken && (copy + 1..position).contains(&it.position))
+                let row = rows.into_iter().rfind(|it| !is_taken && it.position > earliest)?;
+                Some((id, row.position))
             });
-            later.next().map(|row| (copy, row.position))
+            later.next().map(|(id, later)| (copy.filter(|&copy| copy < later), id, later))
         });
-        replaced.await.map_or(Ok(()), |(copy, later)| {
-            Err(conflict(format!(
-                "the log still has this file at position {copy}, and a later row for one of its customers at {later}. Leave \
-                 the file out or, if it was sent again, give the position of that"
-            )))
+        replaced.await.map_or(Ok(()), |(copy, id, later)| {
+            Err(conflict(match copy {
+                Some(copy) => format!(
+                    "the log still has this file at position {copy}, and a later row for one of its customers at {later}. \
+                     Leave the file out or, if it was sent again, give the position of that"
+                ),
+                None => format!(
+                    "the log still has a row for customer {id} at position {later}, and can no longer tell whether this \
+                     file came before that. Give the position at which each file was first acknowledged, with one \
+                     `--first-at` for each, or the header `First-At`. If you no longer know it, leave the file out if it is \
+                     from before the backup, and otherwise give the word `newer`. Never guess a number"
+                ),
+            }))
         })
     }
 
@@ -314,7 +347,9 @@ impl Intake {
             let left = home.with_index(BTreeSet::from_iter(customers), |index, key| {
                 let erasures = index.register().bounds(&key, home.node.identity.name());
                 let last_erased = erasures.iter().map(|it| it.ends).max().unwrap_or(0);
-                let has_returned = index.history(&key).iter().any(|it| it.position > after);
+                // A repaired row from beyond the noticed loss may still be older than the erasure.
+                let is_later = |it: &LoggedRow| it.position > after && !index.repairs_the_gap(it.batch);
+                let has_returned = index.history(&key).iter().any(is_later);
                 let is_left = match has_returned {
                     true => is_lost && last_erased < after,
                     false => last_erased <= after,

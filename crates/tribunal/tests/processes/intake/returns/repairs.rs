@@ -1,5 +1,7 @@
 //! Where in time a repair puts the files that it is given, and what a table makes of an added customer's update.
 
+use updates::{Likeness, PART_ROWS, Submission, Surroundings, UpdateLog};
+
 use super::*;
 
 const REPAIR: [&str; 5] = ["repair", "lost-updates", "--member", "payroll", "--give-up"];
@@ -11,6 +13,26 @@ impl Consortium {
         let journal = self.nodes("payroll-embedder").remove(0).data_dir.join("updates");
         fs::rename(&journal, journal.with_extension("away")).unwrap();
         journal
+    }
+
+    /// Stores rows as an embedder would that has heard from no other node.
+    async fn write_payrolls_log(
+        &self,
+        rows: &[(CustomerId, CustomerId)],
+        change: fn(Submission) -> Submission,
+    ) {
+        let store = cluster::store::StoreConfig::folder(&self.cluster.store("payroll"));
+        let (store, journal) =
+            (cluster::store::Store::open(&store).unwrap(), self.cluster.dir.join("journal"));
+        let journal_kept_for = std::time::Duration::MAX;
+        let settings = updates::Settings { bank_key: None, own_key: None, is_bank: false, journal_kept_for };
+        let log = UpdateLog::open(Surroundings::real(store, &journal), settings).await;
+        let [table, file] =
+            [self.file("payroll"), self.lend("payroll", rows)].map(|it| data::Source::at(&it).unwrap());
+        let binner = data::RowBinner::new(data::Preprocessing::fit(&table, false).unwrap());
+        let (rows, id) =
+            (file.whole_rows(false, &binner, PART_ROWS).unwrap(), charter::Digest::of(b"unheard"));
+        log.append(&[change(Submission::of_rows(id, id, &rows))]).await.unwrap();
     }
 
     async fn give_payroll_its_journal_back(&mut self, journal: PathBuf) {
@@ -455,8 +477,8 @@ async fn a_file_that_is_called_newer_does_not_outrank_what_a_journal_brings_back
     .await;
 }
 
+/// E91b.
 #[tokio::test]
-#[should_panic(expected = "open bug E91b")]
 async fn a_file_from_before_the_loss_is_recognised_in_other_bytes() {
     let mut consortium = Consortium::for_returns().await;
     let [safe, risky] = consortium.opposites().await;
@@ -470,9 +492,133 @@ async fn a_file_from_before_the_loss_is_recognised_in_other_bytes() {
     consortium.put_back("payroll", false).await;
     consortium.noticed_loss("payroll").await;
 
-    if consortium.command(&[&REPAIR[..], &[text(&saved_again)]].concat()).await.status.success() {
-        consortium.update_with("payroll", safe, safe).await;
-        let held = consortium.held_from("payroll").await;
-        assert!(held[&one.0.key()] == held[&risky.key()], "open bug E91b: the replaced row is back");
+    let refused = consortium.command(&[&REPAIR[..], &[text(&saved_again)]].concat()).await;
+    assert_fails_naming(refused, &["the log still has this file"]);
+    // Other rows for the same customers are no copy, and need no position.
+    let lost = consortium.lend("payroll", &[(one.0, risky), (other.0, risky)]);
+    success(consortium.command(&[&REPAIR[..], &[text(&lost)]].concat()).await);
+    consortium.update_with("payroll", safe, safe).await;
+    let held = consortium.held_from("payroll").await;
+    assert!([one, other].iter().all(|it| held[&it.0.key()] == held[&risky.key()]));
+}
+
+/// E91b. The first file is stored as release 6.0.0 stored it.
+#[tokio::test]
+async fn a_file_needs_its_position_to_outrank_a_row_once_the_log_would_not_know_it_again() {
+    let mut consortium = Consortium::for_returns().await;
+    let [safe, risky] = consortium.opposites().await;
+    let mut others = consortium.customers().into_iter().filter(|it| ![safe, risky].contains(it));
+    let [changed, other] = [(); 2].map(|()| others.next().unwrap());
+    consortium.write_payrolls_log(&[(changed, safe)], |it| it.part_of(Likeness::default())).await;
+    consortium.send_row("payroll", changed, risky).await;
+    consortium.back_up_payroll().await;
+    let position = consortium.send_row("payroll", changed, safe).await.to_string();
+    consortium.put_back("payroll", false).await;
+    let (intake, last) = (consortium.intake("payroll"), consortium.noticed_loss("payroll").await.last);
+
+    let file = consortium.lend("payroll", &[(changed, safe)]);
+    let repair =
+        async |more: &[&str]| consortium.command(&[&REPAIR[..], &[text(&file)], more].concat()).await;
+    for unplaced in [&[][..], &["--first-at", "older"]] {
+        assert_fails_naming(repair(unplaced).await, &["can no longer tell", "`--first-at`"]);
     }
+    let outranks_no_row = fs::read(consortium.lend("payroll", &[(other, safe)])).unwrap();
+    intake.update_again("other", outranks_no_row.into(), last).await.unwrap();
+    success(repair(&["--first-at", &position]).await);
+    consortium.update_with("payroll", safe, safe).await;
+    assert_eq!(consortium.payrolls_part(changed).await, consortium.payrolls_part(safe).await);
+}
+
+/// J7. The second file's position lies just beyond the loss, as if the bank's nodes had gone back and forgotten it.
+#[tokio::test]
+async fn a_repair_takes_true_positions_from_beyond_the_loss_that_was_noticed() {
+    let mut consortium = Consortium::for_returns().await;
+    let [safe, risky] = consortium.opposites().await;
+    let mut others = consortium.customers().into_iter().filter(|it| ![safe, risky].contains(it));
+    let [twice, called_newer, sent_since] = [(); 3].map(|()| others.next().unwrap());
+    consortium.update_with("payroll", safe, safe).await;
+    consortium.back_up_payroll().await;
+    let noticed = consortium.send_row("payroll", twice, safe).await;
+    consortium.put_back("payroll", false).await;
+    assert_eq!(consortium.noticed_loss("payroll").await.last, noticed);
+    consortium.update_with("payroll", sent_since, safe).await;
+
+    let files = [
+        consortium.lend("payroll", &[(twice, safe)]),
+        consortium.lend("payroll", &[twice, called_newer, sent_since].map(|it| (it, risky))),
+        consortium.lend("payroll", &[(called_newer, safe)]),
+    ];
+    let repair = async |second: u64| {
+        let [first, second] = [noticed, second].map(|it| it.to_string());
+        let positions = ["--first-at", &first, "--first-at", &second, "--first-at", "newer"];
+        consortium.command(&[&REPAIR[..], &files.each_ref().map(|it| text(it)), &positions].concat()).await
+    };
+    assert_fails_naming(repair(10 * noticed).await, &["never gave out position"]);
+    success(repair(noticed + 16).await);
+    consortium.update_with("payroll", safe, safe).await;
+    let held = consortium.held_from("payroll").await;
+    for (customer, donor) in [(twice, risky), (called_newer, safe), (sent_since, safe)] {
+        assert!(held[&customer.key()] == held[&donor.key()], "{customer}");
+    }
+}
+
+#[tokio::test]
+async fn a_strangers_row_is_withheld_until_a_table_makes_up_for_a_loss_that_was_left_to_it() {
+    let mut consortium = Consortium::for_returns().await;
+    let ([safe, risky], stranger) = (consortium.opposites().await, "stranger".parse().unwrap());
+    consortium.export("payroll", &[(stranger, safe)]);
+    success(consortium.command(&["refresh"]).await);
+    consortium.update_with("payroll", safe, safe).await;
+    consortium.back_up_payroll().await;
+    consortium.update_with("payroll", stranger, risky).await;
+    consortium.put_back("payroll", false).await;
+    consortium.noticed_loss("payroll").await;
+    success(consortium.command(&["repair", "lost-updates", "--member", "payroll", "--in-table"]).await);
+
+    consortium.update_with("bank", stranger, safe).await;
+    eventually("the others have answered", async || consortium.lacks(stranger, &["payroll"], true).await)
+        .await;
+    // Payroll answers in order, so it has by then answered for the addition too.
+    consortium.update_with("payroll", safe, safe).await;
+    assert!(consortium.lacks(stranger, &["payroll"], true).await, "the table's outdated row is served");
+
+    consortium.export("payroll", &[(stranger, risky)]);
+    consortium.state_all_updates("payroll").await;
+    consortium.train().await;
+    eventually("payroll is present", async || consortium.lacks(stranger, &[], true).await).await;
+    assert_eq!(consortium.payrolls_part(stranger).await, consortium.payrolls_part(risky).await);
+}
+
+/// E80. The test stands for an embedder that takes a retry before any gateway has told it of the loss.
+#[tokio::test]
+async fn a_retry_that_was_taken_with_no_word_of_a_loss_is_withheld_and_listed() {
+    let mut consortium = Consortium::for_returns().await;
+    let [safe, risky] = consortium.opposites().await;
+    let mut others = consortium.customers().into_iter().filter(|it| ![safe, risky].contains(it));
+    let [changed, new] = [(); 2].map(|()| others.next().unwrap());
+    consortium.update_with("payroll", safe, safe).await;
+    consortium.back_up_payroll().await;
+    for donor in [safe, risky] {
+        consortium.send_row("payroll", changed, donor).await;
+    }
+    let journal = consortium.set_payrolls_journal_aside().await;
+    Damage::Old.befall(&consortium.cluster.store("payroll").join("updates")).unwrap();
+    consortium.write_payrolls_log(&[(changed, safe), (new, safe)], |it| it).await;
+
+    consortium.start("payroll-embedder");
+    consortium.noticed_loss("payroll").await;
+    consortium.repair_payroll(&[(safe, safe)]).await;
+    consortium.update_with("payroll", safe, safe).await;
+    let listed = success(consortium.command(&["export", "new-customers", "--member", "payroll"]).await);
+    for customer in [changed, new] {
+        assert!(consortium.lacks(customer, &["payroll"], true).await, "the retry is served");
+        assert!(listed.lines().any(|it| it == customer.as_str()), "{listed}");
+    }
+
+    // The lost IDs come back, which shows that nothing stands against the row for `new`.
+    consortium.give_payroll_its_journal_back(journal).await;
+    consortium.start("payroll-embedder");
+    eventually("it is served", async || consortium.lacks(new, &[], true).await).await;
+    assert_eq!(consortium.payrolls_part(new).await, consortium.payrolls_part(safe).await);
+    assert!(consortium.lacks(changed, &["payroll"], true).await);
 }

@@ -1,0 +1,94 @@
+//! The batches that were written after a restore, and before any word of what it had lost.
+//!
+//! Their writer could not refuse the retry of a lost submission, since it knew of no loss. Such a retry may undo a later
+//! change or an erasure, and nothing tells it from a new row. So the rule withholds their rows while the lost batches are away.
+
+use std::collections::BTreeSet;
+
+use charter::{BatchId, CustomerKey, StreamId};
+
+use super::Index;
+use crate::{
+    BatchSet,
+    batch::{Content, Head},
+    batch_set::{Point, Span},
+    numbering::has_only_notes,
+};
+
+/// Notes have no IDs to retry. Release 4's positions need no signature, so the bank could make a loss of them up.
+fn may_have_had_ids(lost: &Span) -> bool {
+    !has_only_notes(lost.stream) && lost.stream != StreamId::CONVERTED
+}
+
+/// The lost batches whose positions are known: the last, and the one that began the stream.
+fn landmarks(lost: Span) -> impl Iterator<Item = (BatchId, u64)> {
+    let first = (BatchId { stream: lost.stream, number: 1 }, lost.stream.first_position);
+    [(lost.last(), lost.through.position)].into_iter().chain((lost.after.number == 0).then_some(first))
+}
+
+/// A batch from before the lost one had not seen it either, and only its lower position shows that.
+fn follows_blindly(head: &Head, (lost, position): (BatchId, u64)) -> bool {
+    head.position > position && head.had_no_sign_of(lost, position)
+}
+
+impl Index {
+    /// The spans that are in a gap or written off, and whose IDs are therefore unknown.
+    fn spans_away(&self) -> impl Iterator<Item = Span> + '_ {
+        let spans = self.gaps().spans().chain(self.losses.written_off.spans());
+        spans.filter(|span| may_have_had_ids(span) && !self.held.contains(span.last()))
+    }
+
+    pub(super) fn follows_a_loss_blindly(&self, batch: BatchId) -> bool {
+        self.spans_away()
+            .flat_map(landmarks)
+            .any(|lost| self.heads.get(&batch).is_some_and(|it| follows_blindly(&it.head, lost)))
+    }
+
+    /// Some may come twice.
+    fn heads_blind_to(&self, lost: Span) -> impl Iterator<Item = &Head> {
+        landmarks(lost)
+            .filter(move |_| may_have_had_ids(&lost))
+            .flat_map(|it| self.heads_following_blindly(it))
+    }
+
+    /// A writer that has heard of a batch never forgets it, so the blind ones lie side by side in each stream.
+    fn heads_following_blindly(&self, lost: (BatchId, u64)) -> impl Iterator<Item = &Head> {
+        let above = lost.1.saturating_add(1);
+        let streams = self.named.marks().filter(move |(_, mark)| mark.position >= above);
+        let of_stream = move |(stream, mark)| {
+            // A head that a thinned pack has dropped, or that was not claimed, cannot say what its writer had heard of.
+            let claimed = self.heads_reaching(stream, mark, above).filter(|it| it.head.overlapped.is_some());
+            claimed.map(|it| &*it.head).take_while(move |head| follows_blindly(head, lost))
+        };
+        streams.filter(|(stream, _)| !has_only_notes(*stream)).flat_map(of_stream)
+    }
+
+    /// Those with a row in a batch that was blind to some of these. Their values change when those are lost or found.
+    pub(crate) fn customers_blind_to(&self, batches: &BatchSet) -> BTreeSet<CustomerKey> {
+        let heads = batches.spans().flat_map(|lost| self.heads_blind_to(lost));
+        heads.flat_map(Head::rows).map(|row| row.customer).collect()
+    }
+
+    pub(super) fn customers_blind_to_a_loss(&self) -> BTreeSet<CustomerKey> {
+        self.customers_blind_to(&self.spans_away().collect())
+    }
+
+    /// The notes that serve afresh whoever was withheld for a loss that has since come back, unless that has been done.
+    /// Each names the last of the lost batches, which shows later looks that it has.
+    pub(crate) fn ends_of_blindness(&self) -> Vec<Content> {
+        let back =
+            self.losses.once_lost.marks().map(|(stream, mark)| BatchId { stream, number: mark.number });
+        let back = back.filter(|&batch| !self.losses.is_absent(batch));
+        let spans = back.filter_map(|batch| Some(self.heads.get(&batch)?.head.span()));
+        let notes = spans.flat_map(|lost| {
+            let noted = self.losses.last_turned_up(lost.last()).and_then(|note| self.heads.get(&note));
+            let seen = noted.map(|note| self.expand(&note.head.seen)).unwrap_or_default();
+            let unserved = self
+                .heads_blind_to(Span { after: Point::start(lost.stream), ..lost })
+                .filter(|head| !seen.contains(head.id));
+            let customers = BTreeSet::from_iter(unserved.flat_map(Head::rows).map(|row| row.customer));
+            (!customers.is_empty()).then(|| Content::found(&[lost].into_iter().collect(), false, customers))
+        });
+        notes.flatten().collect()
+    }
+}
