@@ -7,6 +7,7 @@
 //! the changes since it was sealed.
 
 pub mod changes;
+pub mod charters;
 pub mod entries;
 mod excerpt;
 pub mod exchange;
@@ -45,7 +46,7 @@ pub struct Bundle {
     pub publication: Publication,
     /// The charter that the version was made under, which may have been amended since.
     pub charter: Charter,
-    /// See [`entries::bank_keys`].
+    /// See [`charters::bank_keys_since`].
     bank_keys: Vec<PublicKey>,
     pub layout: Layout,
     pub roster: Roster,
@@ -145,7 +146,8 @@ impl Bundle {
             return Err(BundleError::Misshapen("seals"));
         }
 
-        let (recipe, bank_keys) = (Recipe::of(&charter), entries::bank_keys(&charter, trusted));
+        let bank_keys = charters::bank_keys_since(source.origin().0, &charter, trusted).await?;
+        let recipe = Recipe::of(&charter);
         Ok(Self {
             publication,
             charter,

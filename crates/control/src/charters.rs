@@ -1,23 +1,15 @@
 //! Every charter that a coordinator has run under, with its signatures, in the bank's store. They show that two
 //! members went by two lawful amendments, though no version was made in between. None is believed unverified.
 
+use bundle::charters::{intact, name};
 use charter::{Charter, Digest, PublicKey, Publication, SignedCharter};
 use cluster::{
     store::{Store, StoreError},
     wire,
 };
 
-fn name(charter: Digest) -> String {
-    format!("charters/{charter}")
-}
-
 pub async fn file(store: &Store, charter: &SignedCharter) -> Result<(), StoreError> {
     store.put(&name(Digest::of(charter.text.as_bytes())), wire::json(charter)).await
-}
-
-async fn intact(store: &Store, charter: Digest) -> Result<Option<SignedCharter>, StoreError> {
-    let filed: Option<SignedCharter> = store.get_json(&name(charter)).await?;
-    Ok(filed.filter(|it| Digest::of(it.text.as_bytes()) == charter))
 }
 
 /// Whether the bank signed this version with another key than it has now.

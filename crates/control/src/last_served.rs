@@ -6,7 +6,10 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use bundle::entries::{Base, Reader, bank_keys};
+use bundle::{
+    charters::bank_keys_since,
+    entries::{Base, Reader},
+};
 use charter::{
     Addition, Charter, Cursor, Digest, ExplainedRows, FormerPositions, Life, MemberId, Publication,
     RosterChange, Version,
@@ -48,7 +51,7 @@ impl LastServed {
             let charter = Charter::from_toml(str::from_utf8(&store.load(&folder, contents.charter).await?)?)?;
             let file = store.cut(&folder, contents.roster).await?.file;
             let roster = cluster::blocking(|| Roster::from_bytes(file)).await?;
-            let keys = bank_keys(&charter, present);
+            let keys = bank_keys_since(store, &charter, present).await?;
             let mut reader = Reader::new(store, Base::new(publication, charter, keys, roster).into());
             while let Some(entries) = reader.next(head).await? {
                 for entry in entries {

@@ -69,8 +69,10 @@ impl Auditor {
 
     /// Also trusts the bank's key in this charter, for updates that were served after the bank had replaced its own.
     #[must_use]
-    pub fn with_later_charter(self, later: &Charter) -> Self {
-        Self { bank_keys: bank_keys(&self.charter, later), ..self }
+    pub fn with_later_charter(mut self, later: &Charter) -> Self {
+        self.bank_keys.extend(bank_keys(later, later));
+        self.bank_keys.dedup();
+        self
     }
 
     /// Checks every field of an answer. Whether a member was present cannot be proved, so `missing` and

@@ -10,7 +10,8 @@ use anyhow::Context;
 use bundle::{
     SealedRows, Subject,
     changes::Changes,
-    entries::{Base, Reader, Shelf, bank_keys},
+    charters::bank_keys_since,
+    entries::{Base, Reader, Shelf},
 };
 use charter::{
     Charter, Contents, CustomerId, CustomerKey, Digest, ExplainedRows, Life, MemberId, Publication, Revision,
@@ -239,7 +240,7 @@ impl Operator {
     ) -> anyhow::Result<Customers> {
         let roster = self.roster_of(&publication.manifest.contents).await?;
         let charter = self.charter_of(publication).await?;
-        let keys = bank_keys(&charter, &self.charter);
+        let keys = bank_keys_since(&self.store, &charter, &self.charter).await?;
         let bank = charter.bank();
         let base = Base::new(publication, charter, keys, roster.clone());
         let head = Shelf(self.store.clone()).later_than(self.head().await?, &base.bank_keys).await?;
@@ -354,7 +355,8 @@ impl Operator {
         };
         let head = match is_behind {
             true => {
-                shelf.later_than(announced, &bank_keys(&self.charter_of(kept).await?, &self.charter)).await?
+                let keys = bank_keys_since(&self.store, &self.charter_of(kept).await?, &self.charter).await?;
+                shelf.later_than(announced, &keys).await?
             }
             false => announced,
         };

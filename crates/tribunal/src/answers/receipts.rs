@@ -61,7 +61,9 @@ impl Prover {
         let (operator, store) = (cluster.operator()?, cluster.store()?);
         let history = operator.history(version).await?;
         let (charter, heads) = control::models::load(&store, version).await?;
-        let auditor = Auditor::new(charter, &heads)?.with_later_charter(&operator.charter);
+        let between = bundle::charters::between(&store, charter.digest(), &operator.charter).await?;
+        let auditor = between.iter().fold(Auditor::new(charter, &heads)?, Auditor::with_later_charter);
+        let auditor = auditor.with_later_charter(&operator.charter);
         Ok(Self { version, history, auditor })
     }
 

@@ -17,9 +17,10 @@ pub struct Verify {
     /// The charter, from a source that you trust
     #[arg(long, value_name = "FILE")]
     charter: PathBuf,
-    /// The charter with the bank's new key, if it replaced its key while the answers' version was served
+    /// The charter with the bank's new key, if it replaced its key while the answers' version was served. Repeat it for
+    /// each key that the bank has had since
     #[arg(long, value_name = "FILE")]
-    later_charter: Option<PathBuf>,
+    later_charter: Vec<PathBuf>,
     /// What `tribunal heads` wrote for the answers' version
     #[arg(long, value_name = "FILE")]
     heads: PathBuf,
@@ -35,11 +36,12 @@ impl Verify {
             Charter::from_toml(&fs::read_to_string(file).with_context(|| reading(file))?)
                 .with_context(|| reading(file))
         };
-        let (charter, later) =
-            (read(&self.charter)?, read(self.later_charter.as_ref().unwrap_or(&self.charter))?);
+        let charter = read(&self.charter)?;
         let heads = fs::read(&self.heads).with_context(|| reading(&self.heads))?;
-        let auditor =
-            Auditor::new(charter, &heads).with_context(|| reading(&self.heads))?.with_later_charter(&later);
+        let mut auditor = Auditor::new(charter, &heads).with_context(|| reading(&self.heads))?;
+        for later in &self.later_charter {
+            auditor = auditor.with_later_charter(&read(later)?);
+        }
 
         let answers = BufReader::new(fs::File::open(&self.answers).with_context(|| reading(&self.answers))?);
         let (mut read, mut rejected) = (0, 0);

@@ -280,6 +280,38 @@ async fn updates_and_erasures_outlast_the_banks_signing_key() {
     assert!(consortium.are_alike(changed, safe).await);
 }
 
+/// J28. The update's entry is under a key that neither the first version's charter has, nor the last.
+#[tokio::test]
+async fn a_kept_versions_decisions_get_receipts_after_the_bank_has_replaced_its_key_twice() {
+    let mut consortium = Consortium::under(world(), &["serving.lease_seconds = 5"]).await;
+    consortium.train().await;
+    let [customer, donor] = consortium.opposites().await;
+    let [heads, answer, charter, first, second] =
+        ["heads", "answer", "charter.toml", "first.toml", "second.toml"]
+            .map(|it| consortium.cluster.dir.join(it));
+    success(consortium.command(&["heads", "--out", text(&heads)]).await);
+    fs::copy(&charter, &first).unwrap();
+    consortium.kill("").await;
+    rotation::replace_secret(&mut consortium, "bank").await;
+    consortium.update_with("payroll", customer, donor).await;
+    let scored: client::Answer = consortium.json(&["score", customer.as_str()]).await;
+    let decision = scored.decision_id.unwrap();
+    let receipt = ["decisions", "--decision", &decision, "--receipt"];
+    eventually("it is logged", async || consortium.command(&receipt).await.status.success()).await;
+    let train = ["train", "--accept-data-change", "bank"];
+    success(consortium.command(&train).await);
+
+    fs::copy(&charter, &second).unwrap();
+    consortium.kill("").await;
+    rotation::replace_secret_by(&mut consortium, "bank", 100).await;
+    success(consortium.command(&train).await);
+    fs::write(&answer, success(consortium.command(&receipt).await)).unwrap();
+    let verify = ["review", "verify", "--charter", text(&first), "--heads", text(&heads), text(&answer)];
+    let with_the_last = [&verify[..], &["--later-charter", text(&charter)]].concat();
+    assert_fails_naming(tribunal(&with_the_last).await, &["rejected"]);
+    success(tribunal(&[&with_the_last[..], &["--later-charter", text(&second)]].concat()).await);
+}
+
 #[tokio::test]
 async fn an_embedder_fetches_the_roster_before_its_first_update() {
     let consortium = Consortium::up_with(world(), |_| ()).await;

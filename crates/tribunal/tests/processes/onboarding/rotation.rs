@@ -121,11 +121,16 @@ pub async fn amend(consortium: &Consortium, changes: &[&str]) {
 
 /// Gives a member new keys, as the runbook says, and starts every node, which must all be down.
 pub async fn replace_secret(consortium: &mut Consortium, member: &str) {
+    replace_secret_by(consortium, member, 99).await;
+}
+
+/// Each seed gives another secret.
+pub async fn replace_secret_by(consortium: &mut Consortium, member: &str, seed: u64) {
     let folder = consortium.cluster.dir.join("keys").join(member);
     for file in ["secret.toml", "authority.key", "authority.crt", "card.toml"] {
         fs::remove_file(folder.join(file)).unwrap();
     }
-    let keys = Keys::create(&folder, member, Secret::of_trial(99, member)).unwrap();
+    let keys = Keys::create(&folder, member, Secret::of_trial(seed, member)).unwrap();
     amend(consortium, &["--card", text(&keys.card_file())]).await;
     for node in consortium.cluster.nodes.iter().filter(|node| node.member == member) {
         install(&config_of(node).identity.certificate, &keys.issue(&node.name, node.role, 100).unwrap());
