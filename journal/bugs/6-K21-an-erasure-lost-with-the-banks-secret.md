@@ -17,7 +17,7 @@ A record that only one member has could be a thief's, byte for byte. The trainin
 
 ## What no fix can reach
 
-**Until that member's reply is served, the customer is scored.** Before the member has answered, the bank's stores and disks and the other members' are byte for byte what they would be had nobody been erased. A gateway that refused this customer would therefore have to refuse everyone while any one member is away, and scoring is promised to outlast that. `an_erasure_under_the_banks_former_key_counts_before_its_only_holder_has_answered` holds that moment, and is expected to fail.
+**Until that member's reply is served, the customer is scored.** Before the member has answered, the bank's stores and disks and the other members' are byte for byte what they would be had nobody been erased. A gateway that refused this customer would therefore have to refuse everyone while any one member is away, and scoring is promised to outlast that. So this is a limit. `an_erasure_under_the_banks_former_key_counts_only_once_its_only_holder_has_answered` holds that moment.
 The run may say that it pauses just before the reply reaches the gateways, so the other tests wait for the refusal. Holding that message back would let them ask at once, but would refuse nobody sooner, and was not built.
 
 **An erasure that one member's restore brings back after the next version is only counted.** It is just what that member could make with the stolen key, on any later day. To honour it, or to pause for it, would give a replaced secret a lasting use. `from_the_first_version_under_a_new_key_the_old_one_erases_nobody_and_status_counts_what_it_signed` pins that.

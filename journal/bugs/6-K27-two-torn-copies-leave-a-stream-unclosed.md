@@ -1,4 +1,4 @@
-# K27. A stream stays `unclosed` after two torn copies, although nothing is missing (open)
+# K27. A stream stays `unclosed` after two torn copies, although nothing is missing (a limit)
 
 **Found by** the project's own model of the log's copies.
 
@@ -18,7 +18,7 @@ Nor does a witness elsewhere. It tells the histories apart only if every answer 
 | Sync a mark after each entry, and only then answer | A torn entry has no mark, so it works unless the damage takes the mark too. Every answer would wait for two syncs in a row. |
 | Write that mark without a sync | A loss of power drops it, so the last answers are in doubt as before. |
 
-**Test.** `a_stream_that_has_lost_nothing_is_closed_although_two_of_its_three_copies_are_torn` is expected to fail.
+**Test.** `a_stream_that_has_lost_nothing_stays_unclosed_if_two_of_its_three_copies_are_torn`.
 
 ## An honest member was blamed for a staller's time (fixed)
 

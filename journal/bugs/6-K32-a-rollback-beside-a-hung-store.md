@@ -18,7 +18,7 @@
 
 **Cost.** Two listings every 5 s, and one more roster on the disk of an embedder that has restarted.
 
-**Still open.** Only the store has a version further back, rows that the journal has let go, and all that an embedder needs to start. The member is then missing until the store returns. It is also missing for customers whom the bank has added since the earlier version, since each must be noted in the store before the bank hears of them. `it_is_then_present_for_added_customers_too` is expected to fail.
+**A limit.** Only the store has a version further back, rows that the journal has let go, and all that an embedder needs to start. The member is then missing until the store returns. It is also missing for customers whom the bank has added since the earlier version, since each must be noted in the store before the bank hears of them. `a_member_whose_store_hangs_is_missing_for_added_customers_after_a_rollback` shows that.
 
 **The attempt.** We had the embedder, every 5 s, look up the served version's additions in the earlier table, note them there, and keep their rows in memory. The member was then present in that test, once it had had time to prepare. We did not keep it:
 

@@ -48,9 +48,9 @@ async fn damage_that_looks_like_two_torn_writes_is_a_gap() {
     assert_eq!(site.logged().await, (vec![0, 1], vec![(2, None, Loss::Unclosed)]));
 }
 
+/// A limit (K27). Two torn writes leave the same bytes as the damage above, so they must get the same verdict.
 #[tokio::test]
-#[should_panic(expected = "open bug K27")]
-async fn a_stream_that_has_lost_nothing_is_closed_although_two_of_its_three_copies_are_torn() {
+async fn a_stream_that_has_lost_nothing_stays_unclosed_if_two_of_its_three_copies_are_torn() {
     let site = Site::with_one_segment();
     let log = site.unmirrored().await;
     let (torn, intact) = (site.join(&log, "torn").await, site.join(&log, "intact").await);
@@ -69,6 +69,5 @@ async fn a_stream_that_has_lost_nothing_is_closed_although_two_of_its_three_copi
 
     let (customers, gaps) = site.logged().await;
     assert_eq!(customers, [0, 1]);
-    assert!(gaps.iter().all(|gap| *gap == (2, None, Loss::Unclosed)), "{gaps:?}");
-    assert!(gaps.is_empty(), "open bug K27: a stream that has every decision stays unclosed");
+    assert_eq!(gaps, [(2, None, Loss::Unclosed)]);
 }

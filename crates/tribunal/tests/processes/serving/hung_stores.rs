@@ -76,15 +76,17 @@ async fn a_member_whose_store_hangs_is_present_after_a_rollback() {
     assert_eq!(full_risk(&scene, updated).await, without_the_store);
 }
 
+/// A limit (K32). Each addition must be noted in the store before the bank hears of the member's row.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "open bug K32")]
-async fn it_is_then_present_for_added_customers_too() {
+async fn a_member_whose_store_hangs_is_missing_for_added_customers_after_a_rollback() {
     let (scene, hung, [_, added]) = roll_back_beside_a_hung_store().await;
     let is_present = are_soon_full(&scene, &[added]).await;
+    let lacks_only_it = |it: client::Answer| it.risk.is_some() && it.missing == ["telecom"];
+    eventually("the answer is degraded", async || scene.ask(0, added).await.is_some_and(lacks_only_it)).await;
     fs::remove_file(hung).unwrap();
     // So nothing but its store has kept the member away.
     full_risk(&scene, added).await;
-    assert!(is_present, "open bug K32: the member is missing for them until its store returns");
+    assert!(!is_present, "the member has given a row that its store has not noted");
 }
 
 /// Whether that takes no more than the [`GRACE`]. It is counted in rounds, in each of which the nodes concerned must
