@@ -198,6 +198,7 @@ impl Check<'_> {
     fn all(&self) -> Outcome {
         self.counted(&self.erasures).try_for_each(|erasure| self.no_erased_row(erasure))?;
         self.withheld_for_a_reason()?;
+        self.no_blind_retry()?;
         self.a_row_after_an_erasure_counts()?;
         if self.order_is_excused() {
             self.world.oracle.count(Event::OrderExcused);
@@ -223,6 +224,21 @@ impl Check<'_> {
             && !it.copies.is_subset(self.held)
             && !it.original_was_heard_of
             && !has_come_to_light
+    }
+
+    /// Nobody can tell what such a retry would undo.
+    fn no_blind_retry(&self) -> Outcome {
+        let (Answer::Row(row), Some(source)) = (self.given, self.source) else { return Ok(()) };
+        let blind_to = &self.world.oracle.batches[self.party][&row.batch].blind_to;
+        let is_lost =
+            |copy| blind_to.contains(copy) && self.written_off.contains(copy) && !self.held.contains(copy);
+        let mut others = source.copies.iter().filter(|&&copy| copy != row.batch).peekable();
+        let is_blind = others.peek().is_some() && others.all(is_lost);
+        need(
+            !is_blind || self.world.oracle.has_wrong_clocks,
+            "applied once",
+            "a lost submission's retry is served",
+        )
     }
 
     /// It was numbered with no sign of a batch of submissions that a store has lost, and that the answer still lacks.
