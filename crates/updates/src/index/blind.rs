@@ -51,16 +51,18 @@ impl Index {
             .flat_map(|it| self.heads_following_blindly(it))
     }
 
-    /// A writer that has heard of a batch never forgets it, so the blind ones lie side by side in each stream.
+    /// A writer that has heard of a batch never forgets it, so each stream is read only as far as that.
     fn heads_following_blindly(&self, lost: (BatchId, u64)) -> impl Iterator<Item = &Head> {
         let above = lost.1.saturating_add(1);
         let streams = self.named.marks().filter(move |(_, mark)| mark.position >= above);
         let of_stream = move |(stream, mark)| {
-            // A head that a thinned pack has dropped, or that was not claimed, cannot say what its writer had heard of.
-            let claimed = self.heads_reaching(stream, mark, above).filter(|it| it.head.overlapped.is_some());
-            claimed.map(|it| &*it.head).take_while(move |head| follows_blindly(head, lost))
+            let heads = self.heads_reaching(stream, mark, above).map(|it| &*it.head);
+            let unheard = heads.take_while(move |it| !it.seen.contains(lost.0) && lost.1 > it.seen.omitted());
+            unheard.filter(move |head| follows_blindly(head, lost))
         };
-        streams.filter(|(stream, _)| !has_only_notes(*stream)).flat_map(of_stream)
+        streams
+            .filter(move |(stream, _)| *stream != lost.0.stream && !has_only_notes(*stream))
+            .flat_map(of_stream)
     }
 
     /// Those with a row in a batch that was blind to some of these. Their values change when those are lost or found.
