@@ -13,7 +13,9 @@ The erasure can also arrive well before any ping. It records its batch, so the b
 
 **Cost.** A commit that meets a change in the losses makes its claim twice. A bank that gets an erasure back whose batch nobody remembers refuses IDs that `Made-After` does not vouch for, as after a repair.
 
-## Open until [7.0.0](7-E80-a-retry-with-no-word-of-the-loss.md)
+## Open
+
+This was [fixed in 7.0.0](7-E80-a-retry-with-no-word-of-the-loss.md).
 
 A retry that is stored before any word of the loss has reached its embedder still counts as new, until a journal brings the first copy back. At another member it may know of an erasure that was handed back, and is then served if the bank adds the customer again: `a_retry_that_is_stored_before_any_word_of_the_loss_brings_no_erased_row_back`. At the bank that takes an erasure which 5.0.0 made.
 
