@@ -294,10 +294,8 @@ async fn a_kept_versions_decisions_get_receipts_after_the_bank_has_replaced_its_
     consortium.kill("").await;
     rotation::replace_secret(&mut consortium, "bank").await;
     consortium.update_with("payroll", customer, donor).await;
-    let scored = success(consortium.command(&["score", customer.as_str()]).await);
-    let scored: client::Answer = serde_json::from_str(&scored).unwrap();
-    let decision = scored.decision_id.unwrap();
-    let receipt = ["decisions", "--decision", &decision, "--receipt"];
+    success(consortium.command(&["score", customer.as_str()]).await);
+    let receipt = ["decisions", "--customer", customer.as_str(), "--receipt"];
     eventually("it is logged", async || consortium.command(&receipt).await.status.success()).await;
     let train = ["train", "--accept-data-change", "bank"];
     success(consortium.command(&train).await);
