@@ -15,6 +15,8 @@ The erasure can also arrive well before any ping. It records its batch, so the b
 
 ## Open
 
+This was [fixed in 7.0.0](7-E80-a-retry-with-no-word-of-the-loss.md).
+
 A retry that is stored before any word of the loss has reached its embedder still counts as new, until a journal brings the first copy back. At another member it may know of an erasure that was handed back, and is then served if the bank adds the customer again: `a_retry_that_is_stored_before_any_word_of_the_loss_brings_no_erased_row_back`. At the bank that takes an erasure which 5.0.0 made.
 
 Two fixes were weighed, and neither was built. To ask a gateway before each put adds a round trip to every commit, and would store no erasure while the gateways are down. To store each `Made-After`, and withhold the row once a loss above it appears, changes the batches' format and the verdict on rows that have been served.
