@@ -36,6 +36,8 @@ const RACERS: u8 = 4;
 const MAX_FILES_A_DAY: usize = 10_000;
 const JOINING_ADVICE: &str = "see the logs of the bank's embedders for why they cannot join them. If the store refuses \
     deletes, raise `limits.log_every_ms`, or it may run out of names";
+const VERSIONING_ADVICE: &str = "move the store to a bucket that has never had versioning or Object Lock. Only the bank's \
+    decision log may have those, in a bucket of its own that `decision_log_url` names";
 
 pub async fn works(member: &str, config: &StoreConfig) -> Finding {
     let subject = Check::Store.of(member);
@@ -66,6 +68,9 @@ pub async fn works(member: &str, config: &StoreConfig) -> Finding {
                     "use a store whose servers all list an object at once, or updates can be lost",
                 ));
             }
+            if let Some(finding) = keeps_only_its_log_for_good(member, config, &servers[0]).await? {
+                return Ok(finding);
+            }
             let today = report::day_of(control::clock::unix_ms());
             if let Ok(Err(error)) = timeout(READING, joins_its_log(&servers[0], today)).await {
                 return Ok(subject.warning(error, JOINING_ADVICE));
@@ -81,6 +86,26 @@ pub async fn works(member: &str, config: &StoreConfig) -> Finding {
         })
     };
     examine.await.unwrap_or_else(|error| subject.failed(error, fix))
+}
+
+/// A failure, if the store's own bucket keeps old versions, or the decision log's cannot be written.
+async fn keeps_only_its_log_for_good(
+    member: &str,
+    config: &StoreConfig,
+    store: &Store,
+) -> anyhow::Result<Option<Finding>> {
+    let (subject, probe) =
+        (Check::Store.of(member), format!("{PROBES}/{}", Digest::of(&local::random::<16>()?)));
+    let late = || format!("a server did not answer in {PATIENCE:?}");
+    if timeout(PATIENCE, store.keeps_versions(&probe)).await.with_context(late)?? {
+        let fault = format!("{} has versioning, so erased and expired data stays readable there", config.url);
+        return Ok(Some(subject.failed(fault, VERSIONING_ADVICE)));
+    }
+    let probed = timeout(PATIENCE, store.probe_decision_log(PROBES)).await.with_context(late)?;
+    Ok(probed.err().map(|error| {
+        let fault = format!("its decision log's bucket cannot be used: {error}");
+        subject.failed(fault, "check `decision_log_url`, and that the store's key may use that bucket too")
+    }))
 }
 
 /// Yesterday's files may have had no time yet, so this counts those of the day before. Only the bank's store has any.

@@ -380,7 +380,9 @@ impl<'a> Founding<'a> {
         match (self.machines.and_then(|machines| machines.stores.get(member)), self.settings.store.clone()) {
             (Some(own), _) => own.clone(),
             (_, Some(store)) => {
-                StoreConfig { url: format!("{}/{member}", store.url.trim_end_matches('/')), ..store }
+                let own = |url: &String| format!("{}/{member}", url.trim_end_matches('/'));
+                let log = store.decision_log_url.as_ref().filter(|_| member == self.charter.label_holder);
+                StoreConfig { url: own(&store.url), decision_log_url: log.map(own), ..store }
             }
             _ => sites::store(&self.servers)
                 .filter(|_| member == self.charter.label_holder)

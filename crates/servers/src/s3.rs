@@ -95,9 +95,9 @@ impl S3 {
                 .iter()
                 .map(|server| format!("https://{}", server.ports[ENDPOINT].http))
                 .collect(),
-            region: None,
             credentials: Some(self.dir.path().join(format!("{bucket}.toml"))),
             authority: Some(self.dir.path().join("authority.pem")),
+            ..StoreConfig::default()
         }
     }
 

@@ -4,23 +4,23 @@ use std::{
     collections::{BTreeMap, HashSet},
     error::Error,
     ops::Range,
-    sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, TryStreamExt, future::select_ok};
+use http::Method;
 use object_store::{
-    Certificate, ClientOptions, GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
-    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum},
+    GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt,
+    aws::AmazonS3,
     list::{PaginatedListOptions, PaginatedListStore},
+    multipart::MultipartStore,
     path::Path as Key,
 };
-use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Listed, StoreConfig, garage, replies};
-use crate::{explain, failover::FailoverList, files, identity::tls, net};
+use super::{Listed, StoreConfig, endpoint::Endpoint, garage::Garage, replies};
+use crate::{explain, failover::FailoverList, net};
 
 /// How long a server may stay silent before the next is tried.
 const SILENCE: Duration = Duration::from_secs(10);
@@ -31,10 +31,16 @@ const LOSING_MARGIN: Duration = Duration::from_millis(250);
 const LOSING_FACTOR: u32 = 5;
 /// A longer race is begun again, since the others may have been waiting for the same frozen server.
 const LONGEST_RACE: Duration = Duration::from_secs(1);
-/// What they race to read. No object has this name.
-const RACED_FOR: &str = "no-such-object";
+/// No object has this name.
+const ABSENT: &str = "no-such-object";
 /// An upload shows no progress, so it is allowed the time that it would take at this rate.
 const SLOWEST_UPLOAD_BYTES_PER_S: u64 = 2 << 20;
+/// S3 takes at most 5 GB in one put, so a larger object than this is sent in parts of this size.
+const PART_BYTES: usize = 1 << 30;
+/// An object is damaged once this many reads in a row, and some at every server, have found its name and not its bytes.
+const FAILED_READS: usize = 6;
+/// A read that took longer to fail may have been waiting for a busy server that has the bytes.
+const PROMPT_FAILURE: Duration = Duration::from_secs(2);
 /// For this long, a call that every server failed goes round again. SeaweedFS takes no writes for
 /// about 20 s after it loses its leading master.
 pub const PERSISTENCE: Duration = Duration::from_secs(45);
@@ -52,67 +58,65 @@ pub type Failure = Box<dyn Error + Send + Sync>;
 #[error("{0}")]
 pub struct Refusal(String);
 
+/// Garage has an object's name, and could get its bytes from none of the servers that it reaches.
+#[derive(Debug, thiserror::Error)]
+#[error("{UNREADABLE}")]
+struct Unreadable;
+
+/// The words by which a put is known to have failed because what it stored could not be read back.
+pub const UNREADABLE: &str = "Garage cannot give back the bytes that it took, as when its disks are full";
+
 pub struct Bucket {
     servers: FailoverList<Server>,
     prefix: Key,
     persistence: Duration,
-    puts: Arc<garage::Puts>,
+    garage: Garage,
 }
 
 struct Server {
-    endpoint: String,
-    client: AmazonS3,
+    endpoint: Endpoint,
     /// When its last race ended, and whether it lost. Calls share a race, so that a busy store gets no more work.
     raced: tokio::sync::Mutex<Option<(Instant, bool)>>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct AccessKey {
-    access_key_id: String,
-    secret_access_key: String,
 }
 
 impl Bucket {
     /// `location` is `bucket` or `bucket/prefix`. A call that fails is retried for as long as `persistence`.
     pub fn open(location: &str, config: &StoreConfig, persistence: Duration) -> Result<Self, Failure> {
-        // The HTTP client takes its cryptography from this global. It is fine if it is already set.
-        let _ = tls::provider().install_default();
         let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
         // Giving up early on a busy server is only of use to a caller that will try again.
         let connect_timeout = if persistence.is_zero() { SILENCE } else { net::CONNECT_TIMEOUT };
-        let builder = builder(config, connect_timeout)?.with_bucket_name(bucket);
-        let from_environment = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint]
-            .iter()
-            .find_map(|key| builder.get_config_value(key));
-        let endpoints = match &config.endpoints[..] {
-            [] => vec![from_environment.as_deref()],
-            listed => listed.iter().map(|endpoint| Some(endpoint.as_str())).collect(),
-        };
-        let server = |endpoint: Option<&str>| {
-            let builder = match endpoint {
-                Some(endpoint) => at_endpoint(builder.clone(), endpoint)?,
-                None => builder.clone(),
-            };
-            let endpoint = endpoint.unwrap_or("Amazon S3").to_owned();
-            Ok(Server { endpoint, client: builder.build()?, raced: Default::default() })
-        };
-        let servers = endpoints.into_iter().map(server).collect::<Result<_, Failure>>()?;
-        let servers = FailoverList::new(servers).ok_or("there is no endpoint")?;
-        Ok(Self { servers, prefix: Key::parse(prefix)?, persistence, puts: Arc::default() })
+        let servers = Endpoint::all(bucket, config, connect_timeout)?;
+        let servers = servers.into_iter().map(|endpoint| Server { endpoint, raced: Default::default() });
+        let servers = FailoverList::new(servers.collect()).ok_or("there is no endpoint")?;
+        let garage = Garage::new(config.garage_version.as_deref())?;
+        Ok(Self { servers, prefix: Key::parse(prefix)?, persistence, garage })
     }
 
+    /// A put that is dropped sends nothing more, though what it has sent may still land.
     pub async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Failure> {
-        let key = &self.key(name);
+        let (key, bytes) = (&self.key(name), &bytes);
         let patience = SILENCE + Duration::from_secs(bytes.len() as u64 / SLOWEST_UPLOAD_BYTES_PER_S);
-        let bytes = &bytes;
-        let folder = name.rsplit_once('/').map_or("", |(folder, _)| folder);
-        self.ask(name, |server| async move {
-            timeout(patience, self.puts.put(server, key, bytes.clone())).await?
-        })
-        .await?;
+        let is_garage = self.ask_endpoints(name, |server| async move {
+            let is_garage = self.is_garage(server).await?;
+            if is_garage && self.garage.endangers(bytes.len()) {
+                timeout(SILENCE, self.garage.have_unfinished_uploads_removed(server)).await??;
+                timeout(patience, upload(&server.client, key, bytes)).await??;
+                // Another put or a deletion may have followed, so any outcome will do but for an unreadable object.
+                self.read(server, key, None).await?;
+            } else if bytes.len() > PART_BYTES {
+                timeout(patience, upload(&server.client, key, bytes)).await??;
+            } else {
+                timeout(patience, server.client.put(key, bytes.clone().into())).await??;
+            }
+            Ok(is_garage)
+        });
         // Garage has no folders to lose, and its listing would walk every name that has been deleted there for a day.
-        if self.puts.go_to_garage() { Ok(()) } else { self.have_listed(folder).await }
+        let folder = name.rsplit_once('/').map_or("", |(folder, _)| folder);
+        if is_garage.await? { Ok(()) } else { self.have_listed(folder).await }
+    }
+
+    async fn is_garage(&self, server: &Endpoint) -> Result<bool, Failure> {
+        timeout(SILENCE, self.garage.is_behind(server, &self.key(ABSENT))).await?
     }
 
     /// SeaweedFS stores an object's name before its folder, and makes a folder only for a new name. So after a put that
@@ -137,26 +141,75 @@ impl Bucket {
     }
 
     pub async fn get(&self, name: &str) -> Result<Option<Bytes>, Failure> {
-        let key = &self.key(name);
-        self.ask(name, |server| async move {
-            let Some(found) = unless_absent(timeout(SILENCE, server.get(key)).await?)? else {
-                return Ok(None);
-            };
-            replies::require_object(&found)?;
-            download(found).await.map(Some)
+        self.read_anywhere(name, None).await
+    }
+
+    pub async fn get_part(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, Failure> {
+        self.read_anywhere(name, Some(range)).await
+    }
+
+    /// An object whose bytes are lost reads like a file that was cut to nothing, which every reader knows for damage.
+    /// While any server is away, that one may have the bytes, so the read fails.
+    async fn read_anywhere(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Bytes>, Failure> {
+        let (key, range, servers) = (&self.key(name), &range, self.servers.all());
+        self.ask_endpoints(name, |first| async move {
+            let mut read = self.read(first, key, range.clone()).await;
+            for server in servers.iter().cycle().take(FAILED_READS.max(servers.len())) {
+                if !read.as_ref().is_err_and(|it| it.is::<Unreadable>()) {
+                    return read;
+                }
+                read = self.read(&server.endpoint, key, range.clone()).await;
+            }
+            read.or_else(|it| if it.is::<Unreadable>() { Ok(Some(Bytes::new())) } else { Err(it) })
         })
         .await
     }
 
-    pub async fn get_part(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, Failure> {
-        let (key, options) = (&self.key(name), &GetOptions::new().with_range(Some(range)));
-        self.ask(name, |server| async move {
-            match unless_absent(timeout(SILENCE, server.get_opts(key, options.clone())).await?) {
-                Ok(Some(found)) => download(found).await.map(Some),
+    /// One read at one server.
+    ///
+    /// Garage finds a name only through a majority of its copies, and one of any majority was given the bytes. So there, and
+    /// there only, a name without bytes is [`Unreadable`] and no mere outage. SeaweedFS keeps the two apart.
+    async fn read(
+        &self,
+        server: &Endpoint,
+        key: &Key,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Bytes>, Failure> {
+        let (mut progressed, is_whole) = (Instant::now(), range.is_none());
+        let read = async {
+            let found = server.client.get_opts(key, GetOptions::new().with_range(range));
+            match unless_absent(timeout(SILENCE, found).await?) {
+                Ok(Some(found)) => {
+                    if is_whole {
+                        replies::require_object(&found)?;
+                    }
+                    download(found, || progressed = Instant::now()).await.map(Some)
+                }
                 // The object ends before the range begins.
                 Err(failure) if explain(&*failure).contains("416 Range Not") => Ok(Some(Bytes::new())),
                 absent => absent.map(|_| None),
             }
+        };
+        let failure = match read.await {
+            Err(failure) if progressed.elapsed() < PROMPT_FAILURE && is_broken_off(&failure) => failure,
+            read => return read,
+        };
+        let is_named = async || matches!(timeout(PROMPT_FAILURE, server.client.head(key)).await, Ok(Ok(_)));
+        let is_unreadable = is_named().await && self.is_garage(server).await.unwrap_or(false);
+        Err(if is_unreadable { Unreadable.into() } else { failure })
+    }
+
+    /// Whether deleting an object there leaves its bytes under an earlier version. It puts and deletes `probe` to see, since
+    /// a key need not be allowed to read the bucket's settings.
+    pub async fn keeps_versions(&self, probe: &str) -> Result<bool, Failure> {
+        self.put(probe, Bytes::new()).await?;
+        let key = &self.key(probe);
+        self.ask_endpoints(probe, |server| async move {
+            let reply = timeout(SILENCE, server.call(Method::DELETE, key, None, String::new())).await??;
+            if !reply.status().is_success() {
+                return Err(format!("a deletion was answered with {}", reply.status()).into());
+            }
+            Ok(reply.headers().get("x-amz-delete-marker").is_some_and(|it| it == "true"))
         })
         .await
     }
@@ -179,7 +232,7 @@ impl Bucket {
             match timeout(SILENCE, server.get_opts(key, options.clone())).await? {
                 Err(object_store::Error::Precondition { .. }) => Ok(None),
                 found => match unless_absent(found)? {
-                    Some(found) => download(found).await.map(Some),
+                    Some(found) => download(found, || ()).await.map(Some),
                     None => Ok(None),
                 },
             }
@@ -189,7 +242,7 @@ impl Bucket {
 
     /// The objects below the prefix. If there are none, the object that it names, under an empty name.
     pub async fn survey(&self) -> Result<Vec<(String, ObjectMeta)>, Failure> {
-        let below = self.objects("").await.map(without_folder_markers);
+        let below = self.objects("", None).await.map(without_folder_markers);
         if self.prefix.is_root() || below.as_ref().map_or_else(|it| !it.is::<Refusal>(), |it| !it.is_empty())
         {
             return below;
@@ -210,8 +263,12 @@ impl Bucket {
         }
     }
 
-    pub(super) async fn list(&self, prefix: &str) -> Result<BTreeMap<String, Listed>, Failure> {
-        let mut objects = self.objects(prefix).await?;
+    pub(super) async fn list(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+    ) -> Result<BTreeMap<String, Listed>, Failure> {
+        let mut objects = self.objects(prefix, after).await?;
         let is_maker =
             |it: &ObjectMeta| it.location.filename().is_some_and(|it| it.starts_with(FOLDER_MAKER));
         objects.retain(|(name, object)| super::is_name(name) && !is_maker(object));
@@ -223,10 +280,14 @@ impl Bucket {
         Ok(objects.into_iter().map(|(name, object)| (name, listed(object))).collect())
     }
 
-    async fn objects(&self, prefix: &str) -> Result<Vec<(String, ObjectMeta)>, Failure> {
+    async fn objects(&self, prefix: &str, after: Option<&str>) -> Result<Vec<(String, ObjectMeta)>, Failure> {
         let key = &self.key(prefix);
         self.ask(prefix, |server| async move {
-            let (mut objects, mut found) = (server.list(Some(key)), Vec::new());
+            let mut objects = match after {
+                Some(after) => server.list_with_offset(Some(key), &self.key(after)),
+                None => server.list(Some(key)),
+            };
+            let mut found = Vec::new();
             while let Some(object) = timeout(SILENCE, objects.try_next()).await?? {
                 let name = object.location.prefix_match(&self.prefix).map(Key::from_iter);
                 found.extend(name.filter(|name| !name.is_root()).map(|name| (name.to_string(), object)));
@@ -243,9 +304,20 @@ impl Bucket {
             .map(drop)
     }
 
+    async fn ask<'a, T, F>(&'a self, name: &str, call: impl Fn(&'a AmazonS3) -> F) -> Result<T, Failure>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
+        self.ask_endpoints(name, |server| call(&server.client)).await
+    }
+
     /// Every call may be repeated safely, so each server is tried in turn. The object's name picks
     /// the first, which spreads a table's shards over all of them.
-    async fn ask<'a, T, F>(&'a self, name: &str, call: impl Fn(&'a AmazonS3) -> F) -> Result<T, Failure>
+    async fn ask_endpoints<'a, T, F>(
+        &'a self,
+        name: &str,
+        call: impl Fn(&'a Endpoint) -> F,
+    ) -> Result<T, Failure>
     where
         F: Future<Output = Result<T, Failure>>,
     {
@@ -255,10 +327,10 @@ impl Bucket {
         loop {
             let mut failures = Vec::new();
             for attempt in self.servers.attempts(lane) {
-                let Server { endpoint, client, .. } = attempt.server;
+                let endpoint = &attempt.server.endpoint;
                 let outcome = tokio::select! {
                     biased;
-                    outcome = call(client) => outcome,
+                    outcome = Box::pin(call(endpoint)) => outcome,
                     () = self.until_outrun(attempt.server).boxed(), if races_left > 0 => Err("it is far slower than another".into()),
                 };
                 races_left = races_left.saturating_sub(1);
@@ -267,7 +339,7 @@ impl Bucket {
                         attempt.answered();
                         return Ok(answer);
                     }
-                    Err(failure) => failures.push((endpoint, failure)),
+                    Err(failure) => failures.push((&endpoint.name, failure)),
                 }
             }
             let is_refused = failures.iter().all(|(_, failure)| is_refusal(failure));
@@ -318,7 +390,7 @@ impl Bucket {
     }
 
     async fn read_nothing(&self, server: &Server) -> Result<(), Failure> {
-        unless_absent(server.client.get(&self.key(RACED_FOR)).await).map(drop)
+        unless_absent(server.endpoint.client.get(&self.key(ABSENT)).await).map(drop)
     }
 
     fn key(&self, name: &str) -> Key {
@@ -336,63 +408,33 @@ fn without_folder_markers(mut objects: Vec<(String, ObjectMeta)>) -> Vec<(String
     objects
 }
 
-async fn download(found: GetResult) -> Result<Bytes, Failure> {
+/// Sends an object as a multipart upload. One that fails is left to the bucket's rule for unfinished uploads.
+async fn upload(server: &AmazonS3, key: &Key, bytes: &Bytes) -> Result<(), Failure> {
+    let (upload, mut parts) = (server.create_multipart(key).await?, Vec::new());
+    for (number, part) in bytes.chunks(PART_BYTES).enumerate() {
+        parts.push(server.put_part(key, &upload, number, bytes.slice_ref(part).into()).await?);
+    }
+    server.complete_multipart(key, &upload, parts).await?;
+    Ok(())
+}
+
+async fn download(found: GetResult, mut on_progress: impl FnMut()) -> Result<Bytes, Failure> {
     let mut bytes = Vec::new();
     bytes.try_reserve_exact((found.range.end - found.range.start).try_into()?)?;
     let mut chunks = found.into_stream();
     while let Some(chunk) = timeout(SILENCE, chunks.try_next()).await?? {
         bytes.extend_from_slice(&chunk);
+        on_progress();
     }
     Ok(bytes.into())
 }
 
-fn builder(config: &StoreConfig, connect_timeout: Duration) -> Result<AmazonS3Builder, Failure> {
-    // We time calls ourselves, by their size and their progress.
-    let mut options = ClientOptions::new().with_timeout_disabled().with_connect_timeout(connect_timeout);
-    if let Some(file) = &config.authority {
-        let authorities = Certificate::from_pem_bundle(files::read(file)?.as_bytes())?;
-        options = authorities.into_iter().fold(options, ClientOptions::with_root_certificate);
-        options = options.with_no_system_certificates(true);
-    }
-    let mut builder = match &config.credentials {
-        Some(file) => {
-            // The parser's own message would quote the secret.
-            let key: AccessKey = toml::from_str(&files::read(file)?).map_err(|_| {
-                format!("{} must be TOML with `access_key_id` and `secret_access_key` only", file.display())
-            })?;
-            AmazonS3Builder::new()
-                .with_access_key_id(key.access_key_id)
-                .with_secret_access_key(key.secret_access_key)
-        }
-        None => AmazonS3Builder::from_env(),
-    };
-    if let Some(region) = &config.region {
-        builder = builder.with_region(region);
-    }
-    Ok(builder
-        .with_client_options(options)
-        .with_http_connector(replies::Wary)
-        .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-        .with_disable_bulk_delete(true)
-        // Under Object Lock, Amazon refuses a put that has no checksum. This one is far quicker than SHA-256.
-        .with_checksum_algorithm(Checksum::CRC64NVME)
-        // Signing a body would hash it on an async thread. TLS and our own digests protect it.
-        .with_unsigned_payload(true))
-}
-
-fn at_endpoint(builder: AmazonS3Builder, endpoint: &str) -> Result<AmazonS3Builder, String> {
-    let uri = endpoint.parse::<http::Uri>().unwrap_or_default();
-    let builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
-    match (uri.scheme_str(), uri.host()) {
-        (Some("https"), _) => Ok(builder.with_allow_http(false)),
-        // A web proxy that the environment names would read plain HTTP. The client ignores those only if it is given a
-        // proxy, so it gets one that does not apply to this host.
-        (Some("http"), Some(host)) if charter::is_loopback(host) => Ok(builder
-            .with_allow_http(true)
-            .with_proxy_url(endpoint)
-            .with_proxy_excludes(host.trim_matches(['[', ']']))),
-        _ => Err(format!("the endpoint {endpoint:?} must be https://host:port, or http:// on loopback")),
-    }
+/// Whether a reply was cut off, as Garage's is at a block that it lacks. If that is the first, not even the status may
+/// arrive, and a proxy then answers 502. Any other status is the server's own word on something else.
+fn is_broken_off(failure: &Failure) -> bool {
+    let words = explain(&**failure);
+    let is_of_the_client = failure.is::<object_store::Error>();
+    is_of_the_client && (!words.contains("status code: ") || words.contains("status code: 502"))
 }
 
 /// Only S3's own word counts. A missing bucket, or a proxy with no server behind it, also gives a 404, and must not pass
@@ -412,9 +454,9 @@ fn is_refusal(failure: &Failure) -> bool {
     // A failed listing has no kind of its own, so only its words tell.
     let words = explain(&**failure);
     let says = |any: &[&str]| any.iter().any(|it| words.contains(it));
-    // S3 also gives 400 for a body that the network has delayed, cut short or damaged.
+    // S3 also gives 400 for a body that the network has delayed, cut short or damaged, and for an upload that another has overtaken.
     let is_bad_request = says(&["400 Bad Request"])
-        && !says(&["RequestTimeout", "IncompleteBody", "BadDigest", "ChecksumMismatch"]);
+        && !says(&["RequestTimeout", "IncompleteBody", "BadDigest", "ChecksumMismatch", "InvalidPart"]);
     matches!(failure.downcast_ref(), Some(PermissionDenied { .. } | Unauthenticated { .. }))
         || is_bad_request
         || says(&["403 Forbidden", "NoSuchBucket"])

@@ -1,91 +1,118 @@
-//! Knowing Garage from other S3 servers, and putting objects there without losing any.
+//! Knowing Garage from other S3 servers, and what Garage before 2.6 needs if it is to lose no object.
 //!
-//! If a put is cut short in its last step, Garage before 2.6 takes the new version back after that has replaced the old,
-//! and no object is left. So an object is replaced by a multipart upload, which is never taken back. Nor does a node hang
-//! up on a put of a new name, since its own repeat on another server may have overtaken it.
+//! It has two faults, both only with objects that it keeps in blocks:
+//!
+//! - If a plain put is cut short in its last step, it takes the new version back after that has replaced the old, and no
+//!   object is left. A multipart upload is never taken back, so each such object is sent as one.
+//! - Before 2.3 it acknowledges blocks that a full disk has refused, so each such object is read back.
 
-use std::{sync::Arc, time::Duration};
+use std::str::FromStr;
 
-use bytes::Bytes;
-use object_store::{ObjectStoreExt, PutResult, aws::AmazonS3, multipart::MultipartStore, path::Path as Key};
-use parking_lot::Mutex;
-use tokio::{
-    sync::{Semaphore, oneshot},
-    time::timeout,
-};
+use http::{Method, StatusCode};
+use object_store::{ObjectStoreExt, path::Path as Key};
+use tokio::sync::OnceCell;
 
-use super::bucket::Failure;
+use super::{bucket::Failure, endpoint::Endpoint};
+use crate::explain;
 
-/// Garage stores a smaller object in one step, which it never takes back.
+/// Garage stores a smaller object with its name, in one step.
 const INLINE_BYTES: usize = 3072;
-/// For how long a put goes on once nobody waits for it. A server that runs gives up on each of its few steps after 5 s.
-const LINGER: Duration = Duration::from_secs(60);
-/// How many may do so at once. A store that hangs must not take all of a node's sockets.
-const MOST_LINGERING: usize = 128;
+/// The first release that has neither fault.
+const FIRST_SOUND: Version = Version(2, 6);
+/// Garage does not give its name, but no other server says this of an absent object.
+const ITS_OWN_WORDS: &str = "<Message>Key not found</Message>";
+const RULE_NAME: &str = "<ID>tribunal-unfinished-uploads</ID>";
+const RULE: &str = "<Status>Enabled</Status><Filter></Filter><AbortIncompleteMultipartUpload>\
+    <DaysAfterInitiation>1</DaysAfterInitiation></AbortIncompleteMultipartUpload>";
+const END_OF_RULES: &str = "</LifecycleConfiguration>";
 
-/// One bucket's puts.
-pub struct Puts {
-    /// By the last reply, if there has been one.
-    is_garage: Mutex<Option<bool>>,
-    lingering: Semaphore,
-}
+/// A release's major and minor number.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+struct Version(u32, u32);
 
-impl Default for Puts {
-    fn default() -> Self {
-        Self { is_garage: Mutex::default(), lingering: Semaphore::new(MOST_LINGERING) }
+impl FromStr for Version {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let mut numbers = text.trim_start_matches('v').split('.').map(|it| it.parse().ok());
+        let (major, minor) = (numbers.next().flatten(), numbers.next().flatten());
+        let version = major.zip(minor).map(|(major, minor)| Self(major, minor));
+        version.ok_or_else(|| format!("`garage_version` is {text:?}, and must be a release such as \"2.6\""))
     }
 }
 
-impl Puts {
-    pub fn go_to_garage(&self) -> bool {
-        *self.is_garage.lock() == Some(true)
+/// What one process knows of whether a bucket is on Garage.
+pub struct Garage {
+    is_stated_to_be_sound: bool,
+    is_garage: OnceCell<bool>,
+    has_rule: OnceCell<()>,
+}
+
+impl Garage {
+    /// `version` is what the operator has stated, since no reply shows it.
+    pub fn new(version: Option<&str>) -> Result<Self, String> {
+        let is_stated_to_be_sound = version.map(str::parse).transpose()? >= Some(FIRST_SOUND);
+        Ok(Self { is_stated_to_be_sound, is_garage: OnceCell::new(), has_rule: OnceCell::new() })
     }
 
-    /// It may be dropped at any point, and may then land late.
-    pub async fn put(self: &Arc<Self>, server: &AmazonS3, key: &Key, bytes: Bytes) -> Result<(), Failure> {
-        if bytes.len() < INLINE_BYTES || *self.is_garage.lock() == Some(false) {
-            return self.put_plainly(server, key, bytes).await;
+    /// Until some server has said, this reads `absent`, which no object is called. Calls do not wait for each other, since
+    /// one may have gone to a silent server.
+    pub async fn is_behind(&self, server: &Endpoint, absent: &Key) -> Result<bool, Failure> {
+        if let Some(&is_garage) = self.is_garage.get() {
+            return Ok(is_garage);
         }
-        let (this, server, key) = (self.clone(), server.clone(), key.clone());
-        let (mut reply, replied) = oneshot::channel();
-        tokio::spawn(async move {
-            let mut put = Box::pin(this.put_or_replace(&server, &key, bytes));
-            tokio::select! {
-                done = &mut put => drop(reply.send(done)),
-                () = reply.closed() => if let Ok(_place) = this.lingering.try_acquire() {
-                    timeout(LINGER, put).await.ok();
-                }
-            }
-        });
-        replied.await?
+        let is_garage = match server.client.get(absent).await {
+            Err(error) if explain(&error).contains("NoSuchKey") => explain(&error).contains(ITS_OWN_WORDS),
+            // A key that may read only some names is refused the others. Garage has no such keys.
+            Err(object_store::Error::PermissionDenied { .. }) => return Ok(false),
+            found => found.map(|_| false)?,
+        };
+        self.is_garage.set(is_garage).ok();
+        Ok(is_garage)
     }
 
-    async fn put_or_replace(&self, server: &AmazonS3, key: &Key, bytes: Bytes) -> Result<(), Failure> {
-        if !self.go_to_garage() || !exists(server, key).await? {
-            return self.put_plainly(server, key, bytes).await;
+    /// Whether Garage could lose an object of this size, if it were put plainly.
+    pub fn endangers(&self, bytes: usize) -> bool {
+        bytes >= INLINE_BYTES && !self.is_stated_to_be_sound
+    }
+
+    /// An unfinished upload keeps its bytes where no listing shows them, and so out of an erasure's reach. This adds a rule
+    /// to the bucket's lifecycle, by which Garage removes each within two days.
+    ///
+    /// A node aborts none itself: an abort that crossed the upload's last step would take the object with it.
+    pub async fn have_unfinished_uploads_removed(&self, server: &Endpoint) -> Result<(), Failure> {
+        if self.has_rule.initialized() {
+            return Ok(());
         }
-        // An upload that is left unfinished goes when the object is next replaced or deleted.
-        let upload = server.create_multipart(key).await?;
-        let part = server.put_part(key, &upload, 0, bytes.into()).await?;
-        server.complete_multipart(key, &upload, vec![part]).await?;
+        let call = async |method, body| server.call(method, &Key::ROOT, Some("lifecycle"), body).await;
+        let mut reply = call(Method::GET, String::new()).await?;
+        let rules = match reply.status() {
+            StatusCode::NOT_FOUND => Some(format!("<LifecycleConfiguration>{END_OF_RULES}")),
+            StatusCode::OK => Some(reply.body().clone()),
+            _ => None,
+        };
+        if let Some(rules) = rules.filter(|it| !it.contains(RULE_NAME)) {
+            let with_ours = format!("<Rule>{RULE_NAME}{RULE}</Rule>{END_OF_RULES}");
+            reply = call(Method::PUT, rules.replace(END_OF_RULES, &with_ours)).await?;
+        }
+        if !reply.status().is_success() {
+            return Err(
+                format!("cannot set the bucket's rule for unfinished uploads: {}", reply.status()).into()
+            );
+        }
+        self.has_rule.set(()).ok();
         Ok(())
     }
-
-    async fn put_plainly(&self, server: &AmazonS3, key: &Key, bytes: Bytes) -> Result<(), Failure> {
-        let reply = server.put(key, bytes.into()).await?;
-        *self.is_garage.lock() = Some(is_garages(&reply));
-        Ok(())
-    }
 }
 
-async fn exists(server: &AmazonS3, key: &Key) -> object_store::Result<bool> {
-    match server.head(key).await {
-        Err(object_store::Error::NotFound { .. }) => Ok(false),
-        found => found.map(|_| true),
+#[test]
+fn only_a_stated_release_from_2_6_on_is_trusted() {
+    let is_trusted = |version| Garage::new(version).map(|it| !it.endangers(INLINE_BYTES));
+    for version in [None, Some("2.2"), Some("v2.5.9"), Some("1.10")] {
+        assert_eq!(is_trusted(version), Ok(false), "{version:?}");
     }
-}
-
-/// Garage does not give its name, but it answers every put with a version of 64 hex digits.
-fn is_garages(reply: &PutResult) -> bool {
-    reply.version.as_ref().is_some_and(|it| it.len() == 64 && it.bytes().all(|it| it.is_ascii_hexdigit()))
+    for version in ["2.6", "v2.6.0", "2.10", "3.0.0-beta1"] {
+        assert_eq!(is_trusted(Some(version)), Ok(true), "{version}");
+    }
+    assert!(is_trusted(Some("latest")).unwrap_err().contains("garage_version"));
 }

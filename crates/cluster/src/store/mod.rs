@@ -7,17 +7,21 @@
 //! backwards needs a new name each time, such as a digest or a sequence number.
 //!
 //! Only a put that has returned proves an object durable. One that was cut short may have reached one server, so that
-//! some reads find the object and later ones do not. See [`Store::secure`].
+//! some reads find the object and later ones do not. See [`Store::secure`]. Even then a node keeps its own copy
+//! for a while: see [`Store::until_settled`].
 
 pub mod backup;
 pub(crate) mod bucket;
+mod endpoint;
 pub(crate) mod folder;
 mod garage;
 mod hold;
+mod place;
 mod quota;
 mod replies;
 mod sequence;
 mod series;
+mod settling;
 
 use std::{
     collections::BTreeMap,
@@ -28,11 +32,12 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use bucket::{Bucket, Failure};
+use bucket::Failure;
 use bytes::{Buf, Bytes};
 use charter::Digest;
 use data::{DataError, Packing, Preprocessing};
-use folder::{Durability, Folder};
+use folder::Folder;
+use place::{OpenFolder, Place, is_of_the_decision_log};
 use quota::SpaceQuota;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -40,6 +45,7 @@ pub use self::{
     hold::{Hold, UPDATES},
     sequence::{Sequence, SequenceFolders, Vote},
     series::Series,
+    settling::SETTLING,
 };
 use crate::{
     blocking,
@@ -56,8 +62,10 @@ pub(crate) const RUN_FOLDERS: [&str; 2] = ["scratch", "sealed"];
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct StoreConfig {
-    /// `file:///path` or `s3://bucket/prefix`. The other fields are for S3 alone.
+    /// `file:///path` or `s3://bucket/prefix`. The fields from `endpoints` on are for S3 alone.
     pub url: String,
+    /// The bank's decision log may have a bucket of its own, on the same servers, which alone may keep old versions.
+    pub decision_log_url: Option<String>,
     /// The servers that hold the bucket, as `https://host:port`. The default is Amazon's.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub endpoints: Vec<String>,
@@ -66,6 +74,8 @@ pub struct StoreConfig {
     pub credentials: Option<PathBuf>,
     /// A PEM file that vouches for the servers. The default is the system's authorities.
     pub authority: Option<PathBuf>,
+    /// The oldest release among the servers, if they are Garage's. From "2.6" on, puts need no precautions.
+    pub garage_version: Option<String>,
 }
 
 impl StoreConfig {
@@ -116,6 +126,7 @@ pub fn unless_lost<T>(loaded: Result<T, StoreError>) -> Result<Option<T>, StoreE
 pub struct Store {
     url: Arc<str>,
     place: Place,
+    decision_log: Option<Place>,
     quota: Option<Arc<SpaceQuota>>,
     packing: Option<Arc<Packing>>,
     holds: Arc<hold::SeenHolds>,
@@ -128,12 +139,6 @@ pub(crate) struct Listed {
     written: SystemTime,
     /// Differs whenever the contents may.
     stamp: String,
-}
-
-#[derive(Clone)]
-enum Place {
-    Folder(Folder),
-    Bucket(Arc<Bucket>),
 }
 
 impl Store {
@@ -165,9 +170,16 @@ impl Store {
 
     fn open_with(config: &StoreConfig, persistence: Duration, open: OpenFolder) -> Result<Self, StoreError> {
         let url = &config.url;
-        let place = Place::open(config, persistence, open)
+        let (place, decision_log) = Place::open_both(config, persistence, open)
             .map_err(|reason| StoreError::Config { store: url.clone(), reason: crate::explain(&*reason) })?;
-        Ok(Self { url: url.as_str().into(), place, quota: None, packing: None, holds: Arc::default() })
+        Ok(Self {
+            url: url.as_str().into(),
+            place,
+            decision_log,
+            quota: None,
+            packing: None,
+            holds: Arc::default(),
+        })
     }
 
     /// The same store, which refuses to let runs keep more than this in it, and then names `account`'s member.
@@ -199,50 +211,53 @@ impl Store {
         if let Some(quota) = &self.quota {
             quota.reserve(self, name, bytes.len()).await?;
         }
-        let done = match &self.place {
-            Place::Folder(folder) => {
-                let put = move |folder: &Folder, name: &str| folder.put(name, &bytes).map(drop);
-                folder.run(name, put).await.map_err(Failure::from)
-            }
-            Place::Bucket(bucket) => bucket.put(name, bytes).await,
-        };
-        done.map_err(|failure| self.unwritten(name, &failure))
+        let place = self.places(name).next().unwrap_or(&self.place);
+        place.put(name, bytes).await.map_err(|failure| self.unwritten(name, &failure))
+    }
+
+    /// Where this object or folder may lie. It is put in the first.
+    fn places(&self, name: &str) -> impl Iterator<Item = &Place> + use<'_> {
+        let may_be_logs = name.is_empty() || is_of_the_decision_log(name);
+        self.decision_log.as_ref().filter(|_| may_be_logs).into_iter().chain([&self.place])
     }
 
     /// Reads an object that somebody else put, and makes it durable. That must come before anyone is told that it is
     /// stored, and before what it replaces is deleted. It acts like a late put of the same bytes.
+    ///
+    /// One that reads as empty counts as absent, since the store may yet find its bytes, and the put would replace those.
     pub async fn secure(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
-        let Some(bytes) = self.get(name).await? else { return Ok(None) };
-        let done = match &self.place {
-            Place::Folder(folder) => folder.run(name, Folder::secure).await.map_err(Failure::from),
-            Place::Bucket(bucket) => bucket.put(name, bytes.clone()).await,
-        };
+        let found = self.find(name, None).await?.filter(|(_, bytes)| !bytes.is_empty());
+        let Some((place, bytes)) = found else { return Ok(None) };
+        let done = place.secure(name, bytes.clone()).await;
         done.map(|()| Some(bytes)).map_err(|failure| self.unwritten(name, &failure))
     }
 
+    /// A damaged object may have any bytes. One whose bytes the store has lost has none.
     pub async fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
-        check(name)?;
-        let found = match &self.place {
-            Place::Folder(folder) => {
-                let get = |folder: &Folder, name: &str| Ok(folder.get(name)?.map(Bytes::from));
-                folder.run(name, get).await.map_err(Failure::from)
-            }
-            Place::Bucket(bucket) => bucket.get(name).await,
-        };
-        found.map_err(|reason| self.unreachable("read", name, &reason))
+        Ok(self.find(name, None).await?.map(|(_, bytes)| bytes))
     }
 
     /// As much of this range of an object's bytes as it has.
     pub async fn get_part(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, StoreError> {
+        Ok(self.find(name, Some(range)).await?.map(|(_, bytes)| bytes))
+    }
+
+    async fn find(
+        &self,
+        name: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<(&Place, Bytes)>, StoreError> {
         check(name)?;
-        let found = match &self.place {
-            Place::Folder(folder) => {
-                let get = |folder: &Folder, name: &str| Ok(folder.get_part(name, range)?.map(Bytes::from));
-                folder.run(name, get).await.map_err(Failure::from)
+        for place in self.places(name) {
+            let found = match range.clone() {
+                Some(range) => place.get_part(name, range).await,
+                None => place.get(name).await,
+            };
+            if let Some(bytes) = found.map_err(|reason| self.unreachable("read", name, &reason))? {
+                return Ok(Some((place, bytes)));
             }
-            Place::Bucket(bucket) => bucket.get_part(name, range).await,
-        };
-        found.map_err(|reason| self.unreachable("read", name, &reason))
+        }
+        Ok(None)
     }
 
     /// An object in JSON. `None` means that it is absent, since one that is damaged is [`StoreError::Corrupt`].
@@ -260,27 +275,58 @@ impl Store {
     /// The full names, sorted, of all objects below the folder `prefix`. So `runs/1` and `runs/1/`
     /// both cover `runs/1/a/b`, and neither covers `runs/10/a`. The empty prefix covers everything.
     pub async fn list(&self, prefix: &str) -> Result<Vec<String>, StoreError> {
+        self.list_after(prefix, None).await
+    }
+
+    /// Those of [`Self::list`] that sort after a full name. A bucket then walks none of the deleted names before that.
+    pub async fn list_after(&self, prefix: &str, after: Option<&str>) -> Result<Vec<String>, StoreError> {
         let prefix = prefix.strip_suffix('/').unwrap_or(prefix);
         if !prefix.is_empty() {
             check(prefix)?;
         }
         let _timer = crate::delays::Timer::start(crate::delays::Cause::Store);
-        let names = match &self.place {
-            Place::Folder(folder) => folder.run(prefix, Folder::list).await.map_err(Failure::from),
-            Place::Bucket(bucket) => bucket.list(prefix).await.map(|found| found.into_keys().collect()),
-        };
-        let mut names = names.map_err(|reason| self.unreachable("list", prefix, &reason))?;
+        let mut names = Vec::new();
+        for place in self.places(prefix) {
+            let listed =
+                place.list(prefix, after).await.map_err(|it| self.unreachable("list", prefix, &it))?;
+            names.extend(listed.into_iter().filter(|name| self.may_lie_in(place, name)));
+        }
         names.sort_unstable();
+        names.dedup();
         Ok(names)
     }
 
     /// Each object that [`Self::list`] would name.
     async fn survey(&self, prefix: &str) -> Result<BTreeMap<String, Listed>, StoreError> {
-        let listed = match &self.place {
-            Place::Folder(folder) => folder.run(prefix, Folder::survey).await.map_err(Failure::from),
-            Place::Bucket(bucket) => bucket.list(prefix).await,
-        };
-        listed.map_err(|reason| self.unreachable("list", prefix, &reason))
+        let mut all = BTreeMap::new();
+        for place in self.places(prefix) {
+            let listed = place.survey(prefix).await.map_err(|it| self.unreachable("list", prefix, &it))?;
+            for (name, object) in listed.into_iter().filter(|(name, _)| self.may_lie_in(place, name)) {
+                all.entry(name).or_insert(object);
+            }
+        }
+        Ok(all)
+    }
+
+    /// The log's bucket may once have been the whole store, and still have what else that held.
+    fn may_lie_in(&self, place: &Place, name: &str) -> bool {
+        std::ptr::eq(place, &self.place) || is_of_the_decision_log(name)
+    }
+
+    /// Whether the store's own bucket keeps what is deleted from it. It puts and deletes `probe` to see.
+    pub async fn keeps_versions(&self, probe: &str) -> Result<bool, StoreError> {
+        check(probe)?;
+        let Place::Bucket(bucket) = &self.place else { return Ok(false) };
+        bucket.keeps_versions(probe).await.map_err(|reason| self.unreachable("delete", probe, &reason))
+    }
+
+    /// Puts an empty object in the decision log's own bucket, if it has one, and reads it. That bucket may refuse
+    /// deletions, so the object stays, where no reader of the log looks.
+    pub async fn probe_decision_log(&self, folder: &str) -> Result<(), StoreError> {
+        let (name, Some(place)) = (format!("{folder}/probe"), &self.decision_log) else { return Ok(()) };
+        check(&name)?;
+        place.put(&name, Bytes::new()).await.map_err(|failure| self.unwritten(&name, &failure))?;
+        place.get(&name).await.map(drop).map_err(|reason| self.unreachable("read", &name, &reason))
     }
 
     /// It is fine if the object is absent. During a [`Hold`] the object stays, as if a restore had brought it back.
@@ -291,11 +337,10 @@ impl Store {
     /// For an object that no backup needs, and that no later tidying would delete.
     pub async fn delete_even_if_held(&self, name: &str) -> Result<(), StoreError> {
         check(name)?;
-        let done = match &self.place {
-            Place::Folder(folder) => folder.run(name, Folder::delete).await.map_err(Failure::from),
-            Place::Bucket(bucket) => bucket.delete(name).await,
-        };
-        done.map_err(|reason| self.unreachable("delete", name, &reason))
+        for place in self.places(name) {
+            place.delete(name).await.map_err(|reason| self.unreachable("delete", name, &reason))?;
+        }
+        Ok(())
     }
 
     /// Puts the object at `<folder>/<its digest>`.
@@ -324,12 +369,12 @@ impl Store {
     /// The object's bytes as they are stored, unchecked. Reading them may wait for a disk.
     pub(crate) async fn reader(&self, name: &str) -> Result<Box<dyn Read + Send>, StoreError> {
         let found: Option<Box<dyn Read + Send>> = match &self.place {
-            Place::Folder(folder) => {
+            Place::Folder(folder) if !is_of_the_decision_log(name) => {
                 let file = folder.run(name, Folder::file).await;
                 file.map_err(|error| self.unreachable("read", name, &error.into()))?
                     .map(|it| Box::new(it) as _)
             }
-            Place::Bucket(_) => self.get(name).await?.map(|it| Box::new(it.reader()) as _),
+            _ => self.get(name).await?.map(|it| Box::new(it.reader()) as _),
         };
         found.ok_or_else(|| StoreError::Absent { store: self.url.to_string(), name: name.into() })
     }
@@ -386,24 +431,6 @@ pub(crate) fn without_body(failure: &str) -> String {
     format!("{context}{}", code.unwrap_or_default())
 }
 
-type OpenFolder = fn(&Path, Durability) -> std::io::Result<Folder>;
-
-impl Place {
-    fn open(config: &StoreConfig, persistence: Duration, open: OpenFolder) -> Result<Self, Failure> {
-        let url_alone = StoreConfig { url: config.url.clone(), ..StoreConfig::default() };
-        match config.url.split_once("://") {
-            Some(("file", _)) if *config != url_alone => Err("a folder takes no setting but `url`".into()),
-            Some(("file", path)) if path.starts_with('/') => {
-                Ok(Self::Folder(open(Path::new(path), Durability::Synced)?))
-            }
-            Some(("s3", location)) => {
-                Ok(Self::Bucket(Arc::new(Bucket::open(location, config, persistence)?)))
-            }
-            _ => Err("`url` must be file:///path or s3://bucket/prefix".into()),
-        }
-    }
-}
-
 pub(crate) fn name_by_digest(folder: &str, digest: Digest) -> Result<String, StoreError> {
     let name = format!("{folder}/{digest}");
     check(&name).map(|()| name)
@@ -424,12 +451,12 @@ fn is_name(name: &str) -> bool {
     name.split('/').all(|part| !part.is_empty() && !part.starts_with('.') && part.bytes().all(plain))
 }
 
-/// S3 has no one way to say so. These are HTTP's status, MinIO's codes and Ceph's.
+/// S3 has no one way to say so. These are HTTP's status, MinIO's codes and Ceph's. Garage does not say so.
 fn lacks_room(failure: &Failure) -> bool {
     use std::io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
     match failure.downcast_ref::<std::io::Error>() {
         Some(error) => matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge),
-        None => ["Insufficient Storage", "StorageFull", "QuotaExceeded"]
+        None => ["Insufficient Storage", "StorageFull", "QuotaExceeded", bucket::UNREADABLE]
             .iter()
             .any(|code| failure.to_string().contains(code)),
     }

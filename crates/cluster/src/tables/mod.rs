@@ -47,7 +47,8 @@ pub fn open(table: Description) -> Result<Source, DataError> {
 fn storage(table: &Description) -> Result<Arc<dyn Storage>, DataError> {
     let Some(location) = table.bucket() else { return table.local_storage() };
     let S3Access { endpoints, region, credentials, authority } = table.s3.clone();
-    let config = StoreConfig { url: format!("s3://{location}"), endpoints, region, credentials, authority };
+    let url = format!("s3://{location}");
+    let config = StoreConfig { url, endpoints, region, credentials, authority, ..StoreConfig::default() };
     let bucket = Bucket::open(location, &config, PERSISTENCE);
     let bucket = bucket.map_err(|failure| Problem::Refused(explain(&*failure)).at(&table.source))?;
     Ok(Arc::new(Objects(Arc::new(bucket))))

@@ -21,6 +21,8 @@ use tempfile::TempDir;
 use tokio::sync::Notify;
 use updates::{LogView, Settings, Submission, Surroundings, UpdateLog};
 
+mod unsound_stores;
+
 const NAME: &str = "log/7";
 
 #[derive(Default)]
@@ -44,6 +46,15 @@ struct Server {
     undoes_too_much: Mutex<bool>,
     /// The one part of the last multipart upload.
     part: Mutex<Bytes>,
+    is_garage: Mutex<bool>,
+    /// While this is set, each large object that is put joins the `unreadable`.
+    is_full: Mutex<bool>,
+    /// Objects that have a name and no bytes, so that each read is cut short.
+    unreadable: Mutex<Vec<String>>,
+    lifecycle: Mutex<Option<Bytes>>,
+    /// How many multipart uploads have begun.
+    uploads: Mutex<usize>,
+    has_versioning: Mutex<bool>,
     stall_ended: Notify,
     stalled: Notify,
     woken: Notify,
@@ -81,11 +92,27 @@ async fn answer(
     body: Bytes,
 ) -> Response {
     let name = uri.path().trim_start_matches("/bucket").trim_start_matches('/').to_owned();
-    let prefix = uri.query().and_then(|query| query.split('&').find_map(|it| it.strip_prefix("prefix=")));
+    let parameter = |key| uri.query().and_then(|query| query.split('&').find_map(|it| it.strip_prefix(key)));
+    let prefix = parameter("prefix=");
     let found = server.objects.lock().get(&name).cloned().filter(|_| !server.unfound.lock().contains(&name));
     let has = |parameter| uri.query().is_some_and(|it| it.contains(parameter));
     let (status, body) = match (method, found) {
-        (Method::POST, _) if has("uploads") => (StatusCode::OK, "<R><UploadId>0</UploadId></R>".into()),
+        (Method::PUT, _) if has("lifecycle") => {
+            *server.lifecycle.lock() = Some(body);
+            (StatusCode::OK, Bytes::new())
+        }
+        _ if has("lifecycle") => match server.lifecycle.lock().clone() {
+            Some(rules) => (StatusCode::OK, rules),
+            None => (StatusCode::NOT_FOUND, Bytes::new()),
+        },
+        (Method::POST, _) if has("uploads") => {
+            *server.uploads.lock() += 1;
+            (StatusCode::OK, "<R><UploadId>0</UploadId></R>".into())
+        }
+        (Method::GET, Some(_)) if server.unreadable.lock().contains(&name) => {
+            let cut = futures::stream::iter([Err::<Bytes, _>(std::io::Error::other("no such block"))]);
+            return axum::body::Body::from_stream(cut).into_response();
+        }
         (Method::PUT, _) if has("partNumber") => {
             *server.part.lock() = body;
             (StatusCode::OK, Bytes::new())
@@ -106,21 +133,26 @@ async fn answer(
                 server.woken.notified().await;
             }
             server.half_written.lock().retain(|it| *it != name);
+            server.unreadable.lock().retain(|it| *it != name);
+            if *server.is_full.lock() && body.len() >= 3072 {
+                server.unreadable.lock().push(name.clone());
+            }
             server.objects.lock().insert(name, body);
             (StatusCode::OK, if is_plain { "" } else { "<R><ETag>0</ETag></R>" }.into())
         }
         (Method::DELETE, _) => {
             server.objects.lock().remove(&name);
             server.deleted.lock().push(name);
-            (StatusCode::OK, Bytes::new())
+            return [("x-amz-delete-marker", server.has_versioning.lock().to_string())].into_response();
         }
         _ if name.is_empty() => {
             let (prefix, objects) = (prefix.unwrap_or_default().replace("%2F", "/"), server.objects.lock());
-            *server.walked.lock() += server.deleted.lock().iter().filter(|&name| *name >= prefix).count();
+            let after = parameter("start-after=").map_or(prefix.clone(), |it| it.replace("%2F", "/"));
+            *server.walked.lock() += server.deleted.lock().iter().filter(|&name| *name >= after).count();
             let rest = "<Size>0</Size><LastModified>2030-01-01T00:00:00Z</LastModified>";
-            let names = objects
-                .keys()
-                .filter(|name| name.starts_with(&prefix) && !server.unlisted.lock().contains(name));
+            let names = objects.keys().filter(|&name| {
+                name.starts_with(&prefix) && *name > after && !server.unlisted.lock().contains(name)
+            });
             let list: String =
                 names.map(|it| format!("<Contents><Key>{it}</Key>{rest}</Contents>")).collect();
             (StatusCode::OK, format!("<ListBucketResult>{list}</ListBucketResult>").into())
@@ -132,6 +164,10 @@ async fn answer(
             return (StatusCode::PARTIAL_CONTENT, range, object.slice(..=last)).into_response();
         }
         (_, Some(object)) => (StatusCode::OK, object),
+        (_, None) if *server.is_garage.lock() => (
+            StatusCode::NOT_FOUND,
+            "<Error><Code>NoSuchKey</Code><Message>Key not found</Message></Error>".into(),
+        ),
         (_, None) => (StatusCode::NOT_FOUND, "<Error><Code>NoSuchKey</Code></Error>".into()),
     };
     let headers = [("etag", "\"0\""), ("last-modified", "Tue, 01 Jan 2030 00:00:00 GMT")];
@@ -140,7 +176,14 @@ async fn answer(
 }
 
 fn start() -> (Arc<Server>, Store) {
-    let (server, (listener, address)) = (Arc::<Server>::default(), crate::consortium::listen_anywhere());
+    let server = Arc::<Server>::default();
+    let store = open(&server, |config| Store::open(&config).unwrap());
+    (server, store)
+}
+
+/// Serves it at one more address.
+fn open<T>(server: &Arc<Server>, open: impl FnOnce(StoreConfig) -> T) -> T {
+    let (listener, address) = crate::consortium::listen_anywhere();
     tokio::spawn(
         axum::serve(listener, Router::new().fallback(answer).with_state(server.clone())).into_future(),
     );
@@ -148,8 +191,7 @@ fn start() -> (Arc<Server>, Store) {
     let credentials = dir.path().join("key.toml");
     fs::write(&credentials, "access_key_id = 'a'\nsecret_access_key = 'b'").unwrap();
     let (url, endpoints) = ("s3://bucket".into(), vec![format!("http://{address}")]);
-    let config = StoreConfig { url, endpoints, credentials: Some(credentials), ..StoreConfig::default() };
-    (server, Store::open(&config).unwrap())
+    open(StoreConfig { url, endpoints, credentials: Some(credentials), ..StoreConfig::default() })
 }
 
 fn log(store: &Store) -> Sequence {
@@ -322,6 +364,7 @@ fn start_as_garage() -> (Arc<Server>, Store) {
     let (server, store) = start();
     *server.version.lock() = Some("9721ad5da1c54d95ed9235d153a2636332def3d3370563e2f749ff5b80557ffd".into());
     *server.undoes_too_much.lock() = true;
+    *server.is_garage.lock() = true;
     (server, store)
 }
 
@@ -404,8 +447,8 @@ async fn an_object_on_garage_outlasts_a_node_that_dies_while_it_puts_that_again(
     assert!(server.objects.lock().contains_key(NAME));
 }
 
+/// K7.
 #[tokio::test]
-#[should_panic(expected = "open bug K7")]
 async fn an_object_on_garage_outlasts_a_node_that_dies_in_a_put_that_it_has_overtaken() {
     let ((server, store), node) = (start_as_garage(), node());
     *server.stall_after.lock() = Some(0);
@@ -414,5 +457,5 @@ async fn an_object_on_garage_outlasts_a_node_that_dies_in_a_put_that_it_has_over
     put_large(store).await;
     node.shutdown_background();
     server.stall_ended.notified().await;
-    assert!(server.objects.lock().contains_key(NAME), "open bug K7: an acknowledged object is gone");
+    assert!(server.objects.lock().contains_key(NAME), "an acknowledged object is gone");
 }

@@ -149,6 +149,50 @@ async fn s3_conforms_with_all_its_servers_and_with_one_killed() {
     assert_eq!(neighbour.get("chain/head").await.unwrap().unwrap(), "theirs");
 }
 
+/// The store that the file `$STORE` describes, below a new prefix.
+fn outside_store() -> Store {
+    let file = std::env::var("STORE").expect("STORE must name a store's configuration");
+    let config: StoreConfig = cluster::config::read(Path::new(&file)).unwrap();
+    let url = format!("{}/test-{:x}", config.url, getrandom::u64().unwrap());
+    Store::open(&StoreConfig { url, decision_log_url: None, ..config }).unwrap()
+}
+
+#[tokio::test]
+#[ignore = "it needs a running store, such as that of bench/ceph.sh"]
+async fn an_outside_store_conforms() {
+    conforms(&outside_store()).await;
+}
+
+/// Run it while the store's servers are struck. It prints how long the puts took.
+#[tokio::test]
+#[ignore = "it needs a running store, such as that of bench/ceph.sh"]
+async fn an_outside_store_keeps_every_acknowledged_put() {
+    let number = |name, default| std::env::var(name).map_or(default, |it| it.parse::<u64>().unwrap());
+    let (store, began, seconds) = (outside_store(), Instant::now(), number("TEST_SECONDS", 60));
+    let (mut saved, mut times, mut failed) = (Vec::new(), Vec::new(), 0);
+    while began.elapsed().as_secs() < seconds {
+        let mut object = vec![0; number("TEST_BYTES", 10_000) as usize];
+        getrandom::fill(&mut object).unwrap();
+        let put_at = Instant::now();
+        match store.save("kept", object.into()).await {
+            Ok(digest) => saved.push(digest),
+            Err(_) => failed += 1,
+        }
+        times.push(put_at.elapsed());
+    }
+    times.sort_unstable();
+    let (median, longest) = (times[times.len() / 2], &times[times.len().saturating_sub(5)..]);
+    println!("{} puts, of which {failed} failed. Median {median:.1?}, longest {longest:.1?}", times.len());
+    let listed = store.list("kept").await.unwrap();
+    assert!(!saved.is_empty());
+    for digest in saved {
+        let name = format!("kept/{digest}");
+        assert!(listed.binary_search(&name).is_ok(), "{name} is not listed");
+        store.load("kept", digest).await.unwrap();
+        store.delete(&name).await.unwrap();
+    }
+}
+
 /// Saves objects, and checks that all which were ever acknowledged are still there.
 struct Witness {
     store: Store,

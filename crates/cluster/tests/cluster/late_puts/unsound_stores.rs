@@ -1,0 +1,201 @@
+//! Stores whose word is not to be taken: Garage with full disks, and buckets that keep what is deleted.
+
+use cluster::store::StoreError;
+
+use super::*;
+
+fn large() -> Bytes {
+    vec![7; 4096].into()
+}
+
+/// It tries each call once.
+fn impatient(config: StoreConfig) -> Store {
+    Store::open_each_server(&config).unwrap().remove(0)
+}
+
+/// J9.
+#[tokio::test]
+async fn a_put_to_garages_full_disks_is_not_acknowledged_until_there_is_room() {
+    let (server, store) = start_as_garage();
+    *server.is_full.lock() = true;
+    let refusal = open(&server, impatient).put(NAME, large()).await.unwrap_err();
+    assert!(matches!(refusal, StoreError::Full { .. }), "{refusal}");
+
+    let make_room = async {
+        while *server.uploads.lock() < 3 {
+            store.list("log").await.unwrap();
+        }
+        *server.is_full.lock() = false;
+    };
+    tokio::join!(store.put(NAME, large()), make_room).0.unwrap();
+    assert_eq!(store.get(NAME).await.unwrap(), Some(large()));
+}
+
+#[tokio::test]
+async fn only_a_large_object_on_a_garage_that_may_be_old_is_sent_as_an_upload() {
+    for (is_garage, version, bytes, uploads) in [
+        (true, None, 3072, 1),
+        (true, Some("2.5.1"), 3072, 1),
+        (true, None, 3071, 0),
+        (true, Some("2.6"), 3072, 0),
+        (false, None, 3072, 0),
+    ] {
+        let (server, garage_version) = (Arc::<Server>::default(), version.map(String::from));
+        *server.is_garage.lock() = is_garage;
+        let store = open(&server, |config| impatient(StoreConfig { garage_version, ..config }));
+        store.put(NAME, vec![7; bytes].into()).await.unwrap();
+        assert_eq!(*server.uploads.lock(), uploads, "{is_garage} {version:?} {bytes}");
+        assert_eq!(server.lifecycle.lock().iter().count(), uploads);
+    }
+}
+
+#[tokio::test]
+async fn the_rule_for_unfinished_uploads_is_added_once_and_beside_the_operators_own() {
+    let (server, _) = start_as_garage();
+    let own = "<Rule><ID>retention</ID></Rule>";
+    *server.lifecycle.lock() = Some(format!("<LifecycleConfiguration>{own}</LifecycleConfiguration>").into());
+    for _ in 0..2 {
+        open(&server, impatient).put(NAME, large()).await.unwrap();
+    }
+    let rules = String::from_utf8(server.lifecycle.lock().clone().unwrap().into()).unwrap();
+    assert_eq!([own, "<AbortIncompleteMultipartUpload>"].map(|it| rules.matches(it).count()), [1, 1]);
+}
+
+/// J9.
+#[tokio::test]
+async fn an_object_that_garage_lists_and_cannot_read_is_damaged_and_is_not_replaced_by_nothing() {
+    let (server, store) = start_as_garage();
+    let digest = store.save("log", large()).await.unwrap();
+    let name = format!("log/{digest}");
+    server.unreadable.lock().push(name.clone());
+    assert!(matches!(store.load("log", digest).await, Err(StoreError::Corrupt { .. })));
+    assert_eq!(store.secure(&name).await.unwrap(), None);
+    assert_eq!(server.objects.lock()[&name], large());
+}
+
+#[tokio::test]
+async fn a_read_that_is_cut_short_is_no_damage_on_other_stores_or_while_a_server_has_the_bytes() {
+    let (other, store) = start();
+    store.put(NAME, large()).await.unwrap();
+    other.unreadable.lock().push(NAME.into());
+    assert!(matches!(open(&other, impatient).get(NAME).await, Err(StoreError::Unreachable { .. })));
+
+    let [(lacking, _), (having, _)] = [(); 2].map(|()| start_as_garage());
+    [&lacking, &having].iter().for_each(|it| _ = it.objects.lock().insert(NAME.into(), large()));
+    lacking.unreadable.lock().push(NAME.into());
+    for servers in [[&lacking, &having], [&having, &lacking]] {
+        let endpoints = open(servers[0], |config| config.endpoints);
+        let both = |config: StoreConfig| {
+            Store::open(&StoreConfig { endpoints: [endpoints, config.endpoints].concat(), ..config }).unwrap()
+        };
+        assert_eq!(open(servers[1], both).get(NAME).await.unwrap(), Some(large()));
+    }
+}
+
+/// J9.
+#[tokio::test]
+async fn a_batch_that_garage_lists_and_cannot_read_is_put_back_from_the_journal() {
+    let ((server, store), disk) = (start_as_garage(), TempDir::new().unwrap());
+    log_of_updates(&store, &disk).await.append(&erasure("ann")).await.unwrap();
+    *server.unreadable.lock() = store.list("updates/log").await.unwrap();
+    log_of_updates(&store, &disk).await.look().await.unwrap();
+    assert_eq!(*server.unreadable.lock(), [""; 0]);
+    let view = LogView::read(&store, &charter::LogCursor::EMPTY).await.unwrap();
+    assert_eq!(view.index().register().customers().len(), 1);
+}
+
+#[tokio::test]
+async fn a_put_that_was_given_up_on_garage_does_not_go_on_to_bring_a_deleted_object_back() {
+    let (server, store) = start_as_garage();
+    put_large(store.clone()).await;
+    *server.stall_after.lock() = Some(0);
+    tokio::select! {
+        () = put_large(store.clone()) => unreachable!(),
+        () = server.stalled.notified() => {}
+    }
+    store.delete(NAME).await.unwrap();
+    // The server shares this thread, so these calls give it the turns in which to notice a hang-up.
+    for _ in 0..20 {
+        store.list("log").await.unwrap();
+    }
+    server.woken.notify_one();
+    server.stall_ended.notified().await;
+    assert_eq!(store.list("log").await.unwrap(), [""; 0]);
+}
+
+/// J10.
+#[tokio::test]
+async fn a_bucket_that_keeps_what_is_deleted_is_found_out() {
+    for has_versioning in [false, true] {
+        let (server, store) = start();
+        *server.has_versioning.lock() = has_versioning;
+        assert_eq!(store.keeps_versions("doctor/probe").await.unwrap(), has_versioning);
+        assert!(server.objects.lock().is_empty());
+    }
+}
+
+/// J10.
+#[tokio::test]
+async fn the_decision_logs_own_bucket_gets_only_the_log_and_is_backed_up_and_restored_with_the_rest() {
+    let parted = |server| {
+        open(server, |config| {
+            let (url, decision_log_url) = ("s3://bucket/own".into(), Some("s3://bucket/log".into()));
+            Store::open(&StoreConfig { url, decision_log_url, ..config }).unwrap()
+        })
+    };
+    let names = |server: &Server| Vec::from_iter(server.objects.lock().keys().cloned());
+    let (server, new) = (Arc::<Server>::default(), Arc::<Server>::default());
+    // Either bucket may once have been the whole store.
+    for name in ["own/decisions/earlier", "log/sealed/stale"] {
+        server.objects.lock().insert(name.into(), "1".into());
+    }
+    let (store, backup) = (parted(&server), TempDir::new().unwrap());
+    let put = ["decision-spares/a", "decision-vouchers/a", "decisions/later", "updates/a"];
+    for name in put {
+        store.put(name, "2".into()).await.unwrap();
+    }
+    let in_log = Vec::from_iter(names(&server).into_iter().filter(|it| it.starts_with("log/")));
+    assert_eq!(in_log, ["log/decision-vouchers/a", "log/decisions/later", "log/sealed/stale"]);
+    assert_eq!(store.list("decisions").await.unwrap(), ["decisions/earlier", "decisions/later"]);
+    assert_eq!(store.get("decisions/earlier").await.unwrap(), Some("1".into()));
+    assert_eq!(store.get("sealed/stale").await.unwrap(), None);
+
+    let owner = || Owner { member: "bank".into(), consortium: None };
+    Backup::begin(&store, owner(), backup.path()).await.unwrap().finish(|_| ()).await.unwrap();
+    Restore::begin(&parted(&new), owner(), backup.path(), None).await.unwrap().finish(|_| ()).await.unwrap();
+    let restored = [
+        "log/decision-vouchers/a",
+        "log/decisions/earlier",
+        "log/decisions/later",
+        "own/decision-spares/a",
+        "own/updates/a",
+    ];
+    assert_eq!(names(&new), restored);
+
+    for name in store.list("decisions").await.unwrap() {
+        store.delete(&name).await.unwrap();
+    }
+    assert_eq!(store.list("decisions").await.unwrap(), [""; 0]);
+}
+
+#[tokio::test]
+async fn a_decision_log_within_its_store_or_of_another_kind_is_refused() {
+    for (log, words) in [("s3://bucket/log", "within"), ("s3://bucket/", "within"), ("file:///log", "both")] {
+        let decision_log_url = Some(log.into());
+        let opened = open(&Arc::default(), |config| Store::open(&StoreConfig { decision_log_url, ..config }));
+        assert!(opened.err().unwrap().to_string().contains(words), "{log}");
+    }
+}
+
+/// J10.
+#[tokio::test]
+async fn a_listing_after_a_name_walks_none_of_the_deleted_names_before_it() {
+    let (server, store) = start_as_garage();
+    store.delete("log/5").await.unwrap();
+    for name in ["log/4", NAME] {
+        store.put(name, "kept".into()).await.unwrap();
+    }
+    *server.walked.lock() = 0;
+    assert_eq!(store.list_after("log", Some("log/6")).await.unwrap(), [NAME]);
+    assert_eq!(*server.walked.lock(), 0);
+}
