@@ -49,24 +49,31 @@ pub(crate) async fn keep_mending(store: &Store, sent: &Sent) -> Infallible {
 
 impl Mender<'_> {
     async fn round(&mut self) -> Result<(), StoreError> {
-        let [kept, leaving] = self.sent.sort_out().await?;
-        let last_look = self.read_back(&leaving).await;
+        let [kept, mut leaving] = self.sent.sort_out().await?;
+        let last_look = patiently(self.until_they_may_go(&leaving)).await;
+        if !matches!(last_look, Ok(true)) && !self.store.settling().is_zero() {
+            // The earlier rounds have seen the store to have all but the last that it took.
+            let newest = kept.iter().chain(&leaving).map(|it| it.age).min().unwrap_or_default();
+            leaving.retain(|it| it.age > newest + ROUND_EVERY + self.store.settling());
+        }
         for file in &leaving {
             self.sent.delete(&file.name).await;
         }
         self.mend(&kept, Look::AtNames).await?;
         let turn = next_turn(&kept, &mut self.last_read);
-        self.read_back(turn).await.and(last_look)
+        patiently(self.mend(turn, Look::AtBytes)).await.and(last_look).map(drop)
     }
 
-    async fn read_back(&self, files: &[Kept]) -> Result<(), StoreError> {
-        timeout(READING_PATIENCE, self.mend(files, Look::AtBytes)).await.unwrap_or_else(|_| {
-            tracing::warn!("the store is too slow for all of its decisions to be checked for damage");
-            Ok(())
-        })
+    async fn until_they_may_go(&self, files: &[Kept]) -> Result<(), StoreError> {
+        if files.is_empty() {
+            return Ok(());
+        }
+        self.store.until_settled(|| self.mend(files, Look::AtBytes)).await
     }
 
-    async fn mend(&self, files: &[Kept], look: Look) -> Result<(), StoreError> {
+    /// Returns whether it has sent any again.
+    async fn mend(&self, files: &[Kept], look: Look) -> Result<bool, StoreError> {
+        let mut has_resent = false;
         for of_one_stream in files.chunk_by(|a, b| folder_of(&a.name) == folder_of(&b.name)) {
             let listed = self.store.list(folder_of(&of_one_stream[0].name)).await?;
             let mut held = BTreeSet::from_iter(listed.iter().cloned());
@@ -82,25 +89,34 @@ impl Mender<'_> {
             let doubted = doubted.filter(|&(_, is_held)| !is_held || look == Look::AtBytes);
             let mends =
                 Vec::from_iter(doubted.map(|(name, is_held)| self.mend_one(name, is_held.then_some(&shelf))));
-            stream::iter(mends).buffered(PARALLEL_FILES).try_collect::<()>().await?;
+            let resent: Vec<_> = stream::iter(mends).buffered(PARALLEL_FILES).try_collect().await?;
+            has_resent |= resent.contains(&true);
         }
-        Ok(())
+        Ok(has_resent)
     }
 
     /// A file that the store cannot read counts as damaged. One that this disk cannot read holds up no other.
-    async fn mend_one(&self, name: &str, held_on: Option<&Shelf<'_>>) -> Result<(), StoreError> {
+    async fn mend_one(&self, name: &str, held_on: Option<&Shelf<'_>>) -> Result<bool, StoreError> {
         if let Some(shelf) = held_on
             && matches!(shelf.get(name).await, Ok(Some(_)))
         {
-            return Ok(());
+            return Ok(false);
         }
-        if let Some(file) = self.sent.get(name).await {
-            self.store.put(name, file.bytes).await?;
-            let harm = if held_on.is_some() { "damaged" } else { "lost" };
-            tracing::warn!(name, "the store had {harm} a file of decisions, and has been sent it again");
-        }
-        Ok(())
+        let Some(file) = self.sent.get(name).await else { return Ok(false) };
+        self.store.put(name, file.bytes).await?;
+        let harm = if held_on.is_some() { "damaged" } else { "lost" };
+        tracing::warn!(name, "the store had {harm} a file of decisions, and has been sent it again");
+        Ok(true)
     }
+}
+
+/// Returns whether the reading ended in time.
+async fn patiently<T>(reading: impl Future<Output = Result<T, StoreError>>) -> Result<bool, StoreError> {
+    let Ok(read) = timeout(READING_PATIENCE, reading).await else {
+        tracing::warn!("the store is too slow for all of its decisions to be checked for damage");
+        return Ok(false);
+    };
+    read.map(|_| true)
 }
 
 /// The files after `last_read`, which moves on, and goes back to the start once it is at the end.

@@ -23,6 +23,8 @@ use crate::{
 };
 
 const RETRY: Duration = Duration::from_secs(1);
+/// So many files that cannot be kept among the `sent` wait together for the store to settle.
+const SETTLED_AT_ONCE: usize = 64;
 
 /// How many decisions have got how far.
 #[derive(Clone, Default)]
@@ -81,7 +83,8 @@ impl Outbox {
                 tracing::warn!(%error, "cannot put decisions in this node's outbox");
                 let complain =
                     |error: &_| tracing::error!(%error, "neither the outbox nor the store takes files");
-                return self.store(&file).await.inspect_err(complain);
+                self.store(&file).await.inspect_err(complain)?;
+                return self.until_settled(std::slice::from_ref(&file)).await;
             }
             self.counts.waiting.inc_by(rows.into());
             self.posted.notify_one();
@@ -136,6 +139,7 @@ impl Outbox {
         let (mut undeleted, mut unread) = (self.undeleted.lock().await, Ok(()));
         let mut names = self.disk.list(FOLDER).await?;
         names.retain(|name| !undeleted.contains(name));
+        let mut unkept = Vec::new();
         for name in names {
             let bytes = self.disk.get(&name).await.unwrap_or_else(|error| {
                 unread = Err(error);
@@ -151,13 +155,14 @@ impl Outbox {
             let is_damaged = intact.is_none();
             let file = intact.unwrap_or_else(|| File::of_damaged_file(&stream, bytes));
             self.store(&file).await?;
-            self.sent.keep(self.dir.join(&name), &file.name).await;
-            if let Err(error) = self.disk.delete(&name).await {
-                tracing::warn!(%error, "cannot clear decisions from this node's disk");
-                undeleted.insert(name.clone());
+            if self.sent.keep(self.dir.join(&name), &file.name).await {
+                self.clear(&name, &mut undeleted).await;
+            } else {
+                unkept.push((name.clone(), file));
             }
-            self.counts.waiting.dec_by(rows.into());
-            self.backlog.remove(&name);
+            if unkept.len() == SETTLED_AT_ONCE {
+                self.clear_once_settled(std::mem::take(&mut unkept), &mut undeleted).await?;
+            }
             if is_damaged {
                 tracing::error!(
                     name,
@@ -167,7 +172,46 @@ impl Outbox {
                 self.counts.damaged.inc();
             }
         }
-        unread
+        self.clear_once_settled(unkept, &mut undeleted).await.and(unread)
+    }
+
+    /// Each file comes with its name in the outbox, where this node has its only copy.
+    async fn clear_once_settled(
+        &self,
+        unkept: Vec<(String, File)>,
+        undeleted: &mut BTreeSet<String>,
+    ) -> Result<(), StoreError> {
+        let (names, files): (Vec<_>, Vec<_>) = unkept.into_iter().unzip();
+        if !files.is_empty() {
+            self.until_settled(&files).await?;
+        }
+        for name in names {
+            self.clear(&name, undeleted).await;
+        }
+        Ok(())
+    }
+
+    async fn until_settled(&self, files: &[File]) -> Result<(), StoreError> {
+        let mend = || async {
+            let mut has_resent = false;
+            for file in files {
+                if self.store.get(&file.name).await?.as_ref() != Some(&file.bytes) {
+                    self.store.put(&file.name, file.bytes.clone()).await?;
+                    has_resent = true;
+                }
+            }
+            Ok(has_resent)
+        };
+        self.store.until_settled(mend).await
+    }
+
+    async fn clear(&self, name: &str, undeleted: &mut BTreeSet<String>) {
+        if let Err(error) = self.disk.delete(name).await {
+            tracing::warn!(%error, "cannot clear decisions from this node's disk");
+            undeleted.insert(name.into());
+        }
+        self.counts.waiting.dec_by(file::rows(name).into());
+        self.backlog.remove(name);
     }
 
     async fn store(&self, file: &File) -> Result<(), StoreError> {

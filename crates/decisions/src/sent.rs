@@ -62,8 +62,8 @@ impl Sent {
         Ok(Self { disk, clock, dir, bytes: Arc::default(), crowded: Arc::default() })
     }
 
-    /// Keeps this file under the name that the store has for it.
-    pub async fn keep(&self, file: PathBuf, name: &str) {
+    /// Keeps this file under the name that the store has for it, and returns whether the disk allowed that.
+    pub async fn keep(&self, file: PathBuf, name: &str) -> bool {
         let (kept, clock) = (self.dir.join(name), self.clock.clone());
         let keep = move || {
             kept.parent().map_or(Ok(()), fs::create_dir_all)?;
@@ -71,8 +71,9 @@ impl Sent {
             let (bytes, (free, all)) = (fs::metadata(&file)?.len(), disk::room(&file)?);
             fs::rename(file, kept).map(|()| (bytes, if all > 0 { free } else { u64::MAX }))
         };
-        match blocking(keep).await {
-            Ok((bytes, free)) if self.bytes.fetch_add(bytes, Relaxed) + bytes > free / 2 => {
+        let kept = blocking(keep).await;
+        match &kept {
+            &Ok((bytes, free)) if self.bytes.fetch_add(bytes, Relaxed) + bytes > free / 2 => {
                 self.crowded.notify_one()
             }
             Ok(_) => {}
@@ -80,6 +81,7 @@ impl Sent {
                 tracing::warn!(%error, name, "cannot keep a copy of decisions that the store has taken")
             }
         }
+        kept.is_ok()
     }
 
     /// Returns once the files take a third of their room, so that they must be sorted out before a flood fills the disk.

@@ -59,6 +59,28 @@ struct JournalFile {
     bytes: usize,
     /// An uptime at which it had all of those.
     filled: Duration,
+    /// The uptime at which some were last read, to be put back.
+    resent: Duration,
+}
+
+/// What the last look at the store found.
+#[derive(Default)]
+pub(crate) struct Seen {
+    /// How long ago it began.
+    pub ago: Duration,
+    /// The journal's batches that the store did not have.
+    pub lacked: BatchSet,
+    /// See [`Store::settling`](cluster::store::Store::settling).
+    pub settling: Duration,
+}
+
+impl JournalFile {
+    /// Whether the store has been seen to have its batches, late enough that it will not forget them.
+    fn is_settled(&self, seen: &Seen, now: Duration) -> bool {
+        let sent = self.filled.max(self.resent);
+        let is_seen = seen.settling.is_zero() || sent + seen.settling + seen.ago <= now;
+        is_seen && !self.batches.overlaps(&seen.lacked)
+    }
 }
 
 /// A record is this, or else the bytes of a pack.
@@ -213,7 +235,9 @@ impl Journal {
             for record in records {
                 objects.extend(Encoded::read(record).await);
             }
-            self.files.get_mut(&number)?.batches = objects.iter().map(|it| &it.pack.label.batches).collect();
+            let now = self.uptime();
+            let file = self.files.get_mut(&number)?;
+            (file.batches, file.resent) = (objects.iter().map(|it| &it.pack.label.batches).collect(), now);
         } else {
             self.files.remove(&number);
             self.unread.get_or_insert_default().insert(number);
@@ -228,13 +252,14 @@ impl Journal {
     }
 
     /// Deletes the files that are too old or too many, and finds out whether a disk that failed works again.
-    pub async fn tend(&mut self) -> Result<()> {
+    pub async fn tend(&mut self, seen: &Seen) -> Result<()> {
         self.read_unread().await?;
         let now = self.uptime();
         let mut bytes: usize = self.files.values().map(|file| file.bytes).sum();
         let mut doomed = Vec::new();
         for (&number, file) in self.files.range(..self.last_file) {
-            if bytes > JOURNAL_BYTES || file.batches.is_empty() || file.filled + self.kept_for < now {
+            let is_due = bytes > JOURNAL_BYTES || file.filled + self.kept_for < now;
+            if file.batches.is_empty() || is_due && file.is_settled(seen, now) {
                 bytes -= file.bytes;
                 self.expired.add(&file.batches);
                 doomed.push(number);

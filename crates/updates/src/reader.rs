@@ -97,6 +97,12 @@ impl Reader {
         bail!(KEEPS_CHANGING)
     }
 
+    /// Where a listing of the log or of the claims may begin. What has been lost may come back anywhere.
+    pub fn start(&self) -> u64 {
+        let is_whole = self.index.read().is_whole();
+        if is_whole { self.stock.lock().start } else { 0 }
+    }
+
     /// It is only a cache, so one that is damaged is passed over.
     async fn load_saved_index(&self) -> Result<()> {
         let editing = self.editing.clone().lock_owned().await;
@@ -120,7 +126,8 @@ impl Reader {
         last: Option<Duration>,
         gone: &mut Gone,
     ) -> Result<Option<BatchSet>> {
-        let listing = shelf::list_log(&*self.store).await?;
+        let start = self.start();
+        let listing = shelf::list_log(&*self.store, start).await?;
         let Some(summarised) = self.read_summaries(&listing.summaries, gone).await? else { return Ok(None) };
         let Some(loose) = self.read_loose(&listing.batches, last, gone).await? else { return Ok(None) };
         let (mut packed, is_plain) = {
@@ -143,10 +150,18 @@ impl Reader {
             packed = found;
         }
         let absent = named.without(&packed).without(&loose);
+        if start > 0 && !self.index.read().absent().covers(&absent) {
+            self.stock.lock().start = 0;
+            return Ok(None);
+        }
         if self.stock.lock().summaries != listing.summaries {
             self.index.write().name(&summarised.cursor());
         }
         let mut stock = self.stock.lock();
+        if self.store.lists_in_order() {
+            stock.horizon = listing.horizon();
+            stock.start = listing.names().filter_map(|it| shelf::position_of(it)).fold(stock.start, u64::min);
+        }
         (stock.summaries, stock.summarised, stock.packed) = (listing.summaries, summarised, packed);
         stock.has_looked = true;
         Ok(Some(absent))
@@ -332,7 +347,7 @@ impl Reader {
         let mut gone = Gone::default();
         for _ in 0..ATTEMPTS {
             // In this order, since a loose batch is deleted only once a pack has it.
-            let mut names = shelf::list_log(&*self.store).await?.batches;
+            let mut names = shelf::list_log(&*self.store, from).await?.batches;
             names.extend(shelf::list_packs(&*self.store).await?);
             names.retain(|name| shelf::position_of(name).is_none_or(|highest| highest >= from));
             for names in names.chunks(CALLS) {

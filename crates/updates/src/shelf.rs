@@ -44,12 +44,27 @@ pub const KEEPS_CHANGING: &str = "the log of updates keeps changing in the membe
 pub const CALLS: usize = 16;
 /// Enough for nearly every label.
 const LABEL_BYTES: usize = 4096;
+/// A commit that others have overtaken by this many positions, which is ten minutes' worth, is below the horizon.
+const HORIZON_LAG: u64 = 600_000_000;
 
 /// The names in [`LOG`]. Those that an earlier release wrote are left out.
 #[derive(Default)]
 pub struct Listing {
     pub batches: Vec<String>,
     pub summaries: Vec<String>,
+}
+
+impl Listing {
+    pub fn names(&self) -> impl Iterator<Item = &String> {
+        self.batches.iter().chain(&self.summaries)
+    }
+
+    /// The position below which no new commit may lie. It never goes back while the store loses nothing, since whatever is
+    /// deleted has been replaced by a higher summary.
+    pub fn horizon(&self) -> u64 {
+        let highest = |names: &[String]| names.iter().filter_map(|name| position_of(name)).max().unwrap_or(0);
+        highest(&self.summaries).max(highest(&self.batches).saturating_sub(HORIZON_LAG))
+    }
 }
 
 pub enum Read<T> {
@@ -87,14 +102,14 @@ pub fn claimed_by(name: &str) -> Option<(StreamId, u64)> {
     name.rsplit('-').next()?.parse().ok().zip(position_of(name))
 }
 
-/// Every batch that was stored before this call is in the result, or is named by one of its summaries.
+/// Every batch from `start` on that was stored before this call is in the result, or is named by one of its summaries.
 ///
 /// Whatever vanishes during a listing has been replaced by a summary that sorts later, which a bucket goes on to show.
 /// A folder may already have passed that, so it is listed until the summaries stand still.
-pub async fn list_log(store: &dyn Objects) -> Result<Listing> {
+pub async fn list_log(store: &dyn Objects, start: u64) -> Result<Listing> {
     let list = async || {
         let mut listing = Listing::default();
-        for name in store.list(LOG).await? {
+        for name in store.list_from(LOG, start).await? {
             match name.split('-').nth(1) {
                 Some("summary") => listing.summaries.push(name),
                 Some(stream) if stream.len() == 32 => listing.batches.push(name),

@@ -41,6 +41,14 @@ pub trait Objects: Send + Sync {
     fn get_part<'a>(&'a self, name: &'a str, range: Range<u64>) -> BoxFuture<'a, Result<Option<Bytes>>>;
     /// Full names, sorted.
     fn list<'a>(&'a self, folder: &'a str) -> BoxFuture<'a, Result<Vec<String>>>;
+    /// The same, of a folder whose names begin with a position in 16 digits, from that position on.
+    fn list_from<'a>(&'a self, folder: &'a str, position: u64) -> BoxFuture<'a, Result<Vec<String>>> {
+        let from = move |mut names: Vec<String>| {
+            names.retain(|name| Some(name) > before(folder, position).as_ref());
+            names
+        };
+        self.list(folder).map_ok(from).boxed()
+    }
     fn delete<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<()>>;
     /// Deletes an object that no backup has, even if the store [is held](Self::is_held).
     fn discard<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<()>> {
@@ -52,6 +60,15 @@ pub trait Objects: Send + Sync {
     fn is_held(&self) -> BoxFuture<'_, Result<bool>> {
         async { Ok(false) }.boxed()
     }
+    /// See [`Store::settling`].
+    fn settling(&self) -> Duration {
+        Duration::ZERO
+    }
+}
+
+/// A name that sorts just before all those that begin with this position, unless that is before any.
+fn before(folder: &str, position: u64) -> Option<String> {
+    (position > 0).then(|| format!("{folder}/{position:016}"))
 }
 
 /// The numbered files of an embedder's journal.
@@ -87,6 +104,14 @@ impl Objects for Store {
 
     fn list<'a>(&'a self, folder: &'a str) -> BoxFuture<'a, Result<Vec<String>>> {
         self.list(folder).err_into().boxed()
+    }
+
+    fn list_from<'a>(&'a self, folder: &'a str, position: u64) -> BoxFuture<'a, Result<Vec<String>>> {
+        async move { Ok(self.list_after(folder, before(folder, position).as_deref()).await?) }.boxed()
+    }
+
+    fn settling(&self) -> Duration {
+        self.settling()
     }
 
     fn delete<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<()>> {

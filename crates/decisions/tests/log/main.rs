@@ -8,6 +8,7 @@ mod lists;
 mod look_ups;
 mod mending;
 mod mirrors;
+mod settling;
 mod sites;
 mod verdicts;
 

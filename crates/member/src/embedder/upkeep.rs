@@ -29,6 +29,14 @@ pub async fn open_log(node: &Node, store: &Store, secret: &Secret) -> UpdateLog 
         };
         let journal = node.data_dir.join("updates");
         crate::upgrade::convert_log(node, store, secret, Some(&journal)).await?;
+        if updates::former::has_journal(&journal) {
+            // That journal is deleted below.
+            let mend = async || {
+                let is_undone = !updates::former::is_converted(store).await?;
+                crate::upgrade::convert_log(node, store, secret, Some(&journal)).await.map(|()| is_undone)
+            };
+            store.until_settled(mend).await?;
+        }
         let surroundings = Surroundings::real(store.clone(), &journal);
         let log = UpdateLog::open(surroundings, settings).await;
         let store = store.clone();

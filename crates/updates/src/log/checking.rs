@@ -42,7 +42,8 @@ impl UpdateLog {
         if is_as_thought { Ok(()) } else { self.follow(Depth::Thorough).await }
     }
 
-    pub(super) async fn check_if_due(&self) -> Result<()> {
+    /// Returns whether it was.
+    pub(super) async fn check_if_due(&self) -> Result<bool> {
         let is_due = self.checks.lock().last + CHECK_EVERY <= self.clock.uptime();
         if is_due {
             self.reread_some().await?;
@@ -51,7 +52,7 @@ impl UpdateLog {
         if is_due || !self.index().is_whole() || !batches_of(&self.packs()).covers(&packed) {
             self.check().await?;
         }
-        Ok(())
+        Ok(is_due)
     }
 
     /// An embedder may never need a batch again that it has read. A run would then be the first to find it damaged,
@@ -71,6 +72,24 @@ impl UpdateLog {
             reread = name;
         }
         *self.checks.lock() = Checks { last: self.clock.uptime(), reread, debt };
+        Ok(())
+    }
+
+    /// A put that a full disk spoilt, and that was given up, leaves a name without bytes, which every look would try to read.
+    /// It has nothing to lose, and goes once the log lacks nothing.
+    pub(super) async fn delete_emptied(&self) -> Result<()> {
+        let (store, damaged) = (&*self.reader.store, self.reader.stock.lock().damaged.clone());
+        let sound =
+            || BatchSet::from_iter(self.reader.holders(|_| true).iter().map(|(_, it)| &it.label.batches));
+        for name in damaged {
+            let is_needless = || {
+                let (sound, index) = (sound(), self.index());
+                index.is_whole() && sound.covers(&index.held().without(index.absent()))
+            };
+            if is_needless() && store.get(&name).await?.is_some_and(|it| it.is_empty()) {
+                store.delete(&name).await?;
+            }
+        }
         Ok(())
     }
 

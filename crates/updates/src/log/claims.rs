@@ -121,7 +121,7 @@ impl UpdateLog {
     /// Brings [`Writer::claims`] up to date. The claims that dead processes have left go once they protect nothing.
     async fn read_claims(&self, writer: &mut Writer, own: &str) -> Result<()> {
         let store = &*self.reader.store;
-        let names = store.list(CLAIMED_IDS).await?;
+        let names = store.list_from(CLAIMED_IDS, self.reader.start()).await?;
         writer.claims.retain(|name, _| names.binary_search(name).is_ok());
         let spent = {
             let index = self.index();

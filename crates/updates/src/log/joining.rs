@@ -11,6 +11,7 @@ use futures::future::try_join_all;
 use super::UpdateLog;
 use crate::{
     BatchSet,
+    journal::Seen,
     pack::{Encoded, Pack},
     reader::Depth,
     shelf::{self, CALLS, Read},
@@ -31,17 +32,32 @@ impl UpdateLog {
         {
             // The journal reports its own failure, and the store needs tending all the same.
             let mut journal = self.journal.lock().await;
-            journal.tend().await.ok();
+            journal.tend(&self.seen_in_store()).await.ok();
             self.at_hand.lock().clone_from(journal.batches());
         }
-        self.check_if_due().await?;
+        let has_checked = self.check_if_due().await?;
         let packed = batches_of(&self.packs());
         if is_join_due(&self.reader.stock.lock(), &packed) {
             self.join().await?;
         }
         // Thinning may take minutes, and joining must go on meanwhile.
-        let Ok(_repacking) = self.repacking.try_lock() else { return Ok(()) };
-        self.merge().await.map(drop)
+        if let Ok(_repacking) = self.repacking.try_lock() {
+            self.merge().await?;
+        }
+        if has_checked {
+            self.delete_emptied().await?;
+            self.move_start().await?;
+        }
+        Ok(())
+    }
+
+    fn seen_in_store(&self) -> Seen {
+        let (looked, lacked) = (self.followed.lock().unwrap_or_default(), self.index().to_put_back().clone());
+        Seen {
+            ago: self.clock.uptime().saturating_sub(looked),
+            lacked,
+            settling: self.reader.store.settling(),
+        }
     }
 
     /// Puts every loose batch into a pack, however few there are, unless the store is held.

@@ -8,6 +8,7 @@ pub(crate) mod claims;
 mod copying;
 mod joining;
 mod mending;
+mod skipping;
 mod storeless;
 mod thinning;
 mod tidying;
@@ -290,7 +291,7 @@ impl UpdateLog {
         let mut outcomes = Vec::with_capacity(submissions.len());
         for group in submissions.chunk_by(|a, b| a.repair.is_some() == b.repair.is_some()) {
             let Numbered { claimed, appended, repeated } = self.number(&mut writer, group, unix_us).await?;
-            self.put_again(&repeated).await?;
+            self.put_again(&writer, &repeated).await?;
             acknowledged.extend(repeated);
             if let Some((batch, claim)) = claimed {
                 acknowledged.insert(batch.head.id);
@@ -343,8 +344,9 @@ impl UpdateLog {
                     let highest = overlapped.values().copied().max().unwrap_or(0);
                     // Whatever a second listing adds was still under way when these submissions had arrived.
                     let is_too_low = highest >= first && !std::mem::replace(&mut is_above_the_earlier, true);
-                    if is_too_low || self.index().known_losses() != losses {
-                        self.number_above(highest);
+                    let horizon = self.reader.stock.lock().horizon;
+                    if is_too_low || batch.head.position < horizon || self.index().known_losses() != losses {
+                        self.number_above(highest.max(horizon));
                         self.reader.store.discard(&name).await?;
                         continue;
                     }
@@ -359,10 +361,13 @@ impl UpdateLog {
     }
 
     /// A first attempt whose put was cut short may be on only one of the store's servers. A summary follows only a pack
-    /// that is durable.
-    async fn put_again(&self, batches: &BTreeSet<BatchId>) -> Result<()> {
-        let is_loose = |&batch: &BatchId| !self.reader.stock.lock().summarised.contains(batch);
-        for batches in Vec::from_iter(batches.iter().copied().filter(is_loose)).chunks(CALLS) {
+    /// that is durable. Nor is a batch put again that this process has acknowledged: if every retry cost a put, a client
+    /// that retries because commits are slow would make them ever slower.
+    async fn put_again(&self, writer: &Writer, batches: &BTreeSet<BatchId>) -> Result<()> {
+        let is_in_doubt = |&batch: &BatchId| {
+            !writer.acknowledged.contains(batch) && !self.reader.stock.lock().summarised.contains(batch)
+        };
+        for batches in Vec::from_iter(batches.iter().copied().filter(is_in_doubt)).chunks(CALLS) {
             let objects = try_join_all(batches.iter().map(|&batch| self.object_with(batch))).await?;
             try_join_all(objects.iter().map(|object| shelf::write(&*self.reader.store, object))).await?;
         }
@@ -433,24 +438,27 @@ impl UpdateLog {
         }
     }
 
+    fn start_of_notes(&self, writer: &Writer) -> Start {
+        let start = self.start(writer, self.clock.unix_us(), None);
+        Start { end: writer.notes.clone(), random: start.random | NOTES, ..start }
+    }
+
     /// Stores a batch that acknowledges no submission, and so does not fail with the journal.
     async fn commit(&self, writer: &mut Writer, contents: Vec<Content>) -> Result<()> {
         let is_put_back = contents.iter().any(|it| matches!(it, Content::Found { by_journal: true, .. }));
         let batch = {
             let index = self.index();
-            let mut start = self.start(writer, self.clock.unix_us(), None);
             // The bank's copy of an erasure may be the last, and its write-off may give one up.
-            if !index.is_banks()
-                || !contents
-                    .iter()
-                    .any(|it| matches!(it, Content::Erasure { .. } | Content::WrittenOff { .. }))
-            {
-                (start.end, start.random) = (writer.notes.clone(), start.random | NOTES);
-            }
+            let is_last = |it: &Content| matches!(it, Content::Erasure { .. } | Content::WrittenOff { .. });
+            let start = match index.is_banks() && contents.iter().any(is_last) {
+                true => self.start(writer, self.clock.unix_us(), None),
+                false => self.start_of_notes(writer),
+            };
             let mut draft = Draft::new(&index, start);
             contents.into_iter().for_each(|content| draft.add(content));
             draft.finish()
         };
+        let position = batch.head.position;
         let object = self.put(writer, batch).await?;
         // A look must not wait for a disk that hangs, unless it is putting batches back from that disk anyway.
         let journal =
@@ -459,7 +467,7 @@ impl UpdateLog {
         if let Some(mut journal) = journal.filter(|it| !it.is_failing) {
             self.copy(&mut journal, vec![object]).await.ok();
         }
-        Ok(())
+        self.name_if_passed(writer, position).await
     }
 
     async fn put(&self, writer: &mut Writer, batch: Batch) -> Result<Arc<Encoded>> {

@@ -15,9 +15,9 @@ async fn a_journal_that_could_not_be_read_at_first_loses_nothing() {
         let faults = [if fails_listings { &disk.fails_listings } else { &disk.fails_reads }, &disk.is_full];
         faults.iter().for_each(|it| *it.lock() = true);
         let mut journal = open().await;
-        journal.tend().await.unwrap_err();
+        journal.tend(&<_>::default()).await.unwrap_err();
         faults.iter().for_each(|it| *it.lock() = false);
-        journal.tend().await.unwrap();
+        journal.tend(&<_>::default()).await.unwrap();
         assert!(*journal.batches() == batches && *open().await.batches() == batches, "{fails_listings}");
     }
 }

@@ -12,6 +12,8 @@ mod lost_ids;
 mod parted;
 mod repairs;
 mod restores;
+mod settling;
+mod skipping;
 mod storeless;
 mod tally;
 mod thinning;
@@ -63,6 +65,7 @@ struct TestStore {
     listings: Mutex<Option<Vec<Vec<String>>>>,
     /// Draws how often each call lets other tasks go first.
     delays: Mutex<Option<ChaCha8Rng>>,
+    settling: Mutex<Duration>,
 }
 
 impl TestStore {
@@ -137,6 +140,10 @@ impl Objects for TestStore {
 
     fn is_held(&self) -> BoxFuture<'_, Result<bool>> {
         async { Ok(*self.is_held.lock()) }.boxed()
+    }
+
+    fn settling(&self) -> Duration {
+        *self.settling.lock()
     }
 
     fn lists_in_order(&self) -> bool {
