@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeMap, HashSet},
     error::Error,
     ops::Range,
+    sync::OnceLock,
     time::Duration,
 };
 
@@ -19,7 +20,7 @@ use object_store::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Listed, StoreConfig, endpoint::Endpoint, garage::Garage, replies};
+use super::{Listed, StoreConfig, endpoint::Endpoint, garage::Garage, make::Make, replies};
 use crate::{explain, failover::FailoverList, net};
 
 /// How long a server may stay silent before the next is tried.
@@ -70,6 +71,7 @@ pub struct Bucket {
     servers: FailoverList<Server>,
     prefix: Key,
     persistence: Duration,
+    make: OnceLock<Make>,
     garage: Garage,
 }
 
@@ -89,16 +91,16 @@ impl Bucket {
         let servers = servers.into_iter().map(|endpoint| Server { endpoint, raced: Default::default() });
         let servers = FailoverList::new(servers.collect()).ok_or("there is no endpoint")?;
         let garage = Garage::new(config.garage_version.as_deref())?;
-        Ok(Self { servers, prefix: Key::parse(prefix)?, persistence, garage })
+        Ok(Self { servers, prefix: Key::parse(prefix)?, persistence, make: OnceLock::new(), garage })
     }
 
     /// A put that is dropped sends nothing more, though what it has sent may still land.
     pub async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Failure> {
         let (key, bytes) = (&self.key(name), &bytes);
         let patience = SILENCE + Duration::from_secs(bytes.len() as u64 / SLOWEST_UPLOAD_BYTES_PER_S);
-        let is_garage = self.ask_endpoints(name, |server| async move {
-            let is_garage = self.is_garage(server).await?;
-            if is_garage && self.garage.endangers(bytes.len()) {
+        let make = self.ask_endpoints(name, |server| async move {
+            let make = self.make(server).await?;
+            if make == Make::Garage && self.garage.endangers(bytes.len()) {
                 timeout(SILENCE, self.garage.have_unfinished_uploads_removed(server)).await??;
                 timeout(patience, upload(&server.client, key, bytes)).await??;
                 // Another put or a deletion may have followed, so any outcome will do but for an unreadable object.
@@ -108,15 +110,20 @@ impl Bucket {
             } else {
                 timeout(patience, server.client.put(key, bytes.clone().into())).await??;
             }
-            Ok(is_garage)
+            Ok(make)
         });
-        // Garage has no folders to lose, and its listing would walk every name that has been deleted there for a day.
+        // The others have no folders to lose, and the listing would walk every deleted name that they keep.
         let folder = name.rsplit_once('/').map_or("", |(folder, _)| folder);
-        if is_garage.await? { Ok(()) } else { self.have_listed(folder).await }
+        if make.await? == Make::Unknown { self.have_listed(folder).await } else { Ok(()) }
     }
 
-    async fn is_garage(&self, server: &Endpoint) -> Result<bool, Failure> {
-        timeout(SILENCE, self.garage.is_behind(server, &self.key(ABSENT))).await?
+    /// Calls do not wait for each other's answer, since one may have gone to a silent server.
+    async fn make(&self, server: &Endpoint) -> Result<Make, Failure> {
+        if let Some(&make) = self.make.get() {
+            return Ok(make);
+        }
+        let make = timeout(SILENCE, Make::of(server, &self.key(ABSENT))).await??;
+        Ok(make.map_or(Make::Unknown, |make| *self.make.get_or_init(|| make)))
     }
 
     /// SeaweedFS stores an object's name before its folder, and makes a folder only for a new name. So after a put that
@@ -195,7 +202,7 @@ impl Bucket {
             read => return read,
         };
         let is_named = async || matches!(timeout(PROMPT_FAILURE, server.client.head(key)).await, Ok(Ok(_)));
-        let is_unreadable = is_named().await && self.is_garage(server).await.unwrap_or(false);
+        let is_unreadable = is_named().await && matches!(self.make(server).await, Ok(Make::Garage));
         Err(if is_unreadable { Unreadable.into() } else { failure })
     }
 

@@ -1,4 +1,4 @@
-//! Knowing Garage from other S3 servers, and what Garage before 2.6 needs if it is to lose no object.
+//! What Garage before 2.6 needs if it is to lose no object.
 //!
 //! It has two faults, both only with objects that it keeps in blocks:
 //!
@@ -9,18 +9,15 @@
 use std::str::FromStr;
 
 use http::{Method, StatusCode};
-use object_store::{ObjectStoreExt, path::Path as Key};
+use object_store::path::Path as Key;
 use tokio::sync::OnceCell;
 
 use super::{bucket::Failure, endpoint::Endpoint};
-use crate::explain;
 
 /// Garage stores a smaller object with its name, in one step.
 const INLINE_BYTES: usize = 3072;
 /// The first release that has neither fault.
 const FIRST_SOUND: Version = Version(2, 6);
-/// Garage does not give its name, but no other server says this of an absent object.
-const ITS_OWN_WORDS: &str = "<Message>Key not found</Message>";
 const RULE_NAME: &str = "<ID>tribunal-unfinished-uploads</ID>";
 const RULE: &str = "<Status>Enabled</Status><Filter></Filter><AbortIncompleteMultipartUpload>\
     <DaysAfterInitiation>1</DaysAfterInitiation></AbortIncompleteMultipartUpload>";
@@ -41,10 +38,9 @@ impl FromStr for Version {
     }
 }
 
-/// What one process knows of whether a bucket is on Garage.
+/// One process's precautions for a bucket, should that be on Garage.
 pub struct Garage {
     is_stated_to_be_sound: bool,
-    is_garage: OnceCell<bool>,
     has_rule: OnceCell<()>,
 }
 
@@ -52,23 +48,7 @@ impl Garage {
     /// `version` is what the operator has stated, since no reply shows it.
     pub fn new(version: Option<&str>) -> Result<Self, String> {
         let is_stated_to_be_sound = version.map(str::parse).transpose()? >= Some(FIRST_SOUND);
-        Ok(Self { is_stated_to_be_sound, is_garage: OnceCell::new(), has_rule: OnceCell::new() })
-    }
-
-    /// Until some server has said, this reads `absent`, which no object is called. Calls do not wait for each other, since
-    /// one may have gone to a silent server.
-    pub async fn is_behind(&self, server: &Endpoint, absent: &Key) -> Result<bool, Failure> {
-        if let Some(&is_garage) = self.is_garage.get() {
-            return Ok(is_garage);
-        }
-        let is_garage = match server.client.get(absent).await {
-            Err(error) if explain(&error).contains("NoSuchKey") => explain(&error).contains(ITS_OWN_WORDS),
-            // A key that may read only some names is refused the others. Garage has no such keys.
-            Err(object_store::Error::PermissionDenied { .. }) => return Ok(false),
-            found => found.map(|_| false)?,
-        };
-        self.is_garage.set(is_garage).ok();
-        Ok(is_garage)
+        Ok(Self { is_stated_to_be_sound, has_rule: OnceCell::new() })
     }
 
     /// Whether Garage could lose an object of this size, if it were put plainly.

@@ -16,6 +16,7 @@ mod endpoint;
 pub(crate) mod folder;
 mod garage;
 mod hold;
+mod make;
 mod place;
 mod quota;
 mod replies;

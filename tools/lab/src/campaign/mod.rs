@@ -19,6 +19,7 @@ use client::{Client, Gateways};
 use cluster::{
     blocking,
     config::{self, Limits},
+    store::StoreConfig,
 };
 use control::operator::Operator;
 use data::{
@@ -54,6 +55,8 @@ pub struct Campaign {
     pub length: Duration,
     pub per_second: f64,
     pub limits: Limits,
+    /// A bucket for all the members' stores, in place of folders. Its servers are not struck from here.
+    pub store: Option<StoreConfig>,
 }
 
 #[derive(Serialize)]
@@ -87,7 +90,8 @@ impl Campaign {
         ground.nodes.iter().try_for_each(|node| disk::snapshot(&node.data_dir))?;
 
         let mut rng = ChaCha8Rng::seed_from_u64(self.seed);
-        let strikes = draw(&mut rng, &ground.nodes, self.length);
+        let mut strikes = draw(&mut rng, &ground.nodes, self.length);
+        strikes.retain(|it| it.fault != Fault::StoreOutage || self.store.is_none());
         let histories = ["load.jsonl", "patrol.jsonl"].map(|name| self.dir.join(name));
         let patrol = Patrol::start(gateways.clone(), customers.clone(), PATROL_PACE)?;
         let load = self.load(gateways.clone(), customers.iter().copied().collect(), histories[0].clone());
@@ -134,6 +138,7 @@ impl Campaign {
             program: self.program.clone(),
             replicas: 2,
             seed: Some(self.seed),
+            store: self.store.clone(),
             ..Settings::default()
         }
     }

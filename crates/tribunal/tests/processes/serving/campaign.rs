@@ -18,6 +18,7 @@ async fn a_short_campaign_breaks_no_promise() {
         length: Duration::from_secs(15),
         per_second: 200.0,
         limits: Limits { deadline_ms: 1000, ..Limits::default() },
+        store: None,
     };
     println!("A failure leaves its logs and histories in {}", dir.display());
     let report = campaign.run(|at, event| println!("{at:.1?}  {event}")).await.unwrap();

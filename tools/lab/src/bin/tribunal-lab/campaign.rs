@@ -23,6 +23,9 @@ pub struct Campaign {
     /// Keep the logs and histories here [default: a temporary folder, kept only after a failure]
     #[arg(long)]
     dir: Option<PathBuf>,
+    /// Keep the stores in an empty bucket, as `tribunal up --store` does
+    #[arg(long, value_name = "FILE")]
+    store: Option<PathBuf>,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -53,6 +56,7 @@ impl Campaign {
             length: Duration::from_secs(self.seconds),
             per_second: self.rate.into(),
             limits: Limits { deadline_ms: self.deadline_ms, ..Limits::default() },
+            store: self.store.as_deref().map(cluster::config::read).transpose()?,
         };
         let report = tokio::select! {
             report = campaign.run(|at, event| eprintln!("{:6.1} s  {event}", at.as_secs_f64())) => report?,

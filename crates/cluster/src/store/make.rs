@@ -1,0 +1,56 @@
+//! Telling which program serves a bucket, since some need precautions that would only slow the others.
+
+use http::{Method, Response, StatusCode, header::SERVER};
+use object_store::path::Path as Key;
+
+use super::{bucket::Failure, endpoint::Endpoint};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Make {
+    Garage,
+    /// Amazon's, Ceph's or MinIO's, which need none.
+    Plain,
+    /// It may be SeaweedFS, whose name a proxy need not pass on.
+    Unknown,
+}
+
+impl Make {
+    /// Reads `absent`, which no object is called. With `None` the server has not said that it is absent, as for a wrong key
+    /// or bucket, and the call that follows will say why.
+    pub async fn of(server: &Endpoint, absent: &Key) -> Result<Option<Self>, Failure> {
+        let reply = server.call(Method::GET, absent, None, String::new()).await?;
+        let status = reply.status();
+        if status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS {
+            return Err(format!("a read was answered with {status}").into());
+        }
+        Ok(reply.body().contains("NoSuchKey").then(|| Self::by_reply(&reply)))
+    }
+
+    fn by_reply(reply: &Response<String>) -> Self {
+        let header = |name| reply.headers().get(name).and_then(|it| it.to_str().ok()).unwrap_or_default();
+        // Garage gives no name, but no other server uses these words. Nor does Ceph 16, whose requests' IDs begin so.
+        if reply.body().contains("<Message>Key not found</Message>") {
+            Self::Garage
+        } else if ["AmazonS3", "MinIO"].contains(&header(SERVER.as_str()))
+            || header("x-amz-request-id").starts_with("tx0")
+        {
+            Self::Plain
+        } else {
+            Self::Unknown
+        }
+    }
+}
+
+#[test]
+fn only_a_server_that_is_known_to_need_no_precaution_goes_without() {
+    for (header, value, body, make) in [
+        ("server", "nginx", "<Code>NoSuchKey</Code><Message>Key not found</Message>", Make::Garage),
+        ("server", "MinIO", "", Make::Plain),
+        ("x-amz-request-id", "tx00000a1b2c3-0065a0-10ab-default", "", Make::Plain),
+        ("server", "SeaweedFS 4.48", "", Make::Unknown),
+        ("server", "nginx", "<Message>The specified key does not exist.</Message>", Make::Unknown),
+    ] {
+        let reply = Response::builder().header(header, value).body(body.into()).unwrap();
+        assert_eq!(Make::by_reply(&reply), make, "{value}");
+    }
+}
