@@ -61,6 +61,7 @@ END
 daemon() {
   setsid "$2" --foreground --name "$1" >>"$dir/$1.out" 2>&1 </dev/null &
   echo $! >"$dir/$1.pid"
+  disown
 }
 
 signal() {

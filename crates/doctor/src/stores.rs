@@ -270,3 +270,18 @@ async fn a_day_of_decisions_that_was_never_joined_is_found_out() {
     let error = joins_its_log(&store, "2027-01-04".parse().unwrap()).await.unwrap_err();
     assert!(error.to_string().contains("10001 files of 2027-01-02"));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bucket_with_versioning_fails_and_so_does_a_decision_log_out_of_reach() {
+    let s3 = servers::S3::start(&["plain", "versioned"]).unwrap();
+    s3.shell("s3.bucket.versioning -name versioned -enable\n").unwrap();
+    let fault = async |bucket, log: &str| {
+        let (url, decision_log_url) = (format!("s3://{bucket}/own"), Some(format!("s3://{log}/log")));
+        let config = StoreConfig { url, decision_log_url, ..s3.config(bucket) };
+        let finding = keeps_only_its_log_for_good("bank", &config, &Store::open(&config).unwrap()).await;
+        finding.unwrap().map(|it| it.detail)
+    };
+    assert_eq!(fault("plain", "plain").await, None);
+    assert!(fault("versioned", "versioned").await.unwrap().contains("has versioning"));
+    assert!(fault("plain", "versioned").await.unwrap().contains("decision log's bucket"));
+}

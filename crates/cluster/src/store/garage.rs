@@ -75,10 +75,15 @@ impl Garage {
             let with_ours = format!("<Rule>{RULE_NAME}{RULE}</Rule>{END_OF_RULES}");
             reply = call(Method::PUT, rules.replace(END_OF_RULES, &with_ours)).await?;
         }
-        if !reply.status().is_success() {
-            return Err(
-                format!("cannot set the bucket's rule for unfinished uploads: {}", reply.status()).into()
-            );
+        match reply.status() {
+            StatusCode::OK => {}
+            // A proxy may forbid these calls, and that must not stop every put.
+            status if status.is_client_error() || status == StatusCode::NOT_IMPLEMENTED => tracing::warn!(
+                "cannot have Garage remove unfinished uploads ({status}), so run `garage bucket cleanup-incomplete-uploads` daily"
+            ),
+            status => {
+                return Err(format!("cannot set the bucket's rule for unfinished uploads: {status}").into());
+            }
         }
         self.has_rule.set(()).ok();
         Ok(())

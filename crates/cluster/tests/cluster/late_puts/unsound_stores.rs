@@ -199,3 +199,29 @@ async fn a_listing_after_a_name_walks_none_of_the_deleted_names_before_it() {
     assert_eq!(store.list_after("log", Some("log/6")).await.unwrap(), [NAME]);
     assert_eq!(*server.walked.lock(), 0);
 }
+
+#[tokio::test]
+async fn an_object_over_a_gibibyte_is_sent_in_parts_so_that_none_meets_s3s_limit() {
+    let (parts, (listener, address)) =
+        (Arc::<Mutex<Vec<usize>>>::default(), crate::consortium::listen_anywhere());
+    let count =
+        async |State(parts): State<Arc<Mutex<Vec<usize>>>>, method: Method, body: axum::body::Body| {
+            let add = async |sum, chunk: Result<Bytes, _>| sum + chunk.unwrap().len();
+            let bytes = futures::StreamExt::fold(body.into_data_stream(), 0, add).await;
+            let (status, body) = match method {
+                Method::GET => (StatusCode::NOT_FOUND, "NoSuchKey"),
+                Method::POST => (StatusCode::OK, "<R><UploadId>0</UploadId><ETag>0</ETag></R>"),
+                _ => (StatusCode::OK, ""),
+            };
+            parts.lock().extend((method == Method::PUT).then_some(bytes));
+            (status, [("etag", "\"0\""), ("server", "AmazonS3")], body)
+        };
+    tokio::spawn(
+        axum::serve(listener, Router::new().fallback(count).with_state(parts.clone())).into_future(),
+    );
+    let endpoints = vec![format!("http://{address}")];
+    let store = open(&Arc::default(), |config| impatient(StoreConfig { endpoints, ..config }));
+    // Its pages are never written, and so take no memory.
+    store.put(NAME, vec![0; (1 << 30) + 5].into()).await.unwrap();
+    assert_eq!(*parts.lock(), [1 << 30, 5]);
+}
