@@ -39,6 +39,8 @@ osd crush chooseleaf type = 0
 mon osd reporter subtree level = osd
 osd heartbeat interval = 1
 osd heartbeat grace = 6
+mon lease = 2
+mon election timeout = 2
 rgw gc obj min wait = 60
 rgw gc processor period = 60
 [mon]
@@ -129,8 +131,8 @@ faults() {
     at=$((round % 3))
     case $((round % 4)) in
       0) echo "$SECONDS s: all are killed" && signal KILL "${machines[@]}" && start "${machines[@]}" ;;
-      2) echo "$SECONDS s: $at is paused" && signal STOP "$at" && sleep 25 && signal CONT "$at" ;;
-      *) echo "$SECONDS s: $at is killed" && signal KILL "$at" && sleep 15 && start "$at" ;;
+      2) echo "$SECONDS s: $at is paused" && signal STOP "$at" && sleep 40 && signal CONT "$at" ;;
+      *) echo "$SECONDS s: $at is killed" && signal KILL "$at" && sleep 30 && start "$at" ;;
     esac
   done
 }

@@ -18,3 +18,5 @@ With no node involved, we put 100 objects twice and hung up on each second put. 
 
 **What is left.** A plain put can still take an object if its node dies in that last step, or if Garage itself fails there, or if over 128 puts have been given up at once. It must be a put of a new name that another has overtaken, or a process's first, before a reply has shown that this is Garage.
 `an_object_on_garage_outlasts_a_node_that_dies_in_a_put_that_it_has_overtaken` is expected to fail. Uploading new names in parts too would close the first case, but we tried one that is left unfinished: it keeps its bytes under a name that no listing of objects shows, so no erasure would reach them. It would also double every put's time.
+
+**Since 7.0.0** [this is closed](7-K7-a-plain-put-could-take-an-object.md), and no put goes on after its caller has gone.

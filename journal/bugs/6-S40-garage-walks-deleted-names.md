@@ -26,3 +26,5 @@ We planted 12,000 commits' names on three Garage servers, and fed 20 rows a seco
 [Those](../costs-of-release-6.md#updates) have another cause, since that server keeps no deleted names. We had the generator say why each submission failed. In three runs, all 21,273, 24,194 and 29,335 were shed by the generator itself, at its 3,000 under way, and were never sent. No embedder refused any. On that busy machine it shed 81, 12,408 and 3,397 with 5.0.0.
 
 The ceiling is real all the same. A feed's rate is what it has under way divided by an acknowledgement's time, which is now seven calls to the store in a row. An embedder takes 4,096 connections, and more under way did not help: with 4,000, 8,000 and 20,000, the generator shed 18,594, 27,306 and 24,481, and the median wait was 1.1, 3.2 and 44 s. Such a feed must send several rows in a submission.
+
+**Since 7.0.0** a commit lists [from a start](7-J10-a-versioned-bucket-kept-erased-data.md). On Garage its listing of the claims still runs on through the log's deleted names.

@@ -99,6 +99,8 @@ fn hold_in_one_of(
     run: fn(&Schedule) -> Result<(), Broken>,
 ) {
     let schedules = Vec::from_iter(seeds().step_by(seeds_apart)).into_par_iter().map(schedule);
+    // A thread of the pool that made this would take up another schedule meanwhile, and so wait for itself.
+    runs::Version::first();
     // Reading a table needs the global pool, which the schedules would fill while they waited for it.
     let pool = rayon::ThreadPoolBuilder::new().build().unwrap();
     let failures: Vec<_> = pool.install(|| schedules.filter(|it| run(it).is_err()).collect());
