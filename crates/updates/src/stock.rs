@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use crate::{
@@ -30,6 +31,8 @@ pub(crate) struct Stock {
     pub start: u64,
     /// That of the last look's listing, if the store is a bucket.
     pub horizon: u64,
+    /// The uptime before which they are not listed from their beginnings again.
+    pub next_sweep: Duration,
 }
 
 #[derive(Clone)]

@@ -12,7 +12,7 @@
 //!   another batch follows, which names it.
 //! - A look that lacks a batch which has been named lists everything, and so does each during a loss.
 //!
-//! What else lands below the start, as from a restore, is found within seconds by a listing that no commit waits for.
+//! What else lands below the start, as from a restore, is found by a *sweep* of everything, which no commit waits for.
 
 use anyhow::{Result, bail};
 
@@ -21,6 +21,9 @@ use crate::{
     numbering::Draft,
     shelf::{self, ATTEMPTS, CLAIMED_IDS, KEEPS_CHANGING},
 };
+
+/// Where a sweep is slow, the next waits this many times as long, so that sweeps do not keep the store from the commits.
+const REST_AFTER_A_SWEEP: u32 = 30;
 
 impl UpdateLog {
     /// Moves the start up as far as is safe, and then down to anything that has landed below it.
@@ -31,9 +34,14 @@ impl UpdateLog {
         }
         let start = self.lowest_from(start).await?.min(horizon);
         self.reader.stock.lock().start = start;
-        let lowest = self.lowest_from(0).await?;
+        let began = self.clock.uptime();
+        if began < self.reader.stock.lock().next_sweep {
+            return Ok(());
+        }
+        let lowest = self.lowest_from(0).await;
         let mut stock = self.reader.stock.lock();
-        stock.start = stock.start.min(lowest);
+        stock.next_sweep = began + self.clock.uptime().saturating_sub(began) * REST_AFTER_A_SWEEP;
+        stock.start = stock.start.min(lowest?);
         Ok(())
     }
 

@@ -96,14 +96,18 @@ async fn a_commit_walks_no_name_that_was_deleted_before_the_last_join() {
 
 #[tokio::test]
 async fn a_commit_that_a_join_overtakes_is_found_by_a_peers_next_look() {
-    for stalls_in in [shelf::CLAIMED_IDS, shelf::LOG] {
+    // A commit that is overtaken before its first claim is numbered again anyway.
+    for (stalls_in, times) in [(shelf::CLAIMED_IDS, 2), (shelf::LOG, 1)] {
         let member = Member::default();
         let ((store, slow), peer) = (member.on_versioned().await, member.embedder().await);
         *store.stalls_in.lock() = Some(stalls_in);
         let overtake = async {
-            store.stalled.notified().await;
-            member.go_on(&peer, 0).await;
-            store.woken.notify_one();
+            for round in 1..=times {
+                store.stalled.notified().await;
+                member.go_on(&peer, round).await;
+                *store.stalls_in.lock() = (round < times).then_some(stalls_in);
+                store.woken.notify_one();
+            }
         };
         let (position, ()) = tokio::join!(send(&slow, rows("ann,1")), overtake);
         assert_eq!(served(&peer, "ann").await, Some(position), "{stalls_in}");
