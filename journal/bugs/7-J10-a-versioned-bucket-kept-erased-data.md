@@ -13,9 +13,9 @@
 - A commit lists from a start that follows the joins. [S40](6-S40-garage-walks-deleted-names.md) had given that up, since slow commits, journals and restores write below any start. Now a slow commit is numbered again or named by a later batch, a look that misses anything lists everything, and a listing in the background finds the rest.
 - The listing after a put guards against SeaweedFS alone, so servers that are known to be others go without.
 
-**What failed.** With the start alone, an update on MinIO still took 8.9 s after 86,400 commits' markers, against 0.18 s before them. The listing after each put was the rest. J10_RESULT
+**What failed.** With the start alone, an update on MinIO still took 8.9 s after 86,400 commits' markers, against 0.18 s before them. The listing after each put was the rest. Without that it took 2.5 s against 0.36 s, while the sweeps never ended. With a rest after each slow sweep it took 1.0 s against 0.63 s. Each is one run on a very busy machine, and the last had its data in memory.
 
-**Cost.** An erasure's copy or a note takes one more listing. Every 10 s an embedder makes four, of which two walk everything. With two buckets, each listing or deletion in the log takes two calls. A restored batch that nobody names is found up to 10 s later.
+**Cost.** An erasure's copy or a note takes one more listing. Every 10 s an embedder makes two more, and a sweep of everything, which comes less often where it is slow. With two buckets, each listing or deletion in the log takes two calls. A restored batch that nobody names is found only by the next sweep.
 
 **Test.** In `updates`, all of `skipping`. In `late_puts`, `the_decision_logs_own_bucket_gets_only_the_log_and_is_backed_up_and_restored_with_the_rest`. In `doctor`, `a_bucket_with_versioning_fails_and_so_does_a_decision_log_out_of_reach`.
 

@@ -97,18 +97,17 @@ impl Bucket {
     /// A put that is dropped sends nothing more, though what it has sent may still land.
     pub async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Failure> {
         let (key, bytes) = (&self.key(name), &bytes);
-        let patience = SILENCE + Duration::from_secs(bytes.len() as u64 / SLOWEST_UPLOAD_BYTES_PER_S);
         let make = self.ask_endpoints(name, |server| async move {
             let make = self.make(server).await?;
             if make == Make::Garage && self.garage.endangers(bytes.len()) {
                 timeout(SILENCE, self.garage.have_unfinished_uploads_removed(server)).await??;
-                timeout(patience, upload(&server.client, key, bytes)).await??;
+                upload(&server.client, key, bytes).await?;
                 // Another put or a deletion may have followed, so any outcome will do but for an unreadable object.
                 self.read(server, key, None).await?;
             } else if bytes.len() > PART_BYTES {
-                timeout(patience, upload(&server.client, key, bytes)).await??;
+                upload(&server.client, key, bytes).await?;
             } else {
-                timeout(patience, server.client.put(key, bytes.clone().into())).await??;
+                timeout(patience_with(bytes), server.client.put(key, bytes.clone().into())).await??;
             }
             Ok(make)
         });
@@ -415,13 +414,18 @@ fn without_folder_markers(mut objects: Vec<(String, ObjectMeta)>) -> Vec<(String
     objects
 }
 
+fn patience_with(sent: &[u8]) -> Duration {
+    SILENCE + Duration::from_secs(sent.len() as u64 / SLOWEST_UPLOAD_BYTES_PER_S)
+}
+
 /// Sends an object as a multipart upload. One that fails is left to the bucket's rule for unfinished uploads.
 async fn upload(server: &AmazonS3, key: &Key, bytes: &Bytes) -> Result<(), Failure> {
-    let (upload, mut parts) = (server.create_multipart(key).await?, Vec::new());
+    let (upload, mut parts) = (timeout(SILENCE, server.create_multipart(key)).await??, Vec::new());
     for (number, part) in bytes.chunks(PART_BYTES).enumerate() {
-        parts.push(server.put_part(key, &upload, number, bytes.slice_ref(part).into()).await?);
+        let sent = server.put_part(key, &upload, number, bytes.slice_ref(part).into());
+        parts.push(timeout(patience_with(part), sent).await??);
     }
-    server.complete_multipart(key, &upload, parts).await?;
+    timeout(patience_with(bytes), server.complete_multipart(key, &upload, parts)).await??;
     Ok(())
 }
 
