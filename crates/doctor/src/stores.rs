@@ -36,6 +36,8 @@ const RACERS: u8 = 4;
 const MAX_FILES_A_DAY: usize = 10_000;
 const JOINING_ADVICE: &str = "see the logs of the bank's embedders for why they cannot join them. If the store refuses \
     deletes, raise `limits.log_every_ms`, or it may run out of names";
+const VERSIONING_ADVICE: &str = "move the store to a bucket that has never had versioning or Object Lock. Only the bank's \
+    decision log may have those, in a bucket of its own that `decision_log_url` names";
 
 pub async fn works(member: &str, config: &StoreConfig) -> Finding {
     let subject = Check::Store.of(member);
@@ -66,6 +68,9 @@ pub async fn works(member: &str, config: &StoreConfig) -> Finding {
                     "use a store whose servers all list an object at once, or updates can be lost",
                 ));
             }
+            if let Some(finding) = keeps_only_its_log_for_good(member, config, &servers[0]).await? {
+                return Ok(finding);
+            }
             let today = report::day_of(control::clock::unix_ms());
             if let Ok(Err(error)) = timeout(READING, joins_its_log(&servers[0], today)).await {
                 return Ok(subject.warning(error, JOINING_ADVICE));
@@ -81,6 +86,26 @@ pub async fn works(member: &str, config: &StoreConfig) -> Finding {
         })
     };
     examine.await.unwrap_or_else(|error| subject.failed(error, fix))
+}
+
+/// A failure, if the store's own bucket keeps old versions, or the decision log's cannot be written.
+async fn keeps_only_its_log_for_good(
+    member: &str,
+    config: &StoreConfig,
+    store: &Store,
+) -> anyhow::Result<Option<Finding>> {
+    let (subject, probe) =
+        (Check::Store.of(member), format!("{PROBES}/{}", Digest::of(&local::random::<16>()?)));
+    let late = || format!("a server did not answer in {PATIENCE:?}");
+    if timeout(PATIENCE, store.keeps_versions(&probe)).await.with_context(late)?? {
+        let fault = format!("{} has versioning, so erased and expired data stays readable there", config.url);
+        return Ok(Some(subject.failed(fault, VERSIONING_ADVICE)));
+    }
+    let probed = timeout(PATIENCE, store.probe_decision_log(PROBES)).await.with_context(late)?;
+    Ok(probed.err().map(|error| {
+        let fault = format!("its decision log's bucket cannot be used: {error}");
+        subject.failed(fault, "check `decision_log_url`, and that the store's key may use that bucket too")
+    }))
 }
 
 /// Yesterday's files may have had no time yet, so this counts those of the day before. Only the bank's store has any.
@@ -244,4 +269,19 @@ async fn a_day_of_decisions_that_was_never_joined_is_found_out() {
     joins_its_log(&store, "2027-01-03".parse().unwrap()).await.unwrap();
     let error = joins_its_log(&store, "2027-01-04".parse().unwrap()).await.unwrap_err();
     assert!(error.to_string().contains("10001 files of 2027-01-02"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bucket_with_versioning_fails_and_so_does_a_decision_log_out_of_reach() {
+    let s3 = servers::S3::start(&["plain", "versioned"]).unwrap();
+    s3.shell("s3.bucket.versioning -name versioned -enable\n").unwrap();
+    let fault = async |bucket, log: &str| {
+        let (url, decision_log_url) = (format!("s3://{bucket}/own"), Some(format!("s3://{log}/log")));
+        let config = StoreConfig { url, decision_log_url, ..s3.config(bucket) };
+        let finding = keeps_only_its_log_for_good("bank", &config, &Store::open(&config).unwrap()).await;
+        finding.unwrap().map(|it| it.detail)
+    };
+    assert_eq!(fault("plain", "plain").await, None);
+    assert!(fault("versioned", "versioned").await.unwrap().contains("has versioning"));
+    assert!(fault("plain", "versioned").await.unwrap().contains("decision log's bucket"));
 }
