@@ -41,6 +41,11 @@ pub struct Description {
     #[serde(default)]
     pub s3: S3Access,
     pub(super) contains_updates: Option<ContainsUpdates>,
+    /// Columns whose distribution may move from night to night. Like `max_loss`, it changes no cell, so no digest covers it.
+    #[serde(default)]
+    pub volatile: Vec<String>,
+    /// The share of the table's customers, or of a column's values, that may go in one night.
+    pub max_loss: Option<f64>,
 }
 
 /// Which of a member's updates its table already contains.
@@ -176,6 +181,8 @@ impl Description {
             "`label` needs both `bad` and `good`, or no list at all if its column holds 0 and 1"
         } else if overlap(bad, good) || overlap(bad, unknown) || overlap(good, unknown) {
             "`label` has the same value in two of its lists"
+        } else if description.max_loss.is_some_and(|share| !(0.0..=1.0).contains(&share)) {
+            "`max_loss` must be a share from 0 to 1, such as 0.1"
         } else if in_use[0] == in_use[1] || in_use.iter().flatten().any(|&it| description.ignores(it)) {
             "`id`, `label` and `ignore` must name different columns"
         } else {
