@@ -3,7 +3,7 @@
 use std::{
     fs::{File, Permissions},
     io::{Read, Write},
-    os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt},
+    os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf, absolute},
 };
 
@@ -89,11 +89,21 @@ pub fn print(
 /// A whole file, or standard input if its name is `-`.
 pub fn read_input(file: &Path) -> anyhow::Result<Vec<u8>> {
     let mut bytes = Vec::new();
-    let read = match file.as_os_str() == "-" {
+    let is_standard_input = file.as_os_str() == "-";
+    let read = match is_standard_input {
         true => std::io::stdin().read_to_end(&mut bytes),
         false => File::open(file).and_then(|mut file| file.read_to_end(&mut bytes)),
     };
-    read.map(|_| bytes).with_context(|| format!("cannot read {}", file.display()))
+    read.with_context(|| format!("cannot read {}", file.display()))?;
+    // A shell reports only the last command of a pipe, so this is the only sign of an earlier one that never started.
+    let is_pipe = || is_standard_input || file.metadata().is_ok_and(|it| it.file_type().is_fifo());
+    ensure!(
+        !(bytes.is_empty() && is_pipe()),
+        "nothing came from {}, so the command before this one may have failed; if there are no rows, send a header \
+         alone, or name an empty file",
+        if is_standard_input { "standard input".into() } else { file.display().to_string() }
+    );
+    Ok(bytes)
 }
 
 /// A new file is for its owner alone, since reports come from true labels, and other exports from raw values.
