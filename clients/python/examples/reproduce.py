@@ -22,7 +22,8 @@ It reads one plain Parquet file for each member, and gives the risk of an applic
   among them, interpolated, from -1 to 1, and is 0 if it is left out.
 - `preprocessing.json` lists the columns in the order of their inputs. `numbers` are pairs of a bin's
   highest value and its score in 32nds, where null is 0. `categories` are XXH3-64 hashes of the frequent
-  names, which are one-hot.
+  names, which are one-hot. `codes` are the scores of numbers such as 9999, each of which has a mark of its
+  own, and then counts as 0. `null_codes` are the numbers, dates and words that the table declared `missing`.
 """
 
 import json
@@ -64,6 +65,16 @@ def category(name, frequent):
     return frequent.get(xxh3_64_intdigest(name), otherwise)
 
 
+def without_codes(cells: pd.Series, codes: list[str]) -> pd.Series:
+    """The column with nulls for the values that its table declared `missing`."""
+    if not codes or pd.api.types.infer_dtype(cells) == "boolean":
+        return cells
+    words = cells.astype("string").str.strip().str.lower().str.removesuffix(" 00:00:00")
+    numbers = pd.to_numeric(pd.Series(codes), errors="coerce").dropna()
+    is_code = words.isin([code.lower() for code in codes]) | pd.to_numeric(words, errors="coerce").isin(numbers)
+    return cells.mask(is_code.to_numpy(bool))
+
+
 def binned(cells, bins):
     """One column's cells, as one small integer each."""
     if bins == "nothing":
@@ -80,13 +91,14 @@ def binned(cells, bins):
 
 
 def preprocess(rows, preprocessing):
-    """The towers' inputs: the scores, then the one-hot groups, then the missing marks."""
-    scores, one_hots, marks, absent = [], [], [], True
+    """The towers' inputs: the scores, then the one-hot groups, then the marks of nulls and of codes."""
+    scores, one_hots, marks, codes, absent = [], [], [], [], True
     for column in preprocessing["columns"]:
         bins = column["bins"]
-        cells = binned(rows[column["name"]], bins)
+        cells = binned(without_codes(rows[column["name"]], column.get("null_codes", [])), bins)
         if "numbers" in bins and len(bins["numbers"]) > 1:
-            scores.append(cells / 32)
+            scores.append(np.where(np.isin(cells, column.get("codes", [])), 0, cells) / 32)
+            codes += [cells == code for code in column.get("codes", [])]
         if "categories" in bins:
             first = OTHER if bins["categories"]["other_is_common"] else FIRST_FREQUENT
             hot = range(first, FIRST_FREQUENT + len(bins["categories"]["frequent"]))
@@ -94,7 +106,7 @@ def preprocess(rows, preprocessing):
         if column["marks_missing"]:
             marks.append(cells == MISSING)
         absent &= cells == MISSING
-    return np.column_stack(scores + one_hots + marks + [absent] * preprocessing["marks_absent"])
+    return np.column_stack(scores + one_hots + marks + codes + [absent] * preprocessing["marks_absent"])
 
 
 def rounded(weight):

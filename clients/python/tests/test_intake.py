@@ -2,13 +2,14 @@
 
 import json
 import threading
+import warnings
 from collections.abc import Iterator
 from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 
 import pytest
-from tribunal_client import Intake, Unavailable, Withheld, intake
+from tribunal_client import Intake, IntakeWarning, Unavailable, Withheld, intake
 from tribunal_client.gateways import Gateway
 
 
@@ -66,8 +67,8 @@ def test_a_decimal_is_sent_as_a_number_with_its_own_digits(member: Intake) -> No
     row = {"customer_id": Decimal(9_100_000_000_000_001), "debt": Decimal("1.250"), "cap": Decimal("1E+3"), "town": "Ulm"}
     member.update([row], id="feed-1")
     assert Embedder.bodies == [b'{"customer_id": 9100000000000001, "debt": 1.250, "cap": 1000, "town": "Ulm"}\n']
-    with pytest.raises(ValueError, match="JSON"):
-        member.update([{"customer_id": 1, "debt": Decimal("NaN")}], id="feed-2")
+    member.update([{"customer_id": 1, "debt": Decimal("NaN"), "cap": float("nan")}], id="feed-2")
+    assert Embedder.bodies[-1] == b'{"customer_id": 1, "debt": NaN, "cap": NaN}\n'
     member.update([{"customer_id": Decimal("9100000000000001.0000")}], id="feed-3")
     assert Embedder.bodies[-1] == b'{"customer_id": 9100000000000001}\n'
 
@@ -81,6 +82,19 @@ def test_a_withheld_row_is_an_error_that_names_its_customer(member: Intake) -> N
     Embedder.acknowledged = Embedder.served
     with pytest.raises(Withheld, match="42"):
         member.update(b"rows", id="feed-1", wait=False)
+
+
+def test_what_the_command_would_warn_of_is_a_warning_at_the_callers_line(member: Intake) -> None:
+    with warnings.catch_warnings():
+        warnings.simplefilter("error", IntakeWarning)
+        member.update(b"rows", id="feed-1")
+    Embedder.acknowledged, Embedder.served = {"warnings": ["column `salary` is far out"], "unknown": ["9"]}, {"unmatched": 1}
+    for send in lambda: member.update(b"rows", id="feed-1"), lambda: member.wait(member.update(b"rows", id="feed-1", wait=False)):
+        with pytest.warns(IntakeWarning) as caught:
+            assert send().revision == 17
+        assert [it.filename for it in caught] == [__file__] * 3
+        for warning, words in zip(caught, ["`salary`", "no customer 9", "1 of 1 rows matched no customer"], strict=True):
+            assert words in str(warning.message)
 
 
 def test_by_default_it_outlasts_a_dead_gateways_lease(clock: Clock, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -5,7 +5,7 @@ import datetime
 import numpy as np
 import pandas as pd
 import pytest
-from reproduce import FIRST_FREQUENT, MISSING, OTHER, binned, judge, reproduce
+from reproduce import FIRST_FREQUENT, MISSING, OTHER, binned, judge, preprocess, reproduce
 from xxhash import xxh3_64_intdigest
 
 
@@ -38,6 +38,13 @@ def test_durations_and_times_of_day_are_binned_as_seconds(of):
 def test_a_date_may_be_far_away():
     cells = pd.Series([datetime.date(1970, 1, 2), None, datetime.date(9999, 12, 31)])
     assert binned(cells, {"numbers": [[86_400, -5], [1e12, 5]]}).tolist() == [-5, MISSING, 5]
+
+
+def test_a_code_has_a_mark_in_place_of_a_score_and_a_declared_one_is_null():
+    bins = {"numbers": [[500, -32], [5000, 32], [1e300, 33]]}
+    column = {"name": "x", "bins": bins, "marks_missing": True, "codes": [33], "null_codes": ["-1", "no score"]}
+    inputs = preprocess(pd.DataFrame({"x": [850, 9999, -1.0]}), {"columns": [column], "marks_absent": False})
+    assert inputs.tolist() == [[1, 0, 0], [0, 0, 1], [0, 1, 0]]
 
 
 def test_a_rare_name_is_tidied_and_a_frequent_one_is_not():

@@ -8,7 +8,7 @@ use charter::CustomerKey;
 use crate::{
     DataError, Doubt, MISSING, Preprocessing, RowBinner, SHARD_ROWS, Source,
     preprocessing::{Binner, Extent},
-    source::Ids,
+    source::{Doubted, Ids},
     transpose::transpose,
 };
 
@@ -41,13 +41,14 @@ impl Source {
         mut visit: impl FnMut(Binned) -> Result<(), DataError> + Send,
     ) -> Result<Vec<Doubt>, DataError> {
         let features = self.features(true);
+        let has_outdated_rows = || self.latest_rows().map(|(latest, rows)| (latest.len() as u64) < rows);
         if self.feed().is_none()
-            && (self.deletion_marks().next().is_none() || preprocessing.reads_only(&features))
+            && (self.change_marks().next().is_none() || preprocessing.reads_only(&features))
+            && !(self.has_kinds_of_change() && has_outdated_rows()?)
         {
-            let binned = self.bin_each(preprocessing, Extent::Unknown, visit);
-            let mut doubts = binned.map_err(|error| self.unless_only_a_header(error, preprocessing))?;
-            doubts.extend(Doubt::merge(preprocessing.unread_marks(&features)));
-            return Ok(doubts);
+            let checked = self.refuse_undeclared_marks(preprocessing, Doubted::InUpdate);
+            let binned = checked.and_then(|()| self.bin_each(preprocessing, Extent::Unknown, visit));
+            return binned.map_err(|error| self.unless_only_a_header(error, preprocessing));
         }
         let binner = RowBinner::new(preprocessing.clone());
         let pieces = self.whole_rows(true, &binner, SHARD_ROWS)?;
@@ -63,6 +64,7 @@ impl Source {
         preprocessing: &Preprocessing,
         visit: impl FnMut(Binned) -> Result<(), DataError> + Send,
     ) -> Result<Vec<Doubt>, DataError> {
+        self.refuse_log_of_changes(preprocessing)?;
         self.bin_each(preprocessing, Extent::WholeTable, visit)
     }
 
@@ -101,7 +103,7 @@ impl Source {
             }
             if extent == Extent::Unknown {
                 batch
-                    .refuse_other_decimals(preprocessing.id_decimals)
+                    .refuse_other_decimals(preprocessing.decimals_of_ids())
                     .map_err(|problem| self.error(problem))?;
                 binner.refuse_placeholders(&batch).map_err(|problem| self.error(problem))?;
             }

@@ -51,8 +51,6 @@ pub(crate) enum Concern {
     FormattedIds { row: u64 },
     #[error("has a word for an ID in row {row}, unlike the other rows, so that may be no customer")]
     OddId { row: u64 },
-    #[error("may mark deleted rows, but was not read, so every row was taken as a live one")]
-    UnreadMark,
 }
 
 impl Concern {
@@ -105,7 +103,6 @@ impl Doubt {
                  to the table's TOML file"
             }
             Concern::OddId { .. } => "remove the row if it holds totals or a note",
-            Concern::UnreadMark => "mark deleted rows with `true` in a column named `__deleted`",
         }
     }
 }

@@ -113,6 +113,10 @@ pub enum Problem {
     )]
     NothingToIgnore(String),
     #[error(
+        "has no column `{0}`, which its description names under `missing` or `csv.dates`; correct the name, or remove it"
+    )]
+    NothingToDescribe(String),
+    #[error(
         "seems to have {0:?} between its columns; say so in the table's TOML file, with `csv = {{ delimiter = \"{shown}\" }}`",
         shown = .0.escape_default()
     )]
@@ -196,8 +200,34 @@ pub enum Problem {
          `2.710`; keep the IDs as text or, if this one is right, write it with no decimal mark"
     )]
     OtherDecimals { row: u64 },
-    #[error("column `{column}`, row {row}: cannot tell whether the row is deleted; write true or false")]
-    BadDeletion { column: String, row: u64 },
+    #[error(
+        "column `{column}`, row {row}: the ID is a decimal with a fraction; export the IDs as whole numbers or text"
+    )]
+    FractionalId { column: String, row: u64 },
+    #[error(
+        "column `{column}`, row {row}: cannot tell whether the row is deleted; mark it as docs/change-feeds.md lists. \
+         After a truncation, export the table and refresh"
+    )]
+    BadChange { column: String, row: u64 },
+    #[error(
+        "column `{column}`, row {row}: the cell may be a change feed's mark of a deleted or an old row; if so, add \
+         `change_marks = {{ \"{column}\" = true }}` to the table's TOML file, and otherwise the same with `false`"
+    )]
+    UndeclaredMark { column: String, row: u64 },
+    #[error(
+        "row {row} is a customer's row from before a change, and the row from after it is not here; send both \
+         together, or leave the old images out"
+    )]
+    LoneOldImage { row: u64 },
+    #[error(
+        "is a log of changes, since another row deletes the customer of row {row}; export the table as it stands, and \
+         hand in changes with `tribunal update`"
+    )]
+    LogOfChanges { row: u64 },
+    #[error(
+        "row {row} is nested like a change feed's event, but {fault}; send whole rows, each as one flat object"
+    )]
+    Envelope { row: u64, fault: &'static str },
     #[error(
         "column `{column}`, row {row}: cannot tell which decimal mark a number such as 1.250 has, or which comes \
          first in a date such as 01/02/2026; {NOTATION_ADVICE}"
@@ -330,7 +360,11 @@ impl Problem {
             | Self::Stray { row, .. }
             | Self::RoundedId { row, .. }
             | Self::DottedId { row }
-            | Self::BadDeletion { row, .. }
+            | Self::FractionalId { row, .. }
+            | Self::BadChange { row, .. }
+            | Self::UndeclaredMark { row, .. }
+            | Self::LoneOldImage { row }
+            | Self::LogOfChanges { row }
             | Self::Ambiguous { row, .. }
             | Self::OtherNotation { row, .. }
             | Self::OtherScale { row, .. }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use charter::Version;
 use model::offer::Action;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +16,8 @@ pub struct Challenge {
     pub actions: BTreeMap<String, BTreeMap<String, u64>>,
     /// The predictions that are left out, because the challenger does not know their customer or would refuse.
     pub unscored: u64,
+    /// Those that are left out because they came before its rows were read, so that those may show their outcomes.
+    pub earlier: u64,
     /// These two are over the same applications.
     pub served_outcomes: Option<Outcomes>,
     pub challenger_outcomes: Option<Outcomes>,
@@ -24,28 +27,56 @@ pub struct Challenge {
     pub swapped_in_without_outcome: u64,
 }
 
+impl Challenge {
+    /// How many applications both have scored.
+    pub fn compared(&self) -> u64 {
+        self.actions.values().flat_map(BTreeMap::values).sum()
+    }
+}
+
+/// What shows that an application came after a challenger's rows were read. Either will do.
+#[derive(Clone, Copy)]
+pub struct Made {
+    /// When its run was assessed, unless its report is lost.
+    pub unix_ms: Option<u64>,
+    /// Whatever this version or a later one answered came afterwards, whatever the clocks say. A candidate has none.
+    pub version: Option<Version>,
+}
+
+impl Made {
+    fn is_before(self, served: &Served) -> bool {
+        self.unix_ms.is_some_and(|made| served.unix_us > 1000 * made as i64)
+            || self.version.is_some_and(|version| served.version >= version)
+    }
+}
+
 /// Takes each application once, in any order.
 pub struct Challenges {
+    made: Made,
     defaulted: Vec<Option<bool>>,
     /// By place among the outcomes, or `None` if several applications share the ID.
     known: BTreeMap<usize, Option<Pair>>,
     actions: [[u64; Action::ALL.len()]; Action::ALL.len()],
     unscored: u64,
+    earlier: u64,
 }
 
 /// The risk and the action that were served, and the challenger's.
 type Pair = [(f64, Action); 2];
 
 impl Challenges {
-    pub fn new(defaulted: Vec<Option<bool>>) -> Self {
-        Self { defaulted, known: BTreeMap::new(), actions: Default::default(), unscored: 0 }
+    pub fn new(made: Made, defaulted: Vec<Option<bool>>) -> Self {
+        Self { made, defaulted, known: BTreeMap::new(), actions: Default::default(), unscored: 0, earlier: 0 }
     }
 
     pub fn add(&mut self, served: Served, challenger: Option<(f64, Action)>) {
         let Some(risk) = served.risk else { return };
+        let is_later = self.made.is_before(&served);
+        let challenger = challenger.filter(|_| is_later);
         match challenger {
             Some((_, action)) => self.actions[served.action as usize][action as usize] += 1,
-            None => self.unscored += 1,
+            None if is_later => self.unscored += 1,
+            None => self.earlier += 1,
         }
         if let Some((at, _)) = served.outcome {
             let pair = challenger.map(|challenger| [(risk, served.action), challenger]);
@@ -69,6 +100,7 @@ impl Challenges {
             challenger,
             actions: Action::ALL.map(|served| (served.name().into(), row(served))).into(),
             unscored: self.unscored,
+            earlier: self.earlier,
             served_outcomes: outcomes(0, &|_| true),
             challenger_outcomes: outcomes(1, &|_| true),
             swapped_out: outcomes(1, &|[served, other]| alone_lends(served.1, other.1)),
@@ -84,7 +116,8 @@ fn alone_lends(action: Action, other: Action) -> bool {
 #[test]
 fn both_are_judged_on_the_same_outcomes_and_new_approvals_without_one_are_counted_apart() {
     use Action::{Approve, ApproveLimited, Decline, Refer};
-    let mut challenges = Challenges::new(vec![Some(true), Some(false), Some(true), Some(true), None]);
+    let made = Made { unix_ms: None, version: Some(Version(1)) };
+    let mut challenges = Challenges::new(made, vec![Some(true), Some(false), Some(true), Some(true), None]);
     for (outcome, (risk, action), challenger) in [
         (Some(0), (0.1, Approve), Some((0.5, Decline))),
         (Some(1), (0.2, Refer), Some((0.1, Approve))),
@@ -95,7 +128,7 @@ fn both_are_judged_on_the_same_outcomes_and_new_approvals_without_one_are_counte
         (Some(4), (0.3, Decline), Some((0.1, Approve))),
         (None, (0.3, Decline), Some((0.1, ApproveLimited))),
     ] {
-        let (version, outcome) = (charter::Version(1), outcome.map(|at| (at, 0)));
+        let (version, outcome) = (Version(1), outcome.map(|at| (at, 0)));
         challenges.add(Served { unix_us: 0, version, action, risk: Some(risk), outcome }, challenger);
     }
     let challenge = challenges.finish("version 2".into());
@@ -108,4 +141,19 @@ fn both_are_judged_on_the_same_outcomes_and_new_approvals_without_one_are_counte
         [challenge.unscored, challenge.swapped_in_without_outcome, challenge.actions["approve"]["decline"]],
         [1, 2, 1]
     );
+}
+
+#[test]
+fn only_applications_from_after_the_challengers_rows_are_compared() {
+    let made = Made { unix_ms: Some(5), version: Some(Version(2)) };
+    let mut challenges = Challenges::new(made, vec![Some(true); 3]);
+    // The last came from a gateway whose clock is slow.
+    for (at, (unix_us, version)) in [(4_000, 1), (6_000, 1), (4_000, 2)].into_iter().enumerate() {
+        let (version, action) = (Version(version), Action::Approve);
+        let served = Served { unix_us, version, action, risk: Some(0.1), outcome: Some((at, 0)) };
+        challenges.add(served, Some((0.9, Action::Decline)));
+    }
+    let challenge = challenges.finish("version 2".into());
+    assert_eq!([challenge.earlier, challenge.compared(), challenge.unscored], [1, 2, 0]);
+    assert_eq!(challenge.challenger_outcomes.unwrap().applications, 2);
 }

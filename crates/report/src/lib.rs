@@ -22,7 +22,7 @@ mod swap_set;
 use std::collections::BTreeMap;
 
 pub use calibration::{Calibration, Group};
-pub use challenge::{Challenge, Challenges};
+pub use challenge::{Challenge, Challenges, Made};
 use charter::{Digest, LabelPrivacy, RunId, Version};
 use commit::{Approval, Job};
 pub use comparison::{Answer, Band, Comparison, Pair};

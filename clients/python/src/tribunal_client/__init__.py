@@ -3,7 +3,7 @@
 from .answer import Alert, Answer, Driver, Offer, Panel
 from .client import Client
 from .errors import Rejected, TribunalError, Unavailable
-from .intake import Intake, Submission, Withheld
+from .intake import Intake, IntakeWarning, Submission, Withheld
 
 __all__ = [
     "Alert",
@@ -11,6 +11,7 @@ __all__ = [
     "Client",
     "Driver",
     "Intake",
+    "IntakeWarning",
     "Offer",
     "Panel",
     "Rejected",

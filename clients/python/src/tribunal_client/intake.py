@@ -6,6 +6,7 @@ import json
 import time
 import tomllib
 import uuid
+import warnings
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from decimal import Decimal
@@ -48,6 +49,10 @@ class Submission:
     """Once it is served, a revision that every live gateway has reached."""
     unmatched: int | None = None
     """Once it is served, how many rows were for no known customer, if the embedder could tell."""
+
+
+class IntakeWarning(UserWarning):
+    """A submission was taken, but may not do what was meant. `warnings.simplefilter("error", IntakeWarning)` raises it."""
 
 
 class Withheld(TribunalError):
@@ -111,6 +116,7 @@ class Intake:
         A dictionary with `"__deleted": True` withdraws this member's record of that customer.
         With `wait`, it returns once every live gateway serves them, and otherwise once they are durable.
         It raises `Withheld` once it learns that a row has crossed an erasure.
+        It gives an `IntakeWarning` for cells that may be misread, and for rows that match no customer.
         """
         if isinstance(rows, bytes):
             body = rows
@@ -144,6 +150,11 @@ class Intake:
 
         If the store has lost it, this raises `Rejected` with 410.
         """
+        served = self._served(submission)
+        _warn(_unmatched(served), stacklevel=3)
+        return _unless_withheld(served)
+
+    def _served(self, submission: Submission) -> Submission:
         give_up = time.monotonic() + self._deadline_s
         headers = {"Idempotency-Key": submission.id}
         unserved = f"the submission {submission.id} is durable, but not every gateway serves it yet"
@@ -153,14 +164,13 @@ class Intake:
             except Unavailable as failure:
                 raise Unavailable(f"{unserved}: {failure}") from failure
             if reply["revision"] is not None:
-                served = replace(
+                return replace(
                     submission,
                     revision=reply["revision"],
                     unmatched=reply.get("unmatched"),
                     withheld=reply.get("withheld", 0),
                     withheld_ids=tuple(reply.get("withheld_ids", ())),
                 )
-                return _unless_withheld(served)
             if time.monotonic() >= give_up:
                 raise Unavailable(unserved)
             # This embedder may be the one that the gateways cannot reach.
@@ -197,7 +207,12 @@ class Intake:
             withheld=reply.get("withheld", 0),
             withheld_ids=tuple(reply.get("withheld_ids", ())),
         )
-        return self.wait(submission) if wait else _unless_withheld(submission)
+        unknown = [f"the served version has no customer {it}; the ID is kept off later versions" for it in submission.unknown]
+        _warn([*submission.warnings, *unknown], stacklevel=4)
+        if wait:
+            submission = self._served(submission)
+            _warn(_unmatched(submission), stacklevel=4)
+        return _unless_withheld(submission)
 
     def _call(self, path: str, headers: Mapping[str, str], body: bytes | None = None, give_up: float | None = None) -> Any:
         refuse_if_forked()
@@ -234,6 +249,20 @@ class Intake:
             time.sleep(min(ROUND_PAUSE_S, left_s))
 
 
+def _warn(messages: Iterable[str], stacklevel: int) -> None:
+    for message in messages:
+        warnings.warn(message, IntakeWarning, stacklevel=stacklevel)
+
+
+def _unmatched(served: Submission) -> list[str]:
+    if not served.unmatched:
+        return []
+    return [
+        f"{served.unmatched} of {served.rows} rows matched no customer. Such a row of the bank's adds one, and another "
+        "member's waits until the bank does. If you meant known customers, check how the IDs are written"
+    ]
+
+
 def _unless_withheld(submission: Submission) -> Submission:
     if submission.withheld:
         raise Withheld(submission)
@@ -247,7 +276,7 @@ def _line(row: Mapping[str, Any]) -> str:
         if isinstance(cell, Decimal) and cell.is_finite():
             # A whole one may be an ID, which its column's scale must not turn into another.
             return str(int(cell)) if cell == int(cell) else format(cell, "f")
-        return json.dumps(cell, allow_nan=False, default=_plain)
+        return json.dumps(cell, default=_plain)
 
     return "{" + ", ".join(f"{json.dumps(str(name))}: {written(cell)}" for name, cell in dict(row).items()) + "}\n"
 

@@ -92,6 +92,19 @@ impl Operator {
         Ok(book)
     }
 
+    /// A version on the rows that its run read, with none of the updates since. Whoever has left since is still left out.
+    pub async fn book_as_sealed(&self, choice: Choice) -> Result<Book> {
+        let mut book = self.book(Some(choice)).await?;
+        if choice != Choice::Candidate {
+            let known = self.replay(&book.snapshot.bundle.publication, |_, _| ()).await?;
+            book.gone_since.extend(known.ever_erased.iter());
+            book.known_now.get_or_insert(known);
+            book.snapshot = Snapshot::sealed(book.snapshot.bundle.clone()).into();
+            book.behind = MemberSet::EMPTY;
+        }
+        Ok(book)
+    }
+
     pub(super) async fn banks_log(&self) -> Result<LogView> {
         LogView::read(&self.store, &LogCursor::EMPTY).await
     }

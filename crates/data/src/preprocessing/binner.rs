@@ -270,9 +270,7 @@ impl RowBinner {
             }
             rows.customers().for_each(|customer| ids.add(customer.as_str()));
         }
-        let marks =
-            pieces.first().map(|rows| self.preprocessing.unread_marks(&rows.names())).unwrap_or_default();
-        doubts_from(&ids, self.preprocessing.columns.iter().zip(tallies), &marks)
+        doubts_from(&ids, self.preprocessing.columns.iter().zip(tallies))
     }
 
     /// The same, if each row had been sent alone.
@@ -285,14 +283,14 @@ impl RowBinner {
         let columns = self.columns(rows).filter_map(|(column, index, cells)| Some((column, index, cells?)));
         let suspects =
             columns.filter(|(column, index, cells)| tally_of(*column, *index, cells).has_unknown());
-        let (suspects, marks) = (Vec::from_iter(suspects), self.preprocessing.unread_marks(&rows.names()));
+        let suspects = Vec::from_iter(suspects);
         let doubts = |line| {
             let mut ids = IdTally::default();
             ids.add(rows.customer(line).as_str());
             let tallies = suspects
                 .iter()
                 .map(|(column, index, cells)| (*column, tally_of(column, index, &cells.slice(line, 1))));
-            doubts_from(&ids, tallies, &marks)
+            doubts_from(&ids, tallies)
         };
         (0..rows.len()).map(doubts).collect()
     }
@@ -316,14 +314,9 @@ fn count(tally: &mut Tally, column: &Column, index: &OnceLock<NumberIndex>, cell
     }
 }
 
-fn doubts_from<'a>(
-    ids: &IdTally,
-    tallies: impl Iterator<Item = (&'a Column, Tally)>,
-    unread_marks: &[Doubt],
-) -> Vec<Doubt> {
+fn doubts_from<'a>(ids: &IdTally, tallies: impl Iterator<Item = (&'a Column, Tally)>) -> Vec<Doubt> {
     let novel = tallies.filter_map(|(column, tally)| Some(tally.novelty(column)?.about(&column.name)));
-    let marks = unread_marks.iter().cloned();
-    Doubt::merge(ids.concerns().map(|concern| concern.about(ID_COLUMN)).chain(novel).chain(marks))
+    Doubt::merge(ids.concerns().map(|concern| concern.about(ID_COLUMN)).chain(novel))
 }
 
 /// Bins a column of `len` cells whole if it can, and otherwise each cell alone. `misfit` is told of those that fail.

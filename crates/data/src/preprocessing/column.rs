@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Problem,
-    source::{Cells, DecimalMark, Misfit, Notation, Numbers, Points, Value},
+    source::{Cells, DecimalMark, Misfit, Notation, NullCode, Numbers, Points, Value},
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -61,6 +61,12 @@ pub(crate) struct Column {
     /// The least and the greatest of its sampled numbers, dates aside. Bins from before release 5.0.0 do not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     range: Option<[f64; 2]>,
+    /// The bytes of its [codes](super::codes). Each has an input of its own, and the score of a null.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    codes: Vec<i8>,
+    /// What its table's description listed under `missing`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) null_codes: Vec<NullCode>,
 }
 
 /// The position of the first cell that a column cannot take, and why not.
@@ -109,12 +115,18 @@ impl Column {
             has_rare_thousandths: false,
             only: sample.numbers.as_ref().and_then(only),
             range: has_numbers.then_some(sample.range),
-            bins: match sample.numbers {
-                _ if present == 0 => Bins::Nothing,
-                Some(numbers) => Bins::Numbers(NumberBins::fit(numbers)),
-                None => Bins::Categories(CategoryBins::fit(sample.names, sampled_rows)),
-            },
+            codes: Vec::new(),
+            null_codes: Vec::new(),
+            bins: Bins::Nothing,
         };
+        match sample.numbers {
+            _ if present == 0 => {}
+            Some(numbers) => {
+                let (bins, codes) = NumberBins::fit(numbers);
+                (column.bins, column.codes) = (Bins::Numbers(bins), codes);
+            }
+            None => column.bins = Bins::Categories(CategoryBins::fit(sample.names, sampled_rows)),
+        }
         column.pads_decimals &= column.may_have_thousands();
         column.has_rare_thousandths = has_thousandths && column.may_have_thousands();
         // A flag that is "Y" or empty has no other way to reach the model.
@@ -122,6 +134,10 @@ impl Column {
         column.marks_missing |=
             !column.has_inputs() && (rarer_side >= MIN_TO_LEARN || is_common(rarer_side, sampled_rows));
         column
+    }
+
+    pub fn code_bytes(&self) -> impl ExactSizeIterator<Item = u8> {
+        self.codes.iter().map(|&steps| steps as u8)
     }
 
     pub(super) fn is_scored(&self) -> bool {
@@ -192,6 +208,9 @@ impl Column {
         is_from_2_0: bool,
         shown: Option<Notation>,
     ) -> Result<(Vec<u8>, Option<Numbers>), Refusal> {
+        let known = shown.unwrap_or_else(|| self.notation_for(cells));
+        let blanked = cells.without_codes(&self.null_codes, known);
+        let cells = blanked.as_ref().unwrap_or(cells);
         let bins = match &self.bins {
             Bins::Numbers(bins) => bins,
             Bins::Categories(bins) => {
@@ -203,7 +222,7 @@ impl Column {
             Value::Word => Refusal::Kind(at),
             _ => Refusal::Notation(at),
         };
-        let mut numbers = cells.parse(shown.unwrap_or_else(|| self.notation_for(cells))).map_err(misfit)?;
+        let mut numbers = cells.parse(known).map_err(misfit)?;
         if let Some(&at) = numbers.ambiguous.first() {
             return Err(Refusal::Ambiguous(at));
         }

@@ -1,4 +1,5 @@
-//! From a row's bytes to its inputs: the scores, then the one-hot groups, then the missing marks.
+//! From a row's bytes to its inputs: the scores, then the one-hot groups, then the marks of nulls, of codes and of
+//! an absent row.
 
 use std::ops::Range;
 
@@ -12,6 +13,8 @@ pub(crate) struct Layout {
     one_hots: Vec<(usize, Range<u8>)>,
     one_hot_inputs: usize,
     marked_missing: Vec<usize>,
+    /// Each code's column and byte.
+    codes: Vec<(usize, u8)>,
     marks_absent: bool,
 }
 
@@ -33,18 +36,24 @@ impl Layout {
                 .filter(|(_, column)| column.marks_missing)
                 .map(|(index, _)| index)
                 .collect(),
+            codes: columns().flat_map(|(index, it)| it.code_bytes().map(move |byte| (index, byte))).collect(),
             marks_absent: preprocessing.marks_absent,
         }
     }
 
     pub fn inputs(&self) -> usize {
-        self.scores + self.one_hot_inputs + self.marked_missing.len() + usize::from(self.marks_absent)
+        self.scores
+            + self.one_hot_inputs
+            + self.marked_missing.len()
+            + self.codes.len()
+            + usize::from(self.marks_absent)
     }
 
     pub fn decode(&self, row: &[u8], inputs: &mut [Input]) {
         let (scores, rest) = inputs.split_at_mut(self.scores);
         let (one_hots, rest) = rest.split_at_mut(self.one_hot_inputs);
-        let (missing, absent) = rest.split_at_mut(self.marked_missing.len());
+        let (missing, rest) = rest.split_at_mut(self.marked_missing.len());
+        let (codes, absent) = rest.split_at_mut(self.codes.len());
 
         for (score, &byte) in scores.iter_mut().zip(row) {
             *score = Input(byte as i8);
@@ -60,6 +69,11 @@ impl Layout {
         }
         for (mark, &column) in missing.iter_mut().zip(&self.marked_missing) {
             *mark = flag(row[column] == MISSING);
+        }
+        for (mark, &(column, byte)) in codes.iter_mut().zip(&self.codes) {
+            *mark = flag(row[column] == byte);
+            scores[column] =
+                std::hint::select_unpredictable(row[column] == byte, Input::ZERO, scores[column]);
         }
         if let [mark] = absent {
             *mark = flag(!has_record(row));

@@ -2,6 +2,7 @@
 
 mod binner;
 mod categories;
+mod codes;
 mod column;
 mod exposure;
 mod layout;
@@ -30,6 +31,7 @@ pub use self::{
 pub(crate) use self::{
     binner::{Binner, ColumnBinner, Extent, Learnt},
     categories::CategoryBins,
+    codes::ordinary_among,
     column::{Column, Recorded},
     layout::Layout,
     movement::Cohort,
@@ -37,9 +39,8 @@ pub(crate) use self::{
     sample::{ColumnSample, SAMPLE_ROWS, Sample},
 };
 use crate::{
-    DataError, Doubt, Source,
-    doubt::Concern,
-    source::{Cells, find_columns, may_mark_deletions},
+    DataError, Source,
+    source::{Cells, find_columns},
     transpose::transpose,
 };
 
@@ -108,7 +109,7 @@ impl Preprocessing {
     /// Fits on a bounded sample of the file's rows. The label holder's labels are never read.
     pub fn fit(source: &Source, is_label_holder: bool) -> Result<Self, DataError> {
         let names = source.features(is_label_holder);
-        Ok(Self::of(Sample::draw(source, &names)?, &names, is_label_holder))
+        Ok(Self::of(Sample::draw(source, &names)?, &names, is_label_holder).with_null_codes_of(source))
     }
 
     pub(crate) fn of(sample: Sample, names: &[&str], is_label_holder: bool) -> Self {
@@ -186,10 +187,16 @@ impl Preprocessing {
         !find_columns(&Vec::from_iter(self.columns()), names).contains(&None)
     }
 
-    /// About those of a file's columns that are not read, and may be some feed's way to mark a deletion.
-    pub(crate) fn unread_marks(&self, names: &[&str]) -> Vec<Doubt> {
-        let marks = self.unread(names).into_iter().filter(|name| may_mark_deletions(name));
-        marks.map(|name| Concern::UnreadMark.about(name)).collect()
+    /// The counts of decimals that an ID may have before its form removes the mark, as [`Self::id_decimals`] has them.
+    pub(crate) fn decimals_of_ids(&self) -> u32 {
+        // If the table wrote none, the mark can only be one of thousands, as in `2.710`.
+        self.id_decimals.unwrap_or(if self.has_dotted_ids.is_some() { 1 << 3 } else { 0 })
+    }
+
+    /// The same bins, which also take the table's declared codes for nulls in updates that were logged before that.
+    pub(crate) fn with_null_codes_of(mut self, table: &Source) -> Self {
+        self.columns.iter_mut().for_each(|it| it.null_codes = table.null_codes(&it.name).to_vec());
+        self
     }
 
     pub(crate) fn column(&self, at: usize) -> &Column {

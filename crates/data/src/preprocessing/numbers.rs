@@ -6,7 +6,7 @@ use std::hint::select_unpredictable;
 use charter::Input;
 use serde::{Deserialize, Serialize};
 
-use super::MISSING;
+use super::{MISSING, ordinary_among};
 
 const MAX_STEPS: f64 = i8::MAX as f64;
 const SLOTS: usize = 4096;
@@ -16,21 +16,29 @@ const SLOTS: usize = 4096;
 pub(crate) struct NumberBins(Vec<(f64, i8)>);
 
 impl NumberBins {
-    /// The sample must hold no NaN.
-    pub fn fit(mut sample: Vec<f64>) -> Self {
+    /// Also gives the bytes of the sample's [codes](super::codes). Each has a bin of its own, just beyond the others', and
+    /// takes no part in their ranks. The sample must hold no NaN.
+    pub fn fit(mut sample: Vec<f64>) -> (Self, Vec<i8>) {
         // JSON has no infinities, and adding zero turns -0 into 0.
         sample.iter_mut().for_each(|number| *number = number.clamp(f64::MIN, f64::MAX) + 0.0);
         sample.sort_unstable_by(f64::total_cmp);
-        let ties: Vec<&[f64]> = sample.chunk_by(|a, b| a == b).collect();
-        let mut bins: Vec<(f64, i8)> = Vec::new();
-        for (index, steps) in scores_in_steps(&ties, sample.len() as f64).enumerate() {
+        let ordinary = ordinary_among(&sample);
+        let [low, rest, high] = [0..ordinary.start, ordinary.clone(), ordinary.end..sample.len()]
+            .map(|part| Vec::from_iter(sample[part].chunk_by(|a, b| a == b)));
+        let [below, above] = [&low, &high].map(|codes| codes.len() as i8);
+        let scores = scores_in_steps(&rest, ordinary.len() as f64);
+        let scores = Vec::from_iter(scores.map(|steps| steps.clamp(below - i8::MAX, i8::MAX - above)));
+        let [least, most] = [scores.first(), scores.last()].map(|it| it.copied().unwrap_or_default());
+        let (lower, higher) = (least - below..least, (1..=above).map(|nth| most + nth));
+        let (ties, mut bins) = ([low, rest, high].concat(), Vec::<(f64, i8)>::new());
+        for (index, steps) in lower.clone().chain(scores).chain(higher.clone()).enumerate() {
             let highest = ties.get(index + 1).map_or(f64::MAX, |next| between(ties[index][0], next[0]));
             match bins.last_mut() {
                 Some(last) if last.1 == steps => last.0 = highest,
                 _ => bins.push((highest, steps)),
             }
         }
-        Self(bins)
+        (Self(bins), lower.chain(higher).collect())
     }
 
     pub fn varies(&self) -> bool {
@@ -175,7 +183,7 @@ mod tests {
             [|x| x, f64::exp, f64::round, |x| 1.7e9 + x, |x| 1e300 * x, |x| 1e-60 * x.max(0.0), |_| 3.0];
         for shape in shapes {
             let sample: Vec<_> = (-5000..5000).map(|step| shape(f64::from(step) / 999.0)).collect();
-            let bins = NumberBins::fit(sample.clone());
+            let bins = NumberBins::fit(sample.clone()).0;
             let edges = bins.0.iter().flat_map(|&(edge, _)| [edge.next_down(), edge, edge.next_up()]);
             let numbers: Vec<_> = edges.chain(sample).chain([0.0, -0.0, f64::NEG_INFINITY]).collect();
             let search =

@@ -18,7 +18,7 @@ pub use self::lone::LoneRow;
 use crate::{
     DataError, GRADE_COLUMN, ID_COLUMN, Preprocessing, Problem, RowBinner, Source,
     preprocessing::{Recorded, Shown},
-    source::{Batch, Cells, DecimalMark, Deletions, Notation, find_columns},
+    source::{Batch, Cells, DecimalMark, Deletions, Doubted, Notation, find_columns, is_first_mark},
 };
 
 /// The key, among a column's metadata, that says that its cells are text, and gives their [`Notation`] as JSON.
@@ -55,7 +55,7 @@ enum Reading {
 
 impl Source {
     /// Every row, in pieces of at most `piece_rows`. It fails unless `binner` can read them all, and each
-    /// customer has only one, except in NDJSON. Columns that `binner` does not know are kept for later versions.
+    /// customer has only one, except in a change feed. Columns that `binner` does not know are kept for later versions.
     pub fn whole_rows(
         &self,
         is_label_holder: bool,
@@ -84,19 +84,21 @@ impl Source {
         piece_rows: usize,
     ) -> Result<Vec<Rows>, DataError> {
         let mut names = self.features(is_label_holder);
-        // Bins from before release 5.0.0 may have taken it for a feature.
-        names.extend(self.deletion_marks());
+        // The bins may have been fitted before a mark was known for one, and have taken it for a feature.
+        names.extend(self.unignored_marks());
         let source =
             if binner.preprocessing.has_whole_ids == Some(true) { &self.with_whole_ids() } else { self };
         let mut shown = vec![Shown::default(); binner.preprocessing.columns().len()];
         // A batch of wide rows ends early, so each piece is gathered from as many batches as it takes to fill it.
         let (mut pieces, mut room, mut bytes) = (Vec::<Vec<RecordBatch>>::new(), 0, 0);
         self.refuse_ambiguous_strings(&names, &binner.preprocessing)?;
+        let doubted = if reading == Reading::Apart { Doubted::InEachRow } else { Doubted::InUpdate };
+        self.refuse_undeclared_marks(&binner.preprocessing, doubted)?;
         let last_rows = match self.feed().map(|feed| &feed.partial) {
             // One line's keys must not decide which of another's count.
             Some(gaps) if reading == Reading::Apart => {
-                if self.deletion_marks().count() > 1
-                    || gaps.keys().any(|column| self.deletion_marks().all(|mark| mark != column))
+                if self.change_marks().filter(|mark| is_first_mark(mark)).count() > 1
+                    || gaps.keys().any(|column| !is_first_mark(column))
                 {
                     return Ok(Vec::new());
                 }
@@ -107,17 +109,22 @@ impl Source {
                 if let Some((column, &row)) = gaps.iter().find(|it| !unread.contains(&it.0.as_str())) {
                     return Err(self.error(Problem::PartialRow { column: column.clone(), row }));
                 }
-                Some(source.last_rows()?)
+                Some(source.latest_rows()?.0)
             }
+            None if reading == Reading::Whole && self.has_kinds_of_change() => Some(source.latest_rows()?.0),
             None => None,
         };
         // A grader keeps only each customer's last line too, and its output does not say whether there were others.
         let mut has_every_line = names != [GRADE_COLUMN];
         let mut take = |batch: &Batch| {
+            // An old image that comes alone is refused, and it is then for its own reading to say so.
+            if reading == Reading::Apart && batch.has_old_image() {
+                return Err(Problem::LoneOldImage { row: batch.row_number(0) });
+            }
             if binner.preprocessing.has_dotted_ids != Some(true) {
                 batch.refuse_dotted_ids()?;
             }
-            batch.refuse_other_decimals(binner.preprocessing.id_decimals)?;
+            batch.refuse_other_decimals(binner.preprocessing.decimals_of_ids())?;
             let withdrawn = batch.deleted.clone().map(|it| Cells::Typed(Arc::new(BooleanArray::from(it))));
             let customers = Cells::Typed(Arc::new(batch.ids.text.clone()));
             let ours = withdrawn.iter().map(|cells| (WITHDRAWN, cells)).chain([(ID_COLUMN, &customers)]);

@@ -3,12 +3,13 @@
 use std::ops::Range;
 
 use arrow_array::{
-    Array, ArrayRef, BinaryArray,
+    Array, ArrayRef, BinaryArray, BooleanArray,
     cast::AsArray,
     types::{ArrowPrimitiveType, Float32Type, Float64Type, Int32Type, Int64Type},
 };
 use arrow_cast::{cast, display::array_value_to_string};
 use arrow_schema::{DataType, TimeUnit};
+use arrow_select::nullif::nullif;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -129,6 +130,19 @@ impl Cells {
             Self::Folder(cells, _) => NULL_FOLDERS.contains(&cells.value(at).trim_ascii()),
             Self::Strings(cells, _) => cells.is_null(at) || matches!(self.value(at).trim(), "" | "NaN"),
             Self::Typed(cells) => cells.is_null(at) || matches!(self.value(at).trim(), "" | "NaN"),
+        }
+    }
+
+    pub(super) fn blank(&mut self, chosen: &[bool]) {
+        match self {
+            Self::Typed(cells) => {
+                *cells =
+                    nullif(cells, &BooleanArray::from(chosen.to_vec())).expect("each row is chosen or not");
+            }
+            Self::Text(cells, _) | Self::Strings(cells, _) | Self::Folder(cells, _) => {
+                let cell = |(at, &is_chosen)| if is_chosen { &[][..] } else { cells.value(at) };
+                *cells = BinaryArray::from_iter_values(chosen.iter().enumerate().map(cell));
+            }
         }
     }
 

@@ -10,7 +10,7 @@ use charter::CustomerKey;
 use rayon::prelude::*;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{Cells, Source, Value, find_columns, marks_deletions};
+use super::{Cells, Source, Value, changes::is_tools_mark, find_columns};
 use crate::{DataError, Preprocessing, Rows, preprocessing::Column as Fitted, rows::WITHDRAWN};
 
 /// Every whole number below this fits an `f32`.
@@ -71,7 +71,7 @@ impl Comparison {
             hashes.iter_mut().zip(found.unwrap_or_default()).for_each(|(row, cell)| *row ^= cell);
         }
         // If each has a column that the other lacks, that may be one column under two names, and the very one that changed.
-        let is_feature = |name: &str| name != WITHDRAWN && !marks_deletions(name) && !is_feeds_field(name);
+        let is_feature = |name: &str| name != WITHDRAWN && !is_tools_mark(name) && !is_feeds_field(name);
         let shared = self.columns.iter().zip(&has).filter(|(column, has)| **has && is_feature(&column.name));
         let features = rows.names().into_iter().filter(|name| is_feature(name));
         let may_be_renamed = has.contains(&false) && features.count() > shared.count();

@@ -22,7 +22,9 @@ const MONTH_FIRST: [&str; 3] = ["%m/%d/%Y", "%d.%m.%Y", "%m-%d-%Y"];
 const NAMED: [&str; 5] = ["%d %B %Y", "%d-%B-%Y", "%d/%B/%Y", "%B %d, %Y", "%B %d %Y"];
 const YEAR_AND_MONTH: [&str; 4] = ["%Y-%m", "%Y/%m", "%Y-%B", "%YM%m"];
 const MONTH_AND_YEAR: [&str; 5] = ["%B-%Y", "%B %Y", "%m/%Y", "%m.%Y", "%m-%Y"];
-const TIMES: [&str; 4] = ["%I:%M:%S%.f %p", "%I:%M %p", "%H:%M:%S%.f", "%H:%M"];
+/// Oracle and Db2 put points between the hours, the minutes and the seconds.
+const TIMES: [&str; 6] =
+    ["%I:%M:%S%.f %p", "%I:%M %p", "%H:%M:%S%.f", "%H:%M", "%I.%M.%S%.f %p", "%H.%M.%S%.f"];
 
 /// A time must come to the very same number in every unit and as text, and today's nanoseconds do not fit an `f64`.
 pub(super) fn seconds(micros: i64, nanos: u32) -> f64 {
@@ -36,12 +38,14 @@ pub(super) fn iso(text: &str) -> Option<f64> {
     Some(seconds(time.timestamp_micros(), time.timestamp_subsec_nanos() % 1000))
 }
 
+/// Most codes with the shape of a date, such as `4711-01`, have no such year.
+pub(super) fn is_likely_year(year: i32) -> bool {
+    matches!(year, 1 | 1753 | 1800..2200 | 2999 | 9999)
+}
+
 /// The same for the other spellings. A month stands for its first day.
 pub(super) fn parse_in(text: &str, order: DateOrder) -> Option<f64> {
-    // Most codes of this shape, such as `4711-01`, have no likely year.
-    let is_year = |digits: &&str| {
-        digits.len() == 4 && matches!(digits.parse(), Ok(1 | 1753 | 1800..2200 | 2999 | 9999))
-    };
+    let is_year = |digits: &&str| digits.len() == 4 && digits.parse().is_ok_and(is_likely_year);
     let year = text.split(|letter: char| !letter.is_ascii_digit()).find(is_year)?;
     let (months, days): (&[&str], [&[&str]; 2]) = match order {
         _ if text.starts_with(year) => (&YEAR_AND_MONTH, [&YEAR_FIRST, &[]]),
@@ -56,8 +60,12 @@ pub(super) fn parse_in(text: &str, order: DateOrder) -> Option<f64> {
     let day = |format: &&str| NaiveDate::parse_and_remainder(text, format).ok();
     let (date, rest) =
         months.iter().copied().find_map(month).or_else(|| days.into_iter().flatten().find_map(day))?;
+    // Db2 joins the time to the date with a hyphen, which may otherwise begin a zone, as in `2026-01-31-05:00`.
+    let rest = rest.strip_prefix('-').filter(|time| time.get(2..3) == Some(".")).unwrap_or(rest);
     let (time, zone) = match rest.trim_start_matches([' ', 'T', ':', ',']) {
         "" => (NaiveTime::MIN, ""),
+        // Db2 ends a day, and so all time, with this.
+        rest if rest.starts_with("24.00.00") => (NaiveTime::from_hms_micro_opt(23, 59, 59, 999_999)?, ""),
         rest => TIMES.into_iter().find_map(|format| NaiveTime::parse_and_remainder(rest, format).ok())?,
     };
     let offset = ["UTC", "GMT"]

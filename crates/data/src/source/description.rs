@@ -1,7 +1,7 @@
 //! `<member>.toml`, which describes a table as its owner already keeps it.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs, io,
     path::{Path, PathBuf},
     sync::Arc,
@@ -14,8 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Cells, Misfit, Source,
+    changes::is_first_mark,
     dates::DateOrder,
-    deletions::marks_deletions,
+    declared::{ByColumn, DatePattern, NullCode},
     id_form::IdForm,
     notation::{DecimalMark, Notation},
     storage::{self, Storage},
@@ -37,6 +38,10 @@ pub struct Description {
     pub(super) ignore: Vec<String>,
     #[serde(default)]
     pub(super) csv: Dialect,
+    pub(super) missing: Option<ByColumn<Vec<NullCode>>>,
+    /// Whether each of these columns marks the kind of change, as `Op` may.
+    #[serde(default)]
+    pub(super) change_marks: BTreeMap<String, bool>,
     pub(super) label: Option<Label>,
     #[serde(default)]
     pub s3: S3Access,
@@ -58,13 +63,23 @@ pub(super) enum ContainsUpdates {
     Time,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(super) struct Dialect {
     pub delimiter: Option<char>,
     pub decimal: Option<DecimalMark>,
-    pub dates: Option<DateOrder>,
+    pub dates: Option<Dates>,
     pub encoding: Option<NamedEncoding>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(
+    untagged,
+    expecting = "`csv.dates` must be \"day-first\", \"month-first\", a pattern with a year and a month such as \"%d-%b-%y\", or a table of columns with such patterns"
+)]
+pub(super) enum Dates {
+    Order(DateOrder),
+    Patterns(ByColumn<DatePattern>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -158,7 +173,7 @@ impl Description {
             }
         })?;
         // It is no feature anyway, and to ignore it would take deleted rows for live ones.
-        description.ignore.retain(|column| !marks_deletions(column));
+        description.ignore.retain(|column| !is_first_mark(column));
         let source = description.source.to_string_lossy();
         let Label { bad, good, unknown, .. } = &description.label.clone().unwrap_or_default();
         let in_use = [Some(description.id()), description.label.as_ref().map(Label::column)];
@@ -212,6 +227,9 @@ impl Description {
         let (path, source) = (self.source.clone(), Source::open(self, storage, None)?);
         // A misspelt name would leave in the very column that the owner meant to keep out.
         source.ignored_in_vain().map_or(Ok(()), |column| Err(Problem::NothingToIgnore(column).at(&path)))?;
+        source
+            .described_in_vain()
+            .map_or(Ok(()), |column| Err(Problem::NothingToDescribe(column).at(&path)))?;
         Ok(source)
     }
 
@@ -229,14 +247,47 @@ impl Description {
             dialect,
         ));
         // Stores hold these digests, so a description that has none of the following must keep the one above.
-        let more = (self.id_form.clone(), self.csv.encoding().map(Encoding::name), self.csv.dates);
-        if more == Default::default() { digest } else { digest.then(Digest::of_json(&more)) }
+        let more = (self.id_form.clone(), self.csv.encoding().map(Encoding::name), self.csv.dates.as_ref());
+        let digest = if more == Default::default() { digest } else { digest.then(Digest::of_json(&more)) };
+        if self.missing.is_none() && self.change_marks.is_empty() {
+            return digest;
+        }
+        digest.then(Digest::of_json(&(&self.missing, &self.change_marks)))
     }
 
-    /// A digest of what an update would be misread without: where the ID is, its form, and the dialect of CSV.
+    /// A digest of what an update would be misread without: where the ID is, its form, and what its cells mean.
     pub fn shape(&self) -> Digest {
-        Self { id: self.id.clone(), id_form: self.id_form.clone(), csv: self.csv, ..Self::default() }
-            .reading()
+        Self { ignore: Vec::new(), label: None, ..self.clone() }.reading()
+    }
+
+    pub(super) fn null_codes(&self, column: &str) -> &[NullCode] {
+        self.missing.as_ref().and_then(|it| it.of(column)).map_or(&[], Vec::as_slice)
+    }
+
+    fn date_patterns(&self) -> Option<&ByColumn<DatePattern>> {
+        if let Some(Dates::Patterns(patterns)) = &self.csv.dates { Some(patterns) } else { None }
+    }
+
+    /// The columns that `missing` or `csv.dates` names.
+    pub(super) fn named_features(&self) -> impl Iterator<Item = &String> {
+        let dated = self.date_patterns().into_iter().flat_map(ByColumn::named);
+        self.missing.iter().flat_map(ByColumn::named).chain(dated)
+    }
+
+    /// Whether [`Self::interpret`] may change any cell of this feature, even if its file gives it a type.
+    pub(super) fn rewrites(&self, column: &str) -> bool {
+        !self.null_codes(column).is_empty() || self.date_patterns().is_some_and(|it| it.of(column).is_some())
+    }
+
+    /// A feature's cells with the stated notation, with nulls for its codes, and with its dates in ISO 8601.
+    pub(super) fn interpret(&self, column: &str, cells: Cells) -> Cells {
+        let cells = cells.written_in(self.csv.notation());
+        let without_codes =
+            |cells: Cells| cells.without_codes(self.null_codes(column), Notation::default()).unwrap_or(cells);
+        let cells = without_codes(cells);
+        // A code may be given as the file writes it, or as the date that it is.
+        let dated = self.date_patterns().and_then(|it| cells.with_dates_of(it.of(column)?));
+        dated.map_or(cells, without_codes)
     }
 
     pub(crate) fn id(&self) -> &str {
@@ -255,7 +306,8 @@ impl Description {
 impl Dialect {
     /// What it states for text in any format.
     pub fn notation(&self) -> Notation {
-        Notation { mark: self.decimal, order: self.dates, ..Notation::default() }
+        let order = if let Some(Dates::Order(order)) = self.dates { Some(order) } else { None };
+        Notation { mark: self.decimal, order, ..Notation::default() }
     }
 
     /// `None` for UTF-8, which is checked and not decoded, so that a bad byte is refused and not replaced.

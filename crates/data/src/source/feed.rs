@@ -1,8 +1,9 @@
-//! An update as NDJSON: one flat object for each line, as change feeds write them.
+//! An update as NDJSON: one object for each line, flat or in a change feed's envelope.
 //!
 //! Every value is kept as it was written, and then means what it would in CSV. So no long ID passes through a float.
 
 use std::{
+    cell::OnceCell,
     collections::{BTreeMap, BTreeSet, btree_map::Entry},
     fmt,
 };
@@ -18,8 +19,8 @@ use serde::{
 use serde_json::value::RawValue;
 
 use super::{
-    BATCH_ROWS, Cells, DecimalMark, Description, MAX_COLUMNS, Misfit, Notation, Reader, Value,
-    deletions::marks_deletions, notation::has_two_meanings, world::Batches,
+    BATCH_ROWS, Cells, DecimalMark, Description, MAX_COLUMNS, Notation, Reader, Value, changes::Changes,
+    envelope, notation::has_two_meanings, world::Batches,
 };
 use crate::{ID_COLUMN, Problem};
 
@@ -76,10 +77,12 @@ impl Feed {
             [table.id(), ID_COLUMN].map(charter::column_key).contains(&charter::column_key(name))
         };
         for line in lines {
-            let row = rows as u64 + 1;
-            let mut json = serde_json::Deserializer::from_slice(line);
-            let members = json.deserialize_map(Members).and_then(|members| json.end().map(|()| members));
-            for (name, value) in members.map_err(|_| Problem::NotJson { row })? {
+            let (row, mended) = (rows as u64 + 1, OnceCell::new());
+            let members =
+                members_of(line).or_else(|| members_of(mended.get_or_init(|| in_strict_json(line))));
+            let members = envelope::unwrap(members.ok_or(Problem::NotJson { row })?, &is_id, row)?;
+            let Some(members) = members else { continue };
+            for (name, value) in members {
                 let cell = match value.get() {
                     "null" => String::new(),
                     quoted if quoted.starts_with('"') => {
@@ -116,6 +119,9 @@ impl Feed {
                 return Err(Problem::TooMany { what: "cells", limit: MAX_CELLS });
             }
         }
+        if rows == 0 {
+            return Err(Problem::Empty);
+        }
         let finish = |(name, mut column): (_, Column)| (name, column.pad_to(rows).finish());
         let (columns, stated) = (columns.into_iter().map(finish).collect(), table.csv.notation());
         Self { columns, partial: BTreeMap::new(), doubtful, pointed, rows, stated }
@@ -123,12 +129,12 @@ impl Feed {
     }
 
     fn without_partial_columns(mut self, table: &Description) -> Result<Self, Problem> {
-        let mut deleted = vec![false; self.rows];
-        for (name, marks) in self.columns.iter().filter(|(name, _)| marks_deletions(name)) {
-            Cells::Text(marks.clone(), Notation::POINT)
-                .add_deletions(&mut deleted)
-                .map_err(|Misfit(at)| Problem::BadDeletion { column: name.clone(), row: at as u64 + 1 })?;
-        }
+        let marks = table.marks_among(self.columns.keys());
+        let cells = marks.iter().map(|(name, _)| Cells::Text(self.columns[name].clone(), Notation::POINT));
+        let deleted = match marks.is_empty() {
+            true => vec![false; self.rows],
+            false => Changes::read(&marks, cells.collect(), 1)?.are_past(),
+        };
         // A line with no ID is refused by its row later.
         let features =
             self.columns.iter().filter(|it| charter::column_key(it.0) != charter::column_key(table.id()));
@@ -137,7 +143,8 @@ impl Feed {
                 cells.iter().zip(&deleted).position(|(cell, is_deleted)| cell.is_none() && !is_deleted);
             self.partial.extend(lacking.map(|at| (name.clone(), at as u64 + 1)));
         }
-        self.columns.retain(|name, _| !self.partial.contains_key(name) || marks_deletions(name));
+        self.columns
+            .retain(|name, _| !self.partial.contains_key(name) || marks.iter().any(|it| it.0 == *name));
         Ok(self)
     }
 
@@ -180,11 +187,34 @@ fn shows_point(text: &str) -> bool {
         && matches!({ Notation::POINT }.read(text.as_bytes()), Value::Number(_))
 }
 
-/// Reads an object as a list. A map would hide a name that comes twice.
-struct Members;
+/// Python writes `NaN` and `Infinity`, which JSON lacks. They are given the meaning that they have in CSV.
+fn in_strict_json(line: &[u8]) -> Vec<u8> {
+    const WORDS: [(&[u8], &[u8]); 3] =
+        [(b"NaN", b"null"), (b"Infinity", b"\"inf\""), (b"-Infinity", b"\"-inf\"")];
+    let (mut strict, mut rest, mut is_in_string) = (Vec::new(), line, false);
+    while let Some(&byte) = rest.first() {
+        let plain = &rest[..rest.len().min(if byte == b'\\' { 2 } else { 1 })];
+        let word = WORDS.into_iter().find(|(word, _)| !is_in_string && rest.starts_with(word));
+        let (read, written) = word.unwrap_or((plain, plain));
+        strict.extend(written);
+        (rest, is_in_string) = (&rest[read.len()..], is_in_string ^ (byte == b'"'));
+    }
+    strict
+}
 
-impl<'a> Visitor<'a> for Members {
-    type Value = Vec<(String, &'a RawValue)>;
+/// An object as a list. A map would hide a name that comes twice.
+pub(super) type Members<'a> = Vec<(String, &'a RawValue)>;
+
+/// `None` unless the text is one JSON object.
+pub(super) fn members_of(text: &[u8]) -> Option<Members<'_>> {
+    let mut json = serde_json::Deserializer::from_slice(text);
+    json.deserialize_map(MembersVisitor).ok().filter(|_| json.end().is_ok())
+}
+
+struct MembersVisitor;
+
+impl<'a> Visitor<'a> for MembersVisitor {
+    type Value = Members<'a>;
 
     fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str("an object")

@@ -124,10 +124,10 @@ fn is_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
-/// The `42` of `42.0` or `42,00`. Three zeros may be thousands.
+/// The `42` of `42.0` or `42,00`. Three zeros may be thousands, and a few more a suffix. Oracle's NUMBER has ten or more.
 pub(crate) fn without_fraction(id: &str) -> Option<&str> {
-    let rest = id.strip_suffix('0')?;
-    let whole = rest.strip_suffix('0').unwrap_or(rest).strip_suffix(['.', ','])?;
+    let rest = id.trim_end_matches('0');
+    let whole = rest.strip_suffix(['.', ',']).filter(|_| matches!(id.len() - rest.len(), 1 | 2 | 9..))?;
     is_digits(whole.strip_prefix('-').unwrap_or(whole)).then_some(whole)
 }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io::Write, sync::Arc};
 
 use arrow_array::{Array, ArrayRef, BinaryArray, StringArray, builder::StringBuilder, cast::AsArray};
 use arrow_cast::cast;
-use arrow_schema::DataType;
+use arrow_schema::DataType::{self, Decimal32, Decimal64, Decimal128, Decimal256};
 use bytes::{Buf, Bytes};
 use charter::{CustomerId, CustomerKey, InvalidId};
 use rayon::prelude::*;
@@ -34,7 +34,7 @@ impl Ids {
     pub(super) fn read(column: &str, cells: &Cells, form: &IdForm, first_row: u64) -> Result<Self, Problem> {
         let bad =
             |at: usize, cause| Problem::BadId { column: column.into(), row: first_row + at as u64, cause };
-        let bytes = as_text(column, cells)?;
+        let bytes = as_text(column, cells, form, first_row)?;
         let mut text = StringArray::try_from_binary(bytes.clone()).map_err(|_| {
             let at = bytes.iter().position(|cell| str::from_utf8(cell.unwrap_or_default()).is_err());
             bad(at.unwrap_or_default(), InvalidId::NotText)
@@ -114,8 +114,8 @@ pub(super) fn uuids_as_text(cells: &Cells) -> Cells {
     ))))
 }
 
-/// Integers are written in decimal. Floats are refused, because they may already have lost digits.
-fn as_text(column: &str, cells: &Cells) -> Result<BinaryArray, Problem> {
+/// Whole numbers are written in decimal. Floats are refused, because they may already have lost digits.
+fn as_text(column: &str, cells: &Cells, form: &IdForm, first_row: u64) -> Result<BinaryArray, Problem> {
     let cells = match cells {
         Cells::Text(text, _) | Cells::Strings(text, _) | Cells::Folder(text, _) => return Ok(text.clone()),
         Cells::Typed(typed) => match cells.text() {
@@ -124,9 +124,26 @@ fn as_text(column: &str, cells: &Cells) -> Result<BinaryArray, Problem> {
         },
     };
     let kind = cells.data_type();
+    let scale = match *kind {
+        Decimal32(_, scale) | Decimal64(_, scale) | Decimal128(_, scale) | Decimal256(_, scale) => {
+            Some(scale)
+        }
+        _ => None,
+    };
     match cast(cells, &DataType::Utf8) {
-        Ok(text) if kind.is_integer() || matches!(kind, DataType::Decimal128(_, 0)) => {
-            Ok(text.as_string::<i32>().clone().into())
+        Ok(text) if kind.is_integer() || scale == Some(0) => Ok(text.as_string::<i32>().clone().into()),
+        // Oracle's NUMBER has 10 or 18 decimals in Parquet. With three, a form that removes points may mean thousands.
+        Ok(text) if scale.is_some_and(|scale| scale > 3 || !form.may_confuse()) => {
+            let whole = |(at, id): (usize, Option<&'_ str>)| {
+                let (whole, fraction) = id.map_or(("", ""), |id| id.split_once('.').unwrap_or((id, "")));
+                let refusal = || Problem::FractionalId { column: column.into(), row: first_row + at as u64 };
+                fraction
+                    .bytes()
+                    .all(|digit| digit == b'0')
+                    .then(|| Some(whole.to_owned()))
+                    .ok_or_else(refusal)
+            };
+            text.as_string::<i32>().iter().enumerate().map(whole).collect()
         }
         _ => Err(Problem::Unsupported {
             column: column.into(),

@@ -1,13 +1,15 @@
 //! A member's table, read as batches of rows whatever its format, and wherever it is kept.
 
 mod cells;
+mod changes;
 mod coded;
 mod comparison;
 mod csv;
 mod dates;
-mod deletions;
+mod declared;
 mod description;
 mod encoding;
+mod envelope;
 mod feed;
 mod fetched;
 mod hashing;
@@ -33,7 +35,7 @@ mod text_stretches;
 mod world;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     fs, io,
     ops::Range,
     path::{Path, PathBuf},
@@ -41,14 +43,15 @@ use std::{
     time::SystemTime,
 };
 
-use charter::{CustomerKey, Digest, Row};
+use charter::{CustomerKey, Digest, Row, column_key};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
 pub(crate) use self::{
     cells::{Cells, Misfit, Numbers, YEARS},
+    changes::{Deletions, Doubted, is_first_mark},
     coded::{Coded, Stored},
-    deletions::{Deletions, may_mark_deletions},
+    declared::NullCode,
     feed::first_placeholder,
     hashing::Leaves,
     ids::{FileIds, Ids, ROWS_PER_TASK},
@@ -56,6 +59,13 @@ pub(crate) use self::{
     notation::{DecimalMark, NO_NUMBER, Notation, Value, unless_null},
     points::Points,
     stretch::slab_rows,
+};
+use self::{
+    changes::{Changes, Mark},
+    description::ContainsUpdates,
+    feed::Feed,
+    fetched::Fetched,
+    parts::{Format, Header, Part, Schema},
 };
 pub use self::{
     comparison::{CellComparison, Comparison},
@@ -65,13 +75,6 @@ pub use self::{
     storage::{Entry, Storage},
     stretch::Stretch,
     survey::{Overlap, Survey},
-};
-use self::{
-    deletions::marks_deletions,
-    description::ContainsUpdates,
-    feed::Feed,
-    fetched::Fetched,
-    parts::{Format, Header, Part, Schema},
 };
 use crate::{
     CustomerList, DataError, Doubt, HISTORY, ID_COLUMN, Kind, LABEL_COLUMN, Problem, Roster, doubt::Concern,
@@ -110,6 +113,8 @@ pub struct Source {
     /// The name that each column has here, with the name that it has in the files.
     columns: BTreeMap<String, String>,
     ignored: BTreeSet<String>,
+    /// The columns that say what a change feed has done to each row, by their names in the files.
+    marks: Vec<(String, Mark)>,
     /// Whether its files give their IDs different types.
     mixes_ids: bool,
     helpers: Option<Arc<dyn Helpers>>,
@@ -130,8 +135,9 @@ pub(crate) struct Batch {
     first_row: u64,
     pub ids: Ids,
     pub columns: Vec<Cells>,
-    /// Which rows a change feed has marked as deleted, if the table has such marks. Their cells are null.
+    /// Which rows a change feed has marked as deleted or as old images, if the table has such marks. Their cells are null.
     pub deleted: Option<Vec<bool>>,
+    changes: Option<Changes>,
 }
 
 impl Batch {
@@ -166,8 +172,8 @@ impl Batch {
     }
 
     /// Refuses an ID that may be one of the table's after a float has dropped zeros from its end, or added some.
-    pub fn refuse_other_decimals(&self, tables: Option<u32>) -> Result<(), Problem> {
-        let others = self.ids.decimals.iter().filter(|(it, _)| it.may_come_from(tables.unwrap_or(0)));
+    pub fn refuse_other_decimals(&self, tables: u32) -> Result<(), Problem> {
+        let others = self.ids.decimals.iter().filter(|(it, _)| it.may_come_from(tables));
         others
             .map(|(_, &at)| self.row_number(at))
             .min()
@@ -215,6 +221,7 @@ impl Source {
             groups: [].into(),
             columns,
             ignored,
+            marks: Vec::new(),
             mixes_ids: false,
             helpers: None,
             fetched: None,
@@ -224,6 +231,7 @@ impl Source {
         let schema = source.unless_changed(source.schema())?;
         source.groups = schema.groups.into();
         source.mixes_ids = schema.id_types.len() > 1;
+        source.marks = source.description.marks_among(schema.kinds.keys());
         for name in schema.kinds.into_keys() {
             let table = &source.description;
             let ours = match name.as_str() {
@@ -285,6 +293,19 @@ impl Source {
         self.description.ignore.iter().find(|&column| !self.ignored.contains(column)).cloned()
     }
 
+    /// A column that the description gives codes or a pattern of dates, and the table does not have.
+    fn described_in_vain(&self) -> Option<String> {
+        let is_there = |column: &str| {
+            self.columns.values().chain(&self.ignored).any(|it| column_key(it) == column_key(column))
+        };
+        self.description.named_features().find(|column| !is_there(column)).cloned()
+    }
+
+    /// The codes and words that its description declares to be nulls in a feature.
+    pub(crate) fn null_codes(&self, column: &str) -> &[NullCode] {
+        self.description.null_codes(column)
+    }
+
     /// The last position in its owner's log of updates that the table contains, if its description says.
     pub fn stated_position(&self) -> Result<Option<u64>, DataError> {
         match self.description.contains_updates {
@@ -296,7 +317,7 @@ impl Source {
 
     /// A digest of all that its description says of how it is read and what it contains, but not of where it is kept.
     pub fn description_digest(&self) -> Result<Digest, DataError> {
-        Ok(Digest::of_json(&(self.description.reading(), self.description.csv, self.stated_position()?)))
+        Ok(Digest::of_json(&(self.description.reading(), &self.description.csv, self.stated_position()?)))
     }
 
     /// Another machine's table is cut into the same stretches, and read in the same way, if this is the same.
@@ -383,7 +404,7 @@ impl Source {
             |name: &&str| ![ID_COLUMN, LABEL_COLUMN, self.description.label_column()].contains(name);
         let ignored = self.ignored.iter().map(String::as_str).filter(is_a_feature);
         let alone = |name: &str| {
-            let mut alone = self.clone().without(|it| it != ID_COLUMN && !marks_deletions(it));
+            let mut alone = self.clone().without(|it| it != ID_COLUMN && !self.is_mark(it));
             alone.columns.insert(name.into(), name.into());
             alone
         };
@@ -425,21 +446,6 @@ impl Source {
             Err(_) => Ok(shown),
             Ok(()) => Ok(known),
         }
-    }
-
-    /// The number of each customer's last row. That is the one which counts in NDJSON.
-    pub(crate) fn last_rows(&self) -> Result<HashMap<CustomerKey, u64>, DataError> {
-        let mut last = HashMap::new();
-        self.scan(&[], |batch| {
-            last.extend(batch.ids.keys.into_iter().zip(batch.first_row..));
-            Ok(())
-        })?;
-        Ok(last)
-    }
-
-    /// The column in which a change feed marks the rows that it has deleted.
-    pub(crate) fn deletion_marks(&self) -> impl Iterator<Item = &str> {
-        self.columns.keys().map(String::as_str).filter(|name| marks_deletions(name))
     }
 
     /// The label holder's customers in a roster's order, and their labels.
@@ -488,8 +494,8 @@ impl Source {
     /// Deleted rows count too.
     pub fn count_rows(&self) -> Result<usize, DataError> {
         match self.feed() {
-            Some(_) => Ok(self.last_rows()?.len()),
-            None => Ok(self.scan_distinct(&[], Deletions::Count, |_| Ok(()))?),
+            None if !self.has_kinds_of_change() => Ok(self.scan_distinct(&[], Deletions::Count, |_| Ok(()))?),
+            _ => Ok(self.latest_rows()?.0.len()),
         }
     }
 
@@ -532,7 +538,7 @@ impl Source {
     pub fn features(&self, is_label_holder: bool) -> Vec<&str> {
         let has_label = is_label_holder || self.description.label.is_some();
         let reserved =
-            |name: &str| name == ID_COLUMN || (has_label && name == LABEL_COLUMN) || marks_deletions(name);
+            |name: &str| name == ID_COLUMN || (has_label && name == LABEL_COLUMN) || self.is_mark(name);
         self.columns.keys().map(String::as_str).filter(|name| !reserved(name)).collect()
     }
 
@@ -558,7 +564,7 @@ impl Source {
         visit: &mut (impl FnMut(Batch) -> Result<(), DataError> + Send),
     ) -> Result<u64, DataError> {
         let (mut names, part, mut next_row) = (self.names_in_files(names)?, self.part(file)?, first_row);
-        names.extend(self.deletion_marks().chain([self.description.id()]));
+        names.extend(self.change_marks().chain([self.description.id()]));
         let blame = |problem| self.error_in(file, part.file.blame(problem));
         let mut reader = match text.clone() {
             None => part.reader(&names, None).map_err(blame)?,
@@ -580,7 +586,7 @@ impl Source {
         Ok(next_row)
     }
 
-    /// `names` are the files' own, and end with any marks of deletions, and then that of the IDs.
+    /// `names` are the files' own, and end with any marks of changes, and then that of the IDs.
     fn batch_of(
         &self,
         part: &Part,
@@ -594,17 +600,14 @@ impl Source {
         let ids = if part.has_uuids() { ids::uuids_as_text(&ids) } else { ids };
         let mut ids = Ids::read(self.description.id(), &ids, &self.description.id_form, first_row)?;
         ids.integers.take_if(|_| self.mixes_ids);
-        let mut deleted: Option<Vec<bool>> = None;
-        for column in Vec::from_iter(self.deletion_marks()).into_iter().rev() {
-            let unclear =
-                |Misfit(at)| Problem::BadDeletion { column: column.into(), row: first_row + at as u64 };
-            let marks = columns.pop().ok_or(Problem::Changed)?;
-            marks.add_deletions(deleted.get_or_insert_with(|| vec![false; marks.len()])).map_err(unclear)?;
-        }
+        let marks = columns.split_off(columns.len().checked_sub(self.marks.len()).ok_or(Problem::Changed)?);
+        let changes =
+            (!marks.is_empty()).then(|| Changes::read(&self.marks, marks, first_row)).transpose()?;
+        let deleted = changes.as_ref().map(Changes::are_past);
         for (cells, name) in columns.iter_mut().zip(names) {
             self.interpret((part, name), cells, deleted.as_deref(), first_row)?;
         }
-        Ok(Batch { first_row, ids, columns, deleted })
+        Ok(Batch { first_row, ids, columns, deleted, changes })
     }
 
     /// Gives one column the stated notation, blanks its deleted rows, and turns a label's words into booleans.
@@ -629,7 +632,7 @@ impl Source {
             *cells = label.translate(cells).map_err(unlisted)?;
         }
         if name != self.description.label_column() {
-            *cells = cells.clone().written_in(self.description.csv.notation());
+            *cells = self.description.interpret(name, cells.clone());
         }
         Ok(())
     }

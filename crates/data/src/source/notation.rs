@@ -220,7 +220,8 @@ impl DecimalMark {
         let (sign, text) = match (owed, text.split_at_checked(1)) {
             (Some(amount), _) => ("-", amount),
             (_, Some((sign @ ("-" | "+"), rest))) if rest.starts_with(CURRENCIES) => (sign, rest),
-            _ => ("", text),
+            // COBOL writes either sign last.
+            _ => text.strip_suffix('+').map_or(("", text), |amount| ("+", amount)),
         };
         let text = text.trim_matches(is_trimming);
         let (whole, fraction) = text.split_once(mark).unwrap_or((text, ""));

@@ -1,12 +1,13 @@
 //! Reading other rows as a table is read: those of an update, or those that are given to its grader.
 
-use std::{path::Path, sync::Arc};
+use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
     Description, Source,
+    declared::{ByColumn, NullCode},
     description::{Dialect, is_toml},
     encoding::are_plain,
     feed::Feed,
@@ -27,6 +28,10 @@ pub struct Shape {
     id_form: IdForm,
     ignore: Vec<String>,
     csv: Dialect,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    missing: Option<ByColumn<Vec<NullCode>>>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    change_marks: BTreeMap<String, bool>,
 }
 
 impl Source {
@@ -41,7 +46,8 @@ impl Source {
         {
             csv.delimiter = Some(layout.delimiter.into());
         }
-        Shape { csv, id: table.id, id_form: table.id_form, ignore: table.ignore }
+        let Description { id, id_form, ignore, missing, change_marks, .. } = table;
+        Shape { id, id_form, ignore, csv, missing, change_marks }
     }
 
     /// Whether the table has a `customer_id` that is not the column of its IDs, and so must never be taken for that.
@@ -77,15 +83,24 @@ impl Shape {
             }
             _ => {
                 let open = |like| Source::open(like, storage.clone(), None);
-                open(table.clone()).or_else(|error| table.open_plain(table.csv, open).ok_or(error))
+                open(table.clone()).or_else(|error| table.open_plain(table.csv.clone(), open).ok_or(error))
             }
         };
         source.map(Some)
     }
 
     fn description(&self, source: &Path) -> Description {
-        let Self { id, id_form, ignore, csv } = self.clone();
-        Description { source: source.into(), id, id_form, ignore, csv, ..Description::default() }
+        let Self { id, id_form, ignore, csv, missing, change_marks } = self.clone();
+        Description {
+            source: source.into(),
+            id,
+            id_form,
+            ignore,
+            csv,
+            missing,
+            change_marks,
+            ..Description::default()
+        }
     }
 }
 
@@ -100,7 +115,7 @@ impl Description {
         };
         let mut csv = self.dialect();
         csv.encoding.take_if(|named| are_plain(&rows, named.0));
-        let described = open(Self { csv, ..self.clone() });
+        let described = open(Self { csv: csv.clone(), ..self.clone() });
         if let Ok(source) = &described
             && csv.decimal == Some(DecimalMark::Comma)
             && matches!(source.part(0)?.format, Format::Csv(layout) if layout.delimiter == b',')
@@ -142,7 +157,7 @@ impl Description {
     /// The table's decimal mark goes with its delimiter, even if only its extension gives that.
     fn dialect(&self) -> Dialect {
         let is_tsv = self.source.extension().is_some_and(|it| it.eq_ignore_ascii_case("tsv"));
-        Dialect { delimiter: self.csv.delimiter.or(is_tsv.then_some('\t')), ..self.csv }
+        Dialect { delimiter: self.csv.delimiter.or(is_tsv.then_some('\t')), ..self.csv.clone() }
     }
 }
 

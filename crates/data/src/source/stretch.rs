@@ -154,7 +154,7 @@ impl Source {
             });
         }
         let names = self.names_in_files(names)?;
-        let id_names = Vec::from_iter(self.deletion_marks().chain([self.description.id()]));
+        let id_names = Vec::from_iter(self.change_marks().chain([self.description.id()]));
         for Piece { file, groups, rows, .. } in &stretch.pieces {
             let part = self.part(*file)?;
             let blame = |problem| self.error_in(*file, part.file.blame(problem));
@@ -196,8 +196,8 @@ impl Source {
     ) -> Result<(), Problem> {
         let deleted = batch.deleted.as_deref().filter(|marks| marks.contains(&true));
         let take = |stored: Stored| {
-            let is_stated =
-                self.description.csv.notation() != Notation::default() && !part.has_numbers_in(name);
+            let is_stated = self.description.rewrites(name)
+                || self.description.csv.notation() != Notation::default() && !part.has_numbers_in(name);
             let is_label = name == self.description.label_column();
             if deleted.is_none() && !is_label && !is_stated && part.repeated(name).is_none() {
                 return take(stored);
@@ -222,12 +222,17 @@ impl Source {
         mut visit: impl FnMut(&[Cells], &[usize]) + Send,
     ) -> Result<(), DataError> {
         let in_files = self.names_in_files(names)?;
+        let interpret = |columns: &[Cells]| {
+            let named = in_files.iter().zip(columns);
+            Vec::from_iter(named.map(|(name, cells)| self.description.interpret(name, cells.clone())))
+        };
         if let Some((_, Format::World(recipe))) = self.header.get() {
             let columns = self.part(0)?.stored(&in_files);
-            recipe.pick(&columns, rows, |columns, count| visit(columns, &Vec::from_iter(0..count)));
+            recipe
+                .pick(&columns, rows, |columns, count| visit(&interpret(columns), &Vec::from_iter(0..count)));
             return self.unless_changed(Ok(()));
         }
-        if self.groups.contains(&None) || self.deletion_marks().next().is_some() {
+        if self.groups.contains(&None) || !self.marks.is_empty() {
             return self.scan(names, |batch| {
                 visit(&batch.columns, &take_within(&mut rows, batch.first_row - 1, batch.ids.keys.len()));
                 Ok(())
@@ -244,8 +249,7 @@ impl Source {
                 Ok((columns, piece.own_among(rows).len()))
             };
             for (columns, count) in first_error::<_, DataError>(pieces.into_par_iter().map(pick))? {
-                let columns = columns.into_iter().map(|it| it.written_in(self.description.csv.notation()));
-                visit(&Vec::from_iter(columns), &Vec::from_iter(0..count));
+                visit(&interpret(&columns), &Vec::from_iter(0..count));
             }
             Ok(())
         }))

@@ -10,7 +10,7 @@ use charter::Row;
 use super::{Batch, FileIds, Kind, LABEL_COLUMN, Source, id_form::loosely, take_within};
 use crate::{
     CustomerList, DataError, Doubt, Preprocessing, Problem,
-    preprocessing::{Binner, Column, ColumnSample, Extent, SAMPLE_ROWS, Sample},
+    preprocessing::{Binner, Column, ColumnSample, Extent, SAMPLE_ROWS, Sample, ordinary_among},
 };
 
 /// So many of the roster's unmatched customers are sought under other forms of their IDs.
@@ -105,12 +105,15 @@ impl Source {
         let sample = sample.finish();
         let outlines = sample.columns.iter().map(|column| outline(column, sample.rows));
         let outlines: BTreeMap<_, _> = names.iter().copied().zip(outlines).collect();
-        let fitted = Preprocessing::of(sample, &names, is_label_holder);
+        let fitted = Preprocessing::of(sample, &names, is_label_holder).with_null_codes_of(self);
 
         let (mut binner, names) =
             (Binner::new(&fitted, Some(self), Extent::WholeTable), Vec::from_iter(fitted.columns()));
         let (checked_rows, _) =
             self.scan_until(&names, deadline, rows, |batch| binner.bin(batch).map(drop))?;
+        if has_every_id {
+            self.refuse_log_of_changes(&fitted)?;
+        }
         let mut doubts = binner.finish(self.description.id()).map_err(|problem| self.error(problem))?;
         doubts.extend(self.doubt_of_default(false));
         doubts.extend(self.doubts_of_unnamed()?);
@@ -130,7 +133,7 @@ impl Source {
             columns.insert(self.description.label_column().into(), label);
         }
         columns.extend(self.ignored.iter().map(|name| (name.clone(), "ignored".into())));
-        columns.extend(self.deletion_marks().map(|name| (name.into(), "marks deleted rows".into())));
+        columns.extend(self.marks.iter().map(|(name, mark)| (name.clone(), mark.purpose().into())));
         for (at, &name) in names.iter().enumerate() {
             columns.insert(name.into(), describe(fitted.column(at), &outlines[name]));
         }
@@ -171,6 +174,7 @@ struct Outline {
 fn outline(column: &ColumnSample, rows: usize) -> Outline {
     let describe = |mut numbers: Vec<f64>| {
         numbers.sort_by(f64::total_cmp);
+        let numbers = &numbers[ordinary_among(&numbers)];
         let ends = [numbers.len() / 50, numbers.len() - 1 - numbers.len() / 50].map(|at| numbers[at]);
         // Two digits show a misread decimal mark or a wrong unit, and are not anybody's value.
         match ends.map(|end| format!("{end:.1e}").parse().unwrap_or(f64::NAN)) {
@@ -191,6 +195,11 @@ fn describe(column: &Column, outline: &Outline) -> String {
         (Some(bins), _) => format!("categories, {} of them told apart", bins.told_apart()),
         (None, Some(numbers)) => numbers.clone(),
         (None, None) => return "empty, so the model learns nothing from it".into(),
+    };
+    let what = match column.code_bytes().len() {
+        0 => what,
+        1 => format!("{what}, with 1 code far from the rest, which is learned apart"),
+        codes => format!("{what}, with {codes} codes far from the rest, which are learned apart"),
     };
     match outline.percent_missing {
         0 => what,

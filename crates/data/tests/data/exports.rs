@@ -441,7 +441,7 @@ fn a_deleted_row_withdraws_its_record() {
     }
     assert_eq!(update(&table, "customer_id,__deleted\n0,True\n").unwrap().0, [MISSING]);
     assert_refused(update(&table, "customer_id,x,__deleted\n0,2,31337\n"), &["`__deleted`, row 1"]);
-    assert!(update(&table, "customer_id,x,Op\n0,2,D\n").unwrap().1.contains("`Op` may mark deleted rows"));
+    assert_refused(update(&table, "customer_id,x,Op\n0,2,D\n"), &["`Op`, row 1", "change_marks"]);
 }
 
 #[test]

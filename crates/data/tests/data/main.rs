@@ -1,4 +1,6 @@
 mod bad_input;
+mod change_feeds;
+mod codes;
 mod decoding;
 mod descriptions;
 mod exports;

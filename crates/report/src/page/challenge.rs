@@ -34,6 +34,7 @@ impl Challenge {
                 }
             }
             p.note { (self.unscored) " predictions are left out, since the challenger does not know their customers or would refuse them." }
+            p.note { (self.earlier) " more came before its rows were read, so that those may show their outcomes." }
         }
     }
 
@@ -45,8 +46,8 @@ impl Challenge {
                  Nothing here says whether they would have repaid.",
                 self.swapped_in_without_outcome
             ),
-            "The challenger reads its own rows of each customer, and not those of the day of the application. If they \
-             already show the outcome, or it was trained on it, it looks better than it is."
+            "The challenger is scored on the rows that its own run read, with no later updates. If the served versions \
+             had fresher rows, it looks worse than it is."
                 .into(),
         ]
     }

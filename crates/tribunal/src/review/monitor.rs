@@ -9,10 +9,13 @@ use std::{
 use anyhow::{anyhow, ensure};
 use charter::FieldValues;
 use clap::Args;
-use control::operator::{Book, Choice};
+use control::{
+    operator::{Book, Choice},
+    reports::Which,
+};
 use data::{Description, Roster};
 use decisions::{Challenger, Day, Logged, Search, recent::Application};
-use report::{Challenges, Served, Tallies};
+use report::{Challenges, Made, Served, Tallies};
 
 use crate::{
     answers::decisions::{NO_APPLICATIONS, action_named, witnessed_up_to_now},
@@ -36,7 +39,7 @@ pub struct Monitor {
     /// Count only what the token of this name asked for
     #[arg(long, value_name = "NAME")]
     token: Option<String>,
-    /// Also score the applications under this kept version, or under `candidate`, and compare the two
+    /// Also score the applications that came after this kept version, or `candidate`, was made, and compare the two
     #[arg(long, value_name = "VERSION")]
     challenger: Option<Choice>,
     /// Write the page to this HTML file [default: monitor.html, or none with --json]
@@ -50,15 +53,19 @@ impl Monitor {
         page.map_or(Ok(()), |page| keep_inputs(page, &self.outcomes))?;
         let (applications, defaulted) = self.outcomes.as_deref().map(read_outcomes).transpose()?.unzip();
         let store = self.target.cluster.store()?;
-        let baselines = self.target.cluster.operator()?.reports().baselines().await?;
-        let book = match self.challenger {
-            Some(choice) => Some(
-                spinning("loading the challenger", self.target.cluster.operator()?.book(Some(choice)))
-                    .await?,
-            ),
-            None => None,
-        };
-        let mut challenges = self.challenger.map(|_| Challenges::new(defaulted.clone().unwrap_or_default()));
+        let operator = self.target.cluster.operator()?;
+        let baselines = operator.reports().baselines().await?;
+        let (mut book, mut challenges) = (None, None);
+        if let Some(choice) = self.challenger {
+            let loaded = spinning("loading the challenger", operator.book_as_sealed(choice)).await?;
+            let run = loaded.snapshot.bundle.publication.manifest.contents.run;
+            let made = Made {
+                unix_ms: operator.reports().get(Which::Run(run)).await?.map(|it| it.assessed_unix_ms),
+                version: if let Choice::Version(version) = choice { Some(version) } else { None },
+            };
+            (book, challenges) =
+                (Some(loaded), Some(Challenges::new(made, defaulted.clone().unwrap_or_default())));
+        }
         let mut tallies = Tallies::new(baselines, defaulted.unwrap_or_default());
         let hasher = RandomState::new();
         let witnessed = witnessed_up_to_now(&self.target.cluster).await;
@@ -90,6 +97,14 @@ impl Monitor {
         monitoring.challenge =
             challenges.zip(self.challenger).map(|(it, choice)| it.finish(choice.to_string()));
         ensure!(!monitoring.months.is_empty(), NO_APPLICATIONS);
+        if let Some(challenge) = &monitoring.challenge {
+            ensure!(
+                challenge.compared() > 0,
+                "no application that {} can score came after its rows were read, and those rows may already show how \
+                 earlier ones turned out; ask again once some have come, or see its `tribunal report`",
+                challenge.challenger
+            );
+        }
         monitoring.warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
         let answers: u64 = monitoring.months.values().map(|month| month.answers).sum();
         let outcomes = monitoring.outcomes.map_or(0, |outcomes| outcomes.applications);

@@ -63,22 +63,37 @@ async fn the_book_a_challenger_and_late_receipts_agree_with_what_gateways_answer
     success(consortium.command(&["erase", erased_late.as_str()]).await);
     let candidate = book(&consortium, &["--version", "candidate"]).await;
     let outcomes = consortium.cluster.dir.join("outcomes.csv");
-    let rows = (1..500).map(|at| format!("A-{at},{}\n", u8::from(consortium.world.defaults(at))));
+    // Only the applications from after the candidate's rows were read count.
+    let outcome = |series, at| format!("{series}-{at},{}\n", u8::from(consortium.world.defaults(at)));
+    let rows = (1..500).flat_map(|at| [outcome("A", at), outcome("L", at)]);
     fs::write(&outcomes, format!("application_id,default\n{}", String::from_iter(rows))).unwrap();
     let monitor = ["monitor", "--outcomes", text(&outcomes), "--challenger", "candidate"];
+    assert_fails_naming(consortium.command(&monitor).await, &["came after its rows were read"]);
+    let later = decide(&consortium, &customers, "L").await;
     let challenge = consortium.json::<Monitoring>(&monitor).await.challenge.unwrap();
     approve(run).await;
     let second = decide(&consortium, &customers[..customers.len() - 1], "B").await;
     book_of(&second[1..]).iter().for_each(|(customer, answer)| assert_eq!(candidate[customer], *answer));
     assert!([erased_early, erased_late].iter().all(|it| !candidate.contains_key(it.as_str())));
-    for (outcomes, answers) in [(challenge.served_outcomes, &first), (challenge.challenger_outcomes, &second)]
+    for (outcomes, answers) in [(challenge.served_outcomes, &later), (challenge.challenger_outcomes, &second)]
     {
         let mean = answers[3..500].iter().map(|it| it.risk.unwrap()).sum::<f64>() / 497.0;
         assert!((outcomes.unwrap().predicted_rate - mean).abs() < 1e-12, "{outcomes:?} {mean}");
     }
-    let unknown = first.iter().filter(|it| it.risk.is_some() && !candidate.contains_key(&it.customer_id));
+    let unknown = later.iter().filter(|it| it.risk.is_some() && !candidate.contains_key(&it.customer_id));
     assert_eq!(challenge.unscored, unknown.count() as u64);
     assert_ne!(challenge.served_outcomes, challenge.challenger_outcomes);
+
+    assert_eq!(challenge.earlier, 1 + first.iter().filter(|it| it.risk.is_some()).count() as u64);
+
+    // An update that follows an application must not change what a challenger makes of it.
+    let rows = (3..500).map(|at| outcome("B", at));
+    fs::write(&outcomes, format!("application_id,default\n{}", String::from_iter(rows))).unwrap();
+    send_blank_row(&consortium, "telecom", customers[4].as_str()).await;
+    let monitor = ["monitor", "--outcomes", text(&outcomes), "--challenger", "2"];
+    let challenge = consortium.json::<Monitoring>(&monitor).await.challenge.unwrap();
+    assert_eq!(challenge.challenger_outcomes.unwrap().applications, 497);
+    assert_eq!(challenge.served_outcomes, challenge.challenger_outcomes);
 
     success(consortium.command(&["erase", customers[3].as_str()]).await);
     let mut past = book_of(&first);

@@ -203,6 +203,10 @@ async fn a_pipe_through_a_grader_passes_on_a_feed_and_fails_if_the_grader_does()
         let refused = pipe(table, line("\"spend\": \"plenty\"")).await;
         assert!(String::from_utf8_lossy(&refused.stderr).contains("`spend`, row 1"));
         assert_fails_naming(refused, &["cut short"]);
-        success(pipe(table, String::new()).await);
+        success(pipe(table, "party;spend\n".into()).await);
     }
+    success(pipe("changed", String::new()).await);
+    // No bytes at all are all that a command leaves which never started.
+    assert_fails_naming(pipe("-", String::new()).await, &["nothing came from standard input"]);
+    assert_fails_naming(pipe("--no-such-option", String::new()).await, &["nothing came from standard input"]);
 }

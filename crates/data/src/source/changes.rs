@@ -1,0 +1,387 @@
+//! The columns in which a change feed says what happened to each row.
+//!
+//! A deleted row, and the old image of an updated one, still hold values, so those are blanked: a row of nulls is how a
+//! member says that it has no record of a customer. A tool's own name, such as `_change_type`, is always obeyed. A name
+//! such as `Op` or `is_deleted` could be a feature's, so its owner must say which it is before it may delete a row.
+
+use std::{
+    cmp::Ordering,
+    collections::{HashMap, HashSet},
+};
+
+use arrow_array::BinaryArray;
+use charter::{CustomerKey, column_key};
+
+use super::{Batch, Cells, Description, Notation, Source, Value, find_columns};
+use crate::{DataError, Preprocessing, Problem};
+
+/// What one column says of its row.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Mark {
+    /// True, or a time, if it is deleted.
+    Deleted,
+    /// One of the [`WORDS`].
+    Kind,
+    /// SQL Server's number for its kind.
+    Operation,
+    /// Snowflake's word. Its streams are net changes in no order, so an insertion outranks a deletion.
+    Action,
+    /// Whether Snowflake's deletion is the first half of an update.
+    IsUpdate,
+    /// Where it stands among its customer's changes.
+    Order,
+}
+
+/// A row is the greatest that any of its marks says.
+#[derive(Clone, Copy, PartialEq, PartialOrd, Eq, Ord)]
+pub(crate) enum Change {
+    Live,
+    Deleted,
+    OldImage,
+}
+
+/// Every release since 5.0.0 has obeyed these, so no description can turn them off.
+const FIRST_MARKS: [&str; 2] = ["__deleted", "_fivetran_deleted"];
+/// Names that only tools give. Those of [`Mark::Order`] come in the order in which they are compared.
+const MARKS: &[(&str, Mark)] = &[
+    ("__deleted", Mark::Deleted),
+    ("_fivetran_deleted", Mark::Deleted),
+    ("_ab_cdc_deleted_at", Mark::Deleted),
+    ("_sdc_deleted_at", Mark::Deleted),
+    ("_hoodie_is_deleted", Mark::Deleted),
+    ("_peerdb_is_deleted", Mark::Deleted),
+    ("_metadata_deleted", Mark::Deleted),
+    ("_snowflake_deleted", Mark::Deleted),
+    ("__hevo__marked_deleted", Mark::Deleted),
+    ("__op", Mark::Kind),
+    ("_change_type", Mark::Kind),
+    ("_hoodie_operation", Mark::Kind),
+    ("_metadata_change_type", Mark::Kind),
+    ("header__change_oper", Mark::Kind),
+    ("header__operation", Mark::Kind),
+    ("sys_change_operation", Mark::Kind),
+    ("__$operation", Mark::Operation),
+    ("metadata$action", Mark::Action),
+    ("metadata$isupdate", Mark::IsUpdate),
+    ("_commit_version", Mark::Order),
+    ("_change_ordinal", Mark::Order),
+    ("sys_change_version", Mark::Order),
+    ("header__change_seq", Mark::Order),
+    ("__$start_lsn", Mark::Order),
+    ("__$command_id", Mark::Order),
+    ("__$seqval", Mark::Order),
+];
+/// The keys of names that feeds use, and features might.
+const PLAIN_NAMES: &str = "op optype opcode operation operationtype changetype changeop changeoperation cdcop \
+    cdcoperation cdcflag cdctype dmlaction dmltype rowkind beforeafter beforeafterindicator deleted isdeleted deletedat \
+    deletedon deleteddate deletedflag deleteflag softdeleted rowdeleted";
+/// Beside those, a name is doubted if the model does not read it, and its key has one of these in it.
+const HINTS: [&str; 10] =
+    ["delet", "remov", "cdc", "dml", "change", "operation", "action", "event", "type", "image"];
+/// In lower case. A truncation has no meaning here, since it says nothing of any one customer.
+const WORDS: [(&str, Option<Change>); 4] = [
+    (
+        "i c r u +i +u insert create read update upsert modify load refresh snapshot after update_postimage \
+         update_after update-insert bootstrap-insert",
+        Some(Change::Live),
+    ),
+    ("d -d delete deleted remove update-delete", Some(Change::Deleted)),
+    ("b -u before beforeimage update_preimage update_before", Some(Change::OldImage)),
+    ("t truncate", None),
+];
+
+/// Whether a deleted row is one of its customer's rows.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Deletions {
+    /// As in an update, where it withdraws a record.
+    Count,
+    /// As in a table.
+    AreLeftOut,
+}
+
+/// What the marks of some rows say.
+pub(crate) struct Changes {
+    pub kinds: Vec<Change>,
+    order: Vec<Cells>,
+}
+
+pub(crate) fn is_first_mark(column: &str) -> bool {
+    FIRST_MARKS.iter().any(|mark| mark.eq_ignore_ascii_case(column))
+}
+
+/// Whether a tool gives this name to a column that describes the change, and not the customer.
+pub(crate) fn is_tools_mark(column: &str) -> bool {
+    MARKS.iter().any(|(mark, _)| mark.eq_ignore_ascii_case(column))
+}
+
+/// The outer `None` is for a word that no feed uses.
+pub(super) fn meaning_of(word: &str) -> Option<Option<Change>> {
+    let has_it = |words: &str| words.split(' ').any(|it| it.eq_ignore_ascii_case(word));
+    WORDS.iter().find(|(words, _)| has_it(words)).map(|&(_, change)| change)
+}
+
+impl Mark {
+    pub(super) fn purpose(self) -> &'static str {
+        match self {
+            Self::Deleted => "marks deleted rows",
+            Self::Kind | Self::Operation | Self::Action | Self::IsUpdate => "marks the kind of change",
+            Self::Order => "gives the order of changes",
+        }
+    }
+
+    /// For a column that no tool has named.
+    fn suggested_by(column: &str) -> Self {
+        let key = column_key(column);
+        if key.contains("delet") || key.contains("remov") { Self::Deleted } else { Self::Kind }
+    }
+
+    /// The outer `None` is for a cell that no such mark has.
+    fn read(self, cells: &Cells, at: usize) -> Option<Option<Change>> {
+        if cells.is_null(at) {
+            return Some(Some(Change::Live));
+        }
+        let cell = cells.value(at).trim().to_ascii_lowercase();
+        match (self, cell.strip_suffix(".0").unwrap_or(&cell)) {
+            (Self::Deleted | Self::IsUpdate, "true" | "t" | "yes" | "y" | "1") => Some(Some(Change::Deleted)),
+            (Self::Deleted | Self::IsUpdate, "false" | "f" | "no" | "n" | "0") => Some(Some(Change::Live)),
+            (Self::Deleted, _) => match { Notation::POINT }.read(cell.as_bytes()) {
+                // 1970 and 9999 are how a column that allows no null says "never".
+                Value::Time(seconds) if !(1e6..4e9).contains(&seconds) => Some(Some(Change::Live)),
+                Value::Null => Some(Some(Change::Live)),
+                Value::Time(_) | Value::Ambiguous | Value::Number(1e9..) => Some(Some(Change::Deleted)),
+                Value::Number(_) | Value::Word => None,
+            },
+            (Self::Operation, "1") => Some(Some(Change::Deleted)),
+            (Self::Operation, "2" | "4" | "5") => Some(Some(Change::Live)),
+            (Self::Operation, "3") => Some(Some(Change::OldImage)),
+            (Self::Kind | Self::Operation | Self::Action, word) => meaning_of(word),
+            (Self::IsUpdate | Self::Order, _) => None,
+        }
+    }
+}
+
+impl Description {
+    /// What `change_marks` says of a column.
+    fn declares(&self, column: &str) -> Option<bool> {
+        self.change_marks.iter().find(|it| column_key(it.0) == column_key(column)).map(|it| *it.1)
+    }
+
+    /// Those of a file's columns that are obeyed. To ignore one would take deleted rows for live ones, so that does not count.
+    pub(super) fn marks_among<'a>(&self, columns: impl Iterator<Item = &'a String>) -> Vec<(String, Mark)> {
+        let mark = |column: &String| {
+            let known = MARKS.iter().position(|(mark, _)| mark.eq_ignore_ascii_case(column));
+            let mark = match (known, self.declares(column)) {
+                _ if column == self.id() || column == self.label_column() => return None,
+                (_, Some(false)) if !is_first_mark(column) => return None,
+                (Some(at), _) => MARKS[at].1,
+                (None, declared) => declared.map(|_| Mark::suggested_by(column))?,
+            };
+            Some((known, (column.clone(), mark)))
+        };
+        let mut marks = Vec::from_iter(columns.filter_map(mark));
+        marks.sort_by_key(|&(known, _)| known);
+        Vec::from_iter(marks.into_iter().map(|(_, mark)| mark))
+    }
+}
+
+impl Changes {
+    /// `columns` has the cells of each of the `marks`, of which there is at least one.
+    pub(super) fn read(
+        marks: &[(String, Mark)],
+        columns: Vec<Cells>,
+        first_row: u64,
+    ) -> Result<Self, Problem> {
+        let mut changes = Self { kinds: vec![Change::Live; columns[0].len()], order: Vec::new() };
+        for ((column, mark), cells) in marks.iter().zip(columns) {
+            if *mark == Mark::Order {
+                changes.order.push(cells);
+                continue;
+            }
+            for (at, kind) in changes.kinds.iter_mut().enumerate() {
+                let unclear = || Problem::BadChange { column: column.clone(), row: first_row + at as u64 };
+                let said = mark.read(&cells, at).flatten().ok_or_else(unclear)?;
+                *kind = match (mark, said, *kind) {
+                    (Mark::IsUpdate, Change::Deleted, Change::Deleted) => Change::OldImage,
+                    (Mark::IsUpdate, ..) => *kind,
+                    _ => said.max(*kind),
+                };
+            }
+        }
+        Ok(changes)
+    }
+
+    /// For each row, whether its values are no longer the customer's.
+    pub fn are_past(&self) -> Vec<bool> {
+        self.kinds.iter().map(|&kind| kind != Change::Live).collect()
+    }
+
+    /// Whole numbers, and SQL Server's bytes, sort as their lengths and then their bytes do.
+    fn order_of(&self, at: usize) -> Vec<(usize, Vec<u8>)> {
+        let bytes = |cells: &Cells| match cells.text() {
+            Some(text) => text.value(at).to_vec(),
+            None => cells.value(at).into_bytes(),
+        };
+        self.order.iter().map(bytes).map(|bytes| (bytes.len(), bytes)).collect()
+    }
+}
+
+impl Batch {
+    fn change(&self, at: usize) -> Change {
+        self.changes.as_ref().map_or(Change::Live, |it| it.kinds[at])
+    }
+
+    pub fn has_old_image(&self) -> bool {
+        self.changes.as_ref().is_some_and(|it| it.kinds.contains(&Change::OldImage))
+    }
+}
+
+impl Source {
+    pub(crate) fn change_marks(&self) -> impl Iterator<Item = &str> {
+        self.marks.iter().map(|(name, _)| name.as_str())
+    }
+
+    pub(crate) fn unignored_marks(&self) -> impl Iterator<Item = &str> {
+        self.change_marks().filter(|&mark| !self.ignored.contains(mark))
+    }
+
+    pub(crate) fn is_mark(&self, column: &str) -> bool {
+        self.change_marks().any(|mark| mark == column)
+    }
+
+    /// Whether its rows say what kind of change they are, as those of a log do, and not only whether they are deleted.
+    pub(crate) fn has_kinds_of_change(&self) -> bool {
+        self.marks.iter().any(|(_, mark)| matches!(mark, Mark::Kind | Mark::Operation | Mark::Action))
+    }
+
+    /// For an update, the number of each customer's row that counts, and how many rows there are in all. That row is
+    /// the latest by the feed's own order, and failing that the last line of NDJSON. An old image never counts.
+    pub(crate) fn latest_rows(&self) -> Result<(HashMap<CustomerKey, u64>, u64), DataError> {
+        // Within one commit, a customer who is deleted and inserted has been rewritten.
+        let is_net = self.marks.iter().any(|(_, mark)| matches!(mark, Mark::Action | Mark::Order));
+        let (mut latest, mut old_images, mut rows) = (HashMap::new(), Vec::new(), 0);
+        self.scan(&[], |batch| {
+            for (at, &customer) in batch.ids.keys.iter().enumerate() {
+                let (change, row) = (batch.change(at), batch.row_number(at));
+                let order = batch.changes.as_ref().map(|it| it.order_of(at));
+                rows = row;
+                if change == Change::OldImage {
+                    old_images.push((customer, order, row));
+                    continue;
+                }
+                let rank = (order, is_net && change == Change::Live);
+                let Some((best, first, tie)) = latest.get_mut(&customer) else {
+                    latest.insert(customer, (rank, row, None));
+                    continue;
+                };
+                match rank.cmp(best) {
+                    Ordering::Less => {}
+                    Ordering::Equal if self.feed().is_none() => _ = tie.get_or_insert(row),
+                    Ordering::Equal | Ordering::Greater => (*best, *first, *tie) = (rank, row, None),
+                }
+            }
+            Ok(())
+        })?;
+        let ties = latest.values().filter_map(|&(_, first, tie)| Some((tie?, first)));
+        if let Some((row, first)) = ties.min() {
+            return Err(self.error(Problem::DuplicateRow { column: self.id_column(), row, first }));
+        }
+        // The customer has changed, and the file does not say to what. SQL Server gives both images the same place.
+        let is_last =
+            |(customer, order, _): &&(_, _, _)| latest.get(customer).is_none_or(|it| it.0.0 < *order);
+        if let Some(&(.., row)) = old_images.iter().find(is_last) {
+            return Err(self.error(Problem::LoneOldImage { row }));
+        }
+        Ok((latest.into_iter().map(|(customer, (_, row, _))| (customer, row)).collect(), rows))
+    }
+
+    /// Refuses a table whose rows would be misread, since it is a log of changes, or may be one.
+    pub(crate) fn refuse_log_of_changes(&self, bins: &Preprocessing) -> Result<(), DataError> {
+        self.refuse_undeclared_marks(bins, Doubted::InTable)?;
+        // A table may keep a deleted row beside its customer's new one. In a log, the deletion may as well be the newer.
+        if !self.has_kinds_of_change() || self.change_marks().any(is_first_mark) {
+            return Ok(());
+        }
+        let mut deleted = HashSet::new();
+        self.scan(&[], |batch| {
+            let rows = batch.ids.keys.iter().enumerate();
+            deleted.extend(rows.filter(|&(at, _)| batch.change(at) == Change::Deleted).map(|(_, &key)| key));
+            Ok(())
+        })?;
+        if deleted.is_empty() {
+            return Ok(());
+        }
+        self.scan(&[], |batch| match batch.live().find(|(_, key)| deleted.contains(key)) {
+            Some((at, _)) => Err(self.error(Problem::LogOfChanges { row: batch.row_number(at) })),
+            None => Ok(()),
+        })
+    }
+
+    /// Refuses a column with a feed's name and nothing but a feed's words, if obeying it would take any row away.
+    pub(crate) fn refuse_undeclared_marks(
+        &self,
+        bins: &Preprocessing,
+        how: Doubted,
+    ) -> Result<(), DataError> {
+        let names =
+            Vec::from_iter(self.features(true).into_iter().chain(self.ignored.iter().map(String::as_str)));
+        let places = find_columns(&names, &Vec::from_iter(bins.columns()));
+        for (column, place) in names.into_iter().zip(places) {
+            let key = column_key(column);
+            let is_stranger = how != Doubted::InTable && place.is_none() && !self.ignored.contains(column);
+            let is_suspect = PLAIN_NAMES.split(' ').any(|it| it == key)
+                || is_stranger && HINTS.iter().any(|hint| key.contains(hint));
+            if is_suspect
+                && !self.is_mark(column)
+                && self.description.declares(column).is_none()
+                && !place.is_some_and(|at| has_values_of_its_own(bins, at))
+                && let Some(row) = self.first_row_taken_by(column, how)?
+            {
+                return Err(self.error(Problem::UndeclaredMark { column: column.into(), row }));
+            }
+        }
+        Ok(())
+    }
+
+    /// The first row that is still live, and would not be if this column were a mark. There is none if a cell shows
+    /// that it is no mark.
+    fn first_row_taken_by(&self, column: &str, how: Doubted) -> Result<Option<u64>, DataError> {
+        let (mark, mut first, mut source) = (Mark::suggested_by(column), None, self.clone());
+        source.columns.insert(column.into(), column.into());
+        let scanned = source.scan(&[column], |batch| {
+            for (at, _) in batch.live() {
+                match mark.read(&batch.columns[0], at) {
+                    None if how != Doubted::InEachRow => return Err(DataError::Cancelled),
+                    None | Some(Some(Change::Live)) => {}
+                    Some(_) => _ = first.get_or_insert(batch.row_number(at)),
+                }
+            }
+            Ok(())
+        });
+        match scanned {
+            Err(DataError::Cancelled) => Ok(None),
+            // An ignored column may have any type or encoding.
+            Err(error) if error.is_bad_input() && self.ignored.contains(column) => Ok(None),
+            scanned => scanned.map(|()| first),
+        }
+    }
+}
+
+/// Which rows are searched for an undeclared mark.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Doubted {
+    InTable,
+    InUpdate,
+    /// Each row is an update of its own, so none can show that another's cell is a feature's.
+    InEachRow,
+}
+
+/// Whether the model has learned values in this column that no mark has, so that `D` or `1` is just one more.
+fn has_values_of_its_own(bins: &Preprocessing, at: usize) -> bool {
+    let Some(categories) = bins.column(at).categories() else {
+        return bins.column(at).has_amounts() && bins.has_a_unit(at);
+    };
+    let words = WORDS.iter().flat_map(|(words, _)| words.split(' ')).chain(["y", "n", "yes", "no", "f"]);
+    let words = Cells::Text(BinaryArray::from_iter_values(Vec::from_iter(words)), Notation::POINT);
+    let known = HashSet::<u8>::from_iter(categories.bin(&words).unwrap_or_default());
+    known.into_iter().filter(|&byte| byte > crate::OTHER).count() < categories.told_apart()
+}
