@@ -28,6 +28,7 @@ nav:
       - docs/tables.md
       - docs/disclosure.md
       - docs/updates.md
+      - docs/change-feeds.md
   - Call it from a loan system:
       - docs/interfaces.md
       - docs/application-fields.md

@@ -75,9 +75,11 @@ const MARKS: &[(&str, Mark)] = &[
 const PLAIN_NAMES: &str = "op optype opcode operation operationtype changetype changeop changeoperation cdcop \
     cdcoperation cdcflag cdctype dmlaction dmltype rowkind beforeafter beforeafterindicator deleted isdeleted deletedat \
     deletedon deleteddate deletedflag deleteflag softdeleted rowdeleted";
-/// Beside those, a name is doubted if the model does not read it, and its key has one of these in it.
-const HINTS: [&str; 10] =
-    ["delet", "remov", "cdc", "dml", "change", "operation", "action", "event", "type", "image"];
+/// These keys are doubted too in an update, if the model does not read the column.
+const VAGUE_NAMES: &str =
+    "type kind mode action actiontype event eventtype eventname change changed changeflag changekind image";
+/// So is any key with one of these in it.
+const HINTS: [&str; 5] = ["delet", "remov", "cdc", "dml", "operation"];
 /// In lower case. A truncation has no meaning here, since it says nothing of any one customer.
 const WORDS: [(&str, Option<Change>); 4] = [
     (
@@ -328,8 +330,9 @@ impl Source {
         for (column, place) in names.into_iter().zip(places) {
             let key = column_key(column);
             let is_stranger = how != Doubted::InTable && place.is_none() && !self.ignored.contains(column);
-            let is_suspect = PLAIN_NAMES.split(' ').any(|it| it == key)
-                || is_stranger && HINTS.iter().any(|hint| key.contains(hint));
+            let is_among = |names: &str| names.split(' ').any(|it| it == key);
+            let is_suspect = is_among(PLAIN_NAMES)
+                || is_stranger && (is_among(VAGUE_NAMES) || HINTS.iter().any(|hint| key.contains(hint)));
             if is_suspect
                 && !self.is_mark(column)
                 && self.description.declares(column).is_none()

@@ -20,7 +20,13 @@ pub(super) fn unwrap<'a>(
     is_id: &impl Fn(&str) -> bool,
     row: u64,
 ) -> Result<Option<Members<'a>>, Problem> {
-    if !line.iter().any(|(name, _)| WRAPPERS.contains(&name.as_str())) || line.iter().any(|it| is_id(&it.0)) {
+    let has_id = |members: &Members| members.iter().any(|it| is_id(&it.0));
+    let is_wrapper = |(name, value): &(String, &RawValue)| {
+        WRAPPERS.contains(&name.as_str()) || members_of(value.get().as_bytes()).as_ref().is_some_and(has_id)
+    };
+    let is_flat =
+        line.iter().all(|(name, value)| !value.get().starts_with('{') && !WRAPPERS.contains(&name.as_str()));
+    if is_flat || has_id(&line) || !line.iter().any(is_wrapper) {
         return Ok(Some(line));
     }
     let refuse = |fault| Problem::Envelope { row, fault };

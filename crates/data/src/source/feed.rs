@@ -73,9 +73,8 @@ impl Feed {
     fn of<'a>(table: &Description, lines: impl Iterator<Item = &'a [u8]>) -> Result<Self, Problem> {
         let (mut columns, mut rows) = (BTreeMap::<String, Column>::new(), 0);
         let (mut doubtful, mut pointed) = (BTreeMap::new(), BTreeSet::new());
-        let is_id = |name: &str| {
-            [table.id(), ID_COLUMN].map(charter::column_key).contains(&charter::column_key(name))
-        };
+        let id_keys = [table.id(), ID_COLUMN].map(charter::column_key);
+        let is_id = |name: &str| name == table.id() || id_keys.contains(&charter::column_key(name));
         for line in lines {
             let (row, mended) = (rows as u64 + 1, OnceCell::new());
             let members =

@@ -166,6 +166,13 @@ fn a_feature_that_only_has_such_a_name_is_read_as_ever() {
 }
 
 #[test]
+fn a_column_that_the_model_has_yet_to_learn_is_no_mark() {
+    let table = table("");
+    let rows = "customer_id,x,account_type,exchange,transaction\n7,2,D,T,delete\n";
+    assert_eq!(served(&table, rows).unwrap(), plain(&table, "7,2,\n"));
+}
+
+#[test]
 fn rows_that_come_one_at_a_time_hide_nothing_behind_each_other() {
     let binner = RowBinner::new(table("").fit().unwrap());
     let together = |header: &str, lines: [&str; 2]| {
@@ -211,6 +218,7 @@ fn an_envelope_gives_its_row_or_its_deletion() {
         (r#"{"before":null,"after":null,"op":"t"}"#.into(), "no insertion"),
         (r#"{"before":null,"after":null,"op":"d"}"#.into(), "no ID in `before`"),
         (format!(r#"{{"data":{new}}}"#), "no insertion"),
+        (format!(r#"{{"_airbyte_data":{new}}}"#), "no insertion"),
         (format!(r#"{{"before":{gone},"after":{new},"op":"u"}}"#), "changes the customer's ID"),
     ] {
         assert_refused(served(&table, event), &["row 1", "nested", fault]);

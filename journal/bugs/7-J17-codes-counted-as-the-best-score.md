@@ -1,0 +1,11 @@
+# J17. Codes such as 9999 for "no score" counted as the best score
+
+**Trigger.** 1% of a column of scores from 300 to 850 were 7777, 8888 or 9999, and 45% of those customers defaulted. They got the answer of 850.
+
+**Cause.** Bins go by rank, and the model sees one score for each, so the codes lay in or beside the top bin.
+
+**Fix.** A tied value beyond a wide gap gets a bin and an input of its own, and the score of a null. `missing` declares the codes that cannot be found so. [The design](../codes-among-numbers.md) has the options.
+
+**Cost.** One input for each code. Bins that are stored already keep their meaning until the next `train`.
+
+**Tests.** `each_tied_value_far_from_the_rest_has_an_input_of_its_own_and_no_rank` and `a_declared_code_is_an_empty_cell_in_every_format`.
