@@ -47,7 +47,9 @@ impl Source {
             && !(self.has_kinds_of_change() && has_outdated_rows()?)
         {
             let checked = self.refuse_undeclared_marks(preprocessing, Doubted::InUpdate);
-            let binned = checked.and_then(|()| self.bin_each(preprocessing, Extent::Unknown, visit));
+            let source =
+                if preprocessing.has_whole_ids == Some(true) { &self.with_whole_ids() } else { self };
+            let binned = checked.and_then(|()| source.bin_each(preprocessing, Extent::Unknown, visit));
             return binned.map_err(|error| self.unless_only_a_header(error, preprocessing));
         }
         let binner = RowBinner::new(preprocessing.clone());

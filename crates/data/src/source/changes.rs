@@ -76,8 +76,7 @@ const PLAIN_NAMES: &str = "op optype opcode operation operationtype changetype c
     cdcoperation cdcflag cdctype dmlaction dmltype rowkind beforeafter beforeafterindicator deleted isdeleted deletedat \
     deletedon deleteddate deletedflag deleteflag softdeleted rowdeleted";
 /// These keys are doubted too in an update, if the model does not read the column.
-const VAGUE_NAMES: &str =
-    "type kind mode action actiontype event eventtype eventname change changed changeflag changekind image";
+const VAGUE_NAMES: &str = "type kind mode action actiontype event eventtype eventname change changed changeflag changekind image metadataaction metadata$action";
 /// So is any key with one of these in it.
 const HINTS: [&str; 5] = ["delet", "remov", "cdc", "dml", "operation"];
 /// In lower case. A truncation has no meaning here, since it says nothing of any one customer.
@@ -111,9 +110,17 @@ pub(crate) fn is_first_mark(column: &str) -> bool {
     FIRST_MARKS.iter().any(|mark| mark.eq_ignore_ascii_case(column))
 }
 
+/// The place among the [`MARKS`]. Formats that allow no `$` in a name put `_` there.
+fn tools_mark(column: &str) -> Option<usize> {
+    let is_alike = |(ours, theirs): (u8, u8)| ours == theirs.to_ascii_lowercase() || [ours, theirs] == *b"$_";
+    MARKS
+        .iter()
+        .position(|(mark, _)| mark.len() == column.len() && mark.bytes().zip(column.bytes()).all(is_alike))
+}
+
 /// Whether a tool gives this name to a column that describes the change, and not the customer.
 pub(crate) fn is_tools_mark(column: &str) -> bool {
-    MARKS.iter().any(|(mark, _)| mark.eq_ignore_ascii_case(column))
+    tools_mark(column).is_some()
 }
 
 /// The outer `None` is for a word that no feed uses.
@@ -171,7 +178,7 @@ impl Description {
     /// Those of a file's columns that are obeyed. To ignore one would take deleted rows for live ones, so that does not count.
     pub(super) fn marks_among<'a>(&self, columns: impl Iterator<Item = &'a String>) -> Vec<(String, Mark)> {
         let mark = |column: &String| {
-            let known = MARKS.iter().position(|(mark, _)| mark.eq_ignore_ascii_case(column));
+            let known = tools_mark(column);
             let mark = match (known, self.declares(column)) {
                 _ if column == self.id() || column == self.label_column() => return None,
                 (_, Some(false)) if !is_first_mark(column) => return None,
@@ -333,11 +340,17 @@ impl Source {
             let is_among = |names: &str| names.split(' ').any(|it| it == key);
             let is_suspect = is_among(PLAIN_NAMES)
                 || is_stranger && (is_among(VAGUE_NAMES) || HINTS.iter().any(|hint| key.contains(hint)));
+            // It may be SQL Server's column under a plainer name.
+            let mark = if is_stranger && key.ends_with("operation") {
+                Mark::Operation
+            } else {
+                Mark::suggested_by(column)
+            };
             if is_suspect
                 && !self.is_mark(column)
                 && self.description.declares(column).is_none()
                 && !place.is_some_and(|at| has_values_of_its_own(bins, at))
-                && let Some(row) = self.first_row_taken_by(column, how)?
+                && let Some(row) = self.first_row_taken_by((column, mark), how)?
             {
                 return Err(self.error(Problem::UndeclaredMark { column: column.into(), row }));
             }
@@ -347,8 +360,12 @@ impl Source {
 
     /// The first row that is still live, and would not be if this column were a mark. There is none if a cell shows
     /// that it is no mark.
-    fn first_row_taken_by(&self, column: &str, how: Doubted) -> Result<Option<u64>, DataError> {
-        let (mark, mut first, mut source) = (Mark::suggested_by(column), None, self.clone());
+    fn first_row_taken_by(
+        &self,
+        (column, mark): (&str, Mark),
+        how: Doubted,
+    ) -> Result<Option<u64>, DataError> {
+        let (mut first, mut source) = (None, self.clone());
         source.columns.insert(column.into(), column.into());
         let scanned = source.scan(&[column], |batch| {
             for (at, _) in batch.live() {

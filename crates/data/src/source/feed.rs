@@ -63,11 +63,13 @@ impl Feed {
     pub(super) fn read(table: &Description, bytes: &[u8]) -> Option<Result<Self, Problem>> {
         let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
         // Kafka follows each deletion with a bare null.
-        let lines = text.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii);
+        let lines = text.split(|&byte| byte == b'\n' || byte == b'\r').map(<[u8]>::trim_ascii);
         let mut lines = lines.filter(|line| !matches!(*line, b"" | b"null")).peekable();
         let Some(first) = lines.peek() else { return Some(Err(Problem::Empty)) };
-        let is_json = first.strip_prefix(b"{")?.trim_ascii().starts_with(b"\"");
-        is_json.then(|| Self::of(table, lines))
+        let is_json = first.strip_prefix(b"{").is_some_and(|rest| rest.trim_ascii().starts_with(b"\""));
+        // A note above the first object is then refused for what it is, and not as a header with no IDs.
+        let is_second_json = || lines.clone().nth(1).and_then(members_of).is_some_and(|it| !it.is_empty());
+        (is_json || !text.starts_with(b"PAR1") && is_second_json()).then(|| Self::of(table, lines))
     }
 
     fn of<'a>(table: &Description, lines: impl Iterator<Item = &'a [u8]>) -> Result<Self, Problem> {

@@ -6,11 +6,12 @@ use data::{DataError, Description, LoneRow, MISSING, RowBinner};
 use crate::{exports::*, support::*};
 
 /// Each tool's columns, with their cells in a deleted row, in a live one, and in any old image.
-const FEEDS: [(&str, &str, &str, Option<&str>); 11] = [
+const FEEDS: [(&str, &str, &str, Option<&str>); 12] = [
     ("_change_type", "delete", "update_postimage", Some("update_preimage")),
     ("_CHANGE_TYPE", "DELETE", "UPDATE_AFTER", Some("UPDATE_BEFORE")),
     ("__$operation", "1", "4", Some("3")),
     ("METADATA$ACTION,METADATA$ISUPDATE", "DELETE,false", "INSERT,true", Some("DELETE,true")),
+    ("METADATA_ACTION,METADATA_ISUPDATE", "DELETE,false", "INSERT,true", Some("DELETE,true")),
     ("header__change_oper", "D", "U", Some("B")),
     ("SYS_CHANGE_OPERATION", "D", "I", None),
     ("__op", "d", "r", None),
@@ -127,6 +128,7 @@ fn a_plain_name_takes_no_row_away_until_its_owner_says_what_it_is() {
             }
         }
     }
+    assert_refused(served(&table(""), "customer_id,x,__operation\n7,2,1\n"), &["`__operation`, row 1"]);
     assert_eq!(served(&table(""), "customer_id,x,Op\n7,2,U\n").unwrap(), plain(&table(""), "7,2,\n"));
 }
 
@@ -234,4 +236,23 @@ fn pythons_nan_and_infinity_mean_what_they_do_in_csv() {
         assert_eq!(update(&table, line).unwrap(), update_cell(&table, word).unwrap());
     }
     assert_refused(update(&table, r#"{"customer_id": NaN, "x": 1}"#), &["`customer_id`, row 1"]);
+}
+
+#[test]
+fn ndjson_may_end_its_lines_in_any_way_and_a_note_above_it_is_named() {
+    let (table, line) = (table(""), |id| format!(r#"{{"customer_id": {id}, "x": 2}}"#));
+    assert_eq!(served(&table, line(7) + "\r" + &line(8)).unwrap(), plain(&table, "7,2,\n8,2,\n"));
+    assert_refused(served(&table, format!("# today\n{}", line(7))), &["row 1", "not a JSON object"]);
+}
+
+#[test]
+fn a_grader_reads_an_id_that_has_been_a_float_as_an_update_does() {
+    let (table, mut keys) = (table(""), Vec::new());
+    let rows = Description::default().open_rows("rows".as_ref(), "customer_id,x\n7.0,2\n".into()).unwrap();
+    let note = |binned: data::Binned| {
+        keys.extend_from_slice(binned.keys());
+        Ok(())
+    };
+    rows.for_each_binned(&table.fit().unwrap(), note).unwrap();
+    assert_eq!(keys, [charter::CustomerId::from(7_u64).key()]);
 }

@@ -207,6 +207,9 @@ async fn a_pipe_through_a_grader_passes_on_a_feed_and_fails_if_the_grader_does()
     }
     success(pipe("changed", String::new()).await);
     // No bytes at all are all that a command leaves which never started.
-    assert_fails_naming(pipe("-", String::new()).await, &["nothing came from standard input"]);
-    assert_fails_naming(pipe("--no-such-option", String::new()).await, &["nothing came from standard input"]);
+    for table in ["-", "--no-such-option"] {
+        let refused = pipe(table, String::new()).await;
+        assert!(String::from_utf8_lossy(&refused.stderr).contains("nothing came from standard input"));
+        assert!(!refused.status.success());
+    }
 }
