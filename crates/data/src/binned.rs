@@ -46,7 +46,7 @@ impl Source {
             && (self.change_marks().next().is_none() || preprocessing.reads_only(&features))
             && !(self.has_kinds_of_change() && has_outdated_rows()?)
         {
-            let checked = self.refuse_undeclared_marks(preprocessing, Doubted::InUpdate);
+            let checked = self.refuse_undeclared_marks(preprocessing, Doubted::Update);
             let source =
                 if preprocessing.has_whole_ids == Some(true) { &self.with_whole_ids() } else { self };
             let binned = checked.and_then(|()| source.bin_each(preprocessing, Extent::Unknown, visit));

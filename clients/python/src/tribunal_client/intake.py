@@ -255,12 +255,11 @@ def _warn(messages: Iterable[str], stacklevel: int) -> None:
 
 
 def _unmatched(served: Submission) -> list[str]:
-    if not served.unmatched:
-        return []
-    return [
+    message = (
         f"{served.unmatched} of {served.rows} rows matched no customer. Such a row of the bank's adds one, and another "
         "member's waits until the bank does. If you meant known customers, check how the IDs are written"
-    ]
+    )
+    return [message] if served.unmatched else []
 
 
 def _unless_withheld(submission: Submission) -> Submission:

@@ -92,7 +92,7 @@ impl Source {
         // A batch of wide rows ends early, so each piece is gathered from as many batches as it takes to fill it.
         let (mut pieces, mut room, mut bytes) = (Vec::<Vec<RecordBatch>>::new(), 0, 0);
         self.refuse_ambiguous_strings(&names, &binner.preprocessing)?;
-        let doubted = if reading == Reading::Apart { Doubted::InEachRow } else { Doubted::InUpdate };
+        let doubted = if reading == Reading::Apart { Doubted::EachRow } else { Doubted::Update };
         self.refuse_undeclared_marks(&binner.preprocessing, doubted)?;
         let last_rows = match self.feed().map(|feed| &feed.partial) {
             // One line's keys must not decide which of another's count.

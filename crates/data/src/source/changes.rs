@@ -9,10 +9,9 @@ use std::{
     collections::{HashMap, HashSet},
 };
 
-use arrow_array::BinaryArray;
 use charter::{CustomerKey, column_key};
 
-use super::{Batch, Cells, Description, Notation, Source, Value, find_columns};
+use super::{Batch, Cells, Description, Doubted, Notation, Source, Value};
 use crate::{DataError, Preprocessing, Problem};
 
 /// What one column says of its row.
@@ -71,16 +70,8 @@ const MARKS: &[(&str, Mark)] = &[
     ("__$command_id", Mark::Order),
     ("__$seqval", Mark::Order),
 ];
-/// The keys of names that feeds use, and features might.
-const PLAIN_NAMES: &str = "op optype opcode operation operationtype changetype changeop changeoperation cdcop \
-    cdcoperation cdcflag cdctype dmlaction dmltype rowkind beforeafter beforeafterindicator deleted isdeleted deletedat \
-    deletedon deleteddate deletedflag deleteflag softdeleted rowdeleted";
-/// These keys are doubted too in an update, if the model does not read the column.
-const VAGUE_NAMES: &str = "type kind mode action actiontype event eventtype eventname change changed changeflag changekind image metadataaction metadata$action";
-/// So is any key with one of these in it.
-const HINTS: [&str; 5] = ["delet", "remov", "cdc", "dml", "operation"];
 /// In lower case. A truncation has no meaning here, since it says nothing of any one customer.
-const WORDS: [(&str, Option<Change>); 4] = [
+pub(super) const WORDS: [(&str, Option<Change>); 4] = [
     (
         "i c r u +i +u insert create read update upsert modify load refresh snapshot after update_postimage \
          update_after update-insert bootstrap-insert",
@@ -139,13 +130,13 @@ impl Mark {
     }
 
     /// For a column that no tool has named.
-    fn suggested_by(column: &str) -> Self {
+    pub(super) fn suggested_by(column: &str) -> Self {
         let key = column_key(column);
         if key.contains("delet") || key.contains("remov") { Self::Deleted } else { Self::Kind }
     }
 
     /// The outer `None` is for a cell that no such mark has.
-    fn read(self, cells: &Cells, at: usize) -> Option<Option<Change>> {
+    pub(super) fn read(self, cells: &Cells, at: usize) -> Option<Option<Change>> {
         if cells.is_null(at) {
             return Some(Some(Change::Live));
         }
@@ -171,7 +162,7 @@ impl Mark {
 
 impl Description {
     /// What `change_marks` says of a column.
-    fn declares(&self, column: &str) -> Option<bool> {
+    pub(super) fn declares(&self, column: &str) -> Option<bool> {
         self.change_marks.iter().find(|it| column_key(it.0) == column_key(column)).map(|it| *it.1)
     }
 
@@ -305,7 +296,7 @@ impl Source {
 
     /// Refuses a table whose rows would be misread, since it is a log of changes, or may be one.
     pub(crate) fn refuse_log_of_changes(&self, bins: &Preprocessing) -> Result<(), DataError> {
-        self.refuse_undeclared_marks(bins, Doubted::InTable)?;
+        self.refuse_undeclared_marks(bins, Doubted::Table)?;
         // A table may keep a deleted row beside its customer's new one. In a log, the deletion may as well be the newer.
         if !self.has_kinds_of_change() || self.change_marks().any(is_first_mark) {
             return Ok(());
@@ -324,84 +315,4 @@ impl Source {
             None => Ok(()),
         })
     }
-
-    /// Refuses a column with a feed's name and nothing but a feed's words, if obeying it would take any row away.
-    pub(crate) fn refuse_undeclared_marks(
-        &self,
-        bins: &Preprocessing,
-        how: Doubted,
-    ) -> Result<(), DataError> {
-        let names =
-            Vec::from_iter(self.features(true).into_iter().chain(self.ignored.iter().map(String::as_str)));
-        let places = find_columns(&names, &Vec::from_iter(bins.columns()));
-        for (column, place) in names.into_iter().zip(places) {
-            let key = column_key(column);
-            let is_stranger = how != Doubted::InTable && place.is_none() && !self.ignored.contains(column);
-            let is_among = |names: &str| names.split(' ').any(|it| it == key);
-            let is_suspect = is_among(PLAIN_NAMES)
-                || is_stranger && (is_among(VAGUE_NAMES) || HINTS.iter().any(|hint| key.contains(hint)));
-            // It may be SQL Server's column under a plainer name.
-            let mark = if is_stranger && key.ends_with("operation") {
-                Mark::Operation
-            } else {
-                Mark::suggested_by(column)
-            };
-            if is_suspect
-                && !self.is_mark(column)
-                && self.description.declares(column).is_none()
-                && !place.is_some_and(|at| has_values_of_its_own(bins, at))
-                && let Some(row) = self.first_row_taken_by((column, mark), how)?
-            {
-                return Err(self.error(Problem::UndeclaredMark { column: column.into(), row }));
-            }
-        }
-        Ok(())
-    }
-
-    /// The first row that is still live, and would not be if this column were a mark. There is none if a cell shows
-    /// that it is no mark.
-    fn first_row_taken_by(
-        &self,
-        (column, mark): (&str, Mark),
-        how: Doubted,
-    ) -> Result<Option<u64>, DataError> {
-        let (mut first, mut source) = (None, self.clone());
-        source.columns.insert(column.into(), column.into());
-        let scanned = source.scan(&[column], |batch| {
-            for (at, _) in batch.live() {
-                match mark.read(&batch.columns[0], at) {
-                    None if how != Doubted::InEachRow => return Err(DataError::Cancelled),
-                    None | Some(Some(Change::Live)) => {}
-                    Some(_) => _ = first.get_or_insert(batch.row_number(at)),
-                }
-            }
-            Ok(())
-        });
-        match scanned {
-            Err(DataError::Cancelled) => Ok(None),
-            // An ignored column may have any type or encoding.
-            Err(error) if error.is_bad_input() && self.ignored.contains(column) => Ok(None),
-            scanned => scanned.map(|()| first),
-        }
-    }
-}
-
-/// Which rows are searched for an undeclared mark.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Doubted {
-    InTable,
-    InUpdate,
-    /// Each row is an update of its own, so none can show that another's cell is a feature's.
-    InEachRow,
-}
-
-/// Whether the model has learned values in this column that no mark has, so that `D` or `1` is just one more.
-fn has_values_of_its_own(bins: &Preprocessing, at: usize) -> bool {
-    let Some(categories) = bins.column(at).categories() else {
-        return bins.column(at).has_amounts() && bins.has_a_unit(at);
-    };
-    let words = WORDS.iter().flat_map(|(words, _)| words.split(' ')).chain(["y", "n", "yes", "no", "f"]);
-    let words = Cells::Text(BinaryArray::from_iter_values(Vec::from_iter(words)), Notation::POINT);
-    let known = HashSet::<u8>::from_iter(categories.bin(&words).unwrap_or_default());
-    known.into_iter().filter(|&byte| byte > crate::OTHER).count() < categories.told_apart()
 }

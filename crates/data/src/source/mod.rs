@@ -32,6 +32,7 @@ mod storage;
 mod stretch;
 mod survey;
 mod text_stretches;
+mod undeclared_marks;
 mod world;
 
 use std::{
@@ -49,7 +50,7 @@ use rayon::prelude::*;
 
 pub(crate) use self::{
     cells::{Cells, Misfit, Numbers, YEARS},
-    changes::{Deletions, Doubted, is_first_mark},
+    changes::{Deletions, is_first_mark},
     coded::{Coded, Stored},
     declared::NullCode,
     feed::first_placeholder,
@@ -59,6 +60,7 @@ pub(crate) use self::{
     notation::{DecimalMark, NO_NUMBER, Notation, Value, unless_null},
     points::Points,
     stretch::slab_rows,
+    undeclared_marks::Doubted,
 };
 use self::{
     changes::{Changes, Mark},
