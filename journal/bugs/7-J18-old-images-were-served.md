@@ -8,4 +8,4 @@
 
 **Cost.** A table with such a plain name, or with kinds of change, is read once more for that column. A true feature called `is_deleted` needs one line in its TOML file.
 
-**Tests.** `data/tests/data/change_feeds.rs`.
+**Tests.** `every_tools_deletions_and_old_images_are_obeyed_in_every_format_and_order` and `a_plain_name_takes_no_row_away_until_its_owner_says_what_it_is`.

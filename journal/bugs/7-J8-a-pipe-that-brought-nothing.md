@@ -8,4 +8,4 @@
 
 **Cost.** A job that pipes nothing when it has no rows must send a header, or a blank line.
 
-**Test.** The last lines of the test of a grader's pipe, in `processes/tables.rs`.
+**Test.** `a_pipe_through_a_grader_passes_on_a_feed_and_fails_if_the_grader_does`.
