@@ -6,7 +6,7 @@ use arrow_array::ArrayRef;
 use charter::CustomerKey;
 
 use crate::{
-    DataError, Doubt, MISSING, Preprocessing, RowBinner, SHARD_ROWS, Source,
+    DataError, Doubt, Far, MISSING, Preprocessing, RowBinner, SHARD_ROWS, Source,
     preprocessing::{Binner, Extent},
     source::Ids,
     transpose::transpose,
@@ -17,6 +17,8 @@ pub struct Binned {
     ids: Ids,
     /// Row after row, with a byte for each of [`Preprocessing::columns`].
     pub cells: Vec<u8>,
+    /// For each column, in these rows and all before them. It is empty for what only an update can be.
+    pub far: Vec<Far>,
 }
 
 impl Binned {
@@ -52,7 +54,7 @@ impl Source {
         let binner = RowBinner::new(preprocessing.clone());
         let pieces = self.whole_rows(true, &binner, SHARD_ROWS)?;
         for rows in &pieces {
-            visit(Binned { ids: Ids::of(rows.customers()), cells: binner.bin(rows) })?;
+            visit(Binned { ids: Ids::of(rows.customers()), cells: binner.bin(rows), far: Vec::new() })?;
         }
         Ok(binner.doubts(&pieces))
     }
@@ -106,7 +108,8 @@ impl Source {
                 binner.refuse_placeholders(&batch).map_err(|problem| self.error(problem))?;
             }
             let columns = binner.bin(&batch).map_err(|problem| self.error(problem))?;
-            visit(Binned { cells: transpose(&columns, batch.ids.keys.len()), ids: batch.ids })
+            let far = binner.columns.iter().map(|column| column.far).collect();
+            visit(Binned { cells: transpose(&columns, batch.ids.keys.len()), ids: batch.ids, far })
         })?;
         binner.finish(&self.id_column()).map_err(|problem| self.error(problem))
     }

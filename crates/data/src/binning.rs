@@ -91,7 +91,8 @@ impl Binning {
         doubts.extend(source.doubt_of_default(false));
         doubts.extend(source.doubts_of_unnamed()?);
         let rows = KeyRange::whole(self.runs, preprocessing.columns().len());
-        Ok(UncheckedFile(SortedFile { rows, profile: Profile::of(preprocessing, &self.counts), doubts }))
+        let profile = Profile::of(preprocessing, &self.counts, source.tolerance());
+        Ok(UncheckedFile(SortedFile { rows, profile, doubts }))
     }
 }
 
@@ -158,6 +159,7 @@ impl BinStretch {
         if !entries.is_empty() {
             write(&mut entries, &mut binner.columns)?;
         }
+        counts.add_far(binner.columns.iter().map(|column| column.far));
         Ok(Binning {
             runs,
             leaves,

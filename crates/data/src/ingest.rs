@@ -62,7 +62,7 @@ impl SortedFile {
     }
 
     /// A search for an earlier file's rows under other customers' IDs, unless too few have changed to show any.
-    /// `bins` are those of [`Profile::changes_since`].
+    /// `bins` made the earlier profile and this file's.
     pub fn search(&self, earlier: &Profile, bins: [&Preprocessing; 2]) -> Option<Search> {
         Search::new((&earlier.cohort, bins[0]), (&self.profile.cohort, bins[1]))
     }

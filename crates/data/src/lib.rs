@@ -8,6 +8,8 @@
 
 mod binned;
 mod binning;
+mod census;
+mod checks;
 mod customer_list;
 mod doubt;
 mod error;
@@ -33,6 +35,8 @@ mod transpose;
 
 pub use binned::Binned;
 pub use binning::{BinStretch, Binning, UncheckedFile};
+pub use census::Census;
+pub use checks::{Change, Fall, Far, Finding, Snapshot, Succession, Tables, Tolerance};
 pub use customer_list::{CustomerList, CustomerListBuilder};
 pub use doubt::Doubt;
 pub use error::{DataError, Problem};
@@ -42,7 +46,7 @@ pub use loan_terms::{FieldProfile, LoanTerms};
 pub use packing::Packing;
 pub use prefetch::prefetch;
 pub use preprocessing::{Gauges, Kind, MISSING, OTHER, Preprocessing, RowBinner, Search, Sifted, has_record};
-pub use profile::{Change, Fall, Profile};
+pub use profile::Profile;
 pub use record::Record;
 pub use roster::Roster;
 pub use roster_slice::RosterSlice;

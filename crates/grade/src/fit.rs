@@ -76,10 +76,12 @@ pub fn fit(table: Source, labels: &Source, settings: &Settings) -> Result<(Grade
         shape: table.kept_shape(),
         tower: lesson.tower.clone(),
         bands: unplaced,
-        fullness: <_>::default(),
+        census: <_>::default(),
+        tolerance: table.tolerance(),
+        accepts_change: false,
         standard_error: Some(lesson.standard_error()),
     };
-    grader.fullness.add(&cells, &grader.preprocessing);
+    grader.census.add(&cells, &grader.preprocessing);
     let scores = grader.scores(&cells);
     grader.bands = Bands::around(scores.iter().flatten().copied(), BAND_WIDTH);
     let limit = settings.max_exposure.unwrap_or(1.0);

@@ -326,7 +326,7 @@ fn a_column_in_another_unit_is_refused_but_one_that_has_crept_is_not() {
     let grader = Grader::from_json(&grader.to_json().unwrap()).unwrap();
     let with_income = |change: fn(f64) -> f64| {
         let line = |(id, it): (usize, &Person)| {
-            format!("{id},{},{},{},west\n", it.late, change(it.income), it.height)
+            format!("{id},{},{},{},{}\n", it.late, change(it.income), it.height, it.region)
         };
         member.file("changed.csv", "late,income,height,region", member.people.iter().enumerate().map(line))
     };
@@ -446,4 +446,33 @@ fn a_flag_that_turns_all_no_is_refused_even_if_its_rare_third_value_stays() {
 #[test]
 fn a_count_that_was_mostly_zero_and_turns_all_zero_is_refused() {
     refuses_only_a_column_that_is_stuck(|_, late| ((3.0 * late).ceil() as u32).to_string());
+}
+
+#[test]
+fn a_grader_meets_the_same_tests_as_a_table_and_heeds_its_description() {
+    let member = Member::new();
+    let (grader, _) = member.fit(|it| it.defaults, PLAIN);
+    let apply = |grader: &Grader, settings: &str, (one_in, income): (usize, fn(f64) -> String)| {
+        let line = |(id, it): (usize, &Person)| {
+            let income = if id % one_in == 0 { income(it.income) } else { it.income.to_string() };
+            format!("{id},{},{income},{},{}\n", it.late, it.height, it.region)
+        };
+        member.file("changed.csv", "late,income,height,region", member.people.iter().enumerate().map(line));
+        let described = member.folder.path().join("changed.toml");
+        fs::write(&described, format!("source = 'changed.csv'\n{settings}")).unwrap();
+        grader.apply(&Source::at(&described).unwrap(), Vec::new()).err().map(|error| error.to_string())
+    };
+    let mut stored: serde_json::Value = serde_json::from_slice(&grader.to_json().unwrap()).unwrap();
+    // That is all that release 6.0.0 lacked.
+    stored.as_object_mut().unwrap().remove("tolerance").unwrap();
+    let former = Grader::from_json(&serde_json::to_vec(&stored).unwrap()).unwrap();
+    for grader in [&grader, &former] {
+        let (in_cents, emptied, moved): (fn(f64) -> _, fn(f64) -> _, fn(f64) -> _) =
+            (|it| (100.0 * it).to_string(), |_| String::new(), |it| (it + 1.5).to_string());
+        assert!(apply(grader, "", (20, in_cents)).unwrap().contains("`income` has values far beyond"));
+        assert!(apply(grader, "", (6, emptied)).unwrap().contains("`max_loss`"));
+        assert_eq!(apply(grader, "max_loss = 0.2", (6, emptied)), None);
+        assert!(apply(grader, "", (1, moved)).unwrap().contains("`volatile`"));
+        assert_eq!(apply(grader, "volatile = ['income']", (1, moved)), None);
+    }
 }

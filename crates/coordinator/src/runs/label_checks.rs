@@ -6,7 +6,7 @@ use charter::{Contents, Digest, RunId};
 use cluster::store::{StoreError, unless_lost};
 use cluster::{folders, wire};
 use commit::{Job, Record, Run};
-use data::{DataError, Fall, FieldProfile};
+use data::{Change, DataError, Fall, FieldProfile};
 use serde::{Deserialize, Serialize};
 
 use crate::{error::RunError, hub::Hub};
@@ -38,7 +38,7 @@ impl Counts {
     }
 
     /// Each count that has fallen and each field that has moved, in words. One that only fell in step with a wider one is left out.
-    fn falls_since(&self, served: &Self) -> Vec<(Fall, String)> {
+    fn falls_since(&self, served: &Self, max_loss: f64) -> Vec<(Fall, String)> {
         let [before, now] = [served, self].map(|counts| {
             let labelled = counts.repaid + counts.defaulted;
             [
@@ -54,10 +54,17 @@ impl Counts {
             .into_iter()
             .zip(now)
             .filter_map(|((what, before), (_, now))| {
-                Some((
-                    Fall::of_part(before, now)?,
-                    format!("it has {} {what}, down from {}", now.0, before.0),
-                ))
+                let (fall, words) =
+                    (Fall::of_part(before, now)?, format!("it has {} {what}, down from {}", now.0, before.0));
+                Some(match (what, fall) {
+                    ("customers", _) if (before.0 - now.0) as f64 <= max_loss * before.0 as f64 => {
+                        (Fall::Notable, words)
+                    }
+                    ("customers", Fall::Collapse) => {
+                        (fall, format!("{words} ({})", Change::FewerCustomers.remedy()))
+                    }
+                    _ => (fall, words),
+                })
             })
             .chain(self.fields.iter().filter_map(of_field))
             .collect()
@@ -84,7 +91,7 @@ pub fn baseline<T>(
 pub async fn check(
     hub: &Hub,
     (record, run): (&Record, &Run),
-    (roster, customers): (Digest, usize),
+    (roster, customers, max_loss): (Digest, usize, f64),
     labels: &[Option<bool>],
     mut fields: BTreeMap<String, FieldProfile>,
 ) -> Result<Vec<String>, RunError> {
@@ -117,7 +124,7 @@ pub async fn check(
         let lost = "its labels were not checked, as its store has lost the served version's counts";
         return Ok(active.map(|_| lost.into()).into_iter().collect());
     };
-    let (falls, words): (Vec<_>, Vec<_>) = counts.falls_since(&served).into_iter().unzip();
+    let (falls, words): (Vec<_>, Vec<_>) = counts.falls_since(&served, max_loss).into_iter().unzip();
     if falls.contains(&Fall::Collapse) && !is_accepted {
         let collapse =
             DataError::Collapsed { member: charter.label_holder.clone(), changes: words.join("; ") };

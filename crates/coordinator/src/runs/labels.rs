@@ -229,6 +229,8 @@ struct BankFile {
     outcomes: Vec<Option<bool>>,
     loan_terms: LoanTerms,
     sources: Digest,
+    /// Of the table that is scored.
+    max_loss: f64,
 }
 
 impl BankFile {
@@ -251,7 +253,7 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
     let read = move || {
         let history = watched::history_in(&data)?;
         let table = watched::find(&data, &bank)?;
-        let digest = table.digest()?;
+        let (digest, max_loss) = (table.digest()?, table.tolerance().max_loss());
         let contains = runtime.block_on(tables::expect(&log, table.stated_position()?, digest));
         let erased = contains.and_then(|contains| Ok(log.erased(&contains)?)).map_err(RunError::Erasures)?;
         let current = history
@@ -268,7 +270,7 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
         let profiles = fields.into_iter().zip(loan_terms.profiles(&outcomes)).collect();
         let copies = source.label_copies(true, &book.roster, &outcomes)?;
         let lives = erased.lives();
-        Ok((BankFile { current, book, lives, outcomes, loan_terms, sources }, profiles, copies))
+        Ok((BankFile { current, book, lives, outcomes, loan_terms, sources, max_loss }, profiles, copies))
     };
     // The pause goes on through the next try, so that a standby has the time to take over.
     let pause = hub.table.is_failing(run.id).then(|| {
@@ -285,7 +287,7 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
         return Err(RunError::NoHistory { bank: hub.charter().label_holder.clone() });
     }
     let scored = file.current.as_ref().unwrap_or(&file.book);
-    let scored = (scored.digest(), scored.roster.len());
+    let scored = (scored.digest(), scored.roster.len(), file.max_loss);
     let mut warnings = label_checks::check(hub, (record, run), scored, &file.outcomes, profiles).await?;
     warnings.extend(copies.iter().map(ToString::to_string));
     Ok((file, warnings))
@@ -309,7 +311,7 @@ fn require_lesson(charter: &Charter, known: &Known, loan_terms: &LoanTerms) -> R
 async fn read(
     leader: &Arc<Leader>,
     run: &Run,
-    BankFile { current, book, lives, outcomes, loan_terms, sources }: BankFile,
+    BankFile { current, book, lives, outcomes, loan_terms, sources, .. }: BankFile,
 ) -> Result<(Inputs, Option<Draw>, Option<&'static str>), RunError> {
     let (hub, charter) = (&leader.hub, leader.hub.charter());
     let (hash, share, everyone) = (HoldOutHash::new(&hub.secret), charter.held_out, book.customers.clone());

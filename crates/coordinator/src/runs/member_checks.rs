@@ -26,13 +26,14 @@ pub enum Table {
 
 impl Attempt<'_> {
     /// Files how many of the roster's customers a member has a record of, and compares that with the served
-    /// version's. Returns any warning, or halts the run on a collapse that it does not accept.
+    /// version's. Returns any warning, or halts the run on a collapse that it does not accept. This finds IDs that no longer
+    /// match. Lost rows are for the member to judge, so it only warns if the member says that its file `has_shrunk`.
     pub async fn check_coverage(
         &self,
         member: MemberId,
         table: Table,
-        records: u64,
-        roster: u64,
+        (records, roster): (u64, u64),
+        has_shrunk: bool,
     ) -> Result<Option<String>, RunError> {
         let (hub, records) = (&self.leader.hub, records.min(roster));
         let (store, name) = (hub.store(), hub.charter().name(member));
@@ -68,7 +69,9 @@ impl Attempt<'_> {
         };
         let changes =
             format!("{subject} has data on {records} of the roster's customers, down from {before}");
-        if fall == Fall::Collapse && !is_accepted {
+        if fall == Fall::Collapse && !is_accepted && !has_shrunk {
+            let changes =
+                format!("{changes} (if it writes its IDs otherwise now, give its table an `id_form`)");
             return Err(DataError::Collapsed { member: name.into(), changes }.into());
         }
         Ok(Some(changes))

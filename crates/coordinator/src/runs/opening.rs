@@ -133,7 +133,7 @@ impl Attempt<'_> {
                 .map(wire::bytes)
                 .unwrap_or_default(),
         };
-        let wire::IngestReply { ingested, warning, columns, records, history_records } =
+        let wire::IngestReply { ingested, warning, columns, records, history_records, has_shrunk } =
             trainer.ingest(request).await?.into_inner();
         let ingested = Ingested::try_from(ingested.unwrap_or_default())?;
         if ingested.position >= LogCursor::POSITION_LIMIT {
@@ -154,7 +154,8 @@ impl Attempt<'_> {
             for (table, records, roster) in
                 [(Table::Current, records, pinned.roster.len())].into_iter().chain(history)
             {
-                coverage.extend(self.check_coverage(member, table, records, roster as u64).await?);
+                coverage
+                    .extend(self.check_coverage(member, table, (records, roster as u64), has_shrunk).await?);
             }
         }
         let pin = move |record: &mut Record| {

@@ -16,7 +16,7 @@ use super::{
     tally::{IdTally, Tally},
 };
 use crate::{
-    Doubt, ID_COLUMN, Problem, Rows, Source,
+    Doubt, Far, ID_COLUMN, Problem, Rows, Source,
     source::{Batch, Cells, Coded, Stored, first_error, first_placeholder},
     transpose::transpose,
 };
@@ -48,6 +48,10 @@ pub(crate) struct ColumnBinner<'a> {
     extent: Extent,
     /// The values that it last met, and their bytes.
     dictionary: Option<(Weak<dyn Array>, Vec<u8>)>,
+    /// Their [marks](Column::far_marks).
+    far_marks: Option<Vec<u8>>,
+    /// Among all the numbers that it has binned.
+    pub far: Far,
     /// What it has made since this was last emptied.
     pub bytes: Vec<u8>,
 }
@@ -97,6 +101,8 @@ impl<'a> Binner<'a> {
             tally: Tally::default(),
             extent,
             dictionary: None,
+            far_marks: None,
+            far: Far::default(),
             bytes: Vec::new(),
         };
         Self { columns: preprocessing.columns.iter().map(start).collect(), ids: IdTally::default(), extent }
@@ -153,7 +159,7 @@ fn refuse_placeholder(column: &Column, cells: &Cells, first_row: u64) -> Result<
 
 impl ColumnBinner<'_> {
     pub fn add(&mut self, stored: Stored, first_row: u64) -> Result<(), Problem> {
-        let start = self.bytes.len();
+        let (start, far) = (self.bytes.len(), self.far);
         if let Stored::Coded(pieces) = stored
             && (!self.is_tallied() || self.tally.needs_only_bytes(self.column))
         {
@@ -165,12 +171,14 @@ impl ColumnBinner<'_> {
             }
             // Only the rows can show whether a refused value is in use, and where.
             self.bytes.truncate(start);
+            self.far = far;
         }
         let cells = stored.cells();
         let (bytes, numbers) = self.shown.read((self.column, &self.index), (&cells, first_row), self.file)?;
         if self.is_tallied() {
             self.tally.add(self.column, &cells, (&bytes, numbers.as_ref()), first_row);
         }
+        self.far.add(&self.column.far_marks(numbers.as_ref()).unwrap_or_default());
         self.bytes.extend(bytes);
         Ok(())
     }
@@ -186,7 +194,14 @@ impl ColumnBinner<'_> {
             // What text means as numbers can depend on the order of its rows.
             let values = Some(Cells::Typed(piece.values.clone()))
                 .filter(|it| !self.column.is_scored() || it.text().is_none())?;
-            self.dictionary = Some((identity, self.column.read(&values, &self.index, false, None).ok()?.0));
+            let (bytes, numbers) = self.column.read(&values, &self.index, false, None).ok()?;
+            (self.dictionary, self.far_marks) =
+                (Some((identity, bytes)), self.column.far_marks(numbers.as_ref()));
+        }
+        if let Some(of_values) = &self.far_marks {
+            let mut of_rows = Vec::new();
+            piece.look_up(of_values, &mut of_rows);
+            self.far.add(&of_rows);
         }
         piece.look_up(&self.dictionary.as_ref()?.1, &mut self.bytes);
         Some(())

@@ -15,6 +15,7 @@ use super::{
 };
 use crate::{
     Problem,
+    checks::Limits,
     source::{Cells, DecimalMark, Misfit, Notation, Numbers, Points, Value},
 };
 
@@ -318,14 +319,14 @@ impl Column {
     /// Which numbers lie so far outside the table's that they are likely to mean something else: -1 for true, a year
     /// for a date, or `1.250` for 1250.
     pub(super) fn far_out(&self, numbers: &Numbers) -> impl Iterator<Item = bool> + Clone {
-        let is_far = |number: f64| {
-            self.range.is_some_and(|[low, high]| {
-                let span = high - low;
-                !(low..=high).contains(&number.clamp(f64::MIN, f64::MAX))
-                    && (number <= low - span || number >= high + span || 0.0 < number && number < low / 10.0)
-            })
-        };
+        let limits = self.range.map(Limits::around);
+        let is_far = move |number: f64| limits.is_some_and(|it| it.is_far(number));
         numbers.values.iter().enumerate().map(move |(at, &number)| !numbers.is_time(at) && is_far(number))
+    }
+
+    /// See [`Limits::marks`]. Only amounts that reach the model are judged.
+    pub(super) fn far_marks(&self, numbers: Option<&Numbers>) -> Option<Vec<u8>> {
+        Limits::around(self.range.filter(|_| self.is_scored() && self.has_amounts())?).marks(numbers?)
     }
 
     /// `first_row` is the number of the row at position 0.

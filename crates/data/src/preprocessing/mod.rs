@@ -32,7 +32,7 @@ pub(crate) use self::{
     categories::CategoryBins,
     column::{Column, Recorded},
     layout::Layout,
-    movement::Cohort,
+    movement::{Cohort, Pairs, Spread},
     reader::Shown,
     sample::{ColumnSample, SAMPLE_ROWS, Sample},
 };

@@ -30,6 +30,7 @@ mod storage;
 mod stretch;
 mod survey;
 mod text_stretches;
+mod tolerance;
 mod world;
 
 use std::{

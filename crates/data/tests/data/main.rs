@@ -1,4 +1,5 @@
 mod bad_input;
+mod checks;
 mod decoding;
 mod descriptions;
 mod exports;

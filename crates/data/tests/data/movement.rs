@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicBool;
 
 use arrow_array::{Float64Array, StringArray};
-use data::{Change, Preprocessing, Profile, SortedFile};
+use data::{Change, Preprocessing, Profile, Snapshot, SortedFile, Succession};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::support::{Export, column, ids, roster};
@@ -58,19 +58,25 @@ fn profile(
     (file.into_shards(&roster(1), &cancelled, |_| Ok(())).unwrap().0, bins)
 }
 
+fn halting([earlier, now]: [&Profile; 2], [old, new]: [&Preprocessing; 2], is_refitted: bool) -> Vec<Change> {
+    let (earlier, now) = (Snapshot { profile: earlier, bins: old }, Snapshot { profile: now, bins: new });
+    let findings = Succession { earlier, now, is_refitted, withdrawn: &[] }.findings();
+    findings.into_iter().filter(|it| it.halts).map(|it| it.change).collect()
+}
+
 /// What stops a refresh, and what stops a training, when the second night's rows are these.
 fn halts(tonight: impl Fn(u64, Row) -> Row) -> [Vec<String>; 2] {
     let (earlier, old) = profile(&export(|customer| row(customer, 0)), None, None);
     [Some(&old), None].map(|kept| {
         let (now, new) =
             profile(&export(|customer| tonight(customer, row(customer, 1))), kept, Some((&earlier, &old)));
-        let changes = now.changes_since(&earlier, [&old, &new], kept.is_none());
+        let changes = halting([&earlier, &now], [&old, &new], kept.is_none());
         let name = |change: &Change| match change {
-            Change::Shifted(column, _) => column.clone(),
-            Change::Shuffled(_) => "Shuffled".into(),
+            Change::Shifted(column) => column.clone(),
+            Change::Shuffled | Change::LessAlike => "Shuffled".into(),
             other => format!("{other:?}"),
         };
-        changes.iter().filter(|change| change.is_breaking()).map(name).collect()
+        changes.iter().map(name).collect()
     })
 }
 
@@ -104,7 +110,7 @@ fn wide_halts(width: u64, cell: impl Fn(u64, u64, u64) -> f64) -> [bool; 2] {
     let ((earlier, old), tonight) = (profile(&export(0), None, None), export(1));
     [Some(&old), None].map(|kept| {
         let (now, new) = profile(&tonight, kept, Some((&earlier, &old)));
-        now.changes_since(&earlier, [&old, &new], kept.is_none()).iter().any(Change::is_breaking)
+        !halting([&earlier, &now], [&old, &new], kept.is_none()).is_empty()
     })
 }
 

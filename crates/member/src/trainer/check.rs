@@ -1,10 +1,10 @@
 //! Comparing a member's file with the one behind the served version, so that a broken export is not published in
 //! silence. The bank says which version that is, but can only choose among those that the member has signed.
 
-use charter::{Manifest, RunId, Version};
-use cluster::{folders, wire};
-use data::{Change, DataError, Fall, Kind, Preprocessing, Profile};
-use serde::{Deserialize, Serialize};
+use charter::{CustomerKey, LogCursor, Manifest, RunId, Version};
+use cluster::{blocking, folders, wire};
+use data::{Change, DataError, Finding, Succession, Tables};
+use updates::{LogView, RowKind};
 
 use super::{
     Home, binning,
@@ -19,103 +19,13 @@ use crate::{error::TrainerError, signed};
 const SIGNED_PROFILE: &str = "profile";
 /// A warning lists this many findings and counts the rest. The trainer's own log has them all.
 const MAX_LISTED: usize = 4;
-/// See [`Profile::columns_apart_from`].
-const APART_PERCENT: usize = 10;
 
-#[derive(Serialize, Deserialize)]
-struct Profiles {
-    preprocessing: Preprocessing,
-    current: Profile,
-    history: Option<Profile>,
-    /// `current` as it was when the bins were fitted, or a change was last accepted, unless that is in this run.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    origin: Option<Profile>,
-}
-
-impl Profiles {
-    fn of(material: &Material) -> Self {
-        let history = material.history.as_ref().map(|history| history.profile.clone());
-        Self {
-            preprocessing: material.preprocessing.clone(),
-            current: material.current.profile.clone(),
-            history,
-            origin: None,
-        }
-    }
-
-    /// The amounts that have come, by small steps, as far as would halt a run in one.
-    fn drift(&self, earlier: Option<&Self>) -> Vec<(String, Change)> {
-        let Some((origin, earlier)) = self.origin.as_ref().zip(earlier) else { return Vec::new() };
-        let [in_all, tonight] =
-            [origin, &earlier.current].map(|it| self.current.amounts_shifted_since(it, &self.preprocessing));
-        let changes = in_all.difference(&tonight).cloned().map(Change::Drifted);
-        changes.map(|change| (change.to_string(), change)).collect()
-    }
-
-    /// Each change comes with its words. The bins may have been `refitted` in this run.
-    fn changes_since(&self, earlier: &Self, refitted: bool) -> Vec<(String, Change)> {
-        // New bins are fitted to the history, if there is one, and today's rows must then go with them.
-        let current = ("", (&self.current, &earlier.current), refitted && self.history.is_none());
-        let histories = self.history.as_ref().zip(earlier.history.as_ref());
-        let histories = histories.map(|both| ("in its history, ", both, refitted));
-        let (bins, mut changes) = ([&earlier.preprocessing, &self.preprocessing], Vec::new());
-        for (place, (now, earlier), refitted) in [current].into_iter().chain(histories) {
-            let found = now.changes_since(earlier, bins, refitted);
-            changes.extend(found.into_iter().map(|change| (format!("{place}{change}"), change)));
-        }
-        changes
-    }
-
-    /// The columns in which the history and today's table have parted in this run. Towers that learn from the one cannot
-    /// score the other. Those that had parted before were accepted then, and must not halt every night.
-    fn columns_apart(&self, earlier: Option<&Self>) -> Vec<(String, Change)> {
-        let apart = |it: &Self, percent| {
-            it.history.as_ref().map(|history| it.current.columns_apart_from(history, percent))
-        };
-        let mut columns = apart(self, APART_PERCENT).unwrap_or_default();
-        // The wider margin keeps a column that hovers at the limit from halting every other night.
-        let mut accepted = earlier.and_then(|it| apart(it, 2 * APART_PERCENT)).unwrap_or_default();
-        // A year may move a column, but not so that a history which has moved is still far from today's table.
-        if let (Some(history), Some(earlier)) = (&self.history, earlier)
-            && let Some(former) = &earlier.history
-        {
-            let bins = &self.preprocessing;
-            let far = self.current.columns_shifted_since(history, [bins; 2]);
-            let moved = history.columns_shifted_since(former, [&earlier.preprocessing, bins]);
-            columns.extend(moved.intersection(&far).cloned());
-            // What was accepted was the former history's difference. Dates move with every new one.
-            let amounts = self.current.amounts_shifted_since(history, bins);
-            accepted.retain(|it| !(moved.contains(it) && amounts.contains(it)));
-        }
-        let changes = columns.difference(&accepted).cloned().map(Change::Apart);
-        changes.map(|change| (change.to_string(), change)).collect()
-    }
-
-    /// How today's columns differ from the history's. A column is compared only the first time that it is in both,
-    /// since each table is held to its own predecessor from then on, and an accepted difference must not halt every night.
-    fn changes_beside_history(&self, earlier: Option<&Self>) -> Vec<(String, Change)> {
-        let Some(history) = &self.history else { return Vec::new() };
-        let was_compared = |column: &str| {
-            let had_values = |(name, kind)| name == column && kind != Kind::Nothing;
-            earlier.is_some_and(|it| {
-                it.history.is_some()
-                    && it.preprocessing.columns().zip(it.preprocessing.kinds()).any(had_values)
-            })
-        };
-        // A year moves honest columns too, so only lost values halt the run.
-        let judge = |change| match change {
-            Change::FewerValues(ref column, _) if !was_compared(column) => Some(change),
-            Change::Shifted(column, Fall::Collapse) if !was_compared(&column) => {
-                Some(Change::Shifted(column, Fall::Notable))
-            }
-            Change::NewCategories(column, Fall::Collapse) if !was_compared(&column) => {
-                Some(Change::NewCategories(column, Fall::Notable))
-            }
-            _ => None,
-        };
-        let changes = self.current.changes_since(history, [&self.preprocessing; 2], false).into_iter();
-        changes.filter_map(judge).map(|change| (format!("beside its history, {change}"), change)).collect()
-    }
+/// What the check has to tell the bank of a table that may go on.
+#[derive(Default)]
+pub struct Checked {
+    pub warnings: Vec<String>,
+    /// See `IngestReply.has_shrunk`.
+    pub has_shrunk: bool,
 }
 
 impl Home {
@@ -124,7 +34,7 @@ impl Home {
         let version = signed::highest(store).await?;
         if self.copied_version().await < version
             && let run = signed::manifest(store, version).await?.contents.run
-            && let Some(profiles) = store.get_json::<Profiles>(&version_profile(run)).await?
+            && let Some(profiles) = store.get_json::<Tables>(&version_profile(run)).await?
         {
             copies.save(version.0, wire::json(&profiles)).await?;
             copies.delete_below(version.0).await?;
@@ -138,7 +48,7 @@ impl Home {
         Version(copies.ok().and_then(|mut it| it.pop()).map_or(0, |(version, _)| version))
     }
 
-    async fn copied_profiles(&self) -> Option<Profiles> {
+    async fn copied_profiles(&self) -> Option<Tables> {
         wire::document(&self.disk.series(SIGNED_PROFILE).newest().await.ok()??).ok()
     }
 }
@@ -171,14 +81,17 @@ impl Session {
         Ok(files)
     }
 
-    /// Returns the warnings, or halts the run on a breaking change that the order does not accept.
-    pub async fn check(&self, material: &Material, order: &Order) -> Result<Vec<String>, TrainerError> {
+    /// Halts the run on a finding that the order does not accept.
+    pub async fn check(&self, material: &Material, order: &Order) -> Result<Checked, TrainerError> {
         let (earlier, doubt) = self.baseline(order.served_run).await?;
-        let mut now = Profiles::of(material);
-        if order.preprocessing.is_some() && !order.accept_change {
-            let earlier = earlier.as_ref().filter(|it| it.preprocessing == now.preprocessing);
-            now.origin = earlier.map(|it| it.origin.as_ref().unwrap_or(&it.current).clone());
-        }
+        let history = material.history.as_ref().map(|history| history.profile.clone());
+        let mut now = Tables::new(material.preprocessing.clone(), material.current.profile.clone(), history);
+        let (is_refitted, keeps_origin) = (order.preprocessing.is_none(), !order.accept_change);
+        let (now, earlier) = blocking(move || {
+            earlier.iter().for_each(|earlier| now.follow(earlier, keeps_origin && !is_refitted));
+            (now, earlier)
+        })
+        .await;
         let (name, profiles) = (run_profile(self.run), wire::json(&now));
         // A later term finds it there already, and needs no room for it.
         if self.store().get(&name).await?.as_ref() != Some(&profiles) {
@@ -186,45 +99,64 @@ impl Session {
         }
         // A table is only pinned once it has passed.
         if order.pinned.is_some() {
-            return Ok(Vec::new());
+            return Ok(Checked::default());
         }
-        let mut changes = now.columns_apart(earlier.as_ref());
-        changes.extend(now.drift(earlier.as_ref()));
-        changes.extend(now.changes_beside_history(earlier.as_ref()));
-        changes.extend(
-            earlier.iter().flat_map(|earlier| now.changes_since(earlier, order.preprocessing.is_none())),
-        );
+        let successions = earlier.iter().map(|earlier| now.successions(earlier, is_refitted));
+        let successions = Vec::from_iter(successions.flat_map(|(it, past)| [it].into_iter().chain(past)));
+        let has_shrunk = successions.iter().any(Succession::has_shrunk);
+        let has_lost_rows = successions.iter().any(Succession::has_lost_rows);
+        let withdrawn = if has_lost_rows { self.withdrawn().await? } else { Vec::new() };
+        let needs_history = self.charter().require_history == Some(true);
+        let mut findings = blocking(move || {
+            let of_history = now.doubt_of_history(earlier.as_ref()).filter(|_| needs_history);
+            let of_tables = now.findings(earlier.as_ref(), is_refitted, &withdrawn);
+            Vec::from_iter(of_history.map(|it| ("", it)).into_iter().chain(of_tables))
+        })
+        .await;
         if self.member() == self.charter().bank() {
             // An amendment that makes a column an application field takes it out of the table.
             let fields = &self.charter().application;
-            changes.retain(
-                |(_, change)| !matches!(change, Change::ColumnGone(column) if fields.contains(column)),
+            findings
+                .retain(|(_, it)| !matches!(&it.change, Change::ColumnGone(name) if fields.contains(name)));
+        }
+        for (place, Finding { change, .. }) in &findings {
+            tracing::warn!(run = self.run.0, "the data differs from the last version's: {place}{change}");
+        }
+        if let Some(changes) = Finding::halt(&findings).filter(|_| !order.accept_change) {
+            return Err(
+                DataError::Collapsed { member: self.charter().name(self.member()).into(), changes }.into()
             );
         }
-        for (change, _) in &changes {
-            tracing::warn!(run = self.run.0, %change, "the data differs from the last version's");
-        }
-        let breaking = changes.iter().filter(|(_, change)| change.is_breaking());
-        let breaking: Vec<_> = breaking.map(|(words, _)| words.clone()).collect();
-        if !breaking.is_empty() && !order.accept_change {
-            return Err(DataError::Collapsed {
-                member: self.charter().name(self.member()).into(),
-                changes: summarise(&breaking),
-            }
-            .into());
-        }
-        let warning = |(words, change): (String, Change)| match change.is_breaking() {
-            true => format!("{words}, which was accepted"),
-            false => words,
+        let warning = |(place, Finding { change, halts })| match halts {
+            true => format!("{place}{change}, which was accepted"),
+            false => format!("{place}{change}"),
         };
-        Ok(doubt.map(String::from).into_iter().chain(changes.into_iter().map(warning)).collect())
+        let warnings = doubt.map(String::from).into_iter().chain(findings.into_iter().map(warning)).collect();
+        Ok(Checked { warnings, has_shrunk })
+    }
+
+    /// Those whose latest update withdraws them. The bank's erasures count only at the bank, since it could otherwise
+    /// decide whether another member's table passes.
+    async fn withdrawn(&self) -> Result<Vec<CustomerKey>, TrainerError> {
+        let log = LogView::read(self.store(), &LogCursor::EMPTY).await.map_err(TrainerError::Log)?;
+        let is_bank = self.member() == self.charter().bank();
+        let customers = move || {
+            let index = log.index();
+            let is_withdrawn = |customer: &CustomerKey| {
+                let latest = index.history(customer).into_iter().max_by_key(|row| (row.position, row.row));
+                latest.is_some_and(|row| row.kind == RowKind::Withdrawn)
+            };
+            let erased = index.register().customers().copied().filter(|_| is_bank);
+            index.customers().filter(is_withdrawn).chain(erased).collect()
+        };
+        Ok(blocking(customers).await)
     }
 
     /// The served version's profiles, or else the newest that were signed for, with a warning if any are lost.
     async fn baseline(
         &self,
         served: Option<RunId>,
-    ) -> Result<(Option<Profiles>, Option<&'static str>), TrainerError> {
+    ) -> Result<(Option<Tables>, Option<&'static str>), TrainerError> {
         let highest = signed::highest(self.store()).await?;
         // An empty store may be a lost one, so only the bank can tell that this is the member's first run.
         if served.is_none() && highest == Version(0) {
@@ -235,7 +167,7 @@ impl Session {
         {
             return Ok((Some(profiles), None));
         }
-        let mut newest: Option<Profiles> = self.store().get_json(SIGNED_PROFILE).await?;
+        let mut newest: Option<Tables> = self.store().get_json(SIGNED_PROFILE).await?;
         if newest.is_none() || self.home.copied_version().await > highest {
             newest = self.home.copied_profiles().await.or(newest);
         }

@@ -22,6 +22,7 @@ use updates::{
 
 use super::{
     binning::Sorted,
+    check::Checked,
     reading::{Files, Wanted},
     session::{Material, Rows, Session},
 };
@@ -89,7 +90,7 @@ struct Loaded {
 
 impl Session {
     /// Reads the member's tables for this term, and returns their digests with any warnings about the data.
-    pub async fn ingest(self: &Arc<Self>, order: Order) -> Result<(Ingested, Vec<String>), TrainerError> {
+    pub async fn ingest(self: &Arc<Self>, order: Order) -> Result<(Ingested, Checked), TrainerError> {
         let kept = match order.pinned {
             Some(pinned) => {
                 self.load_tables(pinned, &order).await?.map(|tables| (pinned, tables, Vec::new()))
@@ -107,16 +108,16 @@ impl Session {
         let (roster_digest, lives, epochs) = (order.roster, order.lives, order.epochs);
         let material =
             Material { roster_digest, lives, labelled, epochs, ingested, preprocessing, current, history };
-        let mut warnings = self.check(&material, &order).await?;
+        let mut checked = self.check(&material, &order).await?;
         for doubt in doubts {
             tracing::warn!(run = self.run.0, %doubt, "the table is doubtful");
-            warnings.push(doubt);
+            checked.warnings.push(doubt);
         }
         let open = || {
             self.end_if_graded(&material.preprocessing);
             material.into()
         };
-        Ok((self.material.get_or_init(open).ingested, warnings))
+        Ok((self.material.get_or_init(open).ingested, checked))
     }
 
     async fn make_tables(

@@ -372,7 +372,7 @@ impl trainer_server::Trainer for Trainer {
         if order.pinned.is_none() {
             session.in_turn(session.refuse_file_without_consent()).await?;
         }
-        let (ingested, warnings) = session.in_turn(session.ingest(order)).await?;
+        let (ingested, checked) = session.in_turn(session.ingest(order)).await?;
         // This is the call that may take as long as a table is large. A run that fits its own preprocessing trains.
         if order.preprocessing.is_none() {
             session.in_turn(session.deal_rows()).await?;
@@ -381,7 +381,8 @@ impl trainer_server::Trainer for Trainer {
         let material = session.material()?;
         Ok(Response::new(wire::IngestReply {
             ingested: Some(ingested.into()),
-            warning: check::summarise(&warnings),
+            warning: check::summarise(&checked.warnings),
+            has_shrunk: checked.has_shrunk,
             columns: material.preprocessing.columns().map(String::from).collect(),
             records: material.current.records,
             history_records: material.history.as_ref().map(|history| history.records),

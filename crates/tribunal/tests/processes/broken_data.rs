@@ -330,3 +330,43 @@ async fn a_damaged_count_lets_no_broken_table_through() {
     success(consortium.command(&["refresh", "--accept-data-change", "telecom"]).await);
     success(consortium.command(&["refresh"]).await);
 }
+
+#[tokio::test]
+async fn rows_may_go_by_the_members_own_withdrawals_or_within_its_max_loss() {
+    let consortium = consortium(&[]).await;
+    let data = &consortium.settings.data;
+    consortium.train().await;
+    write(data, "telecom", "minutes,plan", 2400, telecom);
+    assert_stops(consortium.command(&["refresh"]).await, &["telecom", "customers", "raise `max_loss`"]);
+
+    // Each step also takes over a third of the records that the bank counts.
+    let (folder, line) =
+        (tempfile::tempdir().unwrap(), |id| format!("{{\"customer_id\":{id},\"__deleted\":true}}\n"));
+    let withdrawals = folder.path().join("withdrawals.ndjson");
+    fs::write(&withdrawals, String::from_iter((1500..CUSTOMERS).map(line))).unwrap();
+    success(consortium.command(&["update", "--member", "telecom", text(&withdrawals)]).await);
+    write(data, "telecom", "minutes,plan", 1500, telecom);
+    success(consortium.command(&["refresh"]).await);
+
+    write(data, "telecom", "minutes,plan", 800, telecom);
+    assert_stops(consortium.command(&["refresh"]).await, &["telecom", "`max_loss`"]);
+    write(data, "bank", "debt,default", 1800, bank);
+    for member in ["bank", "telecom"] {
+        fs::write(data.join(format!("{member}.toml")), format!("source = '{member}.csv'\nmax_loss = 0.5"))
+            .unwrap();
+    }
+    success(consortium.command(&["refresh"]).await);
+}
+
+#[tokio::test]
+async fn a_required_history_that_is_a_copy_stops_training_until_it_is_accepted_once() {
+    let consortium = consortium(&["require_history = true"]).await;
+    let history = write_sound_history(&consortium);
+    write(&history, "bank", "debt,default", CUSTOMERS, |id| {
+        format!("{},{}", id * 41 % 101, u8::from(defaults(id)))
+    });
+    write(&history, "insurer", "claims", CUSTOMERS, |id| (id % 10).to_string());
+    assert_stops(consortium.command(&["train"]).await, &["telecom", "its history is a copy"]);
+    consortium.train_accepting(&["telecom"]).await;
+    consortium.train().await;
+}

@@ -1,0 +1,89 @@
+//! Counts of all a table's cells. A grader keeps these in place of a [`Profile`], whose sample follows customers from one
+//! night to the next, since it compares every table with the one that it was fitted to.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Far, Kind, MISSING, OTHER, Preprocessing, Profile, Tolerance, has_record,
+    preprocessing::{Cohort, Spread},
+    profile::ColumnProfile,
+};
+
+/// Each list has an entry for each column, or is empty if the release that fitted the grader did not count it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Census {
+    /// The rows that have a record.
+    records: u64,
+    values: Vec<u64>,
+    /// How many values each cell of a column has, from the lowest number's.
+    #[serde(default)]
+    spreads: Vec<Vec<u64>>,
+    /// The values but for rare and unseen categories.
+    #[serde(default)]
+    recognised: Vec<u64>,
+    /// It is not stored, since bins find next to nothing far out in the table that they were fitted to.
+    #[serde(skip)]
+    far: Vec<Far>,
+}
+
+impl Census {
+    pub fn records(&self) -> u64 {
+        self.records
+    }
+
+    /// Takes row after row of cells.
+    pub fn add(&mut self, cells: &[u8], bins: &Preprocessing) {
+        if self.values.is_empty() {
+            self.spreads = vec![vec![0; 256]; bins.columns().len()];
+            self.values = vec![0; self.spreads.len()];
+            self.recognised = self.values.clone();
+        }
+        let kinds = Vec::from_iter(bins.kinds());
+        for row in cells.chunks(self.values.len()).filter(|row| has_record(row)) {
+            self.records += 1;
+            for (at, &cell) in row.iter().enumerate().filter(|&(_, &cell)| cell != MISSING) {
+                self.values[at] += 1;
+                self.recognised[at] += u64::from(cell != OTHER || kinds[at] != Kind::Categories);
+                self.spreads[at][place_of(cell)] += 1;
+            }
+        }
+    }
+
+    /// Takes [`crate::Binned::far`].
+    pub fn note_far(&mut self, so_far: &[Far]) {
+        self.far = so_far.into();
+    }
+
+    /// What was not counted is given as a zero, from which nothing can be lost.
+    pub fn profile(&self, bins: &Preprocessing, tolerance: Tolerance) -> Profile {
+        let column = |(at, (name, kind)): (usize, (&str, Kind))| {
+            let count = |counts: &[u64], at: usize| counts.get(at).copied().unwrap_or_default();
+            let spread =
+                |counts: &Vec<u64>| Spread(std::array::from_fn(|cell| count(counts, place_of(cell as u8))));
+            let spread = self.spreads.get(at).map(spread);
+            ColumnProfile {
+                name: name.into(),
+                kind,
+                present: count(&self.values, at),
+                recognised: count(&self.recognised, at),
+                varies: spread.as_ref().is_some_and(|it| it.0[it.commonest()] < it.total()),
+                far: self.far.get(at).copied().unwrap_or_default(),
+                usual_resemblance: None,
+                spread,
+            }
+        };
+        Profile {
+            customers: self.records,
+            checksum: 0,
+            columns: bins.columns().zip(bins.kinds()).enumerate().map(column).collect(),
+            cohort: Cohort::default(),
+            has_others_rows: false,
+            tolerance,
+        }
+    }
+}
+
+/// A number's cell is signed.
+fn place_of(cell: u8) -> usize {
+    (cell ^ 0x80).into()
+}

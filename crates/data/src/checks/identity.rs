@@ -1,0 +1,121 @@
+//! Identity: rows resemble the same customers' last ones no more than strangers' rows do, or far less than usual.
+//!
+//! A shuffle moves whole rows, so it takes the same share from every column's resemblance. One column that has kept
+//! its own therefore vouches for the rest, which may well be new each night, as yesterday's spending is.
+//!
+//! A smaller shuffle is found by [a search](crate::Search) for the rows themselves.
+
+use super::{Change, Column, Finding, Succession, shift::has_moved_as_a_whole};
+use crate::preprocessing::Pairs;
+
+/// A column is judged only if this many customers have had some other value than its commonest.
+const MIN_UNUSUAL: u64 = 30;
+/// A column with this much resemblance has hardly changed, which says nothing of what it will do at the month's end.
+const UNCHANGED: f64 = 0.98;
+
+/// How one column's values resemble their last ones: 1 if they are the same, and 0 if they are like strangers'.
+struct Resemblance<'a> {
+    column: &'a Column<'a>,
+    found: f64,
+    /// Among strangers.
+    standard_error: f64,
+}
+
+pub(super) fn of_rows(it: &Succession, columns: &[Column]) -> Option<Finding> {
+    let (all, (changed, rows)) = (resemblances(it, columns), it.changed_rows());
+    // Two files in which most customers have the same empty row say too little.
+    let is_judged = all.iter().any(|it| !it.column.is_volatile) && 2 * changed > rows;
+    let is_always_new = |it: &Resemblance| it.remembered().is_some_and(|usual| !it.is_beyond_chance(usual));
+    // A column that has shifted draws its own finding, and may be the very one that would have vouched.
+    let has_shifted = |column: &Column| !column.is_volatile && has_moved_as_a_whole(it, column);
+    let may_be_unlike = all.iter().all(is_always_new) || columns.iter().any(has_shifted);
+    let change = if is_judged && !may_be_unlike && are_like_strangers(&all) {
+        Some(Change::Shuffled)
+    } else if is_judged && are_far_less_alike(&all) {
+        Some(Change::LessAlike)
+    } else {
+        it.now.profile.has_others_rows.then_some(Change::OthersRows)
+    };
+    change.map(Change::halting)
+}
+
+/// By their place in the newer table: the least resemblance that each column has had on a night when it changed.
+/// A shuffle that was accepted must not set that, or no later one would halt.
+pub(super) fn usual_after(it: &Succession, columns: &[Column]) -> Vec<(usize, Option<u8>)> {
+    let mut usual = Vec::from_iter(columns.iter().map(|it| (it.at, it.earlier.usual_resemblance)));
+    let all = resemblances(it, columns);
+    if !(are_like_strangers(&all) && all.iter().any(|it| it.remembered().is_some())) {
+        for it in all.iter().filter(|it| it.found < UNCHANGED) {
+            let percent = (100.0 * it.found.max(0.0)) as u8;
+            usual.push((it.column.at, Some(it.column.earlier.usual_resemblance.unwrap_or(100).min(percent))));
+        }
+    }
+    usual
+}
+
+fn are_like_strangers(all: &[Resemblance]) -> bool {
+    // Among hundreds of rare flags, chance lets one or two seem to resemble their last values a little.
+    let alike = all.iter().filter(|it| it.is_beyond_chance(it.found)).count();
+    alike <= all.len() / 50 && all.iter().all(|it| it.found < 0.5)
+}
+
+/// Whether some column is known to resemble its last values, and no column has kept half of that.
+fn are_far_less_alike(all: &[Resemblance]) -> bool {
+    let has_halved = |it: &Resemblance, usual: f64| it.found + 2.0 * it.standard_error < usual / 2.0;
+    let vouches =
+        |it: &Resemblance| it.is_beyond_chance(it.found) && !has_halved(it, it.usual().unwrap_or(1.0));
+    all.iter().any(|it| !it.column.is_volatile && it.usual().is_some_and(|usual| has_halved(it, usual)))
+        && !all.iter().any(vouches)
+}
+
+/// A column that has moved as a whole is left out, since that hides whose values it has.
+fn resemblances<'a>(it: &Succession, columns: &'a [Column]) -> Vec<Resemblance<'a>> {
+    let of = |column: &'a Column| {
+        let ([before, _], rows) = (column.pairs.spreads(), column.pairs.0.len());
+        let is_judged =
+            before.total() - before.0[before.commonest()] >= MIN_UNUSUAL && !has_moved_as_a_whole(it, column);
+        let distance = |a: u8, b: u8| match column.has_numbers() {
+            true => u64::from((a as i8).abs_diff(b as i8)).pow(2),
+            false => u64::from(a != b),
+        };
+        let found = is_judged.then(|| resemblance(&column.pairs, distance))??;
+        Some(Resemblance { column, found, standard_error: 1.0 / (rows as f64).sqrt() })
+    };
+    columns.iter().filter_map(of).collect()
+}
+
+/// One less the customers' distance from their former selves, as a share of their distance from each other. For squared
+/// distances that is a correlation. Shuffling a share of the IDs takes that share from it.
+fn resemblance(pairs: &Pairs, distance: impl Fn(u8, u8) -> u64) -> Option<f64> {
+    let [before, now] =
+        pairs.spreads().map(|spread| Vec::from_iter((0..=u8::MAX).zip(spread.0).filter(|it| it.1 > 0)));
+    let own: u64 = pairs.0.iter().map(|&[before, now]| distance(before, now)).sum();
+    let to_all = |cell: u8| now.iter().map(|&(other, count)| count * distance(cell, other)).sum::<u64>();
+    let strangers: u64 = before.iter().map(|&(cell, count)| count * to_all(cell)).sum();
+    (strangers > 0).then(|| 1.0 - (own * pairs.0.len() as u64) as f64 / strangers as f64)
+}
+
+impl Resemblance<'_> {
+    /// A small table must show less, since it is halted only where it is clearly like strangers.
+    fn is_beyond_chance(&self, resemblance: f64) -> bool {
+        resemblance > (3.5 * self.standard_error).min(0.25)
+    }
+
+    fn remembered(&self) -> Option<f64> {
+        self.column.earlier.usual_resemblance.map(|percent| f64::from(percent) / 100.0)
+    }
+
+    /// Until a column has been seen to change, it is taken for steady if it owes its resemblance to customers who have
+    /// kept their very number. Usage that is new each month moves everybody somewhat, and a shuffle moves only some.
+    fn usual(&self) -> Option<f64> {
+        let is_steady = || {
+            let commonest = self.column.pairs.spreads()[0].commonest() as u8;
+            let pairs =
+                Pairs(self.column.pairs.0.iter().copied().filter(|it| !it.contains(&commonest)).collect());
+            let kept = resemblance(&pairs, |a, b| u64::from((a as i8).abs_diff(b as i8) > 2));
+            let chance = 4.0 / (pairs.0.len() as f64).sqrt();
+            kept.is_some_and(|kept| kept > chance && kept > 0.6 * self.found)
+        };
+        self.remembered().or_else(|| (self.column.has_numbers() && is_steady()).then_some(1.0))
+    }
+}

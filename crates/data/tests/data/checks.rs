@@ -1,0 +1,313 @@
+//! The four tests of broken data, each beside the honest tables that it must let through.
+
+use std::{fs, sync::atomic::AtomicBool};
+
+use arrow_array::Float64Array;
+use charter::{CustomerId, CustomerKey};
+use data::{Change, Finding, Preprocessing, Profile, SortedFile, Tables};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::support::{Export, column, ids, parquet_bytes, roster};
+
+const CUSTOMERS: u64 = 4000;
+const NAMES: [&str; 3] = ["pay", "spent", "used"];
+
+fn chance(customer: u64, draw: u64) -> f64 {
+    xxh3_64_with_seed(&customer.to_le_bytes(), draw) as f64 / u64::MAX as f64
+}
+
+fn normal(customer: u64, draw: u64) -> f64 {
+    (0..12).map(|at| chance(customer, 1000 + 12 * draw + at)).sum::<f64>() - 6.0
+}
+
+/// Steady pay, and two columns that are new each night.
+fn row(customer: u64, night: u64) -> [f64; 3] {
+    let fresh = |at| normal(customer, 10 * night + at);
+    [(8.0 + 0.4 * normal(customer, 0)).exp(), (4.0 + 0.5 * fresh(1)).exp(), fresh(2)]
+}
+
+/// NaN is null. `settings` are lines of its TOML file.
+fn table(
+    customers: impl Iterator<Item = u64> + Clone,
+    settings: &str,
+    row: impl Fn(u64) -> [f64; 3],
+) -> Export {
+    let rows = Vec::from_iter(customers.clone().map(row));
+    let cells =
+        |at: usize| Float64Array::from_iter(rows.iter().map(|row| Some(row[at]).filter(|it| !it.is_nan())));
+    let columns = [ids(customers)].into_iter().chain((0..3).map(|at| column(NAMES[at], cells(at))));
+    let export = Export::of("bank.parquet", parquet_bytes(columns.collect(), 1500));
+    fs::write(export.0.path().join("bank.toml"), format!("source = 'bank.parquet'\n{settings}")).unwrap();
+    export
+}
+
+fn whole(row: impl Fn(u64) -> [f64; 3]) -> Export {
+    table(0..CUSTOMERS, "", row)
+}
+
+fn profile(export: &Export, bins: &Preprocessing) -> Profile {
+    let cancelled = AtomicBool::new(false);
+    let file = SortedFile::read(&export.source().unwrap(), bins, export.0.path(), &cancelled).unwrap();
+    file.into_shards(&roster(1), &cancelled, |_| Ok(())).unwrap().0
+}
+
+fn halting(findings: Vec<(&str, Finding)>) -> Vec<Change> {
+    findings.into_iter().filter(|(_, it)| it.halts).map(|(_, it)| it.change).collect()
+}
+
+/// A member's runs, each compared with the last that was published.
+struct Member {
+    served: Tables,
+    withdrawn: Vec<CustomerKey>,
+}
+
+impl Member {
+    fn trained_on(export: &Export) -> Self {
+        let bins = export.fit().unwrap();
+        Self { served: Tables::new(bins.clone(), profile(export, &bins), None), withdrawn: Vec::new() }
+    }
+
+    fn new() -> Self {
+        Self::trained_on(&whole(|id| row(id, 0)))
+    }
+
+    fn read(&self, export: &Export, bins: Preprocessing) -> Tables {
+        let mut now = Tables::new(bins.clone(), profile(export, &bins), None);
+        now.follow(&self.served, false);
+        // The store holds it as JSON.
+        serde_json::from_slice(&serde_json::to_vec(&now).unwrap()).unwrap()
+    }
+
+    fn halts_refresh(&self, export: &Export) -> Vec<Change> {
+        let now = self.read(export, self.served.preprocessing.clone());
+        halting(now.findings(Some(&self.served), false, &self.withdrawn))
+    }
+
+    fn halts_training(&self, export: &Export) -> Vec<Change> {
+        halting(self.read(export, export.fit().unwrap()).findings(Some(&self.served), true, &[]))
+    }
+
+    fn accept(&mut self, export: &Export) {
+        self.served = self.read(export, self.served.preprocessing.clone());
+    }
+
+    #[track_caller]
+    fn publish(&mut self, export: &Export) {
+        assert_eq!(self.halts_refresh(export), []);
+        self.accept(export);
+    }
+}
+
+/// The first night, with so large a share of the pay changed.
+fn with_pay(share: f64, settings: &str, change: impl Fn(f64) -> f64) -> Export {
+    table(0..CUSTOMERS, settings, |id| {
+        let [pay, spent, used] = row(id, 1);
+        [if chance(id, 7) < share { change(pay) } else { pay }, spent, used]
+    })
+}
+
+#[test]
+fn far_values_halt_a_refresh_unless_they_are_few_or_were_accepted() {
+    let (mut member, far_out) = (Member::new(), [Change::FarOut("pay".into())]);
+    assert_eq!(member.halts_refresh(&with_pay(0.001, "", |pay| 100.0 * pay)), []);
+    for unit in [100.0, 0.001] {
+        assert_eq!(member.halts_refresh(&with_pay(0.03, "", |pay| unit * pay)), far_out);
+    }
+    let in_cents = with_pay(0.03, "", |pay| 100.0 * pay);
+    member.accept(&in_cents);
+    member.publish(&in_cents);
+    assert_eq!(member.halts_refresh(&with_pay(0.09, "", |pay| 100.0 * pay)), far_out);
+}
+
+#[test]
+fn a_unit_that_changes_in_some_rows_halts_a_training_too() {
+    let member = Member::new();
+    for (share, unit) in [(0.45, 100.0), (0.15, 100.0), (0.2, 1.0 / 12.0), (0.3, 0.0), (0.7, 12.0)] {
+        let export = with_pay(share, "", |pay| unit * pay);
+        for halts in [member.halts_refresh(&export), member.halts_training(&export)] {
+            assert_eq!(halts, [Change::ShiftedInPart("pay".into())], "{share} times {unit}");
+        }
+    }
+    assert_eq!(member.halts_refresh(&with_pay(0.4, "", |pay| 1.15 * pay)), [], "a raise for some");
+}
+
+#[test]
+fn csv_and_parquet_count_the_same_far_values() {
+    let cell = |id: u64, unit| if id % 50 == 0 { unit * (id % 97 + 1) } else { id % 97 + 1 };
+    let csv = |unit| String::from_iter((0..CUSTOMERS).map(|id| format!("{id},{}\n", cell(id, unit))));
+    let csv = |unit| Export::csv(format!("customer_id,pay\n{}", csv(unit)));
+    let pay = Float64Array::from_iter_values((0..CUSTOMERS).map(|id| cell(id, 1000) as f64));
+    let parquet = Export::of("bank.parquet", parquet_bytes(vec![ids(0..CUSTOMERS), column("pay", pay)], 700));
+    let bins = csv(1).fit().unwrap();
+    let [one, other] = [csv(1000), parquet].map(|it| serde_json::to_value(profile(&it, &bins)).unwrap());
+    assert_eq!(one["columns"][0]["far"]["all"], CUSTOMERS / 50);
+    assert_eq!(one, other);
+}
+
+#[test]
+fn a_file_may_lose_a_tenth_of_its_rows_or_what_its_description_says() {
+    let member = Member::new();
+    let halts = |rows, settings| member.halts_refresh(&table(0..rows, settings, |id| row(id, 1)));
+    assert_eq!([halts(3650, ""), halts(2800, "max_loss = 0.35"), halts(8000, "")], [[], [], []]);
+    for halts in [halts(3550, ""), halts(2800, ""), halts(3900, "max_loss = 0.01")] {
+        assert_eq!(halts, [Change::FewerCustomers]);
+    }
+    assert_eq!(member.halts_refresh(&table(1000..5000, "", |id| row(id, 1))), [], "churn");
+    let small = Member::trained_on(&table(0..60, "", |id| row(id, 0)));
+    assert_eq!(small.halts_refresh(&table(0..50, "", |id| row(id, 1))), []);
+    assert_eq!(small.halts_refresh(&table(0..30, "", |id| row(id, 1))), [Change::FewerCustomers]);
+}
+
+#[test]
+fn withdrawals_excuse_their_own_customers_and_no_others() {
+    let (mut member, halved) = (Member::new(), table(0..2000, "", |id| row(id, 1)));
+    let keys = |ids: std::ops::Range<u64>| Vec::from_iter(ids.map(|id| CustomerId::from(id).key()));
+    member.withdrawn = keys(2000..4000);
+    assert_eq!(member.halts_refresh(&halved), []);
+    for others in [3000..4000, 4000..9000, 0..2000] {
+        member.withdrawn = keys(others);
+        assert_eq!(member.halts_refresh(&halved), [Change::FewerCustomers]);
+    }
+}
+
+#[test]
+fn a_column_may_lose_a_tenth_of_its_values_even_if_it_is_volatile() {
+    let member = Member::new();
+    let halts = |share, settings| member.halts_refresh(&with_pay(share, settings, |_| f64::NAN));
+    assert_eq!([halts(0.07, ""), halts(0.2, "max_loss = 0.3")], [[], []]);
+    for settings in ["", "volatile = ['pay']"] {
+        assert_eq!(halts(0.15, settings), [Change::FewerValues("pay".into())]);
+    }
+}
+
+#[test]
+fn a_sum_for_the_month_to_date_passes_once_it_is_listed_as_volatile() {
+    let on_day = |days: u64, unit: f64, settings| {
+        table(0..CUSTOMERS, settings, |id| {
+            let [pay, _, used] = row(id, days);
+            [pay, unit * (1..=days).map(|day| 20.0 + 20.0 * chance(id, day)).sum::<f64>(), used]
+        })
+    };
+    for (trained, tonight) in [(26, 1), (1, 31)] {
+        let member = Member::trained_on(&on_day(trained, 1.0, ""));
+        let halts = member.halts_refresh(&on_day(tonight, 1.0, ""));
+        assert_eq!(halts, [Change::Shifted("spent".into())]);
+        assert!(halts[0].remedy().contains("`volatile`"));
+        assert_eq!(member.halts_refresh(&on_day(tonight, 1.0, "volatile = ['spent']")), []);
+        let in_cents = on_day(trained, 100.0, "volatile = ['spent']");
+        assert_eq!(member.halts_refresh(&in_cents), [Change::FarOut("spent".into())]);
+    }
+}
+
+#[test]
+fn an_exports_time_stamp_draws_a_halt_that_names_ignore_and_its_batch_draws_none() {
+    let export = |night: u64| {
+        let line = |id| format!("{id},{},2027-01-0{night} 01:{:02}:00,run-{night}\n", id % 97, id / 100);
+        Export::csv(format!(
+            "customer_id,pay,loaded_at,batch\n{}",
+            String::from_iter((0..CUSTOMERS).map(line))
+        ))
+    };
+    let halts = Member::trained_on(&export(1)).halts_refresh(&export(2));
+    assert_eq!(halts, [Change::DatesMoved("loaded_at".into())]);
+    assert!(halts[0].remedy().contains("`ignore`"));
+}
+
+/// Its first column correlates at a half with the month before, and the others not at all.
+fn month(month: u64, holder: impl Fn(u64) -> u64) -> Export {
+    whole(|id| {
+        let [_, spent, used] = row(holder(id), month);
+        [normal(holder(id), 0) + normal(holder(id), 10 * month + 3), spent, used]
+    })
+}
+
+#[test]
+fn new_months_of_usage_pass_and_a_shuffled_one_does_not() {
+    let mut member = Member::trained_on(&month(1, |id| id));
+    assert_eq!(member.halts_refresh(&month(2, |id| id + 1)), [Change::Shuffled]);
+    for at in 2..=13 {
+        // The nights between two months, on which nothing changes, raise no expectation.
+        (0..2).for_each(|_| member.publish(&month(at, |id| id)));
+    }
+    let mostly = |id: u64| if id % 10 < 3 { id } else { id + 10 };
+    assert_eq!(member.halts_refresh(&month(14, mostly)).len(), 1);
+    member.accept(&month(14, |id| id + 1));
+    assert_eq!(member.halts_refresh(&month(15, |id| id + 2)), [Change::Shuffled], "after one was accepted");
+}
+
+#[test]
+fn rows_that_are_far_less_alike_than_usual_halt_until_that_is_accepted_once() {
+    let night = |night: u64, noise: f64| {
+        whole(|id| {
+            [0, 1, 2].map(|at| (normal(id, at) + noise * normal(id, 10 * night + at)) / noise.hypot(1.0))
+        })
+    };
+    let mut member = Member::trained_on(&night(1, 0.2));
+    member.publish(&night(2, 0.2));
+    assert_eq!(member.halts_refresh(&night(3, 3.0)), [Change::LessAlike]);
+    member.accept(&night(3, 3.0));
+    for (at, noise) in [(4, 0.2), (5, 0.2), (6, 3.0)] {
+        member.publish(&night(at, noise));
+    }
+}
+
+#[test]
+fn a_table_in_which_nothing_is_steady_passes_once_all_its_columns_are_volatile() {
+    let night = |night, settings| table(0..CUSTOMERS, settings, |id| row(id + night * CUSTOMERS, 0));
+    let member = Member::trained_on(&night(0, ""));
+    assert_eq!(member.halts_refresh(&night(1, "volatile = ['spent']")), [Change::Shuffled]);
+    assert_eq!(member.halts_refresh(&night(1, "volatile = ['pay', 'spent', 'used']")), []);
+}
+
+fn with_history(current: &Export, history: &Export) -> Tables {
+    let bins = history.fit().unwrap();
+    Tables::new(bins.clone(), profile(current, &bins), Some(profile(history, &bins)))
+}
+
+#[test]
+fn a_history_that_is_a_copy_or_is_cut_short_is_doubted_until_it_has_been_served() {
+    let today = whole(|id| row(id, 1));
+    let doubt = |history: &Export, served: Option<&Tables>| {
+        with_history(&today, history).doubt_of_history(served).map(|it| it.change)
+    };
+    let past = |rows| table(0..rows, "", |id| row(id, 0));
+    assert_eq!([doubt(&past(CUSTOMERS), None), doubt(&past(500), None)], [None, None]);
+    let (copy, some_of_it) = (whole(|id| row(id, 1)), table(0..2500, "", |id| row(id, 1)));
+    let sound = with_history(&today, &past(CUSTOMERS));
+    for (history, change) in
+        [(past(50), Change::ShortHistory), (copy, Change::CopiedHistory), (some_of_it, Change::CopiedHistory)]
+    {
+        assert_eq!(
+            [None, Some(&sound)].map(|served| doubt(&history, served)),
+            [Some(change.clone()), Some(change)]
+        );
+        assert_eq!(doubt(&history, Some(&with_history(&today, &history))), None);
+        // A refit accepted it under older bins.
+        let bins = &sound.preprocessing;
+        let refit = Tables::new(bins.clone(), profile(&today, bins), Some(profile(&history, bins)));
+        assert_eq!(doubt(&history, Some(&refit)), None);
+    }
+    assert_eq!(doubt(&past(60), Some(&with_history(&today, &past(50)))), Some(Change::ShortHistory));
+}
+
+#[test]
+fn far_values_in_todays_table_halt_the_first_training_on_a_history() {
+    let history = whole(|id| row(id, 0));
+    let halts = |today: Export| halting(with_history(&today, &history).findings(None, true, &[]));
+    assert_eq!(halts(with_pay(1.0, "", |pay| 1.3 * pay)), []);
+    for share in [0.05, 0.45] {
+        assert_eq!(halts(with_pay(share, "", |pay| 100.0 * pay)), [Change::FarOut("pay".into())]);
+    }
+}
+
+#[test]
+fn a_profile_without_the_newer_fields_still_guards() {
+    let mut member = Member::new();
+    let stored = serde_json::to_string(&member.served).unwrap();
+    // So this is just what release 6.0.0 stored.
+    assert!(
+        ["far", "usual_resemblance", "tolerance"].iter().all(|it| !stored.contains(&format!("\"{it}\"")))
+    );
+    member.served = serde_json::from_str(&stored).unwrap();
+    assert_eq!(member.halts_refresh(&with_pay(0.03, "", |pay| 100.0 * pay)), [Change::FarOut("pay".into())]);
+}
