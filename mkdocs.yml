@@ -26,6 +26,7 @@ nav:
       - docs/decision-log.md
   - Supply a member's data:
       - docs/tables.md
+      - docs/broken-data.md
       - docs/disclosure.md
       - docs/updates.md
   - Call it from a loan system:

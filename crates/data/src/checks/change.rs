@@ -25,7 +25,7 @@ pub enum Change {
     #[error("most values in column `{0}` have moved together, as when a unit changes")]
     Shifted(String),
     #[error(
-        "some values in column `{0}` have leapt while the rest have stayed, as when a unit changes in part"
+        "some values in column `{0}` have moved apart from the rest, as when a unit changes in part or a join fails"
     )]
     ShiftedInPart(String),
     #[error("the dates in column `{0}` have moved together")]

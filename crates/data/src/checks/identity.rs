@@ -10,8 +10,6 @@ use crate::preprocessing::Pairs;
 
 /// A column is judged only if this many customers have had some other value than its commonest.
 const MIN_UNUSUAL: u64 = 30;
-/// A column with this much resemblance has hardly changed, which says nothing of what it will do at the month's end.
-const UNCHANGED: f64 = 0.98;
 
 /// How one column's values resemble their last ones: 1 if they are the same, and 0 if they are like strangers'.
 struct Resemblance<'a> {
@@ -45,7 +43,7 @@ pub(super) fn usual_after(it: &Succession, columns: &[Column]) -> Vec<(usize, Op
     let mut usual = Vec::from_iter(columns.iter().map(|it| (it.at, it.earlier.usual_resemblance)));
     let all = resemblances(it, columns);
     if !(are_like_strangers(&all) && all.iter().any(|it| it.remembered().is_some())) {
-        for it in all.iter().filter(|it| it.found < UNCHANGED) {
+        for it in all.iter().filter(|it| it.has_changed()) {
             let percent = (100.0 * it.found.max(0.0)) as u8;
             usual.push((it.column.at, Some(it.column.earlier.usual_resemblance.unwrap_or(100).min(percent))));
         }
@@ -59,13 +57,15 @@ fn are_like_strangers(all: &[Resemblance]) -> bool {
     alike <= all.len() / 50 && all.iter().all(|it| it.found < 0.5)
 }
 
-/// Whether some column is known to resemble its last values, and no column has kept half of that.
+/// Whether some column has lost half of its usual resemblance, and none vouches for the rows. One that goes with the order
+/// of the IDs, such as tenure, keeps much of its own when a file is shifted by a row, so it must keep three quarters.
 fn are_far_less_alike(all: &[Resemblance]) -> bool {
-    let has_halved = |it: &Resemblance, usual: f64| it.found + 2.0 * it.standard_error < usual / 2.0;
-    let vouches =
-        |it: &Resemblance| it.is_beyond_chance(it.found) && !has_halved(it, it.usual().unwrap_or(1.0));
-    all.iter().any(|it| !it.column.is_volatile && it.usual().is_some_and(|usual| has_halved(it, usual)))
-        && !all.iter().any(vouches)
+    let reaches = |it: &Resemblance, level: f64| it.found + 2.0 * it.standard_error >= level;
+    let vouches = |it: &Resemblance| {
+        it.is_beyond_chance(it.found) && reaches(it, it.usual().map_or(0.5, |usual| 0.75 * usual))
+    };
+    let has_halved = |it: &Resemblance| it.usual().is_some_and(|usual| !reaches(it, usual / 2.0));
+    !all.iter().any(vouches) && all.iter().any(|it| !it.column.is_volatile && has_halved(it))
 }
 
 /// A column that has moved as a whole is left out, since that hides whose values it has.
@@ -99,6 +99,12 @@ impl Resemblance<'_> {
     /// A small table must show less, since it is halted only where it is clearly like strangers.
     fn is_beyond_chance(&self, resemblance: f64) -> bool {
         resemblance > (3.5 * self.standard_error).min(0.25)
+    }
+
+    /// A night on which a column hardly changes says nothing of what it will do at the month's end.
+    fn has_changed(&self) -> bool {
+        let pairs = &self.column.pairs.0;
+        self.found < 0.98 || 2 * pairs.iter().filter(|[before, now]| before != now).count() > pairs.len()
     }
 
     fn remembered(&self) -> Option<f64> {

@@ -15,8 +15,8 @@ const BAND: i32 = Input::ONE.0 as i32 / 2;
 /// A number has stayed if it is within a quarter of a standard deviation of its last value, and has leapt if it is over one away.
 const STAY: u8 = Input::ONE.0 as u8 / 4;
 const LEAP: u8 = Input::ONE.0 as u8;
-/// Numbers that stay in this many different cells show that their column is a steady measurement.
-const MIN_STEADY_CELLS: usize = 8;
+/// Numbers in this many different cells are measurements, and not a few codes or prices.
+const MIN_CELLS: usize = 8;
 
 pub(super) fn of_column(it: &Succession, column: &Column) -> Option<Finding> {
     if column.is_volatile {
@@ -30,7 +30,8 @@ pub(super) fn of_column(it: &Succession, column: &Column) -> Option<Finding> {
         return constant;
     }
     let whole = as_a_whole(it, column);
-    let (change, halts) = if in_part(column) {
+    let is_piled = (it.is_refitted || whole != Some(Fall::Collapse)) && has_piled_up(it, column);
+    let (change, halts) = if in_part(column) || is_piled {
         // New bins would learn both units as if they were one.
         (Change::ShiftedInPart(name), true)
     } else if whole != Some(Fall::Collapse) && is_stuck(it, column) {
@@ -74,13 +75,26 @@ fn in_part(column: &Column) -> bool {
         }
     }
     let (stays, leaps) = (stayed.len() as u64, leapt[0].total());
-    let is_steady = BTreeSet::from_iter(stayed).len() >= MIN_STEADY_CELLS && 2 * stays + leaps > judged;
+    let is_steady = BTreeSet::from_iter(stayed).len() >= MIN_CELLS && 2 * stays + leaps > judged;
     let displaced = displaced(&leapt, true);
     column.has_numbers()
         && is_steady
         && (10 * displaced > column.pairs.0.len() as u64 || 3 * displaced > judged)
         && 3 * displaced > 2 * leaps
         && Fall::of(leaps, leaps - displaced).is_some()
+}
+
+/// Whether a tenth of the customers have come, from all over, to one cell that few had before. A failed join that fills in
+/// zeros does that, and so does a unit that sends amounts past an end of the bins, however restless their column.
+fn has_piled_up(it: &Succession, column: &Column) -> bool {
+    let [before, now] = column.pairs.spreads();
+    let is_pile = |cell: usize| {
+        let arrivals = column.pairs.0.iter().filter(|pair| usize::from(pair[1]) == cell);
+        now.0[cell] > 5 * before.0[cell]
+            && 10 * (now.0[cell] - before.0[cell]) > now.total()
+            && BTreeSet::from_iter(arrivals.map(|pair| pair[0])).len() >= 2 * MIN_CELLS
+    };
+    it.now.bins.column(column.at).has_amounts() && (0..256).any(is_pile)
 }
 
 /// Whether nine tenths of the values other than today's commonest have gone, as when a failed join fills a flag with

@@ -132,6 +132,32 @@ fn a_unit_that_changes_in_some_rows_halts_a_training_too() {
 }
 
 #[test]
+fn zeros_from_a_failed_join_halt_any_run_however_restless_their_column() {
+    let member = Member::new();
+    let export = whole(|id| {
+        let [pay, spent, used] = row(id, 1);
+        [pay, spent, if id % 6 == 0 { 0.0 } else { used }]
+    });
+    for halts in [member.halts_refresh(&export), member.halts_training(&export)] {
+        assert_eq!(halts, [Change::ShiftedInPart("used".into())]);
+    }
+}
+
+#[test]
+fn a_column_that_goes_with_the_ids_does_not_hide_a_file_that_is_shifted_by_a_row() {
+    let night = |night, by| {
+        whole(|id| {
+            let (holder, drift) = (id + by, 0.3 * normal(id + by, 10 * night + 3));
+            let tenure = if holder > 3000 { 0.0 } else { 1.0 + (90.0 * chance(holder, 5)).floor() };
+            [normal(holder, 0) + drift, tenure, row(holder, night)[2]]
+        })
+    };
+    let mut member = Member::trained_on(&night(1, 0));
+    member.publish(&night(2, 0));
+    assert_eq!(member.halts_refresh(&night(3, 1)), [Change::LessAlike]);
+}
+
+#[test]
 fn csv_and_parquet_count_the_same_far_values() {
     let cell = |id: u64, unit| if id % 50 == 0 { unit * (id % 97 + 1) } else { id % 97 + 1 };
     let csv = |unit| String::from_iter((0..CUSTOMERS).map(|id| format!("{id},{}\n", cell(id, unit))));
