@@ -5,7 +5,7 @@
 //!
 //! A smaller shuffle is found by [a search](crate::Search) for the rows themselves.
 
-use super::{Change, Column, Finding, Succession, shift::has_moved_as_a_whole};
+use super::{Change, Column, Finding, Succession, shift::has_moved};
 use crate::preprocessing::Pairs;
 
 /// A column is judged only if this many customers have had some other value than its commonest.
@@ -25,7 +25,7 @@ pub(super) fn of_rows(it: &Succession, columns: &[Column]) -> Option<Finding> {
     let is_judged = all.iter().any(|it| !it.column.is_volatile) && 2 * changed > rows;
     let is_always_new = |it: &Resemblance| it.remembered().is_some_and(|usual| !it.is_beyond_chance(usual));
     // A column that has shifted draws its own finding, and may be the very one that would have vouched.
-    let has_shifted = |column: &Column| !column.is_volatile && has_moved_as_a_whole(it, column);
+    let has_shifted = |column: &Column| !column.is_volatile && has_moved(it, column);
     let may_be_unlike = all.iter().all(is_always_new) || columns.iter().any(has_shifted);
     let change = if is_judged && !may_be_unlike && are_like_strangers(&all) {
         Some(Change::Shuffled)
@@ -61,19 +61,24 @@ fn are_like_strangers(all: &[Resemblance]) -> bool {
 /// of the IDs, such as tenure, keeps much of its own when a file is shifted by a row, so it must keep three quarters.
 fn are_far_less_alike(all: &[Resemblance]) -> bool {
     let reaches = |it: &Resemblance, level: f64| it.found + 2.0 * it.standard_error >= level;
-    let vouches = |it: &Resemblance| {
-        it.is_beyond_chance(it.found) && reaches(it, it.usual().map_or(0.5, |usual| 0.75 * usual))
+    let has_halved = |it: &&Resemblance| {
+        !it.column.is_volatile && it.usual().is_some_and(|usual| !reaches(it, usual / 2.0))
     };
-    let has_halved = |it: &Resemblance| it.usual().is_some_and(|usual| !reaches(it, usual / 2.0));
-    !all.iter().any(vouches) && all.iter().any(|it| !it.column.is_volatile && has_halved(it))
+    let halved = Vec::from_iter(all.iter().filter(has_halved));
+    // While nothing is remembered, a half may well be what is usual.
+    let if_unknown = if halved.iter().any(|it| it.remembered().is_some()) { 0.75 } else { 0.5 };
+    let vouches = |it: &Resemblance| {
+        it.is_beyond_chance(it.found) && reaches(it, it.usual().map_or(if_unknown, |usual| 0.75 * usual))
+    };
+    !halved.is_empty() && !all.iter().any(vouches)
 }
 
-/// A column that has moved as a whole is left out, since that hides whose values it has.
+/// A column that has shifted is left out, since that hides whose values it has.
 fn resemblances<'a>(it: &Succession, columns: &'a [Column]) -> Vec<Resemblance<'a>> {
     let of = |column: &'a Column| {
-        let ([before, _], rows) = (column.pairs.spreads(), column.pairs.0.len());
+        let ([before, _], rows) = (column.pairs.spreads(), column.pairs.cells.len());
         let is_judged =
-            before.total() - before.0[before.commonest()] >= MIN_UNUSUAL && !has_moved_as_a_whole(it, column);
+            before.total() - before.0[before.commonest()] >= MIN_UNUSUAL && !has_moved(it, column);
         let distance = |a: u8, b: u8| match column.has_numbers() {
             true => u64::from((a as i8).abs_diff(b as i8)).pow(2),
             false => u64::from(a != b),
@@ -89,10 +94,10 @@ fn resemblances<'a>(it: &Succession, columns: &'a [Column]) -> Vec<Resemblance<'
 fn resemblance(pairs: &Pairs, distance: impl Fn(u8, u8) -> u64) -> Option<f64> {
     let [before, now] =
         pairs.spreads().map(|spread| Vec::from_iter((0..=u8::MAX).zip(spread.0).filter(|it| it.1 > 0)));
-    let own: u64 = pairs.0.iter().map(|&[before, now]| distance(before, now)).sum();
+    let own: u64 = pairs.cells.iter().map(|&[before, now]| distance(before, now)).sum();
     let to_all = |cell: u8| now.iter().map(|&(other, count)| count * distance(cell, other)).sum::<u64>();
     let strangers: u64 = before.iter().map(|&(cell, count)| count * to_all(cell)).sum();
-    (strangers > 0).then(|| 1.0 - (own * pairs.0.len() as u64) as f64 / strangers as f64)
+    (strangers > 0).then(|| 1.0 - (own * pairs.cells.len() as u64) as f64 / strangers as f64)
 }
 
 impl Resemblance<'_> {
@@ -103,7 +108,7 @@ impl Resemblance<'_> {
 
     /// A night on which a column hardly changes says nothing of what it will do at the month's end.
     fn has_changed(&self) -> bool {
-        let pairs = &self.column.pairs.0;
+        let pairs = &self.column.pairs.cells;
         self.found < 0.98 || 2 * pairs.iter().filter(|[before, now]| before != now).count() > pairs.len()
     }
 
@@ -116,10 +121,9 @@ impl Resemblance<'_> {
     fn usual(&self) -> Option<f64> {
         let is_steady = || {
             let commonest = self.column.pairs.spreads()[0].commonest() as u8;
-            let pairs =
-                Pairs(self.column.pairs.0.iter().copied().filter(|it| !it.contains(&commonest)).collect());
+            let pairs = self.column.pairs.without(commonest);
             let kept = resemblance(&pairs, |a, b| u64::from((a as i8).abs_diff(b as i8) > 2));
-            let chance = 4.0 / (pairs.0.len() as f64).sqrt();
+            let chance = 4.0 / (pairs.cells.len() as f64).sqrt();
             kept.is_some_and(|kept| kept > chance && kept > 0.6 * self.found)
         };
         self.remembered().or_else(|| (self.column.has_numbers() && is_steady()).then_some(1.0))

@@ -99,7 +99,7 @@ impl<'a> Succession<'a> {
         Self { earlier, now, is_refitted: false, withdrawn: &[] }
     }
 
-    /// What all four tests find, with the findings that halt a run first. A column draws one at most.
+    /// What all four tests find, with the findings that halt a run first. A column draws one halt at most.
     pub fn findings(&self) -> Vec<Finding> {
         let columns = self.columns();
         let of_rows = [loss::of_rows(self), identity::of_rows(self, &columns)];
@@ -155,7 +155,14 @@ impl<'a> Succession<'a> {
             let found = tests.iter().filter_map(|test| test(self, column));
             found.min_by_key(|finding| !finding.halts)
         };
-        gone.chain(columns.iter().filter_map(gravest)).collect()
+        let mut findings = Vec::from_iter(gone.chain(columns.iter().filter_map(gravest)));
+        for column in columns.iter().filter(|it| it.earlier.varies && !it.now.varies && it.now.present > 1) {
+            let change = Change::Constant(column.name());
+            if !column.is_volatile && findings.iter().all(|it| it.change != change) {
+                findings.push(change.warning());
+            }
+        }
+        findings
     }
 
     fn columns(&self) -> Vec<Column<'a>> {

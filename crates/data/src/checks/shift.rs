@@ -23,11 +23,9 @@ pub(super) fn of_column(it: &Succession, column: &Column) -> Option<Finding> {
         return None;
     }
     let (name, bins) = (column.name(), it.now.bins);
-    let constant = (column.earlier.varies && !column.now.varies && column.now.present > 1)
-        .then(|| Change::Constant(column.name()).warning());
     // A column that the model cannot read, such as the name of a batch, changes no score.
     if !bins.tells_apart(column.at) {
-        return constant;
+        return None;
     }
     let whole = as_a_whole(it, column);
     let is_piled = (it.is_refitted || whole != Some(Fall::Collapse)) && has_piled_up(it, column);
@@ -40,9 +38,13 @@ pub(super) fn of_column(it: &Succession, column: &Column) -> Option<Finding> {
         let change = if bins.column(column.at).has_dates() { Change::DatesMoved } else { Change::Shifted };
         (change(name), whole == Some(Fall::Collapse) && !it.is_refitted)
     } else {
-        return constant;
+        return None;
     };
     Some(Finding { change, halts })
+}
+
+pub(super) fn has_moved(it: &Succession, column: &Column) -> bool {
+    has_moved_as_a_whole(it, column) || in_part(column) || has_piled_up(it, column)
 }
 
 pub(super) fn has_moved_as_a_whole(it: &Succession, column: &Column) -> bool {
@@ -64,10 +66,11 @@ fn as_a_whole(it: &Succession, column: &Column) -> Option<Fall> {
 fn in_part(column: &Column) -> bool {
     let commonest = column.pairs.spreads()[0].commonest() as u8;
     let (mut stayed, mut leapt, mut judged) = (Vec::new(), [Spread::default(), Spread::default()], 0);
-    for &[before, now] in column.pairs.0.iter().filter(|&&pair| pair != [commonest; 2]) {
+    let pairs = column.pairs.cells.iter().zip(&column.pairs.former);
+    for (&[before, now], &former) in pairs.filter(|(pair, _)| **pair != [commonest; 2]) {
         judged += 1;
         match (before as i8).abs_diff(now as i8) {
-            step if step <= STAY => stayed.push(now),
+            step if step <= STAY => stayed.push(former),
             step if step > LEAP => {
                 [0, 1].into_iter().zip([before, now]).for_each(|(at, it)| leapt[at].add(it))
             }
@@ -75,11 +78,13 @@ fn in_part(column: &Column) -> bool {
         }
     }
     let (stays, leaps) = (stayed.len() as u64, leapt[0].total());
-    let is_steady = BTreeSet::from_iter(stayed).len() >= MIN_CELLS && 2 * stays + leaps > judged;
+    // The former bins' cells are counted, since whatever was in their outermost one seems to stay in any new bins.
+    let is_steady =
+        BTreeSet::from_iter(stayed).len() >= MIN_CELLS && 2 * stays + leaps > judged && 8 * stays > judged;
     let displaced = displaced(&leapt, true);
     column.has_numbers()
         && is_steady
-        && (10 * displaced > column.pairs.0.len() as u64 || 3 * displaced > judged)
+        && (10 * displaced > column.pairs.cells.len() as u64 || 3 * displaced > judged)
         && 3 * displaced > 2 * leaps
         && Fall::of(leaps, leaps - displaced).is_some()
 }
@@ -89,7 +94,7 @@ fn in_part(column: &Column) -> bool {
 fn has_piled_up(it: &Succession, column: &Column) -> bool {
     let [before, now] = column.pairs.spreads();
     let is_pile = |cell: usize| {
-        let arrivals = column.pairs.0.iter().filter(|pair| usize::from(pair[1]) == cell);
+        let arrivals = column.pairs.cells.iter().filter(|pair| usize::from(pair[1]) == cell);
         now.0[cell] > 5 * before.0[cell]
             && 10 * (now.0[cell] - before.0[cell]) > now.total()
             && BTreeSet::from_iter(arrivals.map(|pair| pair[0])).len() >= 2 * MIN_CELLS

@@ -76,20 +76,34 @@ impl Preprocessing {
     }
 }
 
-/// One column's cells, before and now and in the newer bins, for the customers who have a value both times.
-pub(crate) struct Pairs(pub Vec<[u8; 2]>);
+/// One column's cells, for the customers who have a value both times.
+pub(crate) struct Pairs {
+    /// Before and now, both in the newer bins.
+    pub cells: Vec<[u8; 2]>,
+    /// Before, in the bins of that time.
+    pub former: Vec<u8>,
+}
 
 /// A column, by its bins and its place in them.
 type Place<'a> = (&'a Preprocessing, usize);
 
 impl Pairs {
     pub fn of(rows: &[[&[u8]; 2]], old: Place, new: Place) -> Self {
-        Self(rows.iter().filter_map(|&row| pair(row, old, new)).collect())
+        let (cells, former) =
+            rows.iter().filter_map(|&row| Some((pair(row, old, new)?, row[0][old.1]))).unzip();
+        Self { cells, former }
+    }
+
+    /// Those who have this cell neither time.
+    pub fn without(&self, cell: u8) -> Self {
+        let (cells, former) =
+            self.cells.iter().zip(&self.former).filter(|(pair, _)| !pair.contains(&cell)).unzip();
+        Self { cells, former }
     }
 
     /// Before and now.
     pub fn spreads(&self) -> [Spread; 2] {
-        [0, 1].map(|side| self.0.iter().map(|pair| pair[side]).collect())
+        [0, 1].map(|side| self.cells.iter().map(|pair| pair[side]).collect())
     }
 }
 

@@ -120,6 +120,17 @@ fn far_values_halt_a_refresh_unless_they_are_few_or_were_accepted() {
 }
 
 #[test]
+fn amounts_that_grow_by_a_quarter_each_night_halt_within_a_week() {
+    let night = |night: i32| {
+        let minutes = |id: u64| (5.0 + (id * 13 % 997) as f64 / 330.0).exp() * 1.25f64.powi(night);
+        whole(|id| [minutes(id), 0.0, 0.0])
+    };
+    let mut member = Member::trained_on(&night(0));
+    (1..=3).for_each(|at| member.publish(&night(at)));
+    assert_eq!(member.halts_refresh(&night(4)), [Change::FarOut("pay".into())]);
+}
+
+#[test]
 fn a_unit_that_changes_in_some_rows_halts_a_training_too() {
     let member = Member::new();
     for (share, unit) in [(0.45, 100.0), (0.15, 100.0), (0.2, 1.0 / 12.0), (0.3, 0.0), (0.7, 12.0)] {

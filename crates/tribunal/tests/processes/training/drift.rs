@@ -7,7 +7,8 @@ use control::operator::Published;
 use crate::support::*;
 
 const CUSTOMERS: u64 = 3000;
-const NIGHTLY_FACTOR: f64 = 1.25;
+/// Amounts that grew as fast would leave the trained range, and halt a night before they drew the warning.
+const NIGHTLY_FACTOR: f64 = 1.0 / 1.25;
 const NIGHTS: i32 = 7;
 
 /// Only the telecom's column differs from night to night.
