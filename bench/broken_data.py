@@ -12,6 +12,7 @@ as Parquet files with `customer_id` and the original columns between them.
 
 import argparse
 import collections
+import json
 import subprocess
 import sys
 import tempfile
@@ -102,6 +103,10 @@ BREAKS: dict[str, Callable[[Table, Rng], Table]] = {
     "70% shuffled": shuffled(0.7),
     "20% shuffled": shuffled(0.2),
     "shifted by a row": lambda table, _: table.assign(customer_id=np.roll(table.customer_id, 1)),
+    "15% as -999": in_first_column(0.15, lambda _: -999),
+    "capped at its median": in_first_column(1, lambda it: it.clip(upper=it.median())),
+    "15% of rows dropped": lambda table, rng: table[rng.random(len(table)) > 0.15],
+    "one column out of order": in_first_column(1, lambda it: np.sort(it)),
 }
 
 
@@ -158,7 +163,9 @@ def main() -> None:
 
     def generated(seed: int) -> list[Verdict]:
         rng, temper = np.random.default_rng(seed), list(TEMPERS)[seed % len(TEMPERS)]
-        return follow(options.program, temper, list(year(rng, temper)), 1, rng)
+        verdicts = follow(options.program, temper, list(year(rng, temper)), 1, rng)
+        print(f"year {seed}: {json.dumps([(group, str(kind), halted) for group, kind, halted in verdicts])}", file=sys.stderr)
+        return verdicts
 
     def real(numbered: tuple[int, list[Table]]) -> list[Verdict]:
         return follow(options.program, "Taiwan", numbered[1], 3, np.random.default_rng(options.seed + numbered[0]))

@@ -72,3 +72,5 @@ gives two row numbers and no ID, since it used to quote only IDs on the roster. 
 **Digests were replies too.** A checkpoint's digest stayed the same when the bank swapped two customers with equal rows. A fixed salt would not mend that, and nor would hashing in the list of customers,
 since the bank can swap their gradients instead. So the salt is a keyed hash of both, step by step. Looking for siblings, we found that a table's digest had no secret in it:
 with a roster of one, the bank could have tried every possible row against it. `edge/prying.rs` has a test for each.
+
+Release 7.0.0 replaced these rules with [four tests](four-tests-of-broken-data.md).

@@ -467,8 +467,8 @@ fn a_grader_meets_the_same_tests_as_a_table_and_heeds_its_description() {
     stored.as_object_mut().unwrap().remove("tolerance").unwrap();
     let former = Grader::from_json(&serde_json::to_vec(&stored).unwrap()).unwrap();
     for grader in [&grader, &former] {
-        let (in_cents, emptied, moved): (fn(f64) -> _, fn(f64) -> _, fn(f64) -> _) =
-            (|it| (100.0 * it).to_string(), |_| String::new(), |it| (it + 1.5).to_string());
+        let [in_cents, emptied, moved]: [fn(f64) -> String; 3] =
+            [|it| (100.0 * it).to_string(), |_| String::new(), |it| (it + 1.5).to_string()];
         assert!(apply(grader, "", (20, in_cents)).unwrap().contains("`income` has values far beyond"));
         assert!(apply(grader, "", (6, emptied)).unwrap().contains("`max_loss`"));
         assert_eq!(apply(grader, "max_loss = 0.2", (6, emptied)), None);

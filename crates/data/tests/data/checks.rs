@@ -170,7 +170,7 @@ fn a_column_that_goes_with_the_ids_does_not_hide_a_file_that_is_shifted_by_a_row
 
 #[test]
 fn csv_and_parquet_count_the_same_far_values() {
-    let cell = |id: u64, unit| if id % 50 == 0 { unit * (id % 97 + 1) } else { id % 97 + 1 };
+    let cell = |id: u64, unit| if id.is_multiple_of(50) { unit * (id % 97 + 1) } else { id % 97 + 1 };
     let csv = |unit| String::from_iter((0..CUSTOMERS).map(|id| format!("{id},{}\n", cell(id, unit))));
     let csv = |unit| Export::csv(format!("customer_id,pay\n{}", csv(unit)));
     let pay = Float64Array::from_iter_values((0..CUSTOMERS).map(|id| cell(id, 1000) as f64));
