@@ -22,9 +22,9 @@ from pathlib import Path
 
 import numpy as np
 import pandas as pd
+from numpy.random import Generator as Rng
+from pandas import DataFrame as Table
 
-Rng = np.random.Generator
-Table = pd.DataFrame
 Verdict = tuple[str, str, bool]
 
 # Each turns a customer's hidden level, which is standard normal, into the cell that a member would export.
