@@ -34,7 +34,7 @@ pub(crate) use self::{
     codes::ordinary_among,
     column::{Column, Recorded},
     layout::Layout,
-    movement::Cohort,
+    movement::{Cohort, Pairs, Spread},
     reader::Shown,
     sample::{ColumnSample, SAMPLE_ROWS, Sample},
 };

@@ -33,6 +33,7 @@ mod storage;
 mod stretch;
 mod survey;
 mod text_stretches;
+mod tolerance;
 mod undeclared_marks;
 mod world;
 

@@ -1,5 +1,6 @@
 mod bad_input;
 mod change_feeds;
+mod checks;
 mod codes;
 mod decoding;
 mod descriptions;
