@@ -54,6 +54,10 @@ store:
   credentials: ""
   # A ConfigMap with ca.crt, if no public authority vouches for the endpoints.
   authority: ""
+  # At the bank, a bucket for the decision log alone, on the same servers and key. Only this one may keep old versions.
+  decisionLogUrl: ""
+  # If the servers run Garage, its release, such as "2.6". Before 2.6, or if this is empty, puts are slower.
+  garageVersion: ""
   # In place of S3, a volume that all of your pods can write at once.
   volume: {}
 

@@ -113,6 +113,8 @@ authority = "/etc/tribunal/updates/ca.crt"
 { url = {{ .url | default "file:///srv/tribunal/store" | quote }}
 {{- with .endpoints }}, endpoints = {{ toJson . }}{{ end }}
 {{- with .region }}, region = {{ quote . }}{{ end }}
+{{- with .decisionLogUrl }}, decision_log_url = {{ quote . }}{{ end }}
+{{- with .garageVersion }}, garage_version = {{ quote . }}{{ end }}
 {{- if .credentials }}, credentials = "/etc/tribunal/s3/key.toml"{{ end }}
 {{- if .authority }}, authority = "/etc/tribunal/s3-authority/ca.crt"{{ end }} }
 {{- end }}

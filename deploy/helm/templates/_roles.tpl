@@ -87,6 +87,24 @@ The roles that this member runs, as YAML. Each has its own values, and also:
 {{- end }}
 {{- end }}
 
+{{/*
+Takes the root and a role. Gives the name of the pod that an upgrade would delete although no other is ready, if any.
+Kubernetes replaces the highest pod first, whatever the others' state, and goes on only once its successor is ready.
+So only that first step can take the last ready pod.
+*/}}
+{{- define "tribunal.lastReady" -}}
+{{- $root := first . }}
+{{- $pods := (last .).pods }}
+{{- $ready := list }}
+{{- range $pod := $pods }}
+  {{- $found := lookup "v1" "Pod" $root.Release.Namespace $pod.name }}
+  {{- range dig "status" "conditions" list $found }}
+    {{- if and (eq .type "Ready") (eq .status "True") (not $found.metadata.deletionTimestamp) }}{{ $ready = append $ready $pod.name }}{{ end }}
+  {{- end }}
+{{- end }}
+{{- if and (gt (len $pods) 1) (eq (len $ready) 1) (has (last $pods).name $ready) }}{{ first $ready }}{{ end }}
+{{- end }}
+
 {{/* Takes the release and a role. */}}
 {{- define "tribunal.labels" -}}
 app.kubernetes.io/name: tribunal

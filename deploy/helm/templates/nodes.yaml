@@ -19,8 +19,11 @@ spec:
   serviceName: {{ .name }}-pods
   replicas: {{ len .pods }}
   selector: {matchLabels: {{ $labels }}}
-  # Under Parallel, an upgrade deletes the last ready replica while another is down, and may ignore minReadySeconds.
-  podManagementPolicy: OrderedReady
+  # Under OrderedReady, no pod is replaced or added while a lower one is down.
+  podManagementPolicy: Parallel
+  updateStrategy:
+    type: RollingUpdate
+    rollingUpdate: {maxUnavailable: 1, partition: {{ ternary (len .pods) 0 (not (empty (include "tribunal.lastReady" (list $ $it)))) }}}
   # The gateways need a few seconds to hear of a restarted embedder, before its sibling may go.
   minReadySeconds: 10
   template:
@@ -70,7 +73,9 @@ spec:
             {{- end }}
           startupProbe: {httpGet: {path: /healthz, port: metrics}, periodSeconds: 2, failureThreshold: 60}
           livenessProbe: {httpGet: {path: /healthz, port: metrics}, periodSeconds: 10, timeoutSeconds: 5, failureThreshold: 6}
-          readinessProbe: {httpGet: {path: /readyz, port: metrics}, periodSeconds: 2, timeoutSeconds: 2, failureThreshold: 2}
+          {{- /* Before 1.34, Kubernetes may ignore minReadySeconds under Parallel, so the probe makes the same wait. */}}
+          {{- $successes := ternary 6 1 (and (eq $role "embedder") (semverCompare "<1.34.0-0" $.Capabilities.KubeVersion.Version)) }}
+          readinessProbe: {httpGet: {path: /readyz, port: metrics}, periodSeconds: 2, timeoutSeconds: 2, failureThreshold: 2, successThreshold: {{ $successes }}}
           {{- if eq $role "gateway" }}
           # It goes on answering until the Service has stopped sending it new clients.
           lifecycle: {preStop: {sleep: {seconds: 5}}}

@@ -32,9 +32,14 @@ const KUBECTL: &str = r#"
 "#;
 
 async fn helm(namespace: &str, values: &Value) -> Output {
+    helm_beside(namespace, values, &json!({})).await
+}
+
+/// `pods` are those that exist already, by name.
+async fn helm_beside(namespace: &str, values: &Value, pods: &Value) -> Output {
     let python = cluster::blocking(Python::with_helm).await.unwrap();
     let mut render = python.script(&format!("{ROOT}/crates/tribunal/tests/processes/kubernetes/render.py"));
-    render.args([&format!("{ROOT}/deploy/helm"), namespace, &values.to_string()]);
+    render.args([&format!("{ROOT}/deploy/helm"), namespace, &values.to_string(), &pods.to_string()]);
     Command::from(render).output().await.unwrap()
 }
 
@@ -170,7 +175,7 @@ async fn the_chart_protects_its_pods_and_says_what_is_wrong_with_its_values() {
     for set in of_kind("StatefulSet") {
         let budgeted = of_kind("PodDisruptionBudget").any(|budget| budget["selector"] == set["selector"]);
         assert_eq!(budgeted, set["replicas"] != 1, "{set}");
-        assert_eq!(set["podManagementPolicy"], "OrderedReady", "an upgrade must spare the last ready pod");
+        assert_eq!(set["podManagementPolicy"], "Parallel", "a pod must be replaced while another is down");
         let pod = &set["template"]["spec"];
         assert_eq!(pod["securityContext"]["runAsNonRoot"], true);
         assert!(pod["containers"][0]["resources"]["limits"]["memory"].is_string());
@@ -194,6 +199,34 @@ async fn the_chart_protects_its_pods_and_says_what_is_wrong_with_its_values() {
         let mut values = values_of("telecom");
         values[field] = value;
         assert_fails_naming(helm("telecom", &values).await, &[complaint]);
+    }
+}
+
+#[tokio::test]
+async fn an_upgrade_holds_back_only_the_roles_whose_last_ready_pod_it_would_take() {
+    let pod =
+        |ready: &str| json!({"metadata": {}, "status": {"conditions": [{"type": "Ready", "status": ready}]}});
+    let mut leaving = pod("True");
+    leaving["metadata"]["deletionTimestamp"] = "2027-01-01T00:00:00Z".into();
+    let mut values = values_of("bank");
+    (values["trainer"]["replicas"], values["worker"]) = (2.into(), json!({"replicas": 3}));
+    let pods = json!({
+        "tribunal-embedder-0": pod("False"), "tribunal-embedder-1": pod("True"),
+        "tribunal-gateway-0": leaving, "tribunal-gateway-1": pod("True"),
+        "tribunal-coordinator-0": pod("True"), "tribunal-coordinator-1": pod("False"),
+        "tribunal-trainer-1": pod("True"),
+        "tribunal-worker-1": pod("True"), "tribunal-worker-2": pod("True"),
+        "tribunal-ledger-0": pod("True"),
+    });
+    let objects: Vec<Value> =
+        serde_json::from_str(&success(helm_beside("bank", &values, &pods).await)).unwrap();
+    for (role, held) in
+        [("embedder", 2), ("gateway", 2), ("trainer", 2), ("coordinator", 0), ("worker", 0), ("ledger", 0)]
+    {
+        let is_it =
+            |it: &&Value| it["kind"] == "StatefulSet" && it["metadata"]["name"] == format!("tribunal-{role}");
+        let set = objects.iter().find(is_it).unwrap();
+        assert_eq!(set["spec"]["updateStrategy"]["rollingUpdate"]["partition"], held, "{role}");
     }
 }
 
