@@ -256,3 +256,95 @@ tests:
       - eval_time: 25m
         expr: sum without (alertname, severity) (ALERTS{alertname="NodeSlow"})
         exp_samples: [{labels: '{alertstate="firing", cause="disk", instance="a"}', value: 1}]
+
+  # Pods that vanish, and pods that are new.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="tribunal", role="gateway", instance="a"}', values: 1x4 stale}
+      - {series: 'tribunal_ready{role="gateway", instance="a"}', values: 1x4 stale}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="NoGatewayReady"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="NoGatewayReady"})
+        exp_samples: [{labels: '{alertstate="firing"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="tribunal", role="coordinator", instance="a"}', values: 1x4 stale}
+      - {series: 'tribunal_coordinator_leading{instance="a"}', values: 1x4 stale}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="NoLeader"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="NoLeader"})
+        exp_samples: [{labels: '{alertstate="firing"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="tribunal", role="embedder", instance="a"}', values: 1x4 stale}
+      - {series: 'up{job="tribunal", role="trainer", instance="b"}', values: 1x4 stale}
+      - {series: 'up{job="tribunal", role="trainer", instance="c"}', values: _x5 1x35}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="RoleGone"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="RoleGone"})
+        exp_samples: [{labels: '{alertstate="firing", role="embedder"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tribunal_node_info{role="embedder", member="bank", node="gone", instance="a"}', values: 1x4 stale}
+      - {series: 'tribunal_node_info{role="embedder", member="bank", node="moved", instance="b"}', values: 1x4 stale}
+      - {series: 'tribunal_node_info{role="embedder", member="bank", node="moved", instance="c"}', values: _x5 1x35}
+      - {series: 'tribunal_node_info{role="embedder", member="bank", node="down", instance="d"}', values: 1x4 stale}
+      - {series: 'up{job="tribunal", role="embedder", instance="d"}', values: 1x4 0x35}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="NodeGone"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="NodeGone"})
+        exp_samples: [{labels: '{alertstate="firing", role="embedder", member="bank", node="gone"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tribunal_decision_files_damaged_total{instance="a"}', values: _x10 1x30}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="DecisionLogDamaged"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="DecisionLogDamaged"})
+        exp_samples: [{labels: '{alertstate="firing", instance="a"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tribunal_disk_errors_total{instance="a"}', values: _x10 1x30}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="DiskFailing"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="DiskFailing"})
+        exp_samples: [{labels: '{alertstate="firing", instance="a"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'tribunal_quota_breaches_total{instance="a"}', values: _x15 1x25}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="QuotaExceeded"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="QuotaExceeded"})
+        exp_samples: [{labels: '{alertstate="firing", instance="a"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'etcd_mvcc_db_total_size_in_bytes{job="tribunal-etcd"}', values: 40x4 60x35}
+      - {series: 'etcd_server_quota_backend_bytes{job="tribunal-etcd"}', values: 100x40}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="EtcdFilling"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="EtcdFilling"})
+        exp_samples: [{labels: '{alertstate="firing", job="tribunal-etcd"}', value: 1}]
+
+  # Old damage is no news, until a new process finds as much again. A member other than the bank hears nothing of its roles.
+  - interval: 1m
+    input_series:
+      - {series: 'tribunal_decision_files_damaged_total{instance="a"}', values: 1x90}
+      - {series: 'process_start_time_seconds{instance="a"}', values: 0x59 3600x30}
+      - {series: 'up{job="tribunal", role="embedder", instance="b"}', values: 1x90}
+    promql_expr_test:
+      - {eval_time: 50m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 65m, expr: 'count by (alertname) (ALERTS)', exp_samples: [{labels: '{alertname="DecisionLogDamaged"}', value: 1}]}

@@ -1,9 +1,14 @@
 # The bank loads all of these. Another member can too: those about the bank's roles never fire there.
+#
+# Where Prometheus discovers pods, one that is gone has no series at all, and its successor has new ones. So the rules
+# remember which roles and nodes there have been, and take a counter that appears above zero as one that has risen.
 groups:
   - name: tribunal-serving
     rules:
       - alert: NoGatewayReady
-        expr: sum(tribunal_ready{role="gateway"} or up{job="tribunal", role="gateway"} * 0) == 0
+        expr: >-
+          sum(tribunal_ready{role="gateway"}
+            or max_over_time(up{job="tribunal", role=~"gateway|coordinator"}[7d]) * 0) == 0
         for: 30s
         labels: {severity: page}
         annotations:
@@ -81,7 +86,10 @@ groups:
           runbook: docs/observability.md#nodeslow
 
       - alert: DecisionLogDamaged
-        expr: increase(tribunal_decision_files_damaged_total[30m]) > 0
+        expr: >-
+          increase(tribunal_decision_files_damaged_total[30m]) > 0
+            or (tribunal_decision_files_damaged_total > 0 unless last_over_time(tribunal_decision_files_damaged_total[1d] offset 30m))
+            or (tribunal_decision_files_damaged_total > 0 and on (instance) time() - process_start_time_seconds < 30 * 60)
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} found part of the decision log damaged on its disk."
@@ -90,7 +98,9 @@ groups:
   - name: tribunal-training
     rules:
       - alert: NoLeader
-        expr: sum(tribunal_coordinator_leading or up{job="tribunal", role="coordinator"} * 0) == 0
+        expr: >-
+          sum(tribunal_coordinator_leading
+            or max_over_time(up{job="tribunal", role=~"gateway|coordinator"}[7d]) * 0) == 0
         for: 2m
         labels: {severity: ticket}
         annotations:
@@ -143,6 +153,25 @@ groups:
           summary: "The {{ $labels.role }} at {{ $labels.instance }} does not answer."
           runbook: docs/observability.md#nodedown
 
+      - alert: NodeGone
+        expr: >-
+          group by (role, member, node) (
+            max_over_time(tribunal_node_info[1d]) unless on (member, node) tribunal_node_info unless on (instance) up{job="tribunal"}
+          )
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.role }} {{ $labels.node }} is no longer among Prometheus's targets."
+          runbook: docs/observability.md#nodegone
+
+      - alert: RoleGone
+        expr: group by (role) (max_over_time(up{job="tribunal", role!="worker"}[7d])) unless on (role) up{job="tribunal"} == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "No {{ $labels.role }} is running."
+          runbook: docs/observability.md#rolegone
+
       - alert: NodeNotReady
         expr: tribunal_ready == 0
         for: 10m
@@ -166,6 +195,14 @@ groups:
           summary: "The ledger does not answer {{ $labels.instance }}."
           runbook: docs/observability.md#ledgerfailing
 
+      - alert: EtcdFilling
+        expr: etcd_mvcc_db_total_size_in_bytes{job="tribunal-etcd"} / etcd_server_quota_backend_bytes > 0.5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The etcd at {{ $labels.instance }} has used {{ $value | humanizePercentage }} of its quota."
+          runbook: docs/observability.md#etcdfilling
+
       - alert: StoreFailing
         expr: rate(tribunal_store_errors_total[2m]) > 0
         for: 5m
@@ -175,14 +212,20 @@ groups:
           runbook: docs/observability.md#storefailing
 
       - alert: DiskFailing
-        expr: increase(tribunal_disk_errors_total[30m]) > 0
+        expr: >-
+          increase(tribunal_disk_errors_total[30m]) > 0
+            or (tribunal_disk_errors_total > 0 unless last_over_time(tribunal_disk_errors_total[1d] offset 30m))
+            or (tribunal_disk_errors_total > 0 and on (instance) time() - process_start_time_seconds < 30 * 60)
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.instance }} is full or broken."
           runbook: docs/observability.md#diskfailing
 
       - alert: QuotaExceeded
-        expr: increase(tribunal_quota_breaches_total[15m]) > 0
+        expr: >-
+          increase(tribunal_quota_breaches_total[15m]) > 0
+            or (tribunal_quota_breaches_total > 0 unless last_over_time(tribunal_quota_breaches_total[1d] offset 15m))
+            or (tribunal_quota_breaches_total > 0 and on (instance) time() - process_start_time_seconds < 15 * 60)
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.member }}{{ $labels.token }} has exceeded its quota of {{ $labels.resource }} at {{ $labels.instance }}."

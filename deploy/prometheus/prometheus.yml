@@ -21,3 +21,8 @@ scrape_configs:
       #   targets: [worker-0.bank.example:9707]
       - labels: {role: embedder}
         targets: [embedder-0.bank.example:9702, embedder-1.bank.example:9702]
+
+  # The etcd servers under the ledger or a store, if any, each started with `--listen-metrics-urls http://HOST:2381`.
+  # - job_name: tribunal-etcd
+  #   static_configs:
+  #     - targets: [etcd-0.bank.example:2381, etcd-1.bank.example:2381, etcd-2.bank.example:2381]
