@@ -1,28 +1,28 @@
-// Each member and each node, and the few sentences at the top that say what matters now.
+// Each member and each node.
 
-import { badge, code, heading, html, notice, show, table, unseen } from "./dom.js";
-import { NOTHING, duration, list, percent, plural } from "./format.js";
+import { badge, heading, html, show, table, unseen } from "./dom.js";
+import { NOTHING, percent, plural } from "./format.js";
 import { markShare } from "./traffic.js";
 
 const CONDITIONS = {
   up: { tone: "good", sign: "✓" },
   leading: { tone: "good", sign: "✓" },
   standby: { tone: "good", sign: "✓" },
-  loading: { tone: "warn", sign: "…" },
+  "not ready": { tone: "warn", sign: "…" },
   down: { tone: "bad", sign: "✕" },
+  stopped: { tone: "warn", sign: "■" },
   unknown: { tone: "quiet", sign: "?" },
 };
 const HUB_ROLES = { gateway: "Gateways", coordinator: "Coordinators", ledger: "Ledger" };
 const ALERTS = ["replay", "anomaly", "no_record"];
-const MAX_NAMED = 3;
 /** A share of recent answers that is worth a colour. */
-const NOTABLE = 0.01;
+export const NOTABLE = 0.01;
 /** An update usually reaches a gateway well within this. */
 const LATE_SECONDS = 5;
 
-const isUp = (node) => CONDITIONS[node.condition].tone === "good";
+export const isUp = (node) => CONDITIONS[node.condition].tone === "good";
 const isUnknown = (node) => node.condition === "unknown";
-const nameOf = (node) => node.name || node.address;
+export const nameOf = (node) => node.name || node.address;
 const having = (nodes, role) =>
   nodes
     .filter((node) => node.role === role)
@@ -54,9 +54,6 @@ export function showHealth(overview) {
     table("members", columns, members.map((member) => memberRow(member, hasWorkers))),
     table("hub", [], Object.entries(HUB_ROLES).map(hubRow)),
   );
-  const slow = Object.entries(Object.groupBy(overview.status?.slow ?? [], (it) => it.node));
-  const slowNotice = ([node, causes]) => notice("warn", `${node} is slow:`, `${list(causes.map((it) => it.detail))}.`);
-  show("summary", summary(overview, members), slow.map(slowNotice));
 }
 
 function memberOf(name, { nodes, served, status }) {
@@ -80,7 +77,7 @@ function memberOf(name, { nodes, served, status }) {
   };
   const [tone, state] = standing();
   const workers = status?.workers[name];
-  return { name, embedders, trainers, workers, absent, lapse, tone, state, freshness: served?.freshness[name] };
+  return { name, embedders, trainers, workers, tone, state, freshness: served?.freshness[name] };
 }
 
 function memberRow({ name, embedders, trainers, workers, tone, state, freshness }, hasWorkers) {
@@ -140,79 +137,4 @@ function nodesCell(nodes, label) {
     {},
     nodes.length ? html("ul", { class: "nodes" }, nodes.map(item)) : badge("quiet", "none known"),
   );
-}
-
-function summary({ nodes, served, status }, members) {
-  const absent = members.filter((member) => member.absent).map((member) => member.name);
-  const lapsing = members.filter((member) => member.lapse && !member.absent).map((member) => member.name);
-  const down = nodes.filter((node) => node.condition === "down").map(nameOf);
-  const named =
-    down.length > MAX_NAMED + 1 ? [...down.slice(0, MAX_NAMED), `${down.length - MAX_NAMED} more`] : down;
-  const training = status?.training;
-  const overQuota = Object.entries(Object.groupBy(status?.quota_breaches ?? [], (breach) => breach.member ?? `Token ${breach.token}`));
-  const resources = (breaches) => [...new Set(breaches.map((breach) => breach.resource.replaceAll("_", " ")))];
-  const expelled = served?.members.filter((name) => !members.some((member) => member.name === name)) ?? [];
-  const troubles = [
-    expelled.length > 0 &&
-      notice("bad", `${expelled.join(" and ")} has been expelled.`, [
-        `Every answer of version ${served.version} is degraded, until `,
-        code("tribunal train"),
-        " publishes one without it.",
-      ]),
-    !status &&
-      notice(
-        "bad",
-        "The ledger is not answering.",
-        served
-          ? "This gateway scores on until its lease runs out."
-          : "This gateway refuses every application until it is back.",
-      ),
-    status &&
-      !served &&
-      (status.version === null && !status.version_is_unconfirmed
-        ? notice(
-            "busy",
-            "No version is served yet.",
-            training.state === "idle" ? ["Run ", code("tribunal train"), "."] : null,
-          )
-        : notice(
-            "warn",
-            "This gateway is catching up.",
-            `It refuses applications until it has ${status.version === null ? "the newest version" : `version ${status.version}`}.`,
-          )),
-    served &&
-      absent.length === 1 &&
-      notice("degraded", "Answers are degraded.", `Without ${absent[0]}, applications are referred, except during the charter's grace.`),
-    served &&
-      absent.length > 1 &&
-      notice("bad", "Applications are refused.", `No embedder of ${list(absent)} is serving.`),
-    lapsing.length > 0 &&
-      notice("degraded", "Some recent answers were degraded.", `They lacked ${list(lapsing)}.`),
-    ...overQuota.map(([member, breaches]) =>
-      notice("warn", `${member} has exceeded its quota.`, `It was held back on ${list(resources(breaches))}.`),
-    ),
-    training?.state === "halted" && notice("bad", "Training has halted."),
-    status?.version_is_old &&
-      notice(
-        "warn",
-        `Version ${status.version} is old.`,
-        `Nothing has been published for ${duration(1000 * status.version_age_seconds)}. `,
-        code("tribunal review members"),
-        " shows who has held up or halted runs.",
-      ),
-    status?.rejected && notice("warn", "The last candidate was rejected."),
-    training?.state === "paused" &&
-      notice("warn", "Training is paused.", `It waits for ${list(training.waiting_for)}.`),
-    down.length > 0 &&
-      notice(
-        "bad",
-        `${plural(down.length, "node")} ${down.length === 1 ? "is" : "are"} down:`,
-        `${list(named)}.`,
-      ),
-  ].filter(Boolean);
-  if (troubles.length > 0) return troubles;
-  const up = nodes.filter(isUp).length;
-  if (up < nodes.length)
-    return notice("quiet", `${up} of ${nodes.length} nodes are up.`, "Waiting to hear from the rest.");
-  return notice("good", "Every member is scoring.", `All ${nodes.length} nodes are up.`);
 }

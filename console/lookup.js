@@ -28,14 +28,42 @@ const REFUSALS = {
   "too few members": "A score needs every member but one.",
   overload: "The gateway is full. Try again in a moment.",
   "no version": "Nothing has been published yet.",
+  "this gateway cannot write its decision log": "No answer is given before two disks have it. The top of this page says more.",
 };
 
 let mayExplain = false;
 let lookUps = 0;
 let fieldNames = [];
+/** The customer of the last look-up, and the other boxes that went with it and have not been edited since. */
+let sent = { customer: null, boxes: new Set() };
 
 export function startLookUp(permissions) {
   mayExplain = permissions.includes("explain");
+  withdrawAnswer();
+  byId("lookup").addEventListener("submit", (event) => {
+    event.preventDefault();
+    lookUp(byId("customer").value);
+  });
+  byId("lookup").addEventListener("input", ({ target }) => {
+    withdrawAnswer();
+    sent.boxes.delete(target);
+    if (byId("customer").value === sent.customer) return;
+    // One customer's application ID or terms must not be logged for the next.
+    sent.boxes.forEach((box) => (box.value = ""));
+    sent.boxes.clear();
+  });
+  addEventListener("keydown", (event) => {
+    // In a box a slash is text, as in the application ID 2027/0042.
+    if (event.key !== "/" || event.target instanceof HTMLInputElement) return;
+    event.preventDefault();
+    byId("customer").select();
+  });
+}
+
+/** An answer stands only beside the form that asked for it, so one that is still on its way is dropped too. */
+function withdrawAnswer() {
+  lookUps++;
+  byId("answer").ariaBusy = "false";
   show(
     "answer",
     empty(
@@ -44,15 +72,6 @@ export function startLookUp(permissions) {
       " lists some.",
     ),
   );
-  byId("lookup").addEventListener("submit", (event) => {
-    event.preventDefault();
-    lookUp(byId("customer").value);
-  });
-  addEventListener("keydown", (event) => {
-    if (event.key !== "/") return;
-    event.preventDefault();
-    byId("customer").select();
-  });
 }
 
 /** Gives each of the served version's application fields a box. What is typed stays while they are the same. */
@@ -60,7 +79,8 @@ export function showFields({ served }) {
   if (!served || String(served.application) === String(fieldNames)) return;
   fieldNames = served.application;
   const box = (name) => html("input", { name, placeholder: name, "aria-label": name, inputmode: "decimal" });
-  show("fields", fieldNames.map(box));
+  // New boxes, since an old one would keep what was typed in it under another field's name.
+  byId("fields").replaceChildren(...fieldNames.map(box));
 }
 
 /** What is not a number is sent as text, so that the gateway's error names the field. */
@@ -73,6 +93,8 @@ function typedFields() {
 export async function lookUp(customer) {
   const turn = ++lookUps;
   byId("customer").value = customer;
+  const filled = [...byId("lookup").querySelectorAll("input:not(#customer)")].filter(({ value }) => value);
+  sent = { customer, boxes: new Set(filled) };
   byId("answer").ariaBusy = "true";
   const drawn = await answerFor(customer).catch((error) => notice("bad", "No answer.", error.message));
   if (turn !== lookUps) return;
@@ -86,11 +108,12 @@ async function answerFor(customer) {
   }
   const [answer, { served }] = await Promise.all([
     api.score(customer, byId("application").value.trim(), typedFields(), mayExplain),
-    api.overview(),
+    // The decision is logged whether or not this fails, so it is shown either way.
+    api.overview().catch(() => ({})),
   ]);
   const { status, risk, risk_bounds: bounds, offer } = answer;
   return [
-    meaning(answer),
+    html("div", {}, html("h3", {}, "Customer ", html("code", { id: "answer-customer" }, answer.customer_id)), meaning(answer)),
     html(
       "dl",
       { class: "figures" },
@@ -129,7 +152,7 @@ function explanation(answer, served) {
     return empty("This token lacks the ", code("explain"), " permission, so the panels are not shown.");
   // The cut-off belongs to a version, and another's could put a panel on the wrong side.
   if (served?.version !== answer.version)
-    return empty("The version has just changed. Score again to see the panels.");
+    return empty("The version may have just changed. Score again to see the panels.");
   return [drawPanels(answer, served.members, served.cutoff), drawMembers(answer, served.members)];
 }
 

@@ -5,6 +5,7 @@ import { byId, html, notice, show } from "./dom.js";
 import { roundPercent } from "./format.js";
 import { showHealth } from "./health.js";
 import { lookUp, showFields, startLookUp } from "./lookup.js";
+import { showSummary } from "./summary.js";
 import { showTraffic } from "./traffic.js";
 import { showTraining } from "./training.js";
 import { showVersions } from "./versions.js";
@@ -15,7 +16,8 @@ const TOKEN_IN_LINK = "A link cannot sign you in, since browsers keep links. Hav
 
 /** A link may carry `#customer=…`, which should not stay in the address bar. */
 function takeFragment() {
-  const fragment = new URLSearchParams(location.hash.slice(1));
+  // A plus belongs to the ID, as in +447700900123. In a query it would stand for a space.
+  const fragment = new URLSearchParams(location.hash.slice(1).replaceAll("+", "%2B"));
   history.replaceState(null, "", location.pathname);
   return fragment;
 }
@@ -82,6 +84,7 @@ function showOverview(overview, permissions) {
   show("source", `Seen from ${gateway}`);
   showFields(overview);
   showTraffic(overview);
+  showSummary(overview);
   showHealth(overview);
   showTraining(overview);
   showVersions(overview, permissions.includes("reports"));

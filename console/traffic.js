@@ -1,9 +1,16 @@
-// Rate, latency and status mix. The gateway reports the last second, and the page remembers the rest.
+// Rate, latency, the share referred and the status mix. The gateway reports the last second, and the page remembers the rest.
 
 import { fact, heading, html, show, svg } from "./dom.js";
-import { duration, milliseconds, percent, plural, roundUp, sum, whole } from "./format.js";
+import { duration, milliseconds, percent, plural, roundPercent, roundUp, sum, whole } from "./format.js";
 
 const STATUSES = ["certified", "anchored", "flagged", "degraded", "refused"];
+/** Why an application goes to a person. Any cause that is not here is a refusal, and goes by its own name. */
+const CAUSES = {
+  flagged: "members disagree",
+  alert: "an alert",
+  member_missing: "a member is missing",
+  log_unavailable: "refused: no decision log",
+};
 const [LEAST_SPAN_MS, MOST_SPAN_MS] = [30_000, 300_000];
 /** Shares are taken over this long, so that they can be read. */
 const RECENT_MS = 10_000;
@@ -32,6 +39,7 @@ export function showTraffic({ at_unix_ms: at, traffic, gateway, served }) {
     traffic.gateways === null ? `${gateway} only` : `across ${plural(traffic.gateways, "gateway")}`,
   );
   showLatency(traffic);
+  showReferred();
   showMix(served);
 }
 
@@ -62,6 +70,32 @@ function showLatency(traffic) {
       fact([key("busy"), "99th percentile"], milliseconds(traffic.p99_ms)),
     ),
     chart(`${whole(top)} ms`, line("quiet dashed", height("p50_ms")), line("busy", height("p99_ms"))),
+  );
+}
+
+function showReferred() {
+  const referred = (sample) => sum(Object.values(sample.referrals));
+  const share = (sample) => referred(sample) / rate(sample);
+  const top = Math.min(1, roundUp(Math.max(0.01, ...samples.map(share).filter(Number.isFinite))));
+  const height = (sample) => share(sample) / top;
+  const causes = [...new Set(samples.flatMap((sample) => Object.keys(sample.referrals)))]
+    .map((cause) => [cause, recentShare((sample) => sample.referrals[cause])])
+    .filter(([, part]) => part > 0)
+    .sort(([, a], [, b]) => b - a);
+  // One in ten thousand is still work for somebody, so it must not round to nothing.
+  const precisely = (part) => (part > 0 && part < 0.0001 ? "<0.01%" : percent(part, part > 0 && part < 0.01 ? 2 : 1));
+  const item = ([cause, part]) =>
+    html("li", { "data-cause": cause }, html("strong", {}, precisely(part)), " ", CAUSES[cause] ?? `refused: ${cause.replaceAll("_", " ")}`);
+  show(
+    "referred",
+    heading("Referred", `last ${duration(RECENT_MS)}`),
+    html(
+      "div",
+      { class: "referrals" },
+      figures(fact("to a person", precisely(recentShare(referred)), { id: "share-referred" })),
+      html("ul", { class: "small" }, causes.map(item)),
+    ),
+    chart(roundPercent(top), area("wash refer", () => 0, height), line("refer", height)),
   );
 }
 

@@ -6,7 +6,7 @@ import { NOTHING, duration, list, moment, whole } from "./format.js";
 const STAGES = { ingest: "Ingest", training: "Train", refit: "Refit", sealing: "Seal", rollout: "Roll out" };
 const TONES = { idle: "quiet", running: "busy", paused: "warn", halted: "bad" };
 
-export function showTraining({ status, history, at_unix_ms: now }) {
+export function showTraining({ status, history, awaits_approval: isHeld, at_unix_ms: now }) {
   if (!status) return show("training", heading("Training"), empty("Unknown until the ledger answers."));
   const { training } = status;
   const nextRun = status.next_night ? moment(1000 * status.next_night) : "not scheduled";
@@ -20,8 +20,8 @@ export function showTraining({ status, history, at_unix_ms: now }) {
   const took = run?.began_unix_ms && duration((run.outcome ? run.latest_unix_ms : now) - run.began_unix_ms);
   show(
     "training",
-    heading("Training", badge(TONES[training.state], training.state)),
-    training.stage && stages(training),
+    heading("Training", isHeld ? badge("busy", "waits for approval") : badge(TONES[training.state], training.state)),
+    training.stage && stages(isHeld ? { ...training, state: "running" } : training),
     html(
       "dl",
       { class: "facts" },
@@ -34,6 +34,7 @@ export function showTraining({ status, history, at_unix_ms: now }) {
       status.label_privacy && fact("Label privacy", privacy(status.label_privacy)),
     ),
     training.state === "paused" &&
+      !isHeld &&
       notice(
         "warn",
         `Waiting for ${list(training.waiting_for)}, for ${duration(now - training.paused_since_unix_ms)} now.`,
@@ -41,12 +42,6 @@ export function showTraining({ status, history, at_unix_ms: now }) {
         training.reason,
       ),
     lastHalt(training, history),
-    status.rejected &&
-      notice(
-        "warn",
-        `The candidate of run ${status.rejected.run} was rejected:`,
-        `${status.rejected.reason}.`,
-      ),
     training.warning && notice("warn", "Warning:", training.warning),
   );
 }
@@ -82,7 +77,8 @@ function stages({ stage, state, step, committed_step: committed, steps }) {
 }
 
 function lastHalt(training, history) {
-  if (training.state === "halted") return notice("bad", `Run ${training.run} halted:`, training.reason);
+  // The summary has the reason for a halt that still stands.
+  if (training.state === "halted") return null;
   const { run, outcome } =
     history?.runs.find((run) => run.outcome?.halted || run.outcome === "cancelled") ?? {};
   if (outcome?.halted) return notice("quiet", `Earlier, run ${run} halted:`, outcome.halted.reason);

@@ -1,4 +1,4 @@
-// The latest versions and rejected candidates, each with its report.
+// The latest versions and candidates, each with its report.
 
 import { token } from "./api.js";
 import { badge, byId, empty, heading, html, show, table, unseen } from "./dom.js";
@@ -21,17 +21,25 @@ export function showVersions({ status, history }, mayReadReports) {
     return show("versions", heading("Versions"), empty("Unknown until the ledger answers."));
   const { kept, reports } = history;
   const unreported = kept.filter((version) => !reports.some((report) => report.version === version));
+  const isWaiting = ({ version, run }) => version === null && run === status.candidate;
+  // A candidate has its row at once, although the store may be slow to give its figures.
+  const candidate = reports.find(isWaiting) ?? { version: null, run: status.candidate };
   const entries = [
+    ...(status.candidate === null ? [] : [candidate]),
     ...unreported.filter((version) => version >= status.version).map((version) => ({ version })),
-    ...reports,
+    ...reports.filter((report) => !isWaiting(report)),
     ...unreported.filter((version) => version < status.version).map((version) => ({ version })),
   ];
   if (entries.length === 0)
     return show("versions", heading("Versions"), empty("None has been published yet."));
-  const state = ({ version }) => {
-    if (version === null) return badge("warn", "rejected");
+  const undone = reports.filter(({ job }) => job.rollback).map(({ version }) => version - 1);
+  const state = (entry) => {
+    const { version, rejection } = entry;
+    if (isWaiting(entry)) return badge("busy", "waits for approval");
+    if (version === null) return rejection ? badge("warn", "rejected") : badge("quiet", "not published");
     if (version === status.version) return badge("good", "served");
     if (version > status.version) return badge("busy", "rolling out");
+    if (undone.includes(version)) return badge("warn", "rolled back");
     return html("span", { class: "muted" }, kept.includes(version) ? "kept" : "retired");
   };
   show(
@@ -46,7 +54,7 @@ export function showVersions({ status, history }, mayReadReports) {
 }
 
 function row(
-  { version, run, assessed_unix_ms: assessed, auc, approvals, certified, drift, rejection },
+  { version, run, job, assessed_unix_ms: assessed, auc, approvals, certified, drift, rejection },
   state,
   mayReadReports,
 ) {
@@ -59,9 +67,9 @@ function row(
   };
   return html(
     "tr",
-    { title: rejection },
+    { title: rejection, "data-version": version, "data-run": run },
     html("th", { scope: "row" }, version ?? html("span", { class: "muted" }, `run ${run}`)),
-    html("td", {}, state),
+    html("td", {}, state, job?.rollback && html("span", { class: "muted" }, ` rollback to ${job.rollback.to}`)),
     html("td", { class: "wide muted" }, assessed ? moment(assessed) : NOTHING),
     figure(auc?.toFixed(3)),
     figure(percent(approvals), "wide"),

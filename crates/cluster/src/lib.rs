@@ -31,7 +31,7 @@ pub mod work;
 use std::error::Error;
 
 pub use floor_file::FloorFile;
-pub use node::Node;
+pub use node::{Node, authority_expiry};
 pub use remembered::{LastCharter, LastRun, LastVersion, Remembered, RememberedStays};
 pub use stored_stays::StoredStays;
 pub use threads::{Ahead, blocking, give_way, in_background, on_own_thread, vital};

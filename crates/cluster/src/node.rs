@@ -21,7 +21,8 @@ use crate::{
     LastCharter,
     cache::Cache,
     config::{HttpsConfig, NodeConfig, RoleConfig},
-    identity::{CharterFile, Identity, Key, Peer},
+    identity::{CharterFile, Expiry, Identity, Key, Peer},
+    ledger::TlsFiles,
     metrics::{self, Reading},
     net::PublicListener,
     store::{Store, StoreConfig},
@@ -96,8 +97,16 @@ impl Node {
             identity.accounts().counters.clone(),
         );
         let https = config.role.https().map(HttpsConfig::load).transpose()?;
-        let (own_key, https_key) = (identity.key.clone(), https.clone());
-        let first_expiry = move || https_key.iter().map(Key::expiry).fold(own_key.expiry(), Ord::min);
+        let keys = Vec::from_iter(https.iter().chain([&identity.key]).cloned());
+        let authority = Expiry::of_authorities(&charter.members[member.index()].authority)?;
+        let (etcd, store) =
+            (config.role.ledger().and_then(|it| it.tls.clone()), config.role.store().cloned());
+        let first_expiry = move || {
+            let in_files = [etcd.as_ref().map(TlsFiles::expiry), store.as_ref().and_then(authority_expiry)];
+            // Files that cannot be used count as expired long ago, since the node could not start with them.
+            let in_files = in_files.into_iter().flatten().map(|it| it.unwrap_or(Expiry { unix_seconds: 0 }));
+            keys.iter().map(Key::expiry).chain(in_files).fold(authority, Ord::min)
+        };
         registry.register(
             "tribunal_certificate_expiry_timestamp_seconds",
             "When the first of the certificates that the node is using expires",
@@ -185,6 +194,12 @@ impl Node {
         // A node that is stopping must still be able to say so.
         listener.serve(routes.with_state(self), CancellationToken::new()).await;
     }
+}
+
+/// Of the authority that vouches for a store's servers, if the store names one.
+pub fn authority_expiry(store: &StoreConfig) -> Option<anyhow::Result<Expiry>> {
+    let file = store.authority.as_ref()?;
+    Some((|| Ok(Expiry::of_authorities(&crate::files::read(file)?)?))())
 }
 
 /// In the classic text format, which every scraper reads. `promtool` does not read OpenMetrics.

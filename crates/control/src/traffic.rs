@@ -62,6 +62,9 @@ impl<K: Ord + Clone> Counts<K> {
 pub struct Traffic {
     /// By status.
     pub answers: Counts<String>,
+    /// The answers whose action is `refer`, by cause.
+    #[serde(default)]
+    pub referrals: Counts<String>,
     /// By `<member>/<mark>`.
     pub marks: Counts<String>,
     pub latencies: Counts<u8>,
@@ -70,6 +73,7 @@ pub struct Traffic {
 impl Traffic {
     pub fn plus(mut self, other: &Self, weight: f64) -> Self {
         self.answers.add(&other.answers, weight);
+        self.referrals.add(&other.referrals, weight);
         self.marks.add(&other.marks, weight);
         self.latencies.add(&other.latencies, weight);
         self

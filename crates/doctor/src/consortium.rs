@@ -18,7 +18,7 @@ use control::operator::Operator;
 use futures::future::join_all;
 use local::{LocalCluster, LocalNode};
 
-use crate::{Check, Finding, Report, Severity, data_files, identity, ledger, node, reach, sites, stores};
+use crate::{Check, Finding, Report, data_files, identity, ledger, node, reach, sites, stores};
 
 pub async fn consortium(dir: &Path) -> Report {
     let mut findings = Vec::new();
@@ -57,6 +57,7 @@ impl View {
             "correct --dir, or the file, after deploy/operator.toml. A member checks its nodes with --config";
         let (config, cluster) = opened.inspect_err(|error| findings.push(subject.failed(error, fix))).ok()?;
         let identity = identity::load("the operator", &config.identity, findings)?;
+        findings.extend(ledger::certificate("the operator", &config.ledger));
         let stores = [(identity.charter().bank(), config.store.clone())].into();
         let mut view = Self { config, identity, is_local: cluster.is_some(), data: BTreeSet::new(), stores };
         let is_here = |node: &&LocalNode| node.address.starts_with("127.") || node.running().is_some();
@@ -71,12 +72,12 @@ impl View {
 
     async fn through_the_ledger(&self) -> Vec<Finding> {
         let (config, charter) = (&self.config, self.identity.charter());
-        let mut findings = ledger::servers(&config.ledger, &self.identity).await;
+        let (mut findings, any_answers) = ledger::servers(&config.ledger, &self.identity).await;
         // Where this fails, a check of the store or of the ledger has said why.
         let Ok(operator) = Operator::new(config) else {
             return findings;
         };
-        if findings.iter().all(|server| server.severity == Severity::Failed) {
+        if !any_answers {
             return findings;
         }
         let version = async {

@@ -6,6 +6,7 @@ use charter::{Member, PublicKey};
 use cluster::{
     config::{self, HttpsConfig, IdentityConfig},
     identity::{CharterFile, Expiry, Identity},
+    store::StoreConfig,
 };
 
 use crate::{Check, Finding, report::Subject};
@@ -44,6 +45,13 @@ pub fn https(name: &str, config: &HttpsConfig) -> Finding {
     let subject = Check::Certificate.of(format!("{name}'s HTTPS"));
     let fix = REISSUE.replace("keys issue", "keys issue-https");
     config.load().map_or_else(|error| subject.failed(error, &fix), |key| expiry(&subject, key.expiry(), &fix))
+}
+
+/// One that cannot be read fails the check of the store.
+pub fn store_authority(name: &str, store: &StoreConfig) -> Option<Finding> {
+    let subject = Check::Certificate.of(format!("the authority of {name}'s store"));
+    let fix = "add its successor to the file that `authority` names, and restart the node";
+    Some(expiry(&subject, cluster::authority_expiry(store)?.ok()?, fix))
 }
 
 pub fn expiry(subject: &Subject, expiry: Expiry, fix: &str) -> Finding {

@@ -1,43 +1,73 @@
 //! The ledger's servers, and what the ledger says of the work.
 
+use std::time::Duration;
+
 use charter::{Charter, Publication};
 use cluster::{
     identity::Identity,
-    ledger::{Ledger, LedgerConfig, LedgerError},
+    ledger::{EtcdStatus, Ledger, LedgerConfig, LedgerError},
 };
 use control::operator::{Operator, State};
-use futures::future::join_all;
+use futures::future::try_join_all;
 
-use crate::{Check, Finding, with_grace};
+use crate::{Check, Finding, Severity, identity::expiry, report::Subject, with_grace};
 
-/// etcd's makers have withdrawn these.
-const FORKING_RELEASES: [&str; 3] = ["3.5.0", "3.5.1", "3.5.2"];
+/// Long enough for a busy server to render its metrics.
+const STATUS_PATIENCE: Duration = Duration::from_secs(6);
+const UPGRADE: &str = "upgrade etcd to 3.5.28, 3.6.9 or later, one server at a time; see docs/etcd-and-s3.md";
+const RENEW: &str = "have etcd's authority issue a new one, and move it and its key over the old ones. Nothing needs a restart";
 
-/// Asks each server alone, since the others would cover for one that is down.
-pub async fn servers(config: &LedgerConfig, identity: &Identity) -> Vec<Finding> {
-    if let Err(error) = Ledger::connect(config, identity) {
-        return vec![Check::Configuration.of("ledger").failed(error, "correct the `ledger` settings")];
-    }
+/// The certificate that `user` shows etcd, and the authority that it trusts there.
+pub fn certificate(user: &str, config: &LedgerConfig) -> Option<Finding> {
+    let subject = Check::Certificate.of(format!("{user}'s for etcd"));
+    let found = config.tls.as_ref()?.expiry();
+    Some(found.map_or_else(|error| subject.failed(error, RENEW), |it| expiry(&subject, it, RENEW)))
+}
+
+/// Asks each server alone, since the others would cover for one that is down. Also says whether any answers.
+pub async fn servers(config: &LedgerConfig, identity: &Identity) -> (Vec<Finding>, bool) {
     let server = async |url: &String| {
-        let (subject, alone) =
-            (Check::Ledger.of(url), LedgerConfig { urls: vec![url.clone()], ..config.clone() });
-        let ask = async || {
-            let ledger = Ledger::connect(&alone, identity)?;
-            ledger.get("doctor").await?;
-            Ok::<_, LedgerError>(ledger.etcd_release().await)
-        };
+        let alone = LedgerConfig { urls: vec![url.clone()], ..config.clone() };
+        let (subject, ledger) = (Check::Ledger.of(url), Ledger::connect(&alone, identity)?);
         let fix = "start or resume this server. If its disk is lost or in doubt, see docs/etcd-and-s3.md";
-        with_grace(async || match ask().await {
-            Ok(Some(release)) if FORKING_RELEASES.contains(&release.as_str()) => subject.warning(
-                format!("it runs etcd {release}, which can drop a write when it restarts"),
-                "upgrade etcd; see docs/etcd-and-s3.md",
-            ),
+        let answer = with_grace(async || match ledger.get("doctor").await {
             Ok(_) => subject.ok("it answers"),
             Err(error) => subject.failed(error, fix),
-        })
-        .await
+        });
+        // Under some alarms a server answers no read, but still says why.
+        let patient = ledger.clone().patient(STATUS_PATIENCE);
+        let (answer, statuses, shown) = tokio::join!(answer, patient.etcd_statuses(), ledger.etcd_expiry());
+        let answers = answer.severity != Severity::Failed;
+        let mut findings = vec![answer];
+        findings.extend(statuses.iter().flat_map(|status| etcd(&subject, status, config)));
+        findings.extend(shown.map(|it| expiry(&Check::Certificate.of(url), it, RENEW)));
+        Ok::<_, LedgerError>((findings, answers))
     };
-    join_all(config.urls.iter().map(server)).await
+    let found = async {
+        Ledger::connect(config, identity)?;
+        try_join_all(config.urls.iter().map(server)).await
+    };
+    match found.await {
+        Ok(found) => {
+            let any_answers = found.iter().any(|&(_, answers)| answers);
+            (found.into_iter().flat_map(|(findings, _)| findings).collect(), any_answers)
+        }
+        Err(error) => {
+            (vec![Check::Configuration.of("ledger").failed(error, "correct the `ledger` settings")], false)
+        }
+    }
+}
+
+/// A flawed release fails, except in a trial, which runs whatever etcd the machine's packages offer.
+fn etcd(subject: &Subject, status: &EtcdStatus, config: &LedgerConfig) -> Vec<Finding> {
+    let flaw = status.flaw().map(|flaw| {
+        (!config.is_on_loopback(), format!("it runs etcd {}, which {flaw}", status.release), UPGRADE)
+    });
+    let troubles = status.troubles().into_iter().map(|it| (it.is_grave, it.problem, it.fix));
+    let finding = |(is_grave, problem, fix)| {
+        if is_grave { subject.failed(problem, fix) } else { subject.warning(problem, fix) }
+    };
+    flaw.into_iter().chain(troubles).map(finding).collect()
 }
 
 pub async fn leader(operator: &Operator) -> Finding {
@@ -128,4 +158,23 @@ pub async fn served(charter: &Charter, served: &Publication, operator: &Operator
         }
     });
     vec![terms, reach.await]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_release_with_stale_reads_fails_anywhere_but_on_loopback() {
+        let severities = |release: &str, urls: &[&str]| {
+            let status = EtcdStatus { release: release.into(), ..Default::default() };
+            let config =
+                LedgerConfig { urls: urls.iter().map(|&it| it.into()).collect(), tls: None, prefix: None };
+            Vec::from_iter(etcd(&Check::Ledger.of("etcd"), &status, &config).iter().map(|it| it.severity))
+        };
+        let (here, there) = ("etcd://127.0.0.2:2379", "etcd://etcd.bank.example:2379");
+        assert_eq!(severities("3.5.27", &[here, there]), [Severity::Failed]);
+        assert_eq!(severities("3.5.27", &[here, "etcd://[::1]:2379"]), [Severity::Warning]);
+        assert_eq!(severities("3.5.28", &[there]), []);
+    }
 }

@@ -28,7 +28,7 @@ pub async fn node(file: &Path) -> Report {
         superiors(role, &identity),
         itself(&config, &identity),
     );
-    findings.extend([data, ledger.unwrap_or_default(), superiors, itself].concat());
+    findings.extend([data, ledger.unwrap_or_default().0, superiors, itself].concat());
     findings.extend(store.into_iter().chain(version).chain(consent));
     Report::new(findings)
 }
@@ -43,6 +43,8 @@ pub(crate) fn on_disk(file: &Path, findings: &mut Vec<Finding>) -> Option<(NodeC
     let member = &identity.charter().members[identity.peer().member.index()];
     findings.extend(config.role.secret().map(|file| identity::secret(file, member)));
     findings.extend(config.role.https().map(|https| identity::https(&config.name, https)));
+    findings.extend(config.role.ledger().and_then(|it| ledger::certificate(&config.name, it)));
+    findings.extend(config.role.store().and_then(|it| identity::store_authority(&config.name, it)));
     let startable = || {
         Node::new(&config)?;
         config.check_public_listener()?;

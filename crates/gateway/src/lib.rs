@@ -17,6 +17,7 @@ mod mirroring;
 mod quota;
 #[cfg(test)]
 mod races;
+mod referral;
 mod registrar;
 mod scorer;
 mod siblings;
@@ -110,6 +111,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         directory,
         operator,
         views: views.clone(),
+        log: log.clone(),
         metrics: metrics.clone(),
     };
     let mut meter = Meter::new(metrics.totals(&node.charter));
@@ -148,21 +150,33 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
     Ok(())
 }
 
-/// For the heartbeat. It takes an application's first steps, so that it needs no traffic to know of refusals.
+/// For the heartbeat and the console. It takes an application's first steps, so that it needs no traffic to know of refusals.
 async fn news(node: &Node, views: &Views, log: &Log, traffic: Traffic) -> News {
     let view = timeout(limits::HEARTBEAT_PIN_TIMEOUT, views.settled()).await;
     let hears_everyone = matches!(&view, Ok(Ok(view)) if view.missing.is_empty());
+    let missing = match &view {
+        Ok(Ok(view)) => view.charter().names(view.missing).into_iter().map(Into::into).collect(),
+        _ => Vec::new(),
+    };
     let refusal = match view {
         Ok(Ok(scorer)) => scorer.why_refusing(),
         _ => Some("a gateway has yet to load the version, or to confirm it".into()),
     };
     let ready = node.readiness().is_success();
+    let unlogged = || {
+        let bank = &node.charter.label_holder;
+        let reason = format!(
+            "the decision log cannot be written to two disks, for which a gateway needs an embedder of {bank}"
+        );
+        (!log.is_writable()).then_some(reason)
+    };
     let unready = || (!ready).then(|| "a gateway is not ready, and its log says why".into());
     News::Gateway {
         ready,
         traffic,
-        refusal: refusal.or_else(unready),
+        refusal: refusal.or_else(unlogged).or_else(unready),
         log_warning: log.warning(),
         hears_everyone,
+        missing,
     }
 }

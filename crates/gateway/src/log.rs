@@ -74,6 +74,10 @@ impl Log {
         self.log.counts().waiting.get()
     }
 
+    pub fn is_writable(&self) -> bool {
+        self.log.is_writable()
+    }
+
     pub fn has_room_for(&self, token: &str) -> bool {
         self.log.has_room_for(token)
     }

@@ -12,6 +12,7 @@ use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge,
 use super::{
     answer::{Answer, Refusal, Status},
     mark::Mark,
+    referral::Cause,
     scorer::Judged,
 };
 
@@ -28,6 +29,7 @@ pub struct Metrics {
     latencies: Latencies,
     answers: Vec<Counter>,
     actions: [Counter; Action::ALL.len()],
+    referrals: Vec<Counter>,
     no_record: Counter,
     refusals: [Counter; Refusal::ALL.len()],
     members: Vec<MemberMetrics>,
@@ -50,6 +52,7 @@ impl Metrics {
         };
         let answers = labelled("answers", "Applications answered", "status");
         let actions = labelled("actions", "What the lender was told to do", "action");
+        let referrals = labelled("referrals", "Applications referred to a person", "cause");
         let refusals = labelled("refusals", "Applications refused", "reason");
         let up = Family::<[(&str, String); 1], Gauge>::default();
         let up = node.register("embedders_up", "A member's embedders that answer this gateway", up);
@@ -87,6 +90,7 @@ impl Metrics {
             latencies: Latencies::default(),
             answers: Status::ALL.iter().map(|status| answers(status.name())).collect(),
             actions: Action::ALL.map(|action| actions(action.name())),
+            referrals: Cause::all().map(|cause| referrals(cause.name())).collect(),
             no_record: node.register(
                 "no_record",
                 "Answers about customers whom most members do not know",
@@ -108,6 +112,7 @@ impl Metrics {
         judged.all().for_each(|answer| counts.add(&answer));
         add_to(&self.answers, &counts.answers);
         add_to(&self.actions, &counts.actions);
+        add_to(&self.referrals, &counts.referrals);
         add_to(&self.refusals, &counts.refusals);
         add_to(std::slice::from_ref(&self.no_record), &[counts.no_record]);
         // The version's members may stand in other places than the gateway's, and an expelled one has no tally.
@@ -140,6 +145,9 @@ impl Metrics {
         });
         Traffic {
             answers: answers.into_iter().collect(),
+            referrals: Cause::all()
+                .map(|it| (it.name().into(), self.referrals[it.index()].get() as f64))
+                .collect(),
             marks: marks.collect(),
             latencies: self.latencies.counts(),
         }
@@ -155,6 +163,7 @@ impl Metrics {
 struct Counts {
     answers: [u32; Status::ALL.len()],
     actions: [u32; Action::ALL.len()],
+    referrals: [u32; Cause::COUNT],
     refusals: [u32; Refusal::ALL.len()],
     no_record: u32,
     marks: [[u32; Mark::ALL.len()]; MAX_MEMBERS],
@@ -167,6 +176,9 @@ impl Counts {
         self.actions[answer.action() as usize] += 1;
         if let Some(refusal) = answer.refusal() {
             self.refusals[refusal as usize] += 1;
+        }
+        if let Some(cause) = Cause::of(answer) {
+            self.referrals[cause.index()] += 1;
         }
         self.no_record += u32::from(answer.alerts().no_record);
         if !matches!(status, Status::Certified | Status::Anchored) {

@@ -66,6 +66,7 @@ impl Browser {
     }
 
     /// Waits until the first element that fits `selector` is visible, with `text` in it.
+    /// If `SCREENSHOTS` names a folder, a picture of the page then goes there, for a person to look over.
     pub fn sees(&mut self, selector: &str, text: &str) -> Result<()> {
         let element = format!("document.querySelector({selector:?})");
         wait_for(&format!("{text:?} in {selector}"), || {
@@ -78,7 +79,12 @@ impl Browser {
                 self.evaluate("document.body.innerText")?,
                 self.errors()
             )
-        })
+        })?;
+        if let Some(folder) = std::env::var_os("SCREENSHOTS") {
+            let name = format!("{selector} {text}").replace(|it: char| !it.is_alphanumeric(), "-");
+            fs::write(std::path::Path::new(&folder).join(name).with_extension("png"), self.screenshot()?)?;
+        }
+        Ok(())
     }
 
     /// Types over a field's text, and presses Enter.
@@ -87,8 +93,18 @@ impl Browser {
         let field = format!("document.querySelector({selector:?})");
         self.evaluate(&format!("{field}.focus(), {field}.select()"))?;
         self.call("Input.insertText", json!({"text": text}))?;
-        let enter = json!({"type": "keyDown", "key": "Enter", "text": "\r", "windowsVirtualKeyCode": 13});
-        self.call("Input.dispatchKeyEvent", enter).map(drop)
+        self.press("\r")
+    }
+
+    /// Presses one key after another, wherever the focus is, as a person types. `\r` is Enter.
+    pub fn press(&mut self, keys: &str) -> Result<()> {
+        keys.chars().try_for_each(|key| {
+            let event = match key {
+                '\r' => json!({"type": "keyDown", "key": "Enter", "text": key, "windowsVirtualKeyCode": 13}),
+                _ => json!({"type": "keyDown", "key": key, "text": key}),
+            };
+            self.call("Input.dispatchKeyEvent", event).map(drop)
+        })
     }
 
     /// Opens a link to a console that is signed out, and signs in.

@@ -38,7 +38,7 @@ impl Etcd {
         Self::of(fetch::unsound_etcd()?, QUOTA_BYTES)
     }
 
-    pub(crate) fn with_quota(bytes: u64) -> Result<Self> {
+    pub fn with_quota(bytes: u64) -> Result<Self> {
         Self::of(fetch::etcd()?, bytes)
     }
 

@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use crate::process::run;
 
 const CHROMIUM_VERSION: &str = "158.0.1";
+/// The newest on conda-forge. It lacks the fix for stale reads, so `doctor` warns of it.
 const ETCD_VERSION: &str = "3.4.16";
 
 /// Something that the tests cannot fetch for themselves.

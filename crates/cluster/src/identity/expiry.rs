@@ -23,6 +23,21 @@ impl Expiry {
         Self::of(&pem::certificates("certificate", pem)?[0])
     }
 
+    /// A chain is good only while every link is.
+    pub fn of_chain(chain: &[CertificateDer<'_>]) -> Result<Self, IdentityError> {
+        Self::of_each(chain)?.min().ok_or_else(|| IdentityError::unusable("certificate", "there is none"))
+    }
+
+    /// Of the last to expire in `pem`, since an old authority stays beside its successor during a rotation.
+    pub fn of_authorities(pem: &str) -> Result<Self, IdentityError> {
+        let last = Self::of_each(&pem::certificates("authority", pem)?)?.max();
+        last.ok_or_else(|| IdentityError::unusable("authority", "there is none"))
+    }
+
+    fn of_each(certificates: &[CertificateDer<'_>]) -> Result<std::vec::IntoIter<Self>, IdentityError> {
+        Ok(certificates.iter().map(Self::of).collect::<Result<Vec<_>, _>>()?.into_iter())
+    }
+
     pub fn has_passed(self) -> bool {
         self.is_within_days(0)
     }

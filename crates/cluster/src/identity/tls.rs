@@ -34,7 +34,7 @@ fn digests(credentials: &Credentials) -> [Digest; 2] {
 impl Certified {
     pub fn new(credentials: &Credentials) -> Result<Self, IdentityError> {
         let chain = certificates("certificate", &credentials.certificate_pem)?;
-        let expiry = Expiry::of(&chain[0])?;
+        let expiry = Expiry::of_chain(&chain)?;
         let key = PrivateKeyDer::from_pem_slice(credentials.key_pem.as_bytes())
             .map_err(|_| IdentityError::unusable("private key", "it holds no key in PEM"))?;
         let certified = CertifiedKey::from_der(chain, key, &provider())
@@ -152,6 +152,15 @@ impl fmt::Debug for Key {
 #[expect(deprecated, reason = "ring has no post-quantum key exchange, but needs only a C compiler")]
 pub fn provider() -> CryptoProvider {
     rustls::crypto::ring::default_provider()
+}
+
+/// For an HTTP client that wants settings for TLS although it will use none.
+pub(crate) fn trusting_nobody() -> ClientConfig {
+    ClientConfig::builder_with_provider(provider().into())
+        .with_safe_default_protocol_versions()
+        .expect("the provider has the default versions")
+        .with_root_certificates(RootCertStore::empty())
+        .with_no_client_auth()
 }
 
 /// The authorities in `pem`, which errors call `what`.

@@ -1,17 +1,13 @@
-use std::{path::PathBuf, time::Duration};
+use std::path::PathBuf;
 
 use charter::Role;
 use serde::{Deserialize, Serialize};
 
-use super::LedgerError;
+use super::{LedgerError, endpoint::EtcdEndpoint};
 use crate::{
-    files,
-    identity::{Credentials, Identity, Peer, tls},
+    identity::{Identity, Peer},
     net::client::{self, Watched},
 };
-
-/// etcd hangs up on a client that pings it when idle, or more often than every five seconds.
-const ETCD_PING_INTERVAL: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -43,36 +39,30 @@ impl LedgerConfig {
         format!("{}/", self.prefix.as_deref().unwrap_or("/tribunal").trim_end_matches('/'))
     }
 
-    pub(super) fn channel(&self, url: &str, identity: &Identity) -> Result<Watched, LedgerError> {
+    /// Whether every server is on this machine's loopback, as in a trial.
+    pub fn is_on_loopback(&self) -> bool {
+        let host = |url: &String| Some(url.parse::<http::Uri>().ok()?.host()?.to_owned());
+        self.urls.iter().all(|url| host(url).is_some_and(|host| charter::is_loopback(&host)))
+    }
+
+    /// With the way to the server, if it is an etcd.
+    pub(super) fn channel(
+        &self,
+        url: &str,
+        identity: &Identity,
+    ) -> Result<(Watched, Option<EtcdEndpoint>), LedgerError> {
         match url.split_once("://") {
-            Some(("etcd", address)) => self.etcd_channel(address),
+            Some(("etcd", address)) => {
+                let etcd = EtcdEndpoint::new(address, self.tls.as_ref())?;
+                Ok((etcd.channel()?, Some(etcd)))
+            }
             Some(("embedded", address)) if self.urls.len() == 1 && self.tls.is_none() => {
                 let ledger = Peer { member: identity.charter().bank(), role: Role::Ledger };
-                Ok(client::watched_channel(identity, address, ledger)?)
+                Ok((client::watched_channel(identity, address, ledger)?, None))
             }
             Some(("embedded", _)) => Err(invalid(format!("{url} must be the only URL, and takes no `tls`"))),
             _ => Err(invalid(format!("{url:?} must be embedded://host:port or etcd://host:port"))),
         }
-    }
-
-    fn etcd_channel(&self, address: &str) -> Result<Watched, LedgerError> {
-        let endpoint = client::endpoint(address)?.http2_keep_alive_interval(ETCD_PING_INTERVAL);
-        let host = endpoint.uri().host().unwrap_or_default().to_owned();
-        match &self.tls {
-            Some(files) => {
-                let tls = files.client().map_err(|error| invalid(format!("{error:#}")))?;
-                Ok(client::Dialler::new(tls, host.trim_matches(['[', ']']))?.channel(endpoint))
-            }
-            None if charter::is_loopback(&host) => Ok(client::in_the_clear(endpoint)),
-            None => Err(invalid(format!("etcd at {address} is not on loopback, so it needs `tls`"))),
-        }
-    }
-}
-
-impl TlsFiles {
-    fn client(&self) -> anyhow::Result<rustls::ClientConfig> {
-        let key = tls::Key::new(&Credentials::read(&self.certificate, &self.key)?)?;
-        Ok(key.client(tls::anchors("authority in `tls`", &files::read(&self.authority)?)?)?)
     }
 }
 

@@ -5,9 +5,11 @@
 mod config;
 mod continuity;
 mod embedded;
+mod endpoint;
 mod follower;
 mod life;
 mod records;
+mod status;
 
 pub mod etcd {
     tonic::include_proto!("etcdserverpb");
@@ -28,7 +30,8 @@ use commit::Moment;
 pub use config::{LedgerConfig, TlsFiles};
 use continuity::Continuity;
 pub use embedded::serve_embedded;
-use etcd::{kv_client::KvClient, maintenance_client::MaintenanceClient, request_op::Request as Change};
+use endpoint::EtcdEndpoint;
+use etcd::{kv_client::KvClient, request_op::Request as Change};
 pub use follower::Changes;
 use follower::Follower;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -36,6 +39,7 @@ use life::Life;
 use parking_lot::Mutex;
 pub use records::Records;
 use serde::{Deserialize, Serialize};
+pub use status::{EtcdStatus, Trouble};
 use tokio::time::{Instant, timeout};
 use tonic::{Response, Status};
 
@@ -118,15 +122,18 @@ struct Server {
     client: KvClient<Channel>,
     /// When the latest connection to it was made.
     connected: Arc<Mutex<Moment>>,
+    /// The embedded ledger has none.
+    etcd: Option<EtcdEndpoint>,
+    quota: status::KnownQuota,
 }
 
 impl Ledger {
     /// Checks the configuration, and connects on the first call. Call this inside the runtime.
     pub fn connect(config: &LedgerConfig, identity: &Identity) -> Result<Self, LedgerError> {
         let server = |url: &String| {
-            let (channel, connected) = config.channel(url, identity)?;
+            let ((channel, connected), etcd) = config.channel(url, identity)?;
             let client = KvClient::new(channel.clone()).max_decoding_message_size(MAX_REPLY_BYTES);
-            Ok(Server { url: url.clone(), channel, client, connected })
+            Ok(Server { url: url.clone(), channel, client, connected, etcd, quota: Mutex::default() })
         };
         let servers = config.urls.iter().map(server).collect::<Result<_, LedgerError>>()?;
         let servers =
@@ -211,13 +218,6 @@ impl Ledger {
             (url.clone(), matches!(reply, Ok(Ok(_))))
         };
         futures::future::join_all(self.servers.all().iter().map(ask)).await
-    }
-
-    /// The first server's release, if it is an etcd and answers.
-    pub async fn etcd_release(&self) -> Option<String> {
-        let mut server = MaintenanceClient::new(self.servers.all().first()?.channel.clone());
-        let reply = timeout(SLOW_CALL_TIMEOUT, server.status(etcd::StatusRequest {})).await;
-        Some(reply.ok()?.ok()?.into_inner().version)
     }
 
     async fn read(&self, key: Bytes, range_end: Bytes) -> Result<Vec<Entry>, LedgerError> {
@@ -354,6 +354,8 @@ mod tests {
             channel: in_the_clear(Endpoint::from_static(url)).0,
             client: KvClient::new(in_the_clear(Endpoint::from_static(url)).0),
             connected: Arc::default(),
+            etcd: None,
+            quota: Mutex::default(),
         };
         let servers = FailoverList::new(["http://a", "http://b", "http://c"].map(server).into()).unwrap();
         Ledger {

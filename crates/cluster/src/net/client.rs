@@ -2,6 +2,7 @@ use std::{io, net::SocketAddr, sync::Arc};
 
 use charter::Role;
 use commit::Moment;
+use futures::future::BoxFuture;
 use http::uri::Authority;
 use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
 use parking_lot::Mutex;
@@ -59,9 +60,12 @@ pub(crate) fn endpoint(address: &str) -> Result<Endpoint, NetError> {
         .http2_max_local_error_reset_streams(MAX_RESET_STREAMS))
 }
 
+/// Gives the settings for the next handshake.
+pub(crate) type TlsSource = Box<dyn Fn() -> BoxFuture<'static, Arc<ClientConfig>> + Send + Sync>;
+
 /// Makes the connections to one server.
 pub(crate) struct Dialler {
-    connector: TlsConnector,
+    tls: TlsSource,
     name: ServerName<'static>,
     /// Pays for the name look-ups, the handshakes and all that the server sends.
     account: Option<Arc<Account>>,
@@ -71,8 +75,14 @@ pub(crate) struct Dialler {
 impl Dialler {
     /// The server's certificate must be valid for `name`.
     pub fn new(tls: ClientConfig, name: &str) -> Result<Self, NetError> {
+        let tls = Arc::new(tls);
+        Self::renewing(Box::new(move || Box::pin(std::future::ready(tls.clone()))), name)
+    }
+
+    /// One whose certificates and authorities may differ from one connection to the next.
+    pub fn renewing(tls: TlsSource, name: &str) -> Result<Self, NetError> {
         Ok(Self {
-            connector: TlsConnector::from(Arc::new(tls)),
+            tls,
             name: ServerName::try_from(name.to_owned()).map_err(|_| NetError::Address(name.to_owned()))?,
             account: None,
             connections: Arc::new(Semaphore::new(CONNECTIONS_PER_CHANNEL)),
@@ -103,14 +113,14 @@ impl Dialler {
         (Channel::open(endpoint, account, |it| it.connect_with_connector_lazy(connect)), connected)
     }
 
-    pub(super) async fn connect(&self, address: &str) -> io::Result<TlsStream<MeteredSocket>> {
+    pub async fn connect(&self, address: &str) -> io::Result<TlsStream<MeteredSocket>> {
         let connected = timeout(CONNECT_TIMEOUT, self.shake_hands(address)).await;
         let connected = connected.unwrap_or_else(|elapsed| Err(elapsed.into()));
         connected.map_err(|error| io::Error::new(error.kind(), format!("cannot reach {address}: {error}")))
     }
 
     async fn shake_hands(&self, address: &str) -> io::Result<TlsStream<MeteredSocket>> {
-        let Self { connector, name, account, connections } = self;
+        let Self { tls, name, account, connections } = self;
         let [is_for_pings, is_for_runs] =
             [Role::Embedder, Role::Trainer].map(|role| name.to_str() == role_name(role));
         let opener = if is_for_runs { Opener::ThisNodeToATrainer } else { Opener::ThisNode };
@@ -127,6 +137,7 @@ impl Dialler {
         if account.as_ref().is_some_and(|account| !account.may_dial()) {
             return Err(io::Error::other("its member's addresses have been dialled too often"));
         }
+        let connector = TlsConnector::from(tls().await);
         let mut stream = connector.connect(name.clone(), MeteredSocket::new(socket)).await?;
         if stream.get_ref().1.alpn_protocol() == Some(release::INCOMPATIBLE) {
             let refusal = Incompatible(probe::stated_release(&mut stream).await?);

@@ -12,7 +12,9 @@ use bytes::Bytes;
 use charter::Role;
 use cluster::{
     identity::Peer,
-    ledger::{Entry, Ledger, LedgerConfig, LedgerError, LedgerRevision, MAX_VALUE_BYTES, serve_embedded},
+    ledger::{
+        Entry, Ledger, LedgerConfig, LedgerError, LedgerRevision, MAX_VALUE_BYTES, TlsFiles, serve_embedded,
+    },
     net,
 };
 use futures::future::{join_all, try_join_all};
@@ -204,6 +206,42 @@ async fn etcd_conforms_and_admits_only_its_own_certificates() {
     fs::write(&tls.key, trainer.key_pem).unwrap();
     connect(&config).get("term").await.unwrap_err();
     connect(&LedgerConfig { tls: None, ..config }).get("term").await.unwrap_err();
+}
+
+#[tokio::test]
+async fn each_new_connection_to_etcd_shows_the_newest_usable_certificate() {
+    let mut etcd = Etcd::start().unwrap();
+    let config = etcd.config();
+    let files = config.tls.as_ref().unwrap();
+    let renewed = [&files.certificate, &files.key].map(|file| fs::read(file).unwrap());
+    // etcd refuses this one, as it would one that has expired.
+    let refused = Consortium::new().authorities[BANK.index()].issue("gateway", Role::Gateway).unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let [certificate, key] = ["certificate", "key"].map(|name| folder.path().join(name));
+    fs::write(&certificate, &refused.certificate_pem).unwrap();
+    fs::write(&key, &refused.key_pem).unwrap();
+    let own = TlsFiles { certificate: certificate.clone(), key: key.clone(), ..files.clone() };
+    let ledger = connect(&LedgerConfig { tls: Some(own.clone()), ..config.clone() });
+    let answers = async || {
+        let all = async {
+            while !ledger.survey().await.iter().all(|&(_, answers)| answers) {
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        timeout(Duration::from_secs(60), all).await.expect("etcd refuses the client");
+    };
+    ledger.get("term").await.unwrap_err();
+
+    fs::write(&certificate, &renewed[0]).unwrap();
+    fs::write(&key, &renewed[1]).unwrap();
+    answers().await;
+
+    // The next renewal has come as far as the certificate, which does not match the key.
+    fs::write(&certificate, &refused.certificate_pem).unwrap();
+    own.expiry().unwrap_err();
+    (0..SERVERS).for_each(|server| etcd.kill(server));
+    etcd.restart(&Vec::from_iter(0..SERVERS)).unwrap();
+    answers().await;
 }
 
 /// Clients that race to append their own numbers to one record, whatever happens to the ledger.

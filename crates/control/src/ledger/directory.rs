@@ -17,6 +17,9 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use super::keys::NODES;
 
+/// Followed by `<role>/<member>`: the [`Nodes`] that have taken their leave. Only the console shows them.
+const STOPPED: &str = "stopped/";
+
 #[derive(Clone)]
 pub struct Directory {
     pub ledger: Ledger,
@@ -40,11 +43,21 @@ impl Directory {
         members.flat_map(|member| [Role::Embedder, Role::Trainer].map(|role| Peer { member, role }))
     }
 
-    /// Every trainer and embedder.
+    /// Every trainer and embedder that has enlisted, and not taken its leave.
     pub async fn listings(&self) -> Result<Vec<Listing>, LedgerError> {
-        let entries = self.ledger.list(NODES).await?;
+        self.listed_under(NODES).await
+    }
+
+    /// Every trainer and embedder that has taken its leave, and is neither back nor forgotten.
+    pub async fn stopped(&self) -> Result<Vec<Listing>, LedgerError> {
+        self.listed_under(STOPPED).await
+    }
+
+    async fn listed_under(&self, folder: &str) -> Result<Vec<Listing>, LedgerError> {
+        let entries = self.ledger.list(folder).await?;
         let listings = |peer| {
-            self.find(peer, &entries).into_iter().map(move |(address, name)| Listing { peer, address, name })
+            let nodes: Nodes = read(&self.key_under(folder, peer), &entries);
+            nodes.into_iter().map(move |(address, name)| Listing { peer, address, name })
         };
         Ok(self.peers().flat_map(listings).collect())
     }
@@ -71,6 +84,15 @@ impl Directory {
     /// If another writer got there first, `change` is applied again to that writer's list.
     pub async fn update<T>(&self, peer: Peer, change: impl FnMut(&mut Nodes) -> T) -> Result<T, LedgerError> {
         self.change(self.key(peer), change).await
+    }
+
+    /// Applies `change` to the list of `peer`'s nodes that have taken their leave.
+    pub async fn update_stopped(
+        &self,
+        peer: Peer,
+        change: impl FnMut(&mut Nodes),
+    ) -> Result<(), LedgerError> {
+        self.change(self.key_under(STOPPED, peer), change).await
     }
 
     /// Merges `copy` into the ledger's copy of a member's stays, and returns what that then is.
@@ -108,8 +130,12 @@ impl Directory {
         format!("{}/stays", self.key(Peer { member, role: Role::Embedder }))
     }
 
-    fn key(&self, Peer { member, role }: Peer) -> String {
-        format!("{NODES}{role}/{}", self.charter.name(member))
+    fn key(&self, peer: Peer) -> String {
+        self.key_under(NODES, peer)
+    }
+
+    fn key_under(&self, folder: &str, Peer { member, role }: Peer) -> String {
+        format!("{folder}{role}/{}", self.charter.name(member))
     }
 }
 

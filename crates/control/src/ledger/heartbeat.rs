@@ -47,6 +47,9 @@ pub enum News {
         /// No member is missing from all of its answers.
         #[serde(default)]
         hears_everyone: bool,
+        /// The members that all of its answers lack, by name.
+        #[serde(default)]
+        missing: Vec<String>,
     },
 }
 

@@ -3,12 +3,16 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use charter::MemberSet;
-use cluster::{identity::Peer, ledger::LedgerError, work::Headcount};
+use cluster::{
+    identity::Peer,
+    ledger::{EtcdStatus, LedgerError},
+    work::Headcount,
+};
 use tokio::time::sleep;
 
 use super::Operator;
 use crate::ledger::{
-    directory::Directory,
+    directory::{Directory, Listing},
     heartbeat::{Heartbeat, News},
     keys::{self, PULSE},
 };
@@ -23,15 +27,18 @@ impl Operator {
         Ok(listings.into_iter().map(|listing| (listing.peer, listing.address)).collect())
     }
 
-    /// Strikes off a node that died for good, and says whether it was listed. A live one enlists again.
+    /// Strikes off a node that died or stopped for good, and says whether it was listed. A live one enlists again.
     /// An embedder may only be cut off, so this does not end its [stay](commit::presence::Stay).
     pub async fn forget(&self, address: &str) -> Result<bool, LedgerError> {
-        let mut listed = self.enlisted().await?;
-        listed.retain(|(_, its)| its == address);
-        for &(peer, _) in &listed {
-            self.directory().update(peer, |nodes| nodes.remove(address)).await?;
+        let (directory, is_it) = (self.directory(), |listing: &&Listing| listing.address == address);
+        let (enlisted, stopped) = (directory.listings().await?, directory.stopped().await?);
+        for listing in enlisted.iter().filter(is_it) {
+            directory.update(listing.peer, |nodes| nodes.remove(address)).await?;
         }
-        Ok(!listed.is_empty())
+        for listing in stopped.iter().filter(is_it) {
+            directory.update_stopped(listing.peer, |nodes| _ = nodes.remove(address)).await?;
+        }
+        Ok(enlisted.iter().chain(&stopped).any(|listing| is_it(&listing)))
     }
 
     /// By member, if it has any, as the coordinator whose heartbeat is newest has heard.
@@ -43,6 +50,11 @@ impl Operator {
             _ => None,
         });
         Ok(heard.next().unwrap_or_default())
+    }
+
+    /// Of each of the ledger's servers that is an etcd and answers.
+    pub async fn etcd_statuses(&self) -> Vec<EtcdStatus> {
+        self.ledger.etcd_statuses().await
     }
 
     pub async fn is_led(&self) -> Result<bool, LedgerError> {

@@ -4,6 +4,7 @@
 mod approval;
 mod book;
 mod census;
+mod notices;
 mod orders;
 mod refusals;
 mod restore;
@@ -28,6 +29,7 @@ use tokio::sync::Mutex;
 pub use self::{
     approval::{AWAITS_APPROVAL, Approver},
     book::{Book, Choice, Names},
+    notices::{Level, Notice, Scoring, ledger_notice},
     orders::{LABELS_NOT_NOISY, Published, Waivers},
     slow::SlowNode,
     status::{Glances, QuotaBreach, State, Status, Training},

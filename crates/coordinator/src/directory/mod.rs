@@ -3,7 +3,8 @@
 //!
 //! No call touches the ledger itself. Each member and role has one [`Writer`], which gathers the calls
 //! that are waiting and serves them all with one read and at most one write. For embedders it is twice that,
-//! since it also merges their [`Stays`]. So the load that a member puts on the ledger does not grow with the number of its calls.
+//! since it also merges their [`Stays`], and a change to the list costs one more of each, to note who has stopped.
+//! So the load that a member puts on the ledger does not grow with the number of its calls.
 
 mod trainer_reports;
 
@@ -232,7 +233,7 @@ impl Writer {
         // The stays go first, so that no address is taken off before the ledger has the cursor that its embedder left with.
         let Ok(stays) = self.merge_stays(&calls, &mut admitted).await else { return };
         let edit = |nodes: &mut Nodes| {
-            let heard = self.heard.borrow().clone();
+            let (heard, before) = (self.heard.borrow().clone(), nodes.clone());
             let mut edit = Edit { nodes, heard, account: &self.account, changes: 0 };
             let mut outcomes = admitted.clone();
             for (call, outcome) in calls.iter().zip(&mut outcomes) {
@@ -241,16 +242,26 @@ impl Writer {
                 }
             }
             edit.heard.retain(|address, _| edit.nodes.contains_key(address));
-            (outcomes, edit.heard, edit.changes, Vec::from_iter(nodes.keys().map(|it| tag_of(it))))
+            (outcomes, edit.heard, edit.changes, before, nodes.clone())
         };
-        let Ok((outcomes, heard, changes, listed)) = self.directory.update(self.peer, edit).await else {
+        let Ok((outcomes, heard, changes, mut left, nodes)) = self.directory.update(self.peer, edit).await
+        else {
             return;
         };
         self.heard.send_replace(heard);
         self.account.charge_address_changes(changes);
+        let listed = nodes.keys().map(|it| tag_of(it)).collect();
         let reply = EnlistReply { stays_json: wire::json(&stays), listed };
+        left.retain(|address, _| calls.iter().any(|it| it.request.leaving && it.request.address == *address));
         for (call, outcome) in calls.into_iter().zip(outcomes) {
             call.reply.send(outcome.map(|()| reply.clone()).map_err(Status::from)).ok();
+        }
+        if changes > 0 {
+            // Only people read that list, so no caller waits for it, and a failure is not theirs.
+            self.directory
+                .update_stopped(self.peer, |stopped| note_stopped(stopped, &left, &nodes))
+                .await
+                .ok();
         }
     }
 
@@ -278,6 +289,16 @@ impl Writer {
         let stays = self.directory.merge_stays(self.peer.member, &stays).await?;
         self.stays.send_if_modified(|own| own.merge(&stays));
         Ok(stays)
+    }
+}
+
+/// A node counts as back once its address or its name is `enlisted` again. The list is bounded as the directory's is.
+fn note_stopped(stopped: &mut Nodes, left: &Nodes, enlisted: &Nodes) {
+    stopped.extend(left.clone());
+    stopped
+        .retain(|address, name| !enlisted.contains_key(address) && !enlisted.values().any(|it| it == name));
+    while stopped.len() > MAX_ADDRESSES {
+        stopped.pop_first();
     }
 }
 

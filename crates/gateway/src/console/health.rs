@@ -26,9 +26,12 @@ pub enum Condition {
     Up,
     Leading,
     Standby,
-    /// Alive, and unable to score yet.
-    Loading,
+    /// Alive, and unable to score.
+    #[serde(rename = "not ready")]
+    NotReady,
     Down,
+    /// It took its leave, and has not come back.
+    Stopped,
     /// Whatever would vouch for it is itself out of reach.
     Unknown,
 }
@@ -47,8 +50,11 @@ pub struct NodeHealth {
 pub struct Roll {
     /// When the ledger last answered.
     taken: Option<Moment>,
+    /// The ledger lacks this gateway's own heartbeats, as when it is full, so the lack of another's proves nothing.
+    is_deaf: bool,
     leader: Option<String>,
     listings: Vec<Listing>,
+    stopped: Vec<Listing>,
     hearts: BTreeMap<String, Heart>,
 }
 
@@ -82,10 +88,17 @@ impl Heart {
 }
 
 impl Roll {
-    pub async fn take(&mut self, directory: &Directory) -> Result<(), LedgerError> {
+    /// `own_name` is that of the gateway that takes the roll.
+    pub async fn take(&mut self, directory: &Directory, own_name: &str) -> Result<(), LedgerError> {
         let ledger = &directory.ledger;
-        let (leader, listings, entries) =
-            tokio::try_join!(ledger.get(LEADER), directory.listings(), ledger.list(HEARTBEATS))?;
+        let (leader, listings, mut stopped, entries) = tokio::try_join!(
+            ledger.get(LEADER),
+            directory.listings(),
+            directory.stopped(),
+            ledger.list(HEARTBEATS)
+        )?;
+        // The two lists are written one after the other, so a node that is back may be in both.
+        stopped.retain(|it| !listings.iter().any(|back| back.peer == it.peer && back.address == it.address));
         let now = clock::now();
         // Nobody was looking, or the ledger was away. Neither is a node's silence.
         if !self.is_fresh(now) {
@@ -97,7 +110,10 @@ impl Roll {
             Some((entry.key, heart))
         });
         let leader = leader.map(|leader| String::from_utf8_lossy(&leader.value).into_owned());
-        *self = Self { taken: Some(now), leader, listings, hearts: hearts.collect() };
+        let hearts: BTreeMap<_, _> = hearts.collect();
+        let is_own = |heart: &&Heart| heart.beat.name == own_name && heart.beat.role() == Role::Gateway;
+        let is_deaf = hearts.values().find(is_own).is_some_and(|own| own.condition(now) == Condition::Down);
+        *self = Self { taken: Some(now), is_deaf, leader, listings, stopped, hearts };
         Ok(())
     }
 
@@ -110,16 +126,24 @@ impl Roll {
             address: None,
             condition: self.hub_node(heart),
         });
-        let members = self.listings.iter().map(|listing| {
+        let enlisted = self.listings.iter().map(|listing| match listing.peer.role {
+            Role::Trainer => {
+                (listing, self.trainer(&(charter.name(listing.peer.member).into(), listing.address.clone())))
+            }
+            _ => (listing, embedder(listing, views)),
+        });
+        let stopped = self.stopped.iter().map(|listing| (listing, Condition::Stopped));
+        let members = enlisted.chain(stopped).map(|(listing, condition)| {
             let member = charter.name(listing.peer.member).to_owned();
-            let condition = match listing.peer.role {
-                Role::Trainer => self.trainer(&(member.clone(), listing.address.clone())),
-                _ => embedder(listing, views),
-            };
             let (name, address) = (listing.name.clone(), Some(listing.address.clone()));
             NodeHealth { name, member, role: listing.peer.role, address, condition }
         });
         hub.chain(members).collect()
+    }
+
+    /// The name and the last news of each gateway and coordinator that is alive.
+    pub fn news(&self) -> impl Iterator<Item = (&str, &News)> {
+        self.living().map(|heart| (heart.beat.name.as_str(), &heart.beat.news))
     }
 
     /// The last second at each gateway that has just reported. A dead one's clients count elsewhere by now.
@@ -135,7 +159,7 @@ impl Roll {
 
     fn hub_node(&self, heart: &Heart) -> Condition {
         match (self.condition(heart), &heart.beat.news) {
-            (Condition::Up, News::Gateway { ready: false, .. }) => Condition::Loading,
+            (Condition::Up, News::Gateway { ready: false, .. }) => Condition::NotReady,
             (Condition::Up, News::Coordinator(_)) if self.leader.as_ref() == Some(&heart.beat.name) => {
                 Condition::Leading
             }
@@ -162,7 +186,10 @@ impl Roll {
 
     fn condition(&self, heart: &Heart) -> Condition {
         let taken = self.taken.filter(|_| self.is_fresh(clock::now()));
-        taken.map_or(Condition::Unknown, |taken| heart.condition(taken))
+        match taken.map_or(Condition::Unknown, |taken| heart.condition(taken)) {
+            Condition::Down if self.is_deaf => Condition::Unknown,
+            condition => condition,
+        }
     }
 
     fn is_fresh(&self, now: Moment) -> bool {
@@ -194,6 +221,7 @@ mod tests {
                 refusal: None,
                 log_warning: None,
                 hears_everyone: true,
+                missing: Vec::new(),
             };
             let beat = Heartbeat {
                 name: "gateway".into(),

@@ -9,7 +9,7 @@ use commit::{Job, Outcome, Record};
 use control::{
     clock,
     ledger::directory::Directory,
-    operator::{Glances, Operator, Status},
+    operator::{Glances, Level, Notice, Operator, Scoring, Status, ledger_notice},
     reports::Headline,
     traffic::{Counts, Meter, Traffic},
 };
@@ -20,7 +20,7 @@ use super::{
     headlines::Headlines,
     health::{Condition, NodeHealth, Roll},
 };
-use crate::{limits, metrics::Metrics, view::Views};
+use crate::{limits, log::Log, metrics::Metrics, view::Views};
 
 /// Where an overview comes from.
 pub struct Sources {
@@ -28,6 +28,7 @@ pub struct Sources {
     pub directory: Directory,
     pub operator: Operator,
     pub views: Arc<Views>,
+    pub log: Arc<Log>,
     pub metrics: Arc<Metrics>,
 }
 
@@ -39,11 +40,16 @@ pub struct Overview {
     members: Vec<String>,
     /// What this gateway scores with now.
     served: Option<Served>,
+    /// Whether applications are answered, and what else needs attention, as `tribunal status` says them.
+    verdict: Notice,
+    notices: Vec<Notice>,
     nodes: Vec<NodeHealth>,
     traffic: Rates,
     /// This and the next are absent while the ledger is away.
     status: Option<Status>,
     history: Option<History>,
+    /// The run is held for a person's decision, and by no fault.
+    awaits_approval: bool,
 }
 
 #[derive(Serialize)]
@@ -75,6 +81,7 @@ struct Rates {
     /// How many gateways these are the sum of. None means this one alone, for want of the ledger.
     gateways: Option<usize>,
     answers: Counts<String>,
+    referrals: Counts<String>,
     marks: Counts<String>,
     p50_ms: Option<f64>,
     p99_ms: Option<f64>,
@@ -118,19 +125,27 @@ impl Observer {
     }
 
     pub async fn look(&mut self) -> Overview {
-        let Sources { node, directory, operator, views, metrics } = &self.sources;
-        let (_, servers, status, record, served) = tokio::join!(
-            promptly(self.roll.take(directory)),
+        let Sources { node, directory, operator, views, log, metrics } = &self.sources;
+        let (_, servers, etcd, status, record, served, own_news) = tokio::join!(
+            promptly(self.roll.take(directory, &node.name)),
             directory.ledger.survey(),
+            directory.ledger.etcd_statuses(),
             promptly(operator.status_after(Some(&mut self.glances))),
             promptly(operator.record()),
             views.served(),
+            crate::news(node, views, log, Traffic::default()),
         );
         let (charter, served) = (&node.charter, served.ok());
         let is_newest = |version| {
             served.as_ref().map_or_else(|| views.vouches_for(version), |it| it.bundle.version() <= version)
         };
         let status = status.map(|it| if it.version.is_some_and(is_newest) { it } else { it.unconfirmed() });
+        // This gateway speaks for itself, since the ledger may be taking no heartbeats.
+        let others = self.roll.news().filter(|&(name, _)| name != node.name);
+        let scoring = Scoring::of(others.chain([(node.name.as_str(), &own_news)]));
+        let verdict = status.as_ref().map_or_else(|| without_the_ledger(&scoring), |it| it.verdict(&scoring));
+        let notices = status.iter().flat_map(|it| it.run_notice().into_iter().chain(it.notices(&scoring)));
+        let notices = ledger_notice(&etcd).into_iter().chain(notices).collect();
         let mut nodes = self.roll.nodes(charter, views);
         nodes.extend(servers.into_iter().map(|(url, answered)| NodeHealth {
             name: url,
@@ -146,12 +161,23 @@ impl Observer {
             label_holder: charter.label_holder.clone(),
             members: charter.member_names(),
             served: served.map(|snapshot| Served::of(&snapshot, &self.sources)),
+            verdict,
+            notices,
             nodes,
             traffic: Rates::of(self.roll.traffic().collect(), own),
+            awaits_approval: status.as_ref().is_some_and(Status::only_awaits_approval),
             status,
             history: record.map(|record| History::of(&record, self.headlines.latest(&record))),
         }
     }
+}
+
+fn without_the_ledger(scoring: &Scoring) -> Notice {
+    let detail = match &scoring.refusing {
+        Some(reason) => format!("This gateway refuses every application: {reason}."),
+        None => "This gateway scores on until its lease runs out.".into(),
+    };
+    Notice::new(Level::Failure, "The ledger is not answering.", detail)
 }
 
 async fn promptly<T, E>(call: impl Future<Output = Result<T, E>>) -> Option<T> {
@@ -189,7 +215,14 @@ impl Rates {
             count => (Some(count), everywhere.iter().fold(Traffic::default(), |sum, one| sum.plus(one, 1.0))),
         };
         let (p50_ms, p99_ms) = (traffic.quantile_ms(0.5), traffic.quantile_ms(0.99));
-        Self { gateways, answers: traffic.answers, marks: traffic.marks, p50_ms, p99_ms }
+        Self {
+            gateways,
+            answers: traffic.answers,
+            referrals: traffic.referrals,
+            marks: traffic.marks,
+            p50_ms,
+            p99_ms,
+        }
     }
 }
 

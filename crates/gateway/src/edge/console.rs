@@ -41,6 +41,7 @@ const FILES: &[(&str, &str)] = files![
     "dom.js",
     "format.js",
     "health.js",
+    "summary.js",
     "traffic.js",
     "training.js",
     "versions.js",

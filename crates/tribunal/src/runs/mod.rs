@@ -7,10 +7,8 @@ use std::{convert::Infallible, path::PathBuf, time::Duration};
 use anyhow::Context;
 use charter::{Charter, MemberSet, RunId, Version};
 use clap::{Args, Subcommand};
-use cluster::quota::Breach;
-use commit::{Job, Outcome, Stage};
-use control::operator::{Approver, Operator, QuotaBreach, Waivers};
-use indicatif::HumanDuration;
+use commit::{Job, Outcome};
+use control::operator::{Approver, Level, Operator, Scoring, Waivers, ledger_notice};
 use tokio::time::sleep;
 
 use self::progress::{Progress, describe, follow, summary};
@@ -194,18 +192,12 @@ async fn status(target: &Reporting) -> anyhow::Result<()> {
             "warning: the bank's store did not answer, so nothing shows that the ledger is not an old backup"
         );
     }
-    let unserved = match status.version_is_unconfirmed {
-        true => "No gateway confirms which version is served. Start one, or read its log.",
-        false => "No version is served yet.",
-    };
-    let refusing = if status.version.is_some() { operator.why_refusing().await? } else { None };
-    let served = status.version.map_or(unserved.into(), |version| match (&refusing, status.revision.0) {
-        (Some(reason), _) => format!(
-            "Version {version} is published, but every application is refused: {reason}. `tribunal doctor` says more."
-        ),
-        (None, 0) => format!("Serving version {version}."),
-        (None, revision) => format!("Serving version {version} at revision {revision}."),
-    });
+    let scoring =
+        async { if status.version.is_some() { operator.scoring().await } else { Ok(Scoring::default()) } };
+    let (scoring, etcd) = tokio::join!(scoring, operator.etcd_statuses());
+    let scoring = scoring?;
+    let verdict = status.verdict(&scoring);
+    let notices = Vec::from_iter(ledger_notice(&etcd).into_iter().chain(status.notices(&scoring)));
     let training = &status.training;
     let run = match training.run {
         Some(run) => format!("Run {run}: {}.", describe(training)),
@@ -216,31 +208,10 @@ async fn status(target: &Reporting) -> anyhow::Result<()> {
         0 => String::new(),
         steps => format!("Step {} of {steps} is committed.", training.committed_step),
     };
-    let mut lines = vec![served, format!("{run} {committed}")];
-    if let Some(age) = status.version_age_seconds.filter(|_| status.version_is_old) {
-        lines.push(format!(
-            "warning: the version is old: nothing has been published for {}. `tribunal review members` shows who has held up or halted runs.",
-            HumanDuration(Duration::from_secs(age))
-        ));
-    }
-    lines.extend(
-        status.lagging.iter().map(|(member, reason)| format!("{member}'s updates lag: it {reason}.")),
-    );
-    lines.extend(status.lost_erasures.iter().map(|(member, count)| {
-        format!("The bank has lost {count} of the erasures that {member} has under its former key; see docs/recovery.md.")
-    }));
-    lines.extend(status.expelled.iter().map(|name| {
-        format!("warning: {name} has been expelled, so answers are degraded until the next `tribunal train`.")
-    }));
-    let log_warnings = operator.log_warnings().await?;
-    lines.extend(
-        log_warnings.iter().map(|(gateway, lack)| format!("warning: {gateway} answers, but {lack}.")),
-    );
-    lines.extend(status.slow.iter().map(|it| format!("{} is slow: {}.", it.node, it.detail)));
-    let earlier = status.rejected.as_ref().filter(|rejected| Some(rejected.run) != training.run);
-    lines.extend(earlier.map(|it| format!("The candidate of run {} was rejected: {}.", it.run, it.reason)));
-    lines.extend(status.candidate.filter(|_| training.stage != Some(Stage::Approval)).map(|run| {
-        format!("The candidate of run {run} waits for approval; read `tribunal report --run {run}`.")
+    let mut lines = vec![verdict.to_string(), format!("{run} {committed}")];
+    lines.extend(notices.iter().map(|notice| match notice.level {
+        Level::Waiting | Level::Good => notice.to_string(),
+        _ => format!("warning: {notice}"),
     }));
     let warnings = training.warning.iter().flat_map(|warning| warning.lines());
     lines.extend(warnings.map(|line| format!("warning: {line}")));
@@ -257,13 +228,11 @@ async fn status(target: &Reporting) -> anyhow::Result<()> {
         (!status.workers.is_empty()).then(|| format!("Workers: {}.", Vec::from_iter(workers).join(", "))),
     );
     lines.extend(status.next_night.map(|night| format!("The next scheduled run is due at {night}.")));
-    lines.extend(status.quota_breaches.iter().map(|QuotaBreach { node, breach }| {
-        let Breach { spender, resource, count, seconds_ago } = breach;
-        format!("{spender} has exceeded its quota of {resource} at {node}: {count} times, last {seconds_ago} s ago.")
-    }));
     lines.retain(|line| !line.trim().is_empty());
     let mut json = serde_json::to_value(&status)?;
-    json["refusing"] = refusing.into();
-    json["log_warnings"] = serde_json::to_value(log_warnings)?;
+    json["refusing"] = scoring.refusing.into();
+    json["log_warnings"] = serde_json::to_value(scoring.log_warnings)?;
+    json["verdict"] = serde_json::to_value(verdict)?;
+    json["notices"] = serde_json::to_value(notices)?;
     target.print(&json, lines.join("\n"))
 }

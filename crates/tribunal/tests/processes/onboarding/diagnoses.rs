@@ -218,3 +218,65 @@ async fn doctor_warns_of_an_etcd_that_can_fork() {
     let report = doctor(consortium.command(&["doctor", "--json"])).await;
     assert_finds(&report, Severity::Warning, &[(Check::Ledger, "etcd://", "etcd 3.5.1")]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_etcd_that_fills_is_named_before_and_after_its_alarm() -> anyhow::Result<()> {
+    const QUOTA_BYTES: usize = 32_000_000;
+    let mut etcd = None;
+    let world = data::synth::Settings { members: 3, ..small_world() };
+    let consortium = Consortium::up_with(world, |settings| {
+        settings.replicas = 1;
+        settings.ledger = Some(etcd.insert(servers::Etcd::with_quota(QUOTA_BYTES as u64).unwrap()).config());
+    })
+    .await;
+    let (ledger, ballast) = (consortium.ledger(), bytes::Bytes::from(vec![0; 500_000]));
+    let examine = async || doctor(consortium.command(&["doctor", "--json"])).await;
+    let report = examine().await;
+    assert_finds(&report, Severity::Warning, &[(Check::Ledger, "etcd://", "stale read")]);
+    assert!(!report.findings.iter().any(|it| it.detail.contains("quota")), "{report}");
+    let mut browser = servers::Browser::start()?;
+    browser.sign_in(&consortium.cluster.console(), &consortium.cluster.token)?;
+
+    eventually("etcd is over half full", async || {
+        ledger.put("ballast", ballast.clone(), &[]).await.ok();
+        ledger.etcd_statuses().await.iter().any(|it| it.bytes as usize > QUOTA_BYTES / 2)
+    })
+    .await;
+    assert_finds(
+        &examine().await,
+        Severity::Warning,
+        &[(Check::Ledger, "etcd://", "of its quota of 32.0 MB")],
+    );
+    browser.sees("#summary .warn", "of its quota of 32.0 MB")?;
+
+    eventually("etcd raises its alarm", async || {
+        ledger.put("ballast", ballast.clone(), &[]).await.ok();
+        ledger.etcd_statuses().await.iter().any(|it| !it.alarms.is_empty())
+    })
+    .await;
+    assert_finds(&examine().await, Severity::Failed, &[(Check::Ledger, "etcd://", "alarm NOSPACE")]);
+    browser.sees("#summary", "alarm NOSPACE")?;
+    // Its heartbeats have stopped, but it is not down.
+    browser.sees("[data-node=bank-coordinator-0][data-condition=unknown]", "")?;
+    eventually("`status` names the alarm", async || {
+        success(consortium.command(&["status"]).await).contains("alarm NOSPACE")
+    })
+    .await;
+
+    // The running nodes keep their connections, so it does not matter that etcd would refuse this one.
+    let files = consortium.settings.ledger.as_ref().and_then(|it| it.tls.as_ref()).unwrap();
+    let brief = cluster::identity::Authority::generate("another")?.certify("client", Vec::new(), 5)?;
+    fs::write(&files.certificate, &brief.certificate_pem)?;
+    fs::write(&files.key, &brief.key_pem)?;
+    let expiry = cluster::identity::Expiry::of_pem(&brief.certificate_pem)?.unix_seconds as f64;
+    for node in [consortium.nodes("gateway"), consortium.nodes("coordinator")].concat() {
+        assert_eq!(node.metric("tribunal_certificate_expiry_timestamp_seconds").await, Some(expiry));
+    }
+    let subjects = ["the operator's for etcd", "bank-gateway-0's for etcd"];
+    assert_finds(
+        &examine().await,
+        Severity::Warning,
+        &subjects.map(|it| (Check::Certificate, it, "expires on")),
+    );
+    Ok(())
+}

@@ -1,5 +1,8 @@
 //! The web console, in a real browser.
 
+mod look_up;
+mod states;
+
 use std::fs;
 
 use charter::CustomerId;
