@@ -155,7 +155,7 @@ async fn news(node: &Node, views: &Views, log: &Log, traffic: Traffic) -> News {
     let view = timeout(limits::HEARTBEAT_PIN_TIMEOUT, views.settled()).await;
     let hears_everyone = matches!(&view, Ok(Ok(view)) if view.missing.is_empty());
     let missing = match &view {
-        Ok(Ok(view)) => view.charter().names(view.missing).into_iter().map(Into::into).collect(),
+        Ok(Ok(view)) => view.charter().names(view.missing),
         _ => Vec::new(),
     };
     let refusal = match view {
