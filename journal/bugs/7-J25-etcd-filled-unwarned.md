@@ -1,6 +1,6 @@
 # J25: etcd filled with no warning, and releases with stale reads passed
 
-**Trigger.** An etcd that does not compact reaches its quota, and scoring stops a lease later. `doctor` said "it answers" until then.
+**Trigger.** An etcd that does not compact reaches its quota, and a lease later no gateway is ready. `doctor` said "it answers" until then.
 
 **Cause.** `doctor` read only the release from etcd's status, and knew only of 3.5.0 to 3.5.2.
 

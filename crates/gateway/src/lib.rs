@@ -170,7 +170,10 @@ async fn news(node: &Node, views: &Views, log: &Log, traffic: Traffic) -> News {
         );
         (!log.is_writable()).then_some(reason)
     };
-    let unready = || (!ready).then(|| "a gateway is not ready, and its log says why".into());
+    let unready = || {
+        (!ready)
+            .then(|| "a gateway is not ready, so load balancers send it nothing, and its log says why".into())
+    };
     News::Gateway {
         ready,
         traffic,

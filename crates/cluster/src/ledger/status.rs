@@ -62,7 +62,7 @@ impl EtcdStatus {
                 ),
             };
             let problem = format!(
-                "etcd has raised the alarm {name}: {meaning}. It takes no writes, so gateways refuse once their leases end"
+                "etcd has raised the alarm {name}: {meaning}. It takes no writes, so no update is served, and gateways stop being ready once their leases end"
             );
             Trouble { is_grave: true, problem, fix }
         };
