@@ -38,6 +38,7 @@ use bytes::{Buf, Bytes};
 use charter::Digest;
 use data::{DataError, Packing, Preprocessing};
 use folder::Folder;
+use futures::FutureExt;
 use place::{OpenFolder, Place, is_of_the_decision_log};
 use quota::SpaceQuota;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -59,6 +60,8 @@ pub const STORE_IS_FULL: &str = "has no room left";
 
 /// The folders below which runs keep their objects.
 pub(crate) const RUN_FOLDERS: [&str; 2] = ["scratch", "sealed"];
+/// Holds `decision_log_url`, once anything has been put there, so that a backup which lacks the setting can tell.
+const LOG_POINTER: &str = "decision-log-url";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -128,6 +131,8 @@ pub struct Store {
     url: Arc<str>,
     place: Place,
     decision_log: Option<Place>,
+    /// What [`LOG_POINTER`] should hold, and whether it has been seen to.
+    log_pointer: Option<Arc<(String, tokio::sync::OnceCell<()>)>>,
     quota: Option<Arc<SpaceQuota>>,
     packing: Option<Arc<Packing>>,
     holds: Arc<hold::SeenHolds>,
@@ -177,6 +182,7 @@ impl Store {
             url: url.as_str().into(),
             place,
             decision_log,
+            log_pointer: config.decision_log_url.clone().map(|url| Arc::new((url, Default::default()))),
             quota: None,
             packing: None,
             holds: Arc::default(),
@@ -212,8 +218,20 @@ impl Store {
         if let Some(quota) = &self.quota {
             quota.reserve(self, name, bytes.len()).await?;
         }
+        if let Some((url, pointed)) = self.log_pointer.as_deref().filter(|_| is_of_the_decision_log(name)) {
+            pointed.get_or_try_init(|| self.point_to_log(url).boxed()).await?;
+        }
         let place = self.places(name).next().unwrap_or(&self.place);
         place.put(name, bytes).await.map_err(|failure| self.unwritten(name, &failure))
+    }
+
+    /// It reads first, so that a full store does not hold up a log that has room.
+    async fn point_to_log(&self, url: &str) -> Result<(), StoreError> {
+        if self.get(LOG_POINTER).await?.is_some_and(|it| it == url) {
+            return Ok(());
+        }
+        let put = self.place.put(LOG_POINTER, url.to_owned().into()).await;
+        put.map_err(|failure| self.unwritten(LOG_POINTER, &failure))
     }
 
     /// Where this object or folder may lie. It is put in the first.

@@ -149,12 +149,15 @@ async fn answer(
             let (prefix, objects) = (prefix.unwrap_or_default().replace("%2F", "/"), server.objects.lock());
             let after = parameter("start-after=").map_or(prefix.clone(), |it| it.replace("%2F", "/"));
             *server.walked.lock() += server.deleted.lock().iter().filter(|&name| *name >= after).count();
-            let rest = "<Size>0</Size><LastModified>2030-01-01T00:00:00Z</LastModified>";
+            let date = "<LastModified>2030-01-01T00:00:00Z</LastModified>";
             let names = objects.keys().filter(|&name| {
                 name.starts_with(&prefix) && *name > after && !server.unlisted.lock().contains(name)
             });
-            let list: String =
-                names.map(|it| format!("<Contents><Key>{it}</Key>{rest}</Contents>")).collect();
+            let list: String = names
+                .map(|it| {
+                    format!("<Contents><Key>{it}</Key><Size>{}</Size>{date}</Contents>", objects[it].len())
+                })
+                .collect();
             (StatusCode::OK, format!("<ListBucketResult>{list}</ListBucketResult>").into())
         }
         (_, Some(object)) if headers.contains_key("range") => {

@@ -36,7 +36,7 @@ use self::{
     soundness::{Judge, Soundness},
 };
 use super::{
-    Listed, Store, check, digest,
+    LOG_POINTER, Listed, Store, check, digest,
     hold::{self, Hold},
     top_folder,
 };
@@ -86,6 +86,16 @@ pub struct Backup {
 
 impl Backup {
     pub async fn begin(store: &Store, owner: Owner, folder: &Path) -> Result<Self> {
+        if store.decision_log.is_none()
+            && let Some(url) = store.get(LOG_POINTER).await?
+        {
+            bail!(
+                "the store {} keeps its decision log at {}, so no snapshot is made without that. Set `decision_log_url` \
+                 as its nodes do. If you have moved the log back, delete `{LOG_POINTER}` from the store",
+                store.url,
+                String::from_utf8_lossy(&url)
+            );
+        }
         let (shelf, _lock) = Shelf::open_to_write(folder, store)?;
         let newest = shelf.newest()?;
         let last = newest.map(|number| shelf.snapshot(number, &owner)).transpose()?.unwrap_or_default();
@@ -283,6 +293,8 @@ async fn as_of_one_moment(store: &Store) -> Result<BTreeMap<String, Listed>> {
     let latest = listed.values().map(|it| it.written).max();
     listed.extend(store.survey("").await?.into_iter().filter(|(_, it)| Some(it.written) <= latest));
     listed.retain(|name, _| top_folder(name) != hold::FOLDER && !name.starts_with(folders::CLAIMS));
+    // A restore may go to a store whose log lies elsewhere.
+    listed.remove(LOG_POINTER);
     Ok(listed)
 }
 

@@ -167,6 +167,7 @@ async fn the_decision_logs_own_bucket_gets_only_the_log_and_is_backed_up_and_res
         "log/decision-vouchers/a",
         "log/decisions/earlier",
         "log/decisions/later",
+        "own/decision-log-url",
         "own/decision-spares/a",
         "own/updates/a",
     ];
@@ -176,6 +177,52 @@ async fn the_decision_logs_own_bucket_gets_only_the_log_and_is_backed_up_and_res
         store.delete(&name).await.unwrap();
     }
     assert_eq!(store.list("decisions").await.unwrap(), [""; 0]);
+}
+
+async fn back_up(store: &Store, folder: &TempDir) -> anyhow::Result<usize> {
+    let owner = Owner { member: "bank".into(), consortium: None };
+    Ok(Backup::begin(store, owner, folder.path()).await?.finish(|_| ()).await?.objects)
+}
+
+#[tokio::test]
+async fn a_backup_that_is_not_told_of_the_decision_logs_own_bucket_fails() {
+    let (server, folder) = (Arc::<Server>::default(), TempDir::new().unwrap());
+    let [whole, parted] = [None, Some("s3://bucket/log".into())].map(|decision_log_url| {
+        open(&server, |config| {
+            Store::open(&StoreConfig { url: "s3://bucket/own".into(), decision_log_url, ..config }).unwrap()
+        })
+    });
+    whole.put("decisions/earlier", "1".into()).await.unwrap();
+    parted.put("notes/a", "1".into()).await.unwrap();
+    assert_eq!(back_up(&whole, &folder).await.unwrap(), 2);
+
+    parted.put("decisions/later", "2".into()).await.unwrap();
+    let refusal = back_up(&whole, &folder).await.unwrap_err().to_string();
+    assert!(refusal.contains("s3://bucket/log") && refusal.contains("`decision_log_url`"), "{refusal}");
+    assert_eq!(back_up(&parted, &folder).await.unwrap(), 3);
+}
+
+#[tokio::test]
+async fn a_backup_takes_an_object_that_garage_cannot_read_for_damaged_and_looks_at_it_again() {
+    let ((server, store), folder) = (start_as_garage(), TempDir::new().unwrap());
+    store.put("notes/a", large()).await.unwrap();
+    server.unreadable.lock().push("notes/a".into());
+    let failure = back_up(&store, &folder).await.unwrap_err().to_string();
+    assert!(failure.contains("damaged 1 of its objects, such as notes/a"), "{failure}");
+
+    server.unreadable.lock().clear();
+    back_up(&store, &folder).await.unwrap();
+    assert_eq!(std::fs::read(folder.path().join("notes/a")).unwrap(), large());
+}
+
+#[tokio::test]
+async fn a_deleted_name_that_garage_still_lists_stops_no_backup() {
+    let ((server, store), folder) = (start_as_garage(), TempDir::new().unwrap());
+    for name in ["notes/deleted", "notes/kept"] {
+        store.put(name, "1".into()).await.unwrap();
+    }
+    server.unfound.lock().push("notes/deleted".into());
+    assert_eq!(back_up(&store, &folder).await.unwrap(), 1);
 }
 
 #[tokio::test]
