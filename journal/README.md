@@ -15,6 +15,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Ten panels](ten-panels.md): the top layer, and the ones it beat.
 - [Tests of the promises](tests-of-the-promises.md): which tests cover what no record of clients can.
 - [A quicker release build](build-time.md): three tries, of which none was kept.
+- [A quick CI](a-quick-ci.md): where the tests' time went, and what each change gained.
 - [The last check of 5.0.0](the-last-check.md): the suite, the witness, and every target beside its figure.
 - [The frontier](frontier.md): accuracy against referrals, and two dials that we built and then removed.
 - [Monitoring](monitoring.md): what counts as an application, and where a version's baseline is kept.
@@ -71,6 +72,9 @@ early model in PyTorch, whose figures are marked as such.
 - [The shuffle](the-shuffle.md): a table crosses the network once, and its sorted runs stay on the workers' disks.
 - [A night's waits](a-nights-waits.md): a timeline of every process, five waits that it showed, and what still limits workers.
 - [Disk and memory at full size](disk-and-memory-at-full-size.md): one copy of each large object, and each role measured at 16 and 64 million customers.
+- [Four tests of broken data](four-tests-of-broken-data.md): why the check was redrawn, with its false halts and misses.
+- [Which columns mark a change](change-feeds.md): the marks that are obeyed, and those that must be declared.
+- [Codes among numbers](codes-among-numbers.md): telling 9999 for "no score" from a score.
 
 ## Training, the ledger and the stores
 - [Telling absent, damaged and unmounted apart](telling-absent-from-damaged.md), with no file of identity.
@@ -82,6 +86,8 @@ early model in PyTorch, whose figures are marked as such.
 - [Training under faults](training-faults.md): what real processes showed.
 - [Power loss](power-loss.md): what real machines showed, and how long recovery took.
 - [Step size](step-size.md): rows in a step, against round trips.
+- [Stores that cannot be believed](stores-that-cannot-be-believed.md): putting to Garage, and every place where a node drops its own copy.
+- [Ceph](ceph.md): its gateway under faults, and why the manual recommends it.
 
 ## Serving
 - [Ailing gateways](ailing-gateways.md): leaving one that is ready, and gives no full answer.
@@ -129,6 +135,7 @@ early model in PyTorch, whose figures are marked as such.
 - [New applicants](new-applicants.md): keeping the rows of people whom the bank may yet add.
 - [Fresh rows](fresh-rows.md): thousands of single submissions a second.
 - [A slow store](a-slow-store.md): an entry in two calls, a switch that no request waits for, and quicker rollbacks.
+- [Rows that were taken with no word of a loss](rows-taken-with-no-word-of-a-loss.md): why they are withheld, and how they are told from earlier ones.
 
 ## Operation
 - [Two of three](two-of-three.md): the decision log on any two disks, and how a stream is closed.
@@ -164,3 +171,4 @@ early model in PyTorch, whose figures are marked as such.
 - [Audits on separate machines](audit-rounds.md): the record of each round, and what it found.
 - [A frozen S3 server](a-frozen-s3-server.md): why no setting of Garage helps, and the relay and the race that do.
 - [The last attempt to break 5.0.0](the-last-attempt-to-break-it.md): every recorded run on etcd and Garage, what it found, and what it missed.
+- [Operation](operation.md): one verdict for the console and `status`, which etcd to refuse, and replacing pods while sparing the last.

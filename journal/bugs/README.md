@@ -17,19 +17,40 @@ These leads were read from the code, or seen only in passing:
 - A row of the bank's that is acknowledged just while a repair makes that customer's erasure again may be ended by it. The two overlap in time, so either order is allowed.
 - After the ledger and the bank's store are both restored, a run that cannot catch up may go by the old floors, and doubt nobody (K12). Nor is a customer doubted whose row a repair has left out.
 - An update's `anomaly` may not survive a rollback to a version that lacks its customer, and seems not to age while no table has the row. A member that returns from a missed rollback during a roll-out may give the next version a leap first (A60).
-- An overdue withdrawal of the bank's was once answered as `degraded`, and not refused.
+- The bank's additions of customers still list past every deleted claim of room (J10).
 - Recovery once took 79 s after a loss of power in a join of the decision log's files.
 - After a backup is killed, the log of updates is not tidied until its hold has run out, and acknowledgements on S3 slow down meanwhile.
 
 These have no test, or have not been tried:
 
-- Withholding a stranger's row under a version that lacks a loss which was repaired with `--in-table`.
 - The container image and the systemd units, as installed.
 - The fence and seniority in the simulator.
 
-## Open in 6.0.0
+## Open
 
 Some are open only in part. Each entry says what has been tried.
+
+- [K17](6-K17-rows-waited-after-a-switch.md). Changed rows waited 44 s after a switch.
+- [K18](6-K18-a-frozen-seaweedfs-server.md). One frozen SeaweedFS server stalled all writes.
+- [K28](6-K28-slow-refreshes-on-a-busy-machine.md). Refreshes of 3,000 customers took minutes (no hang found).
+- [K29](6-K29-a-recorded-run-that-did-not-end.md). A recorded run did not end (not repeated).
+- [K30](6-K30-late-answers-with-no-fault.md). Answers were late or refused with no explanation.
+- [K31](6-K31-a-slow-ledger-stopped-the-coordinators.md). A slow ledger stopped the coordinators.
+- [K46](6-K46-a-torn-draft-was-swept.md). A test lost the torn file that it looked for.
+- [K46](6-K46-five-tests-on-starved-cores.md). A full store passed for `running`, and two tests had races.
+- [K46](6-K46-two-tests-failed-under-load.md). Two tests failed on a busy machine.
+- [K49](6-K49-small-steps-on-a-busy-machine.md). Trainings outlasted their waits on a busy machine.
+- [S40](6-S40-garage-walks-deleted-names.md). Updates on Garage slow down with every recent commit.
+
+## With no fix
+
+Each entry shows why, and [the limits](../../docs/limits.md) state what happens.
+
+- [K21](6-K21-an-erasure-lost-with-the-banks-secret.md). An erasure that is lost with the bank's secret does not count.
+- [K27](6-K27-two-torn-copies-leave-a-stream-unclosed.md). A stream stays `unclosed` after two torn copies, although nothing is missing.
+- [K32](6-K32-a-rollback-beside-a-hung-store.md). After a rollback, a member whose store hangs is missing.
+
+## Fixed in part in 6.0.0, and whole in 7.0.0
 
 - [A35](6-A35-a-seal-ended-an-updates-anomaly.md). An `anomaly` on an update ended once the table had the same row.
 - [A44](6-A44-no-coordinator-lived-through-a-switch.md). A withdrawn customer's `replay` ended if every coordinator died at a switch.
@@ -39,20 +60,46 @@ Some are open only in part. Each entry says what has been tried.
 - [E91](6-E91-a-file-called-newer-outranked-a-late-journal.md). A file that was called `newer` outranked later rows that a journal brought back.
 - [E92](6-E92-an-update-succeeds-and-an-earlier-erasure-withholds-it.md). `update` succeeds for a row that an earlier erasure then withholds.
 - [K7](6-K7-batches-missing-from-a-busy-garage.md). Batches went missing from a busy Garage.
-- [K17](6-K17-rows-waited-after-a-switch.md). Changed rows waited 44 s after a switch.
-- [K18](6-K18-a-frozen-seaweedfs-server.md). One frozen SeaweedFS server stalled all writes.
-- [K21](6-K21-an-erasure-lost-with-the-banks-secret.md). An erasure that is lost with the bank's secret does not count.
-- [K27](6-K27-two-torn-copies-leave-a-stream-unclosed.md). A stream stays `unclosed` after two torn copies, although nothing is missing.
-- [K28](6-K28-slow-refreshes-on-a-busy-machine.md). Refreshes of 3,000 customers took minutes (no hang found).
-- [K29](6-K29-a-recorded-run-that-did-not-end.md). A recorded run did not end (not repeated).
-- [K30](6-K30-late-answers-with-no-fault.md). Answers were late or refused with no explanation.
-- [K31](6-K31-a-slow-ledger-stopped-the-coordinators.md). A slow ledger stopped the coordinators.
-- [K32](6-K32-a-rollback-beside-a-hung-store.md). After a rollback, a member whose store hangs is missing.
-- [K46](6-K46-a-torn-draft-was-swept.md). A test lost the torn file that it looked for.
-- [K46](6-K46-five-tests-on-starved-cores.md). A full store passed for `running`, and two tests had races.
-- [K46](6-K46-two-tests-failed-under-load.md). Two tests failed on a busy machine.
-- [K49](6-K49-small-steps-on-a-busy-machine.md). Trainings outlasted their waits on a busy machine.
-- [S40](6-S40-garage-walks-deleted-names.md). Updates on Garage slow down with every recent commit.
+
+## Fixed in 7.0.0
+
+Testers (models) found most of these in 6.0.0, on real processes.
+
+- [B50](7-B50-a-snapshot-that-lacks-updates.md). `restore` picked a snapshot that lacked updates.
+- [E3b](7-E3b-no-row-moves-on.md). A stale export could pass for one that had moved on.
+- [E80](7-E80-a-retry-with-no-word-of-the-loss.md). A retry that was stored before any word of the loss counted as new.
+- [E91b](7-E91b-a-file-that-was-saved-again.md). A repair took a file that had been saved again for a lost one.
+- [J4](7-J4-last-nights-bytes-under-tonights-position.md). Last night's bytes under tonight's position discarded the day's updates.
+- [J5](7-J5-erase-ignored-the-id-form.md). `erase` ignored the bank's `id_form`.
+- [J6 and E92](7-J6-a-served-row-was-then-withheld.md). A row was reported as served, and then withheld.
+- [J7](7-J7-a-true-position-beyond-the-loss.md). A repair refused a true position beyond the noticed loss.
+- [J8](7-J8-a-pipe-that-brought-nothing.md). The manual's pipeline succeeded after its grader had failed to start.
+- [J9](7-J9-garage-acknowledged-puts-to-full-disks.md). Garage acknowledged puts to full disks, and scoring stopped.
+- [J10](7-J10-a-versioned-bucket-kept-erased-data.md). The write-once bucket that we advised kept erased data, and slowed every update.
+- [J11](7-J11-a-unit-that-changes-in-some-rows.md). A unit that changed in some rows was published.
+- [J12](7-J12-an-export-that-is-cut-short.md). An export that was cut short was published.
+- [J13](7-J13-a-broken-history.md). A history that was cut short, or was a copy of today's table, was trained on.
+- [J14](7-J14-a-new-month-halted-as-shuffled.md). A new month of usage halted as shuffled.
+- [J15](7-J15-a-month-to-date-column.md). A month-to-date column halted every night.
+- [J16](7-J16-an-exports-own-time-stamp.md). An export's own time stamp halted every night.
+- [J17](7-J17-codes-counted-as-the-best-score.md). Codes such as 9999 for "no score" counted as the best score.
+- [J18](7-J18-old-images-were-served.md). A change feed's old images and deletions were served as live rows.
+- [J19](7-J19-python-kept-warnings-to-itself.md). Python's `Intake` kept its warnings to itself.
+- [J20](7-J20-oracles-ids-were-refused.md). Oracle's whole-number IDs were refused.
+- [J21](7-J21-mainframes-cells-became-categories.md). Mainframes' time stamps and signs became categories.
+- [J22](7-J22-envelopes-and-nan-were-refused.md). Debezium's envelopes and `NaN` were refused for the wrong reason.
+- [J23](7-J23-a-challenger-saw-the-outcome.md). A challenger was judged on rows that showed the outcome.
+- [J24](7-J24-a-renewed-etcd-certificate-was-ignored.md). A renewed certificate for etcd was ignored.
+- [J25](7-J25-etcd-filled-unwarned.md). Etcd filled with no warning, and releases with stale reads passed.
+- [J26](7-J26-no-pod-was-replaced-while-replica-0-was-down.md). No pod was replaced while replica 0 was down.
+- [J27](7-J27-rules-were-silent-when-pods-vanished.md). Alert rules were silent when pods vanished or were new.
+- [J28](7-J28-a-second-secret-ended-receipts.md). A second new secret ended a kept version's receipts.
+- [K7](7-K7-a-plain-put-could-take-an-object.md). A plain put could still take an object from Garage.
+- [S50](7-S50-copies-went-on-the-stores-first-word.md). Nodes dropped their copies on the store's first word.
+- [S51](7-S51-retries-slowed-the-commits-that-they-waited-for.md). Retries slowed the commits that they waited for.
+- [T80b](7-T80b-an-id-lost-a-zero-beside-plain-integers.md). `2.71` updated customer 271 if the table wrote plain integers.
+- [The console](7-console-a-slash-scored-another-customer.md). The console scored another customer, and hid outages.
+- [A lead](7-lead-an-overdue-withdrawal-was-scored.md). An overdue withdrawal of the bank's was answered as `degraded`.
 
 ## Fixed in 6.0.0
 
