@@ -3,12 +3,12 @@
 //!
 //! Each part imports only those before it: `directory` and `overlay`, `hub`, `leader`, `sequencer`, `rollout`, `runs`, `election`.
 
+mod alerts;
 mod attachments;
 mod directory;
 mod election;
 mod error;
 mod hub;
-mod kept_history;
 mod leader;
 mod metrics;
 mod overlay;
@@ -60,7 +60,7 @@ pub async fn run(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListen
         never = following::floors(&hub) => match never {},
         never = hub.spent.keep() => match never {},
         never = following::updates(&hub) => match never {},
-        never = following::peaks(&hub) => match never {},
+        never = following::facts(&hub) => match never {},
         never = reach::keep(&hub) => match never {},
         never = reach::watch_store(&hub) => match never {},
         never = hub.seniority.keep() => match never {},

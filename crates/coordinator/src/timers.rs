@@ -13,7 +13,7 @@ pub const BEAT: Duration = Duration::from_millis(200);
 pub const LEDGER_REREAD: Duration = Duration::from_millis(500);
 /// A leader that wakes may write once before it finds its connection broken. This is too short for another to have led.
 pub const VOUCHES_FOR: Duration = Duration::from_secs(2);
-pub const HAND_OVER_PEAKS_EVERY: Duration = Duration::from_secs(2);
+pub const SHARE_FACTS_EVERY: Duration = Duration::from_secs(2);
 pub const FILE_CHARTERS_EVERY: Duration = Duration::from_mins(1);
 pub const READ_COPIES_EVERY: Duration = Duration::from_hours(1);
 pub const LOAD_RETRY: Duration = Duration::from_secs(2);
@@ -73,10 +73,10 @@ pub const LAGGING_AFTER: Duration = Duration::from_secs(5);
 pub const IDLE_EXCHANGE: Duration = Duration::from_secs(1);
 /// How long the bank's new erasures wait for the members to store them.
 pub const ERASURES_AWAITED_FOR: Duration = Duration::from_secs(2);
-/// How long a version's first entry, and the first after a loss, may wait for the disk.
-pub const PEAK_FILE_AWAITED_FOR: Duration = Duration::from_secs(20);
-/// How long entries may wait for the peaks. A rollback needs entries too, so the wait must end.
-pub const REPLACED_PEAKS_AWAITED_FOR: Duration = Duration::from_secs(300);
+/// How long a version's first entry may wait for the disk. The facts that it has are then missing, as if they were lost.
+pub const FACTS_ON_DISK_AWAITED_FOR: Duration = Duration::from_secs(20);
+/// How long a run waits for a member that answers, and does not send again the rows whose facts are lost.
+pub const LOST_ROWS_AWAITED_FOR: Duration = Duration::from_secs(300);
 pub const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
 pub const ENTRY_RETRY: Duration = Duration::from_millis(500);
 /// A leader that has waited this long for the bank's store may be the only one that cannot use it.

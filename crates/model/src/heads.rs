@@ -243,6 +243,11 @@ impl Heads {
         )
     }
 
+    /// How risky the member's embeddings alone make each of their customers.
+    pub fn views(&self, member: MemberId, embeddings: &[u8]) -> Vec<crate::alerts::Steps> {
+        self.own_head(member).views(&self.layout, member, embeddings)
+    }
+
     pub(crate) fn own_head(&self, member: MemberId) -> &OwnHead {
         &self.own_heads[member.index()]
     }

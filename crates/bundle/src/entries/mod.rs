@@ -12,7 +12,7 @@ mod tests;
 use std::sync::Arc;
 
 use charter::{
-    Charter, Cursor, CursorSet, Digest, Fingerprint, MemberId, MemberSet, PublicKey, Publication, Revision,
+    Charter, Cursor, Digest, Fingerprint, MemberId, MemberSet, PublicKey, Publication, Revision,
     RosterChange, Row, Secret, Version,
 };
 use cluster::{
@@ -28,7 +28,7 @@ use data::Roster;
 use futures::future::try_join_all;
 use model::{
     Layout,
-    alerts::{Alerts, Bearing, Inherited},
+    alerts::{Alerts, Steps},
 };
 use rayon::prelude::*;
 
@@ -59,14 +59,19 @@ pub struct Entry {
     /// The alerts of every added or changed row. The bank signs them as changes, with the alerts and their [`Basis`]
     /// in place of an embedding.
     pub alerts: Vec<VerifiedChanges>,
-    /// What the alerts on those rows have taken over from the version before. Only coordinators need it.
-    pub peaks: Vec<Peak>,
-    /// The members whose peaks were lost, each with how far its log had been served.
-    pub unexamined_floors: Vec<(MemberId, CursorSet)>,
+    /// Entries from before 7.0.0 have no facts, and have these peaks in their place.
+    pub is_without_facts: bool,
+    pub former_peaks: Vec<FormerPeak>,
 }
 
-/// The view that a member has leapt from in one row.
-pub type Peak = (MemberId, Row, Inherited);
+/// The view that a member had leapt from in one row, under an earlier version.
+#[derive(Debug)]
+pub struct FormerPeak {
+    pub member: MemberId,
+    pub row: Row,
+    pub peak: Steps,
+    pub ends_a_doubt: bool,
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum ReadError {
@@ -261,16 +266,16 @@ impl Reader {
             (None, None) => {
                 self.revision = head.revision;
                 let (cursors, behind) = (origin.cursors.clone(), head.summary.behind(origin));
-                let (changes, alerts, peaks) = Default::default();
+                let (changes, alerts, former_peaks) = Default::default();
                 return Ok(Some(vec![Entry {
-                    unexamined_floors: Vec::new(),
+                    is_without_facts: false,
                     revision: head.revision,
                     digest: head.digest,
                     cursors,
                     behind,
                     changes,
                     alerts,
-                    peaks,
+                    former_peaks,
                 }]));
             }
         };
@@ -336,49 +341,23 @@ fn check(
     // The last entry's digest covers all those before it.
     stored.last().filter(|last| last.is_by(&base.bank_keys))?;
     let mut unchecked = Vec::new();
-    for Stored { head, mut parts, .. } in stored {
+    for Stored { head, mut parts, facts, .. } in stored {
         parts.retain(|part| part.changes.as_ref().is_some_and(|it| it.version == origin.version.0));
         parts.sort_by_key(|part| part.member != Some(origin.bank.0.into()));
         let (mut signed, mut peaks) = (Vec::new(), Vec::new());
-        let mut unexamined_floors = Vec::new();
         for part in parts {
             let member = part.member.map(u8::try_from).transpose().ok()?.map(MemberId);
             let changes = SignedChanges::try_from(part.changes?).ok()?;
             if let Some(member) = member {
                 *cursors.get_mut(member.index()).filter(|it| **it == changes.changes.since)? =
                     changes.changes.until.clone();
-                if !part.unexamined_floor.is_empty() {
-                    unexamined_floors.push((member, CursorSet::from_bytes(&part.unexamined_floor).ok()?));
-                }
             }
             let known = added.len();
             added.extend(base.additions(&changes.changes.roster_changes));
-            for wire::InheritedPeak {
-                member: named,
-                row,
-                peak,
-                outlasts_ending,
-                is_raised,
-                bearing,
-                has_leapt_again,
-                is_disputed,
-            } in part.peaks
-            {
-                let owner = member.or(named.try_into().ok().map(MemberId));
-                let owner = owner.filter(|it| it.index() < cursors.len())?;
+            for wire::InheritedPeak { member: named, row, peak, bearing } in part.peaks {
+                let member = member.or(named.try_into().ok().map(MemberId)).filter(|it| it.index() < cursors.len())?;
                 base.customers([added, &[]])(Row(row))?;
-                peaks.push((
-                    owner,
-                    Row(row),
-                    Inherited {
-                        peak: peak.try_into().ok()?,
-                        outlasts_ending,
-                        is_raised,
-                        has_leapt_again,
-                        is_disputed,
-                        bearing: Bearing::from_number(bearing)?,
-                    },
-                ));
+                peaks.push(FormerPeak { member, row: Row(row), peak: peak.try_into().ok()?, ends_a_doubt: bearing == 3 });
             }
             signed.push((member, changes, known));
         }
@@ -392,8 +371,8 @@ fn check(
                 behind,
                 changes: Vec::new(),
                 alerts: Vec::new(),
-                peaks,
-                unexamined_floors,
+                is_without_facts: facts.is_empty(),
+ former_peaks: peaks,
             },
             signed,
         ));

@@ -49,14 +49,20 @@ pub struct Stored {
     pub head: Head,
     pub(super) previous: Digest,
     pub(super) parts: Vec<wire::EntryPart>,
+    pub(super) facts: Vec<Bytes>,
     signed: wire::StoredEntry,
 }
 
 impl Stored {
-    pub fn sign(
+    /// An entry that calls for no facts.
+    pub fn sign(place: (Revision, Digest), summary: Summary, parts: Vec<wire::EntryPart>, secret: &Secret) -> Self {
+        Self::sign_with_facts(place, summary, (parts, &[]), secret)
+    }
+
+    pub fn sign_with_facts(
         (revision, previous): (Revision, Digest),
         summary: Summary,
-        parts: Vec<wire::EntryPart>,
+        (parts, facts): (Vec<wire::EntryPart>, &[Bytes]),
         secret: &Secret,
     ) -> Self {
         let body = wire::EntryBody {
@@ -65,11 +71,12 @@ impl Stored {
             summary_json: Bytes::new(),
             summary: zstd::bulk::compress(&wire::json(&summary), 0).expect("it is done in memory").into(),
             parts,
+            facts: facts.iter().map(|it| zstd::bulk::compress(it, 1).expect("it is done in memory").into()).collect(),
         };
         let encoded = Bytes::from(body.encode_to_vec());
         let head = Head { revision, digest: Digest::of(&encoded), summary };
         let signature = Bytes::copy_from_slice(&Signature::on_entry(Digest::of_json(&head), secret).0);
-        Self { head, previous, parts: body.parts, signed: wire::StoredEntry { body: encoded, signature } }
+        Self { head, previous, parts: body.parts, facts: body.facts, signed: wire::StoredEntry { body: encoded, signature } }
     }
 
     fn parse(signed: wire::StoredEntry) -> Option<Self> {
@@ -79,7 +86,7 @@ impl Stored {
             false => wire::document(&zstd::bulk::decompress(&body.summary, MAX_SUMMARY_BYTES).ok()?).ok()?,
         };
         let head = Head { revision: Revision(body.revision), digest: Digest::of(&signed.body), summary };
-        Some(Self { head, previous: wire::digest(&body.previous).ok()?, parts: body.parts, signed })
+        Some(Self { head, previous: wire::digest(&body.previous).ok()?, parts: body.parts, facts: body.facts, signed })
     }
 
     /// Those of release 1 do not verify, though nothing is lost.
@@ -309,6 +316,30 @@ impl Shelf {
         Ok(packed.buffered(PACKS_AT_ONCE).chain(stream::iter([Ok(loose)])).boxed())
     }
 
+    /// The batches of facts in all of these entries that survive and that the `bank` has signed.
+    pub async fn facts(&self, span: Span, bank: Vec<PublicKey>) -> Result<BoxStream<'_, Result<Vec<Bytes>, StoreError>>, StoreError> {
+        let entries = self.surviving(span.clone()).await?;
+        let facts = move |mut entries: Vec<Stored>| {
+            entries.retain(|it| span.contains(&it.head.revision.0) && !it.facts.is_empty());
+            let bank = bank.clone();
+            let signed = move || {
+                let batches = entries.into_iter().filter(|it| it.is_by(&bank)).flat_map(|it| it.facts);
+                Ok(batches.filter_map(|it| zstd::decode_all(&it[..]).ok()).map(Bytes::from).collect())
+            };
+            blocking(signed)
+        };
+        Ok(entries.and_then(facts).boxed())
+    }
+
+    /// The revisions that the store lists, loose or packed, in the order of their first.
+    pub async fn spans(&self) -> Result<Vec<Span>, StoreError> {
+        // In this order, because an entry is in a pack before it is deleted.
+        let mut spans = Vec::from_iter(self.loose().votes().await?.into_keys().map(|it| it..=it));
+        spans.extend(self.packs().await?);
+        spans.sort_by_key(|it| *it.start());
+        Ok(spans)
+    }
+
     /// The entries in a pack, or none if it is lost or damaged.
     pub(super) async fn pack(&self, span: &Span) -> Result<Vec<Stored>, StoreError> {
         let bytes = self.0.get(&pack_name(span)).await?.unwrap_or_default();
@@ -323,9 +354,14 @@ impl Shelf {
 
     /// Packs the older loose entries, and deletes those that no kept version needs. `head` may be out of date.
     pub async fn tidy(&self, head: &Head) -> Result<(), StoreError> {
+        self.tidy_keeping(head, head.revision).await
+    }
+
+    /// [Tidies](Self::tidy), and also keeps every entry from this revision on, whose facts some checkpoint lacks.
+    pub async fn tidy_keeping(&self, head: &Head, facts_from: Revision) -> Result<(), StoreError> {
         let firsts = &head.summary.firsts;
         let needed =
-            firsts.keys().filter_map(|&it| head.summary.earliest(it)).min().unwrap_or(head.revision).0;
+            firsts.keys().filter_map(|&it| head.summary.earliest(it)).min().unwrap_or(head.revision).min(facts_from).0;
         let (packs, mark) = (self.packs().await?, self.loose().mark().await?);
         let mut spare = mark.max(needed.saturating_sub(1));
 

@@ -236,19 +236,15 @@ impl<C> Sequencer<C> {
     /// The next entry, if there is anything to write. It must go to the store only if its revision is free. Then call
     /// [`Self::on_written`], or if that was taken, start afresh with a new sequencer.
     pub fn draft(&mut self, now: Moment) -> Option<Draft<C>> {
-        self.next_entry(false, now)
-    }
-
-    /// The same, for a leader that has alerts of its own to write.
-    pub fn draft_even_if_empty(&mut self, now: Moment) -> Option<Draft<C>> {
-        self.next_entry(true, now)
+        self.draft_for(&[], now)
     }
 
     pub fn has_replies(&self) -> bool {
         !self.replies.is_empty()
     }
 
-    fn next_entry(&mut self, may_be_empty: bool, now: Moment) -> Option<Draft<C>> {
+    /// [Drafts](Self::draft) an entry even if no member has sent anything, if the leader has alerts to write for some `versions`.
+    pub fn draft_for(&mut self, versions: &[Version], now: Moment) -> Option<Draft<C>> {
         if self.gap_kept_since.is_some_and(|since| now.since(since) < GAP_KEPT_FOR) {
             return None;
         }
@@ -277,7 +273,11 @@ impl<C> Sequencer<C> {
             offers.extend(self.take(&member, reply, &mut summary, revision));
         }
         self.raise_floors(&mut summary);
-        if !is_claim && !may_be_empty && summary == self.head.summary {
+        for origin in self.wanted.origins().filter(|it| versions.contains(&it.version)) {
+            summary.firsts.entry(origin.version).or_insert(revision);
+            summary.cursors.entry(origin.version).or_insert_with(|| origin.cursors.clone());
+        }
+        if !is_claim && versions.is_empty() && summary == self.head.summary {
             return None;
         }
         summary.record = self.wanted.record;

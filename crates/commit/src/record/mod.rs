@@ -98,6 +98,10 @@ pub struct Serving {
     /// If no past version is kept, the one that has just been replaced, until what it served last has been filed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub departed: Option<Publication>,
+    /// While a rollback is served, the version of the latest run. The alerts go on from that run's checkpoint, so the bank
+    /// keeps its objects however few versions are kept.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub latest_run: Option<Publication>,
     /// For each member that is not a founder, or has been expelled since, the version that last brought it in.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub admitted: BTreeMap<String, Version>,
@@ -159,6 +163,15 @@ impl Serving {
         let mut later = self.past.iter().chain(&self.active).filter(|it| it.version > since);
         later.all(|it| it.manifest.contents.place(member).is_some())
             && self.admitted.get(member).is_none_or(|&at| at <= since)
+    }
+
+    /// The first version of each run that has been served and is kept, or that made this `wanted` one. The latest run comes first.
+    pub fn runs(&self, wanted: Option<&Publication>) -> Vec<Publication> {
+        let mut runs = BTreeMap::new();
+        for it in self.latest_run.iter().chain(&self.past).chain(&self.active).chain(wanted) {
+            runs.entry(it.manifest.contents.run).or_insert(it);
+        }
+        runs.into_values().rev().cloned().collect()
     }
 
     /// The versions whose objects the stores must keep, oldest first.
@@ -287,6 +300,8 @@ impl Record {
         self.serving.longest_lease = Some(longest_lease);
         let next = self.serving.next.take().expect("a version was announced").publication;
         self.chain.push(Digest::of_json(&next));
+        let latest = self.serving.runs(self.serving.active.as_ref()).into_iter().next();
+        self.serving.latest_run = latest.filter(|it| it.manifest.contents.run > next.manifest.contents.run);
         if let Some(previous) = self.serving.active.replace(next.clone()) {
             let is_new = |it: &String| previous.manifest.contents.place(it).is_none();
             let admitted = next.manifest.contents.members.into_iter().filter(is_new);

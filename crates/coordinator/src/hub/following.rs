@@ -74,18 +74,15 @@ pub async fn updates(hub: &Hub) -> Infallible {
     }
 }
 
-/// Shares the alerts' peaks with the other coordinators.
-pub async fn peaks(hub: &Hub) -> Infallible {
-    let (handover, mut given) = (&hub.overlay.handover, None);
+/// Shares the facts behind the alerts with the other coordinators.
+pub async fn facts(hub: &Hub) -> Infallible {
     loop {
         let (record, head) = next_read(hub).await;
-        if let Some(active) = &record.serving.active {
-            let first_entry = head.summary.firsts.get(&active.version).copied();
-            let gave = handover.give(&record, active, first_entry, &mut given).await;
-            if let Err(error) = gave.and(handover.take(active).await) {
-                tracing::debug!("cannot share the alerts' peaks yet: {error:#}");
-            }
+        if record.serving.active.is_some()
+            && let Err(error) = hub.overlay.facts.share(&record.serving, &head).await
+        {
+            tracing::debug!(%error, "cannot share the facts behind the alerts yet");
         }
-        sleep(timers::HAND_OVER_PEAKS_EVERY).await;
+        sleep(timers::SHARE_FACTS_EVERY).await;
     }
 }

@@ -1,43 +1,25 @@
-//! Keeping the alerts' history in the bank's store, beside the version that it belongs to.
+//! Folding the facts since the latest checkpoint into the history that a run's seals are compared with.
 //!
-//! A run starts from the history of the served version. So a rollback takes the history back too, and a
-//! candidate that is never published leaves no mark on it. The run then adds what updates have said since.
-//! The alerts of those whom its roster lacks [wait beside it](crate::overlay::absent).
-//! It carries nothing over from one of a customer's lives to another.
+//! The result is the next checkpoint. It counts only if the run's version is published, so a candidate that is not leaves no
+//! mark, and a clearing that it carries ends nothing.
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
-use charter::{
-    Contents, CustomerId, CustomerKey, Digest, Manifest, MemberId, MemberSet, Publication, Revision, Row,
-    RunId,
-};
-use cluster::{
-    blocking, folders,
-    shards::{AT_ONCE, Source},
-    store::unless_lost,
-};
-use commit::{
-    Clearance, Record,
-    overlay::{Head, Origin},
-};
-use data::Roster;
+use charter::{Contents, CustomerId, Digest, MemberId, MemberSet, Publication, RunId};
+use cluster::{blocking, folders, shards::AT_ONCE};
+use commit::{Clearance, Record, overlay::Head};
 use futures::{StreamExt, TryStreamExt, stream};
-use model::alerts::{History, Scope, Steps, Trace, UNKNOWN_PEAK};
+use model::alerts::{Carried, Customer, Event, Fact, Reading};
 
-use super::{attempt::Attempt, labels::Pinned, leavers::Remembered};
+use super::{attempt::Attempt, labels::Pinned};
 use crate::{
-    error::RunError,
-    kept_history::{KIND, KeptHistory, same_rows},
-    overlay::{
-        SealedLives, Track,
-        absent::{AbsentAlerts, Waiting},
-        examined::ExaminedLogs,
-        leavers::{Leaver, Leavers},
-        listed::ListedAlerts,
-        peaks::{self, LifeTag, Owner, Peaks},
-        replaced::{self, Legacy},
+    alerts::{
+        RosterCustomers,
+        checkpoint::{self, Header, Recollection, Target},
+        life_tag,
     },
-    sequencer::doubts,
+    error::RunError,
+    sequencer,
 };
 
 /// A warning lies in the ledger's record, which must stay small.
@@ -46,452 +28,201 @@ const NAMED_CUSTOMERS: usize = 5;
 const ALL_IN_DOUBT: &str = "its table contains updates whose peaks the bank has lost, so every customer has a `replay` \
     until `tribunal repair clear-alerts` ends it";
 
-/// Each present member's place in an earlier version.
-type Places = Vec<Option<MemberId>>;
-
 /// Where a run has the history that it starts from, in the shards of its own roster.
 pub fn carried(run: RunId) -> String {
-    folders::scratch(run, KIND)
+    folders::scratch(run, checkpoint::KIND)
+}
+
+/// A checkpoint, and the facts since in the order of their keys.
+struct Past(Recollection, Arc<[Fact]>);
+
+/// What a run does to every shard, once that has the facts.
+struct Orders {
+    doubted: MemberSet,
+    clearance: Option<Clearance>,
+    /// The stable keys of the customers whom it names.
+    chosen: BTreeSet<u64>,
+    lifetime: u16,
+    /// By their stable keys, the present lives of those who have been erased.
+    lives: std::collections::BTreeMap<u64, u64>,
+}
+
+struct FoldedShard {
+    history: Digest,
+    absent: Option<Digest>,
+    /// Stable keys.
+    cleared: Vec<u64>,
+}
+
+fn stable_key(customer: &CustomerId) -> u64 {
+    customer.key().fingerprint(&<_>::default()).stable()
 }
 
 impl Attempt<'_> {
-    /// Tells whether something from one of a customer's lives is from the life that they have on this run's roster.
-    fn is_present_life(&self, pinned: &Pinned) -> impl Fn(CustomerKey, LifeTag) -> bool + use<> {
-        let (lives, erasures) = (pinned.lives.clone(), self.leader.hub.overlay.erasures.clone());
-        move |customer, then| {
-            let now = lives.of(&customer);
-            now.is_empty() || then.stands_for((customer, now), &erasures)
+    /// Stores the history to compare this run's seals with in [`carried`]. Returns a digest for each shard of this run's
+    /// roster, and the next checkpoint's header.
+    pub async fn alert_history(&self, contents: &Contents, pinned: &Pinned) -> Result<(Vec<Digest>, Header), RunError> {
+        let (hub, serving) = (&self.leader.hub, self.leader.record().serving.clone());
+        // Every term must raise the same alerts. Later facts are read by the new version's watch.
+        let known = self.pinned(|run| run.examined_through.map(|it| (it, run.doubted.clone())));
+        if let Some(served) = serving.active.as_ref().filter(|_| known.is_none()) {
+            sequencer::until_gaps_are_known(self.leader, served).await;
         }
-    }
-
-    /// Stores the history to compare this run's seals with in [`carried`], and returns a digest for each shard of this
-    /// run's roster, and the alerts to list beside it. Its loss must not stop every later version, so an older one is used, or none, and the operator is warned.
-    pub async fn alert_history(
-        &self,
-        contents: &Contents,
-        pinned: &Pinned,
-    ) -> Result<(Vec<Digest>, ListedAlerts), RunError> {
-        let serving = self.leader.record().serving.clone();
-        let (said, listed, (leavers, places)) = match &serving.active {
-            Some(served) => self.updates(served, contents, pinned).await?,
-            None => Default::default(),
-        };
+        let (head, line) = (hub.announced().await, serving.runs(serving.active.as_ref()));
+        let through = known.as_ref().map_or(head.revision, |it| it.0);
+        let customers = Arc::new(RosterCustomers::new(pinned.roster.clone(), &pinned.lives));
+        let target = Target { roster: contents.roster, customers, members: contents.members.clone() };
+        let mut latest = Recollection::open(hub.overlay.facts.sources.clone(), target, line.clone(), 0).await?;
         let clearance = self.pinned(|run| run.cleared.clone());
-        let chosen = clearance.iter().flat_map(|it| &it.customers).filter_map(|&id| pinned.roster.row(id));
-        let doubted = self.pinned(|run| run.doubted.clone());
-        let doubted: MemberSet = doubted.iter().filter_map(|name| self.charter().member(name)).collect();
-        for member in doubted.iter() {
-            self.warn(member, ALL_IN_DOUBT).await;
-        }
-        let since = Arc::new(Since { said, leavers, places, doubted, chosen: chosen.collect(), clearance });
-        let mut found = None;
-        for kept in serving.past.iter().chain(&serving.active).rev() {
-            if let Some(earlier) = self.earlier(&kept.manifest, pinned).await? {
-                found =
-                    self.carry(Some(&earlier), pinned, &since).await?.map(|shards| (kept.version, shards));
-            }
-            if found.is_some() {
-                break;
-            }
-        }
-        let version = found.as_ref().map(|&(version, _)| version);
-        if version != serving.version() {
-            let outcome = match version {
-                Some(older) => format!("replays are sought against version {older}"),
-                None => "earlier replays lose their alerts, and this run cannot find new ones".into(),
+        let mut voided = latest.voided();
+        voided.extend(clearance.iter().filter_map(|it| Some((it.voided_run?, self.charter().name(it.member).to_owned()))));
+        voided.retain(|(run, _)| line.iter().any(|it| it.manifest.contents.run == *run));
+        let without = match clearance.as_ref().filter(|it| it.voided_run.is_some()) {
+            Some(it) => self.without(&latest, (it.member, &voided), &line, (&head, through)).await?,
+            None => None,
+        };
+        let (shards, mut coverage, doubted) = loop {
+            let (past, mut reading, is_blind) = self.read_on(latest, (&head, through)).await?;
+            let hides = |&(name, &table): &(&String, _)| is_blind || reading.coverage.falls_short_of(name, head.summary.floor(name), table);
+            let hiding = contents.members.iter().zip(&contents.positions).filter(hides).map(|it| it.0.clone());
+            let doubted = known.as_ref().map_or_else(|| Vec::from_iter(hiding), |it| it.1.clone());
+            let orders = self.orders(&doubted, clearance.clone()).await;
+            let fold = async |rows| self.fold(rows, (&past, without.as_ref()), &orders).await;
+            let shards = stream::iter(Vec::from_iter(pinned.roster.shards().into_iter().map(fold)));
+            let shards: Vec<_> = shards.buffered(AT_ONCE).try_collect().await?;
+            let Some(shards) = shards.into_iter().collect::<Option<Vec<_>>>() else {
+                latest = past.0.older().await?;
+                continue;
             };
-            let warning = format!("its store has lost the served version's alert history, so {outcome}");
-            tracing::warn!(warning, "the alert history is lost");
-            self.warn(self.charter().bank(), warning).await;
-        }
-        let shards = match found {
-            Some((_, shards)) => shards,
-            None => self.carry(None, pinned, &since).await?.expect("an empty history cannot be lost"),
-        };
-        let (digests, cleared): (_, Vec<_>) = shards.into_iter().unzip();
-        if let Some(clearance) = &since.clearance {
-            self.warn_of_uncleared(clearance, &cleared.concat(), &pinned.roster).await;
-        }
-        Ok((digests, listed))
-    }
-
-    /// Returns each shard's digest, and its rows that were cleared. `None` if some of the `earlier` history is lost.
-    async fn carry(
-        &self,
-        earlier: Option<&Earlier>,
-        pinned: &Pinned,
-        since: &Arc<Since>,
-    ) -> Result<Option<Vec<(Digest, Vec<Row>)>>, RunError> {
-        let (store, folder) = (self.store(), carried(self.run));
-        let shard = async |rows: Range<usize>| {
-            let (roster, customers) = (pinned.roster.clone(), pinned.customers.clone());
-            let is_present_life = self.is_present_life(pinned);
-            let mut history = History::empty_shard(self.layout.members().len(), rows.clone());
-            if let Some(Earlier { kept, places, rows_of }) = earlier {
-                let (rows_of, later) = (rows_of.clone(), rows.clone());
-                let find = move || rows_of(later);
-                let Some(found) = kept.gather(rows, blocking(find).await).await? else { return Ok(None) };
-                history = found.for_next_run().reseated(places);
+            self.warn_of_a_loss(&past.0, is_blind).await;
+            for member in orders.doubted.iter().filter(|_| !is_blind) {
+                self.warn(member, ALL_IN_DOUBT).await;
             }
-            let since = since.clone();
-            let (cleared, file) = blocking(move || {
-                let mut cleared = since.apply(&mut history);
-                since
-                    .take_back(&mut history, &roster, |row, it| is_present_life(customers.key(row), it.life));
-                cleared.extend(since.doubt(&mut history));
-                cleared.sort_unstable();
-                (cleared, history.into_bytes())
-            })
-            .await;
-            Ok::<_, RunError>(Some((store.save(&folder, file.into()).await?, cleared)))
+            break (shards, std::mem::take(&mut reading.coverage), doubted);
         };
-        let shards = stream::iter(Vec::from_iter(pinned.roster.shards().into_iter().map(shard)));
-        Ok(shards.buffered(AT_ONCE).try_collect::<Vec<_>>().await?.into_iter().collect())
-    }
-
-    /// The served version's updates, up to a revision that is pinned so that every term raises the same alerts.
-    /// Later ones are not in this run's tables, so the new version is sent them, and takes their alerts over then.
-    async fn updates(
-        &self,
-        served: &Publication,
-        next: &Contents,
-        pinned: &Pinned,
-    ) -> Result<(Vec<(Row, MemberId, Said)>, ListedAlerts, (Leavers, Places)), RunError> {
-        let hub = &self.leader.hub;
-        if self.pinned(|run| run.examined_through.is_none()) {
-            doubts::until_doubts_are_raised(self.leader, served).await;
-        }
-        let head = hub.announced().await;
-        let revision = self.pinned(|run| run.examined_through).unwrap_or(head.revision);
-        let mut track = None;
-        if head.summary.firsts.get(&served.version).is_some_and(|&first| first <= revision) {
-            track = Track::at(&hub.overlay.cache, self.charter(), served, (revision, &head)).await?;
-            if track.is_none() {
-                let warning = "its store has lost the served version or its updates, so the alerts that those raised may end";
-                self.warn(self.charter().bank(), warning).await;
-            }
-        }
-        let Legacy { peaks: unsent, alerts: mut owed, mut disputed, examined } =
-            self.owed_to(served, track.as_deref(), (revision, &head)).await?;
-        let contents = served.manifest.contents.clone();
-        if self.pinned(|run| run.examined_through.is_none()) {
-            let doubted = doubted(next, track.as_deref(), examined, &head);
+        if known.is_none() {
             let pin = move |record: &mut Record| {
                 let run = record.run_mut();
-                (run.examined_through, run.doubted) = (Some(revision), doubted.clone());
+                (run.examined_through, run.doubted) = (Some(through), doubted.clone());
             };
             self.leader.update(pin).await;
         }
-        // Someone who leaves the roster may have a sealed alert.
-        if track.is_none() && contents.roster != pinned.inputs.roster {
-            track = Track::sealed(&hub.overlay.cache, self.charter(), served).await?;
+        if let Some(clearance) = clearance.filter(|it| it.voided_run.is_none()) {
+            self.warn_of_uncleared(&clearance, &shards.iter().flat_map(|it| &it.cleared).copied().collect()).await;
         }
-        let doubted_now = self.pinned(|run| run.doubted.clone());
-        let (line, history) = self.remembered((served, track.clone()), (revision, &head)).await?;
-        let next_leavers = self.list_leavers(line.clone(), (next, &pinned.roster)).await?;
-        let last = line.last().expect("it has the served version");
-        let places = next.members.iter().map(|name| last.contents.place(name)).collect();
-        let leavers = last.leavers.clone();
-        let ListedAlerts { absent, disputed: absent_disputes, raised: raised_before, mut doubted, .. } =
-            history.map(|it| it.listed).unwrap_or_default();
-        let as_served = |owner: Owner| owner.reseated(&last.contents, &contents);
-        let [listed, absent_disputes] = [absent, absent_disputes].map(|all| {
-            AbsentAlerts(all.0.into_iter().filter_map(|(of, it)| Some((as_served(of)?, it))).collect())
-        });
-        let raised_before = raised_before.filter_map(as_served);
-        let kept =
-            Vec::from_iter(self.leader.record().serving.past.iter().map(|it| it.manifest.contents.run));
-        let (run, oldest) = (self.run, kept.into_iter().fold(contents.run, RunId::min));
-        doubted.retain(|(by, _)| *by > oldest);
-        doubted.extend(doubted_now.iter().map(|name| (run, name.clone())));
-        let (charter, roster, customers) =
-            (hub.node.charter.clone(), pinned.roster.clone(), pinned.customers.clone());
-        let (erasures, is_present_life) = (hub.overlay.erasures.clone(), self.is_present_life(pinned));
-        Ok(blocking(move || {
-            let find = |stable, life| {
-                let namesakes = roster.rows_with(stable).map(|row| (customers.key(row), row));
-                Vec::from_iter(namesakes.filter(|&(customer, _)| is_present_life(customer, life)))
-            };
-            let rows_of = |owner: &Owner| find(owner.stable, owner.life).into_iter().map(|(_, row)| row);
-            let reseated = |owner: Owner| {
-                Some(Owner { member: charter.member(&contents.members[owner.member.index()])?, ..owner })
-            };
-            peaks::merge(&mut owed, listed.peaks());
-            peaks::merge(&mut disputed, absent_disputes.peaks());
-            let (owed, mut raised) = match &track {
-                Some(track) => (track.still_owed(&owed), track.replays(Scope::All)),
-                None => (owed, Peaks::new()),
-            };
-            for older in &line[1..] {
-                let replays = older.track.iter().flat_map(|it| it.replays(Scope::All));
-                peaks::merge(
-                    &mut raised,
-                    replays.filter_map(|(of, peak)| Some((of.reseated(&older.contents, &contents)?, peak))),
-                );
-            }
-            for member in doubted_now.iter().filter_map(|name| contents.place(name)) {
-                let is_absent = |stable| roster.rows_with(stable).next().is_none();
-                let absent = track.iter().flat_map(|it| it.peaks_among(0..=u64::MAX, is_absent));
-                raised.extend(absent.map(|(stable, life, _)| (Owner { member, stable, life }, UNKNOWN_PEAK)));
-            }
+        // A member that is expelled may come back with a new log.
+        coverage.examined.retain(|name, _| contents.members.contains(name));
+        let coverage = coverage.for_run(self.run, through, self.charter().policy.alert_versions);
+        let absent = shards.iter().filter_map(|it| it.absent).collect();
+        Ok((shards.iter().map(|it| it.history).collect(), Header { coverage, absent, voided }))
+    }
 
-            let mut said = Vec::new();
-            for member in charter.everyone().iter() {
-                let traces = track.iter().flat_map(|it| it.traces(charter.name(member), find));
-                said.extend(traces.map(|(row, trace)| (row, member, Said::Trace(trace))));
-            }
-            let news = unsent.iter().map(|(&owner, &peak)| (owner, Said::Peak(peak)));
-            let news = news.chain(owed.iter().map(|(&owner, &peak)| (owner, Said::Replay(peak))));
-            let news = news.chain(disputed.iter().map(|(&owner, &view)| (owner, Said::Dispute(view))));
-            for (owner, news) in news.filter_map(|(owner, news)| Some((reseated(owner)?, news))) {
-                said.extend(rows_of(&owner).map(|row| (row, owner.member, news)));
-            }
-            said.sort_by_key(|&(row, ..)| row);
+    /// Reads the facts since a checkpoint. Also returns whether that [is blind](Recollection::is_blind).
+    async fn read_on(&self, from: Recollection, (head, through): (&Head, charter::Revision)) -> Result<(Past, Reading, bool), RunError> {
+        let (serving, signers) = (self.leader.record().serving.clone(), sequencer::signers(self.leader).await);
+        let facts = &self.leader.hub.overlay.facts;
+        facts.take_handed().await?;
+        let journal = facts.since(&from.coverage(), (&serving, head), &signers).await?;
+        let (mut reading, is_blind) = (Reading::new(from.coverage(), from.target.members.clone(), &journal), from.is_blind(&journal));
+        let (facts, reading) = blocking(move || (reading.through(&journal, through), reading)).await;
+        Ok((Past(from, facts.into()), reading, is_blind))
+    }
 
-            // What has only waited for an absent customer may be from the seals alone.
-            let mut taken_in = owed.clone();
-            taken_in.retain(|owner, peak| listed.0.get(owner).is_none_or(|it| it.peak < *peak));
-            peaks::merge(&mut taken_in, track.iter().flat_map(|it| it.raised_on_updates()));
-            let for_rollbacks = raised_before.next(run, taken_in, oldest).filter_map(reseated);
+    /// What would be remembered if the member's tables in the `voided` runs had never been sealed. That takes a checkpoint
+    /// from before them.
+    async fn without(
+        &self,
+        latest: &Recollection,
+        (member, voided): (MemberId, &[(RunId, String)]),
+        line: &[Publication],
+        at: (&Head, charter::Revision),
+    ) -> Result<Option<Past>, RunError> {
+        let is_voided = |run| voided.contains(&(run, self.charter().name(member).to_owned()));
+        let last = line[..line.len().saturating_sub(1)].iter().rposition(|it| is_voided(it.manifest.contents.run));
+        let (sources, target) = (self.leader.hub.overlay.facts.sources.clone(), latest.target.clone());
+        let before = Recollection::open(sources, target, line.into(), last.map_or(line.len(), |it| it + 1)).await?;
+        if before.version().is_none() {
+            self.warn(member, "nothing was voided, since no alert history from before that run is kept").await;
+            return Ok(None);
+        }
+        let (Past(before, facts), ..) = self.read_on(before.without(is_voided), at).await?;
+        // An alert repeats the peak that it broke, which may be one of those.
+        Ok(Some(Past(before, facts.iter().filter(|it| matches!(it.event, Event::Seen(_))).copied().collect())))
+    }
 
-            let lifetime = charter.policy.alert_versions;
-            let of_the_absent = |raised: Peaks, owed: Peaks, listed: &AbsentAlerts| {
-                let raised =
-                    raised.into_iter().map(|(owner, peak)| (owner, Waiting { peak, versions: lifetime }));
-                let owed = owed
-                    .into_iter()
-                    .filter_map(|(owner, peak)| Some((owner, listed.next(&owner, peak, lifetime)?)));
-                // What is still owed is higher than any peak that the version has for the same customer, so it comes last.
-                let absent = raised.chain(owed).filter(|(owner, _)| rows_of(owner).next().is_none());
-                AbsentAlerts(absent.filter_map(|(owner, it)| Some((reseated(owner)?, it))).collect())
-            };
-            let disputed_now = track.as_ref().map(|it| it.all_disputed()).unwrap_or_default();
-            disputed.retain(|owner, _| !disputed_now.contains_key(owner));
-            let listed = ListedAlerts {
-                absent: of_the_absent(raised, owed, &listed),
-                disputed: of_the_absent(disputed_now, disputed, &absent_disputes),
-                raised: for_rollbacks,
-                leavers: next_leavers,
-                doubted,
-            };
-            (said, listed.without_the_erased(&erasures), (leavers, places))
+    async fn orders(&self, doubted: &[String], clearance: Option<Clearance>) -> Arc<Orders> {
+        let erasures = self.leader.hub.overlay.erasures.clone();
+        let erased = move || erasures.lives_among(|_| true).into_iter().map(|(stable, (_, life))| (stable, life_tag(life))).collect();
+        Arc::new(Orders {
+            doubted: doubted.iter().filter_map(|name| self.charter().member(name)).collect(),
+            chosen: clearance.iter().flat_map(|it| &it.customers).map(stable_key).collect(),
+            clearance,
+            lifetime: self.charter().policy.alert_versions,
+            lives: blocking(erased).await,
         })
-        .await)
     }
 
-    /// What the `served` version remembers, and then each one before it for as long as their histories are lost. Also returns
-    /// the last one's history.
-    async fn remembered(
-        &self,
-        (served, mut track): (&Publication, Option<Arc<Track>>),
-        at: (Revision, &Head),
-    ) -> Result<(Arc<[Remembered]>, Option<KeptHistory>), RunError> {
-        let (cache, mut line) = (&self.leader.hub.overlay.cache, Vec::new());
-        let kept_versions = replaced::back_from(&self.leader.record(), served.version);
-        let older = Vec::from_iter(kept_versions.iter().filter(|it| it.version < served.version));
-        for publication in [served].into_iter().chain(older) {
-            if publication.version != served.version {
-                track = match Track::at(cache, self.charter(), publication, at).await? {
-                    Some(track) => Some(track),
-                    None => Track::sealed(cache, self.charter(), publication).await?,
-                };
-            }
-            let kept = KeptHistory::open(self.store(), &publication.manifest).await?;
-            line.push(
-                Remembered::load(cache, &publication.manifest.contents, track.take(), kept.as_ref()).await?,
-            );
-            if kept.is_some() {
-                return Ok((line.into(), kept));
+    /// `None` if some of the checkpoint is lost.
+    async fn fold(&self, rows: Range<usize>, (past, without): (&Past, Option<&Past>), orders: &Arc<Orders>) -> Result<Option<FoldedShard>, RunError> {
+        let with_facts = async |Past(checkpoint, facts): &Past| {
+            let (carried, facts) = (checkpoint.carry(rows.clone()).await?, facts.clone());
+            let take_in = move |mut carried: Carried| {
+                carried.take_in(&facts);
+                carried
+            };
+            Ok::<_, RunError>(blocking(move || carried.map(take_in)).await)
+        };
+        let Some(mut carried) = with_facts(past).await? else { return Ok(None) };
+        let (mut voided, orders) = (None, orders.clone());
+        if let Some((without, clearance)) = without.zip(orders.clearance.as_ref()) {
+            voided = with_facts(without).await?;
+            if voided.is_none() {
+                self.warn(clearance.member, "some peaks were not voided, since an older alert history is lost").await;
             }
         }
-        Ok((line.into(), None))
+        let (cleared, absent, history) = blocking(move || {
+            let mut cleared = Vec::new();
+            orders.doubted.iter().for_each(|member| carried.doubt(member));
+            match &orders.clearance {
+                Some(Clearance { member, voided_run: Some(_), .. }) => voided.iter().for_each(|it| carried.void(*member, it)),
+                Some(Clearance { member, customers, withdrawals, .. }) => {
+                    cleared = carried.clear(*member, *withdrawals, |it| customers.is_empty() || orders.chosen.contains(&it));
+                }
+                None => {}
+            }
+            let is_erased = |it: Customer| orders.lives.get(&it.stable).is_some_and(|&life| life != it.life);
+            carried.age_the_absent(orders.lifetime, is_erased);
+            (cleared, carried.absent(), carried.history.into_bytes())
+        })
+        .await;
+        let absent = match absent.is_empty() {
+            true => None,
+            false => Some(self.store().save(&checkpoint::shards(self.run), absent.into()).await?),
+        };
+        Ok(Some(FoldedShard { history: self.store().save(&self::carried(self.run), history.into()).await?, absent, cleared }))
     }
 
-    /// What the served version may have yet to take over after a loss or a rollback, since it does not know a customer, or a
-    /// member has not sent it those rows. The next version is never sent them if its table contains them.
-    async fn owed_to(
-        &self,
-        served: &Publication,
-        track: Option<&Track>,
-        (revision, head): (Revision, &Head),
-    ) -> Result<Legacy, RunError> {
-        let (hub, record) = (&self.leader.hub, self.leader.record());
-        let (folder, origin) = (peaks::folder(&hub.node), Origin::of(served, &self.charter().label_holder));
-        let first = head.summary.firsts.get(&served.version).copied().filter(|_| track.is_some());
-        let on_disk = peaks::read(&folder, served, first.unwrap_or(revision.next())).await;
-        let peaks = Arc::unwrap_or_clone(on_disk.peaks);
-        let disputed = Arc::unwrap_or_clone(on_disk.disputed);
-        let mut owed = Legacy { alerts: peaks.clone(), peaks, disputed, examined: on_disk.examined };
-        let behind: Option<MemberSet> = track.and_then(|it| it.tally().behind);
-        let behind = behind.unwrap_or_else(|| head.summary.below_floors(&origin, &origin.cursors));
-        let mut replaced = replaced::by_rollbacks(&record);
-        // A version's history has the alerts on the updates of the one before it, and they are lost with it.
-        if KeptHistory::open(self.store(), &served.manifest).await?.is_none() {
-            replaced.extend(record.serving.past.last());
-        }
-        for earlier in replaced {
-            let Legacy { peaks, alerts, disputed, examined } = replaced::legacy_of(
-                (&hub.overlay.cache, self.charter(), &folder),
-                (&replaced::back_from(&record, earlier.version), head),
-                &served.manifest.contents,
-                None,
-            )
-            .await?;
-            peaks::merge(
-                &mut owed.peaks,
-                peaks.into_iter().filter(|(owner, _)| behind.contains(owner.member)),
-            );
-            peaks::merge(&mut owed.alerts, alerts);
-            peaks::merge(&mut owed.disputed, disputed);
-            owed.examined.merge(&examined);
-        }
-        owed.disputed.retain(|owner, _| behind.contains(owner.member));
-        Ok(owed)
+    async fn warn_of_a_loss(&self, used: &Recollection, is_blind: bool) {
+        let outcome = match used.version() {
+            _ if used.is_latest() => return,
+            _ if is_blind => "every customer has a `replay` on every member until `tribunal repair clear-alerts` ends it".into(),
+            Some(older) => format!("replays are sought against version {older}, and all that has been served since"),
+            None => "replays are sought against the versions that are kept, and the alerts that stood go on".into(),
+        };
+        let warning = format!("its store has lost the served version's alert history, so {outcome}");
+        tracing::warn!(warning, "the alert history is lost");
+        self.warn(self.charter().bank(), warning).await;
     }
 
-    async fn warn_of_uncleared(&self, clearance: &Clearance, cleared: &[Row], roster: &Roster) {
-        let Clearance { member, customers, .. } = clearance;
-        let is_left =
-            |id: &&CustomerId| roster.row(**id).is_none_or(|row| cleared.binary_search(&row).is_err());
-        let left = Vec::from_iter(customers.iter().filter(is_left).map(CustomerId::as_str));
+    async fn warn_of_uncleared(&self, Clearance { member, customers, .. }: &Clearance, cleared: &BTreeSet<u64>) {
+        let left = customers.iter().filter(|it| !cleared.contains(&stable_key(it)));
+        let left = Vec::from_iter(left.map(CustomerId::as_str));
         let whom = match left.len() {
             0 if cleared.is_empty() => "anyone".into(),
             0 => return,
             1..=NAMED_CUSTOMERS => left.join(", "),
             count => format!("{} and {} more", left[..NAMED_CUSTOMERS].join(", "), count - NAMED_CUSTOMERS),
         };
-        let why = "since no such alert names it for them, or the bank's table lacks them";
-        self.warn(*member, format!("nothing was cleared for {whom}, {why}")).await;
-    }
-
-    /// `None` if the history is lost, or the roster that says whose it is.
-    async fn earlier(&self, manifest: &Manifest, pinned: &Pinned) -> Result<Option<Earlier>, RunError> {
-        let (store, contents) = (self.store(), &manifest.contents);
-        let Some(kept) = KeptHistory::open(store, manifest).await? else { return Ok(None) };
-        let places = self.charter().members.iter().map(|member| contents.place(&member.name)).collect();
-        let has_the_same_lives = pinned.lives.is_empty() || contents.lives == Some(pinned.lives.digest());
-        if contents.roster == pinned.inputs.roster && has_the_same_lives {
-            return Ok(Some(Earlier { kept, places, rows_of: Arc::new(same_rows) }));
-        }
-        let roster = self.leader.hub.overlay.cache.cut(&bundle::folder(contents.run), contents.roster).await;
-        let Some(roster) = unless_lost(roster)? else { return Ok(None) };
-        let (earlier, customers) =
-            (blocking(|| Roster::from_bytes(roster.file)).await?, pinned.customers.clone());
-        let lives = SealedLives::load(store, contents, self.charter()).await?;
-        let is_present_life = self.is_present_life(pinned);
-        let rows_of = move |rows| {
-            let row_of = |customer| {
-                earlier
-                    .row_of_key(&customer)
-                    .filter(|&it| is_present_life(customer, lives.of(earlier.fingerprint(it))))
-            };
-            customers.keys(rows).map(row_of).collect()
-        };
-        Ok(Some(Earlier { kept, places, rows_of: Arc::new(rows_of) }))
-    }
-}
-
-/// The members whose `next` tables contain updates that neither the served version's `track` accounts for, nor what else
-/// has been `examined`. No node can tell whose rows those were.
-fn doubted(next: &Contents, track: Option<&Track>, mut examined: ExaminedLogs, head: &Head) -> Vec<String> {
-    track.iter().for_each(|it| examined.merge(&it.tally().examined));
-    let tables = next.members.iter().zip(&next.positions);
-    let hiding =
-        tables.filter(|&(name, &table)| examined.fall_short_of(name, head.summary.floor(name), table));
-    hiding.map(|(name, _)| name.clone()).collect()
-}
-
-/// A kept version's history, and how it is carried over to this run.
-struct Earlier {
-    kept: KeptHistory,
-    places: Places,
-    /// Given some rows of this run's roster, the same customers' in the same lives.
-    rows_of: Arc<dyn Fn(Range<usize>) -> Vec<Option<Row>> + Send + Sync>,
-}
-
-/// What has happened since the served version's history was made.
-struct Since {
-    /// In the order of the rows.
-    said: Vec<(Row, MemberId, Said)>,
-    /// Those whom the latest version with a history lacks, who may be back.
-    leavers: Leavers,
-    /// In that version.
-    places: Places,
-    /// See [`doubted`].
-    doubted: MemberSet,
-    clearance: Option<Clearance>,
-    /// The rows of the customers whom it names.
-    chosen: BTreeSet<Row>,
-}
-
-#[derive(Clone, Copy)]
-enum Said {
-    Trace(Trace),
-    Peak(Steps),
-    /// The peak behind an alert that the served version has no row for.
-    Replay(Steps),
-    Dispute(Steps),
-}
-
-impl Since {
-    /// Brings one shard up to date, and returns the roster's rows that were cleared in it.
-    fn apply(&self, history: &mut History) -> Vec<Row> {
-        let [first, end] = [history.rows().start, history.rows().end].map(|row| row as u32);
-        let [from, to] = [first, end].map(|row| self.said.partition_point(|it| it.0.0 < row));
-        for &(Row(row), member, said) in &self.said[from..to] {
-            match said {
-                Said::Trace(trace) => history.take_in(member, Row(row - first), trace),
-                Said::Dispute(view) => history.dispute(member, Row(row - first), view),
-                Said::Peak(peak) | Said::Replay(peak) => history.raise(member, Row(row - first), peak),
-            }
-        }
-        let cleared = self.clear(history);
-        for &(Row(row), member, _) in self.said[from..to].iter().filter(|it| matches!(it.2, Said::Replay(_)))
-        {
-            history.resume(member, Row(row - first));
-        }
-        cleared
-    }
-
-    /// Gives the leavers who are in this shard of the `roster` their peaks, if they are in the same life.
-    fn take_back(&self, history: &mut History, roster: &Roster, is_same_life: impl Fn(Row, &Leaver) -> bool) {
-        let rows = history.rows();
-        let customers = &roster.fingerprints()[rows.clone()];
-        let Some((first, last)) = customers.first().zip(customers.last()) else { return };
-        for leaver in self.leavers.among(first.stable()..=last.stable()) {
-            for row in roster.rows_with(leaver.stable).filter(|&row| is_same_life(row, &leaver)) {
-                for (member, place) in (0..).map(MemberId).zip(&self.places) {
-                    let peak = place.map_or(Steps::MIN, |it| leaver.peaks[it.index()]);
-                    history.take_back(member, Row(row.0 - rows.start as u32), peak);
-                }
-            }
-        }
-    }
-
-    /// Doubts every row of one shard, except those that this same run clears, which it returns.
-    fn doubt(&self, history: &mut History) -> Vec<Row> {
-        let (rows, mut spared) = (history.rows(), Vec::new());
-        for member in self.doubted.iter() {
-            let clearance = self.clearance.as_ref().filter(|it| it.member == member && !it.withdrawals);
-            for (at, row) in (0..).zip(rows.clone().map(|row| Row(row as u32))) {
-                match clearance.is_some_and(|it| it.customers.is_empty() || self.chosen.contains(&row)) {
-                    true => spared.push(row),
-                    false => history.doubt(member, Row(at)),
-                }
-            }
-        }
-        spared
-    }
-
-    fn clear(&self, history: &mut History) -> Vec<Row> {
-        let Some(Clearance { member, customers, withdrawals }) = &self.clearance else { return Vec::new() };
-        let first = history.rows().start as u32;
-        let on_roster = |Row(row)| Row(first + row);
-        let is_chosen = |row| customers.is_empty() || self.chosen.contains(&on_roster(row));
-        let cleared = match withdrawals {
-            true => history.clear_withdrawals(*member, is_chosen),
-            false => history.clear_alerts(*member, is_chosen),
-        };
-        cleared.into_iter().map(on_roster).collect()
+        self.warn(*member, format!("nothing was cleared for {whom}, since no such alert names it for them")).await;
     }
 }

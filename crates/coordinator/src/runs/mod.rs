@@ -12,7 +12,6 @@ mod held_out;
 mod label_checks;
 mod labels;
 mod last_served;
-mod leavers;
 mod lesson;
 mod member_checks;
 mod mounted;
@@ -463,6 +462,9 @@ async fn retire(hub: Arc<Hub>, record: Arc<Record>) -> Retired {
         kept_versions: record.serving.kept().flat_map(numbers).map(|version| version.0).collect(),
         unix_ms: clock::unix_ms(),
     };
+    // The latest run's checkpoint of the alerts outlasts its version.
+    let latest = record.serving.latest_run.iter().map(|it| it.manifest.contents.run);
+    let retirement = Retirement { kept: retirement.kept.into_iter().chain(latest).collect(), ..retirement };
     let own = async {
         // A backup that has been copied in holds runs that this record never kept. Trainers know it by its chain.
         let copies = mirror::all(hub.store()).await?;

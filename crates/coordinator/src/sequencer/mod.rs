@@ -3,7 +3,7 @@
 //! The leader has an [`Asker`] for each member, and one loop that writes their replies in entries.
 
 mod asker;
-pub mod doubts;
+mod gaps;
 mod recall;
 pub mod replaced_key;
 mod session;
@@ -29,8 +29,9 @@ use tokio::time::{Instant, sleep};
 
 use self::{
     asker::Asker,
-    session::{Session, Setback, shelf, signers},
+    session::{Session, Setback, shelf},
 };
+pub use self::{gaps::until_gaps_are_known, session::signers};
 use crate::{
     leader::{Leader, sequencing::State},
     timers,
@@ -54,7 +55,15 @@ pub fn allow_phase(leader: &Leader, version: Version, phase: Phase) -> Result<()
             return Err(members);
         }
     }
-    session.consult(|sequencer| sequencer.allow_phase(version, phase, clock::now()))
+    // A rollback has no rows to wait for, and must still be given the alerts that have been raised since its seal.
+    let has_its_alerts = {
+        let State { judged, sequencer, .. } = &*session.state.borrow();
+        judged.get(&version).is_some_and(|&since| since <= sequencer.announced().revision)
+    };
+    match has_its_alerts {
+        true => session.consult(|sequencer| sequencer.allow_phase(version, phase, clock::now())),
+        false => session.consult(|sequencer| sequencer.allow_switch(version, clock::now())).and(Err(Vec::new())),
+    }
 }
 
 /// See [`Sequencer::allows_another_version`].
@@ -153,9 +162,6 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
         if is_lost {
             tracing::error!("the bank's store has lost updates, so the members will be asked for them again");
         }
-        if is_outdated {
-            replica.trust_converted_logs();
-        }
         if is_lost || is_outdated {
             replica.clear();
         }
@@ -165,6 +171,7 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
         let state = leader.sequencing.begin(State {
             sequencer,
             tracks: Vec::new(),
+            judged: BTreeMap::new(),
             may_write: has_recalled,
             next_entry: Instant::now(),
             next_question: Instant::now(),

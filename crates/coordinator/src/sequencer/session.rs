@@ -6,7 +6,7 @@ use bundle::{
     changes::{MAX_ROWS, VerifiedChanges},
     entries::{ReadError, Reader, Shelf, bank_keys},
 };
-use charter::{Charter, Contents, PublicKey};
+use charter::{Charter, Contents, PublicKey, Revision, Version};
 use cluster::{
     ledger::LedgerRevision,
     quota::{Rate, TokenBucket},
@@ -108,6 +108,7 @@ impl<'a> Session<'a> {
         let mut claim = None;
         loop {
             let turn = async {
+                self.take_handed_facts().await;
                 let is_at_the_head = self.follow(replica).await?;
                 let _turn = self.leader.sequencing.turn.lock().await;
                 if is_at_the_head {
@@ -160,7 +161,7 @@ impl<'a> Session<'a> {
             state.tracks = tracks;
             !is_same
         });
-        Ok(!replica.awaits_peaks())
+        Ok(true)
     }
 
     async fn write_entry(
@@ -170,15 +171,19 @@ impl<'a> Session<'a> {
         claim: &mut Option<Claim>,
     ) -> Result<(), Setback> {
         let hub = &self.leader.hub;
+        // Another coordinator's disk may know of revisions that the store has lost, and none may be used again.
+        if hub.overlay.facts.last_revision() > self.head().revision && self.leader.record().serving.active.is_some() {
+            hub.last_revision.raise_to(hub.overlay.facts.last_revision());
+            return Err(Setback::Overtaken);
+        }
+        let due = self.find_work(replica).await;
         if !self.state.borrow().may_write {
             return Ok(());
         }
-        let has_late_peaks = self.find_late_peaks(replica).await;
-        let draft = if has_late_peaks { Sequencer::draft_even_if_empty } else { Sequencer::draft };
-        let Some(draft) = self.consult(|sequencer| draft(sequencer, clock::now())) else { return Ok(()) };
+        let Some(draft) = self.consult(|sequencer| sequencer.draft_for(&due, clock::now())) else { return Ok(()) };
         let rows: usize =
             draft.offers.iter().flat_map(|offer| &offer.changes).map(|changes| changes.rows.len()).sum();
-        let entry = replica.examine(draft, hub.secret.clone()).await;
+        let (entry, facts) = replica.examine(draft, !due.is_empty(), hub.secret.clone()).await;
         let _waiting = hub.overlay.begin_to_wait();
         let (shelf, began) = (shelf(hub), Instant::now());
         let write = || {
@@ -187,7 +192,7 @@ impl<'a> Session<'a> {
                 .inspect_err(|error| tracing::warn!(%error, "cannot write the updates yet"))
         };
         *claim = Some(retry::until_ok(timers::ENTRY_RETRY, write).await.ok_or(Setback::Overtaken)?);
-        replica.on_written(&entry);
+        replica.on_written(&entry, facts).await;
         hub.last_revision.raise_to(entry.head.revision);
         hub.metrics.revision.set(entry.head.revision.0 as i64);
         // Only small entries are paced. The members' quotas bound the large ones, which catching up needs.
@@ -200,19 +205,33 @@ impl<'a> Session<'a> {
                 Instant::now() + rest.unwrap_or_default().saturating_sub(timers::ASK_AHEAD.max(gathering));
             state.sequencer.on_written(entry.head.digest);
         });
+        // This entry's facts may call for more alerts in a version that it had no part for, which no switch may miss.
+        self.follow(replica).await?;
+        self.find_work(replica).await;
         Ok(())
     }
 
-    /// Rows that are being sent again are examined with all that other coordinators have handed over by now.
-    async fn find_late_peaks(&self, replica: &mut Replica) -> bool {
-        let (hub, record, head) = (&self.leader.hub, self.leader.record(), self.head());
+    /// The versions whose alerts call for an entry, whatever the members send.
+    async fn find_work(&self, replica: &Replica) -> Vec<Version> {
+        let head = self.head();
+        let work = replica.find_work(&head).await;
+        self.state.send_if_modified(|State { judged, .. }| {
+            let since = |version| judged.get(version).copied().unwrap_or(head.revision);
+            *judged = work.iter().filter(|it| !it.1).map(|(version, _)| (*version, since(version))).collect();
+            false
+        });
+        work.into_iter().filter(|it| it.1).map(|it| it.0).collect()
+    }
+
+    /// Rows that are being sent again are judged with all that other coordinators have put back by now.
+    async fn take_handed_facts(&self) {
+        let (hub, record) = (&self.leader.hub, self.leader.record());
         if let Some(active) = &record.serving.active
             && self.state.borrow().sequencer.has_replies()
-            && !head.summary.behind(&Origin::of(active, &hub.charter().label_holder)).is_empty()
+            && !self.head().summary.behind(&Origin::of(active, &hub.charter().label_holder)).is_empty()
         {
-            timeout(timers::HANDOVER_TIMEOUT, hub.overlay.handover.take(active)).await.ok();
+            timeout(timers::HANDOVER_TIMEOUT, hub.overlay.facts.take_handed()).await.ok();
         }
-        replica.find_late_peaks(&head, hub.overlay.handover.files_taken()).await
     }
 
     /// Writes the head to the ledger. `looked` holds the time of the last read and the revision of the head's key, or
@@ -297,13 +316,14 @@ impl<'a> Session<'a> {
     }
 
     pub async fn tidy(&self) -> Infallible {
-        let mut tidied = Head::default();
+        let (hub, mut tidied) = (&self.leader.hub, (Head::default(), Revision(0)));
         loop {
             sleep(timers::TIDY_EVERY).await;
-            let head = self.head();
-            if head != tidied {
-                match shelf(&self.leader.hub).tidy(&head).await {
-                    Ok(()) => tidied = head,
+            let (head, record) = (self.head(), self.leader.record());
+            let Ok(facts_from) = hub.overlay.facts.needed_from(&record.serving).await else { continue };
+            if (&head, facts_from) != (&tidied.0, tidied.1) {
+                match shelf(hub).tidy_keeping(&head, facts_from).await {
+                    Ok(()) => tidied = (head, facts_from),
                     Err(error) => tracing::warn!(%error, "cannot pack or delete old updates yet"),
                 }
             }

@@ -18,7 +18,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ByMember, Counts, Examined, Terms,
-    history::MemberHistory,
+    facts::{UNKNOWN_PEAK, UNSEEN},
+    history::{MemberHistory, Memories},
     others_view,
     own_head::{Scale, Steps, deviations},
 };
@@ -51,10 +52,6 @@ impl Distance {
         deviations(self.deviations).max(scale.steps(self.log_odds))
     }
 }
-
-/// Stands for a peak that the bank has lost. Every view has leapt from it, and it does not fade, so the alert ends only
-/// with age or when it is cleared.
-pub const UNKNOWN_PEAK: Steps = Steps::MAX;
 
 /// How far a view is known to have fallen. Only that can bear out another member's fall.
 pub fn known_fall(peak: Steps, view: Steps) -> Steps {
@@ -96,10 +93,9 @@ impl Threshold {
     }
 }
 
-/// One member's leaps.
+/// One member's leaps, in the order of the rows.
 pub struct Leaps {
     pub rows: Vec<usize>,
-    pub threshold: Steps,
     /// How many more an overhaul has excused.
     pub excused: usize,
 }
@@ -107,7 +103,7 @@ pub struct Leaps {
 /// What the whole roster says of one member's leaps.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Limits {
-    threshold: Steps,
+    pub threshold: Steps,
     pub may_be_overhauled: bool,
     pub crowds: Crowds,
     /// In an overhaul, the first of the new leaps that is excused.
@@ -117,16 +113,18 @@ pub struct Limits {
 /// A new leap's place in an overhaul, where the largest and the most needed come first. Then it goes by the roster's row.
 pub type Rank = (Reverse<Steps>, usize);
 
-/// Each member's examination, its history once that [has those views](remember), and the roster's row at which they begin.
-type Shard<'a> = (&'a [Examined], &'a [MemberHistory], usize);
+/// Each member's examination, its memories once those [have these views](remember), and the roster's row at which they begin.
+pub type Shard<'a> = (&'a [Examined], &'a [Memories], usize);
 
 impl Limits {
     pub fn of_all(rises: &[Rises], terms: Terms) -> Vec<Self> {
-        let rare = ByMember::from_fn(rises.len(), |at| rises[at].rare(rises.len()));
+        let rare = ByMember::from_fn(rises.len(), |at| rare_among(&rises[at].counts, rises.len()));
         let of_member = |(at, rises): (usize, &Rises)| {
             let like_others = rare.middle_of_others(at)[0];
             let ceiling = rises.ceiling.max((CEILING_OVER_OTHERS * f32::from(like_others)) as Steps);
-            let moves_both_ways = rare.steps[at].min(rises.broad()) > rises.ceiling;
+            // Rises that an earlier table brought are no work of the new towers, so only new peaks show an overhaul.
+            let moves_both_ways = rare.steps[at].min(rises.broad()) > rises.ceiling
+                && rare_among(&rises.new_peaks, rare.members) > rises.ceiling;
             Self {
                 // Rises that are taken back become falls, so the threshold fades no faster than the peaks that they set.
                 threshold: rare.steps[at].max(rises.faded_threshold).clamp(rises.floor, ceiling),
@@ -160,59 +158,56 @@ impl Limits {
     }
 }
 
-/// Returns each member's leaps in a shard, and readies its history for the next version.
-pub fn find(
-    members: &[Examined],
-    (history, first): (&mut [MemberHistory], usize),
-    limits: &[Limits],
-    terms: Terms,
-) -> Vec<Leaps> {
+/// Each member's leaps in a shard that nothing excuses.
+pub fn find(shard @ (_, history, _): Shard, limits: &[Limits], terms: Terms) -> Vec<Leaps> {
     let of_member = |(at, limits): (usize, &Limits)| {
-        let shard = (members, &*history, first);
         let mut rows = limits.outside_crowds(shard, at, terms);
         let before = rows.len();
         if let Some(excused) = limits.first_excused {
             rows.retain(|&row| history[at].is_alerted(row) || rank(shard, at, row) < excused);
         }
-        Leaps { excused: before - rows.len(), rows, threshold: limits.threshold }
+        Leaps { excused: before - rows.len(), rows }
     };
-    let found: Vec<_> = limits.iter().enumerate().map(of_member).collect();
-    for (((leaps, member), past), limits) in found.iter().zip(members).zip(history).zip(limits) {
-        past.threshold = leaps.threshold;
-        past.fade = (FADE * f32::from(leaps.threshold - FLOOR.on(member.scale))) as Steps;
-        if limits.first_excused.is_some() {
-            start_afresh(&member.views, &leaps.rows, past);
-        }
-    }
-    found
+    limits.iter().enumerate().map(of_member).collect()
 }
 
-/// Brings the peaks and the troughs up to date.
-pub fn remember(views: &[Steps], past: &mut MemberHistory) {
-    let fade = past.fade;
-    // A file that lacks an update which has been accepted must not set a peak for it to leap from again.
-    let accepted = |&row: &Row| {
-        Some((row, past.peaks[row.0 as usize].max(past.accepted_update(row, views[row.0 as usize])?)))
-    };
-    // Nor must the row of nulls that stands in for one that the file has left out.
-    let left_out = past.left_out.iter().map(|&row| (row, past.peaks[row.0 as usize]));
-    let kept = Vec::from_iter(left_out.chain(past.updated.keys().filter_map(accepted)));
-    past.peaks
-        .par_iter_mut()
-        .zip(views)
-        .filter(|(peak, _)| **peak != UNKNOWN_PEAK)
-        .for_each(|(peak, &view)| *peak = peak.saturating_sub(fade).max(view));
-    kept.into_iter().for_each(|(row, peak)| past.peaks[row.0 as usize] = peak);
-    past.troughs
-        .iter_mut()
-        .zip(views)
-        .for_each(|(trough, &view)| *trough = trough.saturating_add(fade).min(view));
+/// Takes one member's memories into a new version: its alerts age, its peaks fade, and its sealed views set new ones.
+pub fn remember(views: &[Steps], memories: &mut Memories, fade: Steps, terms: Terms) {
+    memories.change_notes(|_, memory| memory.age(terms.lifetime));
+    let faded = |peak: Steps| if peak == UNKNOWN_PEAK { peak } else { peak.saturating_sub(fade) };
+    let updated = memories.notes.iter().filter(|it| it.1.is_updated).map(|it| it.0.0 as usize);
+    let unserved = Vec::from_iter(updated.map(|row| (row, faded(memories.peaks[row]))));
+    memories.peaks.par_iter_mut().zip(views).for_each(|(peak, &view)| *peak = faded(*peak).max(view));
+    unserved.into_iter().for_each(|(row, peak)| memories.peaks[row] = peak);
+}
+
+impl Limits {
+    /// Readies a member's history for the next version. An overhaul forgets what it thought before, except of the customers
+    /// who have `leapt`, in the seals alone and in all that it has sent.
+    pub(super) fn close(&self, member: &Examined, past: &mut MemberHistory, leapt: [&Leaps; 2]) {
+        let troughs = past.troughs.iter_mut().zip(&member.views);
+        troughs.for_each(|(trough, &view)| *trough = trough.saturating_add(past.fade).min(view));
+        past.threshold = self.threshold;
+        past.fade = (FADE * f32::from(self.threshold - FLOOR.on(member.scale))) as Steps;
+        if self.first_excused.is_none() {
+            return;
+        }
+        for (memories, leaps) in [&mut past.of_seals, &mut past.all].into_iter().zip(leapt) {
+            let peaks = std::mem::replace(&mut memories.peaks, member.views.clone());
+            let standing = memories.notes.iter().filter(|it| it.1.replay.is_some()).map(|it| it.0.0 as usize);
+            leaps.rows.iter().copied().chain(standing).for_each(|row| memories.peaks[row] = peaks[row]);
+        }
+        past.troughs = member.views[..past.troughs.len()].into();
+        (past.threshold, past.fade) = (0, 0);
+    }
 }
 
 /// How far one member's views have moved towards decline, and what else its threshold follows from.
 #[derive(Serialize, Deserialize)]
 pub struct Rises {
     counts: Counts<Reverse<Steps>>,
+    /// How far they lie above their peaks.
+    new_peaks: Counts<Reverse<Steps>>,
     faded_threshold: Steps,
     floor: Steps,
     ceiling: Steps,
@@ -220,9 +215,12 @@ pub struct Rises {
 
 impl Rises {
     pub fn of(member: &Examined, past: &MemberHistory) -> Self {
-        let rise = |(view, &trough): (&Steps, _)| Reverse(view.saturating_sub(trough));
+        let rise = |(view, trough): (&Steps, &Steps)| Reverse(view.saturating_sub(trough.saturating_add(past.fade)).max(0));
+        let new_peak = |(view, &peak): (&Steps, _)| Reverse(if peak == UNSEEN { 0 } else { view.saturating_sub(peak).max(0) });
+        let views = &member.views[..past.troughs.len()];
         Self {
-            counts: Counts::of(member.views.iter().zip(&past.troughs).map(rise).collect()),
+            counts: Counts::of(views.iter().zip(&past.troughs).map(rise).collect()),
+            new_peaks: Counts::of(views.iter().zip(&past.of_seals.peaks).map(new_peak).collect()),
             faded_threshold: past.threshold - past.fade,
             floor: FLOOR.on(member.scale),
             ceiling: CEILING.on(member.scale),
@@ -231,33 +229,36 @@ impl Rises {
 
     pub fn add(&mut self, other: Self) {
         self.counts.add(other.counts);
+        self.new_peaks.add(other.new_peaks);
     }
 
-    /// The rise that only this member's part of [`HONEST_SHARE`] of the customers exceed.
-    fn rare(&self, members: usize) -> Steps {
-        let exceeding = (HONEST_SHARE / members as f64 * self.counts.rows() as f64) as usize;
-        self.counts.nth(exceeding).unwrap_or_default().0
-    }
-
-    /// Five times their root mean square. A few faked rises can lift [`Self::rare`], but it takes many to lift this.
+    /// Five times their root mean square. A few faked rises can lift [`rare_among`], but it takes many to lift this.
     fn broad(&self) -> Steps {
         let squares = self.counts.iter().map(|(Reverse(rise), count)| f64::from(rise).powi(2) * count as f64);
         (5.0 * (squares.sum::<f64>() / self.counts.rows() as f64).sqrt()) as Steps
     }
 }
 
-fn leaps_of(members: &[Examined], history: &[MemberHistory], member: usize, threshold: Steps) -> Vec<usize> {
-    let fall = |at: usize, row: usize| history[at].peaks[row].saturating_sub(members[at].views[row]);
-    // A table that merely lacks a riskier update has seen no improvement, so it excuses nobody.
-    let real_fall = |at: usize, row: usize| {
-        let updated = history[at].updated.get(&Row(row as u32)).map_or(Steps::MIN, |it| it.view);
-        known_fall(history[at].peaks[row], members[at].views[row].max(updated))
+/// The rise that only one member's part of [`HONEST_SHARE`] of the customers exceed.
+fn rare_among(rises: &Counts<Reverse<Steps>>, members: usize) -> Steps {
+    rises.nth((HONEST_SHARE / members as f64 * rises.rows() as f64) as usize).unwrap_or_default().0
+}
+
+/// How far at least half of the other members' views have fallen. A table that merely lacks a riskier update has seen no
+/// improvement, so it excuses nobody.
+pub fn borne_out(members: &[Examined], history: &[Memories], member: usize, row: usize) -> Steps {
+    let fall = |at: usize| {
+        let updated = history[at].notes.get(&Row(row as u32)).filter(|it| it.is_updated);
+        known_fall(history[at].peaks[row], members[at].views[row].max(updated.map_or(UNSEEN, |it| it.view)))
     };
-    let borne_out =
-        |row| ByMember::from_fn(members.len(), |at| real_fall(at, row)).middle_of_others(member)[1];
+    ByMember::from_fn(members.len(), fall).middle_of_others(member)[1]
+}
+
+fn leaps_of(members: &[Examined], history: &[Memories], member: usize, threshold: Steps) -> Vec<usize> {
+    let fall = |row: usize| history[member].peaks[row].saturating_sub(members[member].views[row]);
     // The first test only saves asking the others about every row.
     let leaps =
-        |&row: &usize| fall(member, row) > threshold && is_leap(fall(member, row), borne_out(row), threshold);
+        |&row: &usize| fall(row) > threshold && is_leap(fall(row), borne_out(members, history, member, row), threshold);
     (0..members[member].views.len()).into_par_iter().filter(leaps).collect()
 }
 
@@ -279,14 +280,6 @@ pub fn keep_foremost(new_leaps: &mut Vec<Rank>, rows: usize) {
 fn rank((members, history, first): Shard, member: usize, row: usize) -> Rank {
     let fall = history[member].peaks[row].saturating_sub(members[member].views[row]);
     (Reverse(fall.saturating_add(others_view(members, member, row))), first + row)
-}
-
-/// Forgets what the member thought before an overhaul, except of the customers who have leapt.
-fn start_afresh(views: &[Steps], leaps: &[usize], past: &mut MemberHistory) {
-    let peaks = std::mem::replace(&mut past.peaks, views.into());
-    leaps.iter().for_each(|&row| past.peaks[row] = peaks[row]);
-    past.troughs = views[..past.troughs.len()].into();
-    (past.threshold, past.fade) = (0, 0);
 }
 
 /// Customers with much the same columns, such as all whom a member does not know, move together when the
@@ -317,7 +310,7 @@ impl Crowds {
         &self,
         row: usize,
         members: &[Examined],
-        (member, past): (usize, &MemberHistory),
+        (member, past): (usize, &Memories),
         cutoff: f64,
     ) -> bool {
         let (Examined { views, scale, base_log_odds, .. }, peak) = (&members[member], past.peaks[row]);

@@ -12,14 +12,19 @@
 //! | `anomaly` | an embedding is far from all the member's others | `spread` |
 //! | `no_record` | too few members know the customer; it names those that used to | `records` |
 //!
-//! `own_head` turns a member's values into its view, and `lifetime` says when an alert ends. Between
-//! versions, a [`Watch`] puts each changed row through the same tests.
+//! `own_head` turns a member's values into its view. What the bank remembers is made of `facts`, which belong to no version,
+//! and `judge` is the one rule that makes them. A run folds them into a checkpoint (`history`, `carry`). Between runs a
+//! [`Watch`] judges each changed row, and its facts wait in the `journal`.
 
 mod bitmap;
+mod carry;
+mod facts;
 mod favourites;
+mod former;
 mod history;
+mod journal;
+mod judge;
 mod leaps;
-mod lifetime;
 mod own_head;
 mod records;
 mod rules;
@@ -32,12 +37,14 @@ use serde::{Deserialize, Serialize};
 use self::own_head::Scale;
 pub use self::{
     bitmap::Records,
-    history::{History, Trace},
-    leaps::UNKNOWN_PEAK,
+    carry::{Absent, Carried, absent_to_bytes},
+    facts::{Customer, Event, Fact, Kind, Memory, Reason, Seen, Standing, UNKNOWN_PEAK, UNSEEN},
+    history::History,
+    journal::{Batch, BatchId, BrokenBoundary, Coverage, Journal, LogStep, Reading},
     own_head::Steps,
     rules::{Rules, Survey, Tally, raise},
     spread::Boundary,
-    watch::{Bearing, Inherited, Scope, Switch, Watch, WatchBuilder, WatchPart},
+    watch::{Arrival, Change, Customers, Watch, WatchBuilder, WatchPart, Watched},
 };
 pub(crate) use self::{own_head::OwnHead, records::RecordRule};
 use crate::Layout;
@@ -103,6 +110,8 @@ pub struct Examined {
     record_rule: RecordRule,
     boundary: Boundary,
     outliers: Vec<Row>,
+    /// The boundaries that standing alerts have broken, and the embeddings to hold to them.
+    broken: (Vec<(u16, Boundary)>, Vec<u8>),
 }
 
 impl Examined {
@@ -122,6 +131,7 @@ impl Examined {
             records,
             record_rule: layout.record_rule(),
             outliers: Vec::new(),
+            broken: <_>::default(),
             boundary,
         }
     }
@@ -131,6 +141,23 @@ impl Examined {
     pub fn with_outliers(self, embeddings: &[u8]) -> Self {
         let outliers = self.boundary.outliers(embeddings).into_iter().map(|row| Row(row as u32)).collect();
         Self { outliers, ..self }
+    }
+
+    /// Lets a sealed row end an `anomaly` that broke one of these boundaries. Only [`Rules::raise`] needs them.
+    #[must_use]
+    pub fn held_to(self, boundaries: Vec<(u16, Boundary)>, embeddings: &[u8]) -> Self {
+        let embeddings = if boundaries.is_empty() { Vec::new() } else { embeddings.into() };
+        Self { broken: (boundaries, embeddings), ..self }
+    }
+
+    pub fn boundary(&self) -> &Boundary {
+ &self.boundary
+}
+
+    fn passes(&self, row: Row, number: u16) -> bool {
+        let ((boundaries, embeddings), rows) = (&self.broken, self.views.len());
+        let embedding = || &embeddings[row.0 as usize * (embeddings.len() / rows)..][..embeddings.len() / rows];
+        boundaries.iter().any(|(of, boundary)| *of == number && boundary.outliers(embedding()).is_empty())
     }
 
     /// Whether the member holds a record of this customer.

@@ -78,15 +78,18 @@ impl Denials {
     }
 }
 
-/// Compares each member's records with the served version's, and raises `no_record`.
+/// Compares each member's records with the checkpoint's, and raises `no_record`.
 pub fn compare(members: &[Examined], history: &mut History) -> (Vec<Alerts>, Vec<Denials>) {
+    let (mut held, mut denied, mut by_update) = (Vec::new(), Vec::new(), Vec::new());
     for (member, past) in members.iter().zip(&mut history.members) {
-        for ((withdrawn, before), now) in
-            past.withdrawn.0.iter_mut().zip(&past.records.0).zip(&member.records.0)
-        {
+        let before = std::mem::replace(&mut past.records, member.records.clone());
+        for ((withdrawn, before), now) in past.withdrawn.0.iter_mut().zip(&before.0).zip(&member.records.0) {
             *withdrawn = (*withdrawn | before) & !now;
         }
-        past.records = member.records.clone();
+        let (holds, denies) = with_updates(past, &before);
+        by_update.push(updates(past).any(|(row, holds)| !holds && denies.holds(row)));
+        held.push(holds);
+        denied.push(denies);
     }
     let (rows, everyone) = (members[0].views.len(), || (0..).map(MemberId).zip(&history.members));
     let rule = members[0].record_rule;
@@ -100,21 +103,27 @@ pub fn compare(members: &[Examined], history: &mut History) -> (Vec<Alerts>, Vec
     };
     let alerts: Vec<_> = (0..rows).into_par_iter().map(of_row).collect();
 
-    let (held, denied): (Vec<Records>, Vec<_>) = history.members.iter().map(with_updates).unzip();
     let is_referred = |row| rule.alerts(|member| held[member].holds(row)).no_record;
-    let denials = |(past, denied): (&MemberHistory, &Records)| Denials {
+    let denials = |(denied, by_update): (&Records, bool)| Denials {
         customers: denied.count(),
         referred: (0..rows).into_par_iter().filter(|&row| denied.holds(row) && is_referred(row)).count(),
-        by_update: past.updated.values().any(|updated| updated.record == Some(false)),
+        by_update,
     };
-    (alerts, history.members.iter().zip(&denied).map(denials).collect())
+    (alerts, denied.iter().zip(by_update).map(denials).collect())
+}
+
+/// Each updated row, and whether it is a record.
+fn updates(past: &MemberHistory) -> impl Iterator<Item = (usize, bool)> {
+    let updated = past.all.notes.iter().filter(|(_, it)| it.is_updated && it.view != super::UNSEEN);
+    updated.map(|(row, it)| (row.0 as usize, it.holds))
 }
 
 /// The records that a member holds, and those that it has withdrawn, once its updates count. Otherwise it could keep
-/// them all in its table, and withdraw them again after each run.
-fn with_updates(past: &MemberHistory) -> (Records, Records) {
+/// them all in its table, and withdraw them again after each run. An update of a record that was sealed `before` says
+/// nothing new, so a table may still withdraw that.
+pub(super) fn with_updates(past: &MemberHistory, before: &Records) -> (Records, Records) {
     let (mut held, mut denied) = (past.records.clone(), past.withdrawn.clone());
-    for (row, holds) in past.updated.iter().filter_map(|(row, it)| Some((row.0 as usize, it.record?))) {
+    for (row, holds) in updates(past).filter(|&(row, holds)| !holds || !before.holds(row)) {
         denied.set(row, !holds && (held.holds(row) || denied.holds(row)));
         held.set(row, holds);
     }

@@ -4,17 +4,18 @@
 //! of the surveys. Only then are each shard's alerts raised. A survey is made of counts and ranks, so the alerts are
 //! the same however the roster is cut.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use charter::{MemberId, MemberSet, Row};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Alerts, Counts, Examined, History, Raised, Records, Steps, Terms, Warning,
-    favourites::{Disputes, Favourites, is_still_disputed},
-    history::{MemberHistory, TROUGH_ROWS},
-    leaps::{self, Crowds, Leaps, Limits, Rank, Rises},
-    lifetime::Age,
+    Alerts, Counts, Examined, History, Raised, Steps, Terms, Warning,
+    facts::{Event, Kind, Memory, Seen, UNSEEN},
+    favourites::{Disputes, Favourites},
+    history::{Memories, TROUGH_ROWS},
+    judge::{Evidence, Thresholds, judge},
+    leaps::{self, Crowds, Leaps, Limits, Rank, Rises, Shard},
     others_view,
     records::{self, Denials},
 };
@@ -80,11 +81,12 @@ impl Rules {
         self.next.map(|pass| if let Pass::Rises = pass { TROUGH_ROWS } else { usize::MAX })
     }
 
-    /// One shard's part in the next pass, given each member's examination in order, and the served version's history.
+    /// One shard's part in the next pass, given each member's examination in order, and the latest checkpoint.
     pub fn survey(&self, members: &[Examined], history: &History) -> Survey {
-        let sealed = of_seals_alone(members, history);
+        let sealed = history.members.iter().filter(|_| !matches!(self.next, Some(Pass::Rises)));
+        let sealed = self.remembered(members, sealed.map(|it| (it.of_seals.clone(), it.fade)));
         let (mut survey, shard) = (Survey::default(), (members, &sealed[..], history.first));
-        for (at, (member, past)) in members.iter().zip(&sealed).enumerate() {
+        for (at, (member, past)) in members.iter().zip(&history.members).enumerate() {
             match self.next {
                 Some(Pass::Rises) => survey.rises.push(Rises::of(member, past)),
                 Some(Pass::Crowds) => {
@@ -133,50 +135,91 @@ impl Rules {
         };
     }
 
-    /// One shard's alerts, by row. `history` comes in as that of the served version, and goes out as that of the new one.
+    /// One shard's alerts, by row. `history` comes in as the latest checkpoint with the facts since, and goes out as the next.
     ///
     /// # Panics
     /// If there are rows left to survey.
     pub fn raise(&self, members: &[Examined], history: &mut History) -> (Vec<Alerts>, Tally) {
         assert!(self.next.is_none(), "the rules are incomplete");
         let (mut alerts, denials) = records::compare(members, history);
-        let (terms, first) = (self.terms, history.first);
-        let mut sealed = of_seals_alone(members, history);
-        history.members.iter_mut().for_each(MemberHistory::note_the_left_out);
-        members.iter().zip(&mut history.members).for_each(|(it, past)| leaps::remember(&it.views, past));
-        let sealed_leaps = leaps::find(members, (&mut sealed, first), &self.limits, terms);
-        let leaps = leaps::find(members, (&mut history.members, first), &self.limits, terms);
-        for (index, (past, mut sealed)) in history.members.iter_mut().zip(sealed).enumerate() {
-            let (member, Examined { views, outliers, .. }) = (MemberId(index as u8), &members[index]);
-            let mut anomalies = [&self.disputes[index].among(members, index)[..], outliers].concat();
-            count_version(&mut sealed, views, (&sealed_leaps[index], &anomalies), terms);
-            past.disputed.retain(|row, view| {
-                let at = row.0 as usize;
-                is_still_disputed((views[at], others_view(members, index, at)), *view, leaps[index].threshold)
-            });
-            anomalies.extend(past.disputed.keys());
-            let updated = std::mem::replace(&mut past.on_updates, Records::none(views.len()));
-            for (row, Found { replay, anomaly }) in
-                count_version(past, views, (&leaps[index], &anomalies), terms)
-            {
-                past.on_updates.set(row.0 as usize, replay && updated.holds(row.0 as usize));
+        let take = |memories: &mut Memories| Memories { peaks: std::mem::take(&mut memories.peaks), notes: std::mem::take(&mut memories.notes) };
+        let sealed = self.remembered(members, history.members.iter_mut().map(|it| (take(&mut it.of_seals), it.fade)));
+        let all = self.remembered(members, history.members.iter_mut().map(|it| (take(&mut it.all), it.fade)));
+        let shards = [&sealed, &all].map(|it| (members, &it[..], history.first));
+        let leaps = shards.map(|shard| leaps::find(shard, &self.limits, self.terms));
+        let mut verdicts = Vec::new();
+        for (at, member) in members.iter().enumerate() {
+            let anomalies = BTreeSet::from_iter(self.disputes[at].among(members, at).into_iter().chain(member.outliers.clone()));
+            verdicts.push([0, 1].map(|it| self.judge_seals(shards[it], at, &leaps[it][at], &anomalies)));
+        }
+        for (at, (memories, [of_seals, of_all])) in sealed.into_iter().zip(all).zip(verdicts).enumerate() {
+            let (member, past) = (MemberId(at as u8), &mut history.members[at]);
+            (past.of_seals, past.all) = memories;
+            of_seals.into_iter().for_each(|it| past.of_seals.put(it.row, it.recorded));
+            for Verdict { row, recorded, sealed } in of_all {
+                past.all.put(row, recorded);
                 let alerts = &mut alerts[row.0 as usize];
                 let add = |named: MemberSet, is_found| if is_found { named.with(member) } else { named };
-                (alerts.replay, alerts.anomaly) = (add(alerts.replay, replay), add(alerts.anomaly, anomaly));
+                alerts.replay = add(alerts.replay, sealed.replay.is_some());
+                alerts.anomaly = add(alerts.anomaly, sealed.anomaly.is_some());
             }
-            past.disputed.retain(|row, _| past.ages.get(row).is_some_and(|age| !age.has_ended()));
-            past.updated.clear();
-            past.keep_beside(sealed);
+            self.limits[at].close(&members[at], past, [&leaps[0][at], &leaps[1][at]]);
         }
-        (alerts, Tally { denials, excused: leaps.iter().map(|it| it.excused).collect() })
+        (alerts, Tally { denials, excused: leaps[1].iter().map(|it| it.excused).collect() })
+    }
+
+    /// Takes each member's memories and its fade.
+    fn remembered(&self, members: &[Examined], pasts: impl Iterator<Item = (Memories, Steps)>) -> Vec<Memories> {
+        let remember = |(member, (mut memories, fade)): (&Examined, _)| {
+            leaps::remember(&member.views, &mut memories, fade, self.terms);
+            memories
+        };
+        members.iter().zip(pasts).map(remember).collect()
+    }
+
+    /// Judges each of one member's rows that a test has found, or of which more is remembered than a peak.
+    fn judge_seals(&self, (members, history, _): Shard, at: usize, leaps: &Leaps, anomalies: &BTreeSet<Row>) -> Vec<Verdict> {
+        let (member, threshold) = (&members[at], self.limits[at].threshold);
+        let found = leaps.rows.iter().map(|&row| Row(row as u32)).chain(anomalies.iter().copied());
+        let verdict = |row: Row| {
+            let (memory, index) = (history[at].get(row), row.0 as usize);
+            let (view, has_record) = (member.views[index], member.records.holds(index));
+            let evidence = Evidence {
+                seen: Seen { view, has_record, is_latest: true, ..Seen::default() },
+                is_new: true,
+                has_news: true,
+                borne_out: leaps::borne_out(members, history, at, index),
+                others: others_view(members, at, index),
+                is_excused: leaps.rows.binary_search(&index).is_err(),
+                // A table that leaves out an updated customer says nothing of them.
+                anomaly: (anomalies.contains(&row) && (has_record || !memory.is_updated)).then_some(Kind::Ranked),
+                is_ranked: true,
+                passes: memory.anomaly.is_some_and(|it| matches!(it.kind, Kind::Outlying(number) if member.passes(row, number))),
+            };
+            let (mut recorded, mut sealed) = (memory, memory);
+            for event in judge(memory, &evidence, Thresholds { sealed: threshold, lifted: threshold }) {
+                sealed.apply(event);
+                // An update may be served in place of this row. If none is, the version's watch judges it again, by every
+                // test but the one that ranks it.
+                if !memory.is_updated
+                    || matches!(event, Event::Raised { kind: Kind::Ranked, .. } | Event::Ended { kind: Kind::Ranked, .. })
+                {
+                    recorded.apply(event);
+                }
+            }
+            if !recorded.accepts(recorded.view, threshold) && !recorded.accepts(view, threshold) {
+                recorded.accepted = UNSEEN;
+            }
+            Verdict { row, recorded, sealed }
+        };
+        BTreeSet::from_iter(found.chain(history[at].notes.keys().copied())).into_iter().map(verdict).collect()
     }
 
     /// What the bank's operator should know of a member, given the sum of all the shards' tallies.
     pub fn warnings(&self, tally: &Tally) -> Vec<(MemberId, Warning)> {
-        let overhaul =
-            |(limits, &excused): (&Limits, _)| limits.first_excused.map(|_| Warning::Overhaul { excused });
+        let overhaul = |&excused: &usize| (excused > 0).then_some(Warning::Overhaul { excused });
         let denials = (0..).map(MemberId).zip(tally.denials.iter().map(|it| it.warning(self.rows)));
-        let overhauls = (0..).map(MemberId).zip(self.limits.iter().zip(&tally.excused).map(overhaul));
+        let overhauls = (0..).map(MemberId).zip(tally.excused.iter().map(overhaul));
         denials.chain(overhauls).filter_map(|(member, warning)| Some((member, warning?))).collect()
     }
 }
@@ -191,48 +234,10 @@ pub fn raise(members: &[Examined], terms: Terms, history: &mut History) -> Raise
     Raised { alerts, warnings: rules.warnings(&tally) }
 }
 
-/// The history with these views in it, as if no member had ever sent an update. The rules are learned from that, or
-/// updates for some customers would excuse others.
-fn of_seals_alone(members: &[Examined], history: &History) -> Vec<MemberHistory> {
-    let mut sealed = Vec::from_iter(history.members.iter().map(MemberHistory::of_seals_alone));
-    members.iter().zip(&mut sealed).for_each(|(member, past)| leaps::remember(&member.views, past));
-    sealed
-}
-
-/// Ages one member's alerts by a version, and returns those that are raised in it.
-fn count_version(
-    past: &mut MemberHistory,
-    views: &[Steps],
-    (leaps, anomalies): (&Leaps, &[Row]),
-    terms: Terms,
-) -> BTreeMap<Row, Found> {
-    let mut found = BTreeMap::<Row, Found>::new();
-    leaps.rows.iter().for_each(|&row| found.entry(Row(row as u32)).or_default().replay = true);
-    anomalies.iter().for_each(|&row| found.entry(row).or_default().anomaly = true);
-    let before = past.ages.clone();
-    past.just_ended = std::mem::take(&mut past.cleared);
-    let stays = |&(&row, age): &(&Row, &Age)| {
-        let view = views[row.0 as usize];
-        age.still_accepts(view, leaps.threshold) || past.accepted_update(row, view).is_some()
-    };
-    past.ages = before.iter().filter(stays).map(|(&row, &age)| (row, age)).collect();
-    found.retain(|&row, found| {
-        let at = row.0 as usize;
-        let mut age = Age::next(before.get(&row).copied(), views[at], found.replay, leaps.threshold);
-        let is_raised = !age.has_ended();
-        if age.versions as u16 >= terms.lifetime {
-            age.end(&mut past.peaks[at]);
-            past.just_ended.insert(row);
-        }
-        past.ages.insert(row, age);
-        is_raised
-    });
-    found
-}
-
-/// What the tests have found against one member for one customer.
-#[derive(Default)]
-struct Found {
-    replay: bool,
-    anomaly: bool,
+struct Verdict {
+    row: Row,
+    /// What the checkpoint keeps.
+    recorded: Memory,
+    /// What holds if the sealed row is served.
+    sealed: Memory,
 }

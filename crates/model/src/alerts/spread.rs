@@ -61,6 +61,8 @@ pub struct Spread {
     /// What the heads read each byte as.
     values: Vec<f32>,
     mean: Vec<f32>,
+    /// No distance needs it, so it is not stored.
+    #[serde(skip)]
     pub covariance: Vec<Vec<f64>>,
     /// The covariance's Cholesky factor.
     factor: Vec<Vec<f32>>,

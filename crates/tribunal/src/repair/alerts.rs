@@ -1,7 +1,7 @@
-//! `tribunal repair clear-alerts`.
+//! `tribunal repair clear-alerts` and `void-run`.
 
 use anyhow::{bail, ensure};
-use charter::CustomerId;
+use charter::{CustomerId, RunId};
 use clap::Args;
 use commit::{Clearance, Job};
 use control::operator::Waivers;
@@ -59,8 +59,55 @@ impl ClearAlerts {
                 bail!("the served version has no customer {customer}, so nothing was cleared; check the ID");
             }
         }
-        let cleared = Some(Clearance { member, customers, withdrawals });
+        let cleared = Some(Clearance { member, customers, withdrawals, voided_run: None });
         let published = follow(&operator, Job::Refresh, Waivers { cleared, ..Waivers::default() }).await?;
         target.print(&published, summary(&published))
+    }
+}
+
+/// It forgets only the peaks that the table set, so a leap from any other is still a `replay`.
+#[derive(Args)]
+pub struct VoidRun {
+    #[command(flatten)]
+    target: Reporting,
+    /// The member whose table was broken
+    #[arg(long)]
+    member: String,
+    /// The run that sealed it, as `tribunal rollback` names it
+    #[arg(long)]
+    run: u64,
+}
+
+impl VoidRun {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let (operator, run) = (self.target.cluster.operator()?, RunId(self.run));
+        let (member, record) = (operator.charter.member_named(&self.member)?, operator.record().await?);
+        if let Some(active) = record.active_run() {
+            bail!("run {} is active; wait for it to end", active.id);
+        }
+        let runs = record.serving.runs(record.serving.active.as_ref());
+        let runs = Vec::from_iter(runs.iter().map(|it| it.manifest.contents.run));
+        let voidable = &runs[..runs.len().saturating_sub(1)];
+        ensure!(
+            voidable.contains(&run),
+            "run {run} cannot be voided, since that takes its version and an earlier run's, and both must still be kept \
+             (runs that can: {}); end its alerts with `tribunal repair clear-alerts`",
+            if voidable.is_empty() { "none".into() } else { Vec::from_iter(voidable.iter().map(RunId::to_string)).join(", ") }
+        );
+        let cleared = Some(Clearance { member, customers: Vec::new(), withdrawals: false, voided_run: Some(run) });
+        let published = follow(&operator, Job::Refresh, Waivers { cleared, ..Waivers::default() }).await?;
+        self.target.print(&published, summary(&published))
+    }
+}
+
+/// Tells the operator of the runs that a rollback has passed over, whose tables the alerts still remember.
+pub fn advise_on_voiding(serving: &commit::Serving) {
+    let Some(served) = &serving.active else { return };
+    let runs = serving.runs(Some(served)).into_iter().map(|it| it.manifest.contents.run);
+    for run in runs.take_while(|&it| it > served.manifest.contents.run) {
+        eprintln!(
+            "The alerts still remember the tables of run {run}. If a member's was broken, mend it and then run \
+             `tribunal repair void-run --member MEMBER --run {run}`, or the mended rows may get a `replay`."
+        );
     }
 }

@@ -8,6 +8,7 @@ mod streams;
 
 use clap::Subcommand;
 
+pub use self::alerts::advise_on_voiding;
 use self::lost_updates::LostUpdates;
 use crate::common::Target;
 
@@ -30,6 +31,8 @@ pub enum Command {
     RedrawLabels(Target),
     /// End alerts on a member that you have looked into, and publish a refresh without them
     ClearAlerts(alerts::ClearAlerts),
+    /// Have the alerts forget what a member's broken table showed in one run, and publish a refresh
+    VoidRun(alerts::VoidRun),
     /// Take into the decision log `unvouched` streams that you have copied back from an archive
     Vouch(streams::Vouch),
 }
@@ -43,6 +46,7 @@ impl Command {
             Self::FormerErasures(erased) => erased.run().await,
             Self::RedrawLabels(target) => ledger::redraw_labels(&target).await,
             Self::ClearAlerts(clear) => clear.run().await,
+            Self::VoidRun(void) => void.run().await,
             Self::Vouch(vouch) => vouch.run().await,
         }
     }

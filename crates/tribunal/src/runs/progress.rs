@@ -25,6 +25,12 @@ pub async fn follow(operator: &Operator, job: Job, waivers: Waivers) -> anyhow::
     let progress = Progress::new();
     let published = operator.run_waiving(job, waivers, |training| progress.show(training)).await?;
     progress.warn(&published.warning);
+    // The rollback is done, so a ledger that is away only costs the advice.
+    if matches!(job, Job::Rollback { .. })
+        && let Ok(record) = operator.record().await
+    {
+        progress.bar.suspend(|| crate::repair::advise_on_voiding(&record.serving));
+    }
     Ok(published)
 }
 

@@ -12,6 +12,7 @@ mod scene;
 mod sheet;
 mod tally;
 mod trained;
+mod watching;
 
 use anyhow::Result;
 use charter::{MemberId, Row};

@@ -4,7 +4,7 @@
 use charter::{MemberId, MemberSet, Row, Secret, Step};
 use model::{
     HeadTraining, Heads, Lesson, Outcomes, Plan, Retraining, TowerTraining, Towers,
-    alerts::{self, Alerts, Examined, History, Records, Terms, Watch},
+    alerts::{self, Alerts, Examined, History, Records, Terms},
     randomised_response,
 };
 use serde::Serialize;
@@ -210,17 +210,25 @@ impl<'a> Trained<'a> {
             .alerts_on_seal(&self.scene.rows(), None)
             .into_iter()
             .flat_map(|it| it.to_bytes(&self.court.layout));
-        let history = Some(self.history.clone());
-        let mut watch = Watch::new(self.heads.clone(), self.examined.clone(), sealed.collect(), history);
+        let embeddings = Vec::from_iter(self.seals.iter().map(|it| it.sheet.bytes.to_vec()));
+        let mut watch = super::watching::watch(&self.heads, (&embeddings, &self.examined), &Vec::from_iter(sealed), &self.history);
         let (mut places, mut senders) = (rows.to_vec(), Vec::from_iter(forged));
         if self.occasion == Occasion::NewCustomer {
             places = (watch.rows() as u32..).take(rows.len()).map(Row).collect();
-            places.iter().for_each(|_| watch.add_row());
+            places.iter().for_each(|&row| watch.add_row(super::watching::customer(row)));
             senders.extend(self.seals.iter().filter(|seal| forged.is_none_or(|it| it.member != seal.member)));
         }
         for Seal { member, sheet, holds } in senders {
-            watch.update(*member, &places, &sheet.select(rows).bytes, |at| holds[rows[at].0 as usize]);
+            let (sent, width) = (sheet.select(rows).bytes, self.court.layout.embedding_bytes(*member));
+            let arrival = |((&row, embedding), was): ((&Row, _), &Row)| alerts::Arrival {
+                row,
+                sent: alerts::Change::Row { embedding, has_record: holds[was.0 as usize] },
+                is_new: true,
+                is_logged: true,
+            };
+            watch.receive(*member, &Vec::from_iter(places.iter().zip(sent.chunks(width)).zip(rows).map(arrival)), true);
         }
+        watch.write(charter::Revision(1), Vec::new(), |batch| batch.id(<_>::default()));
         places.into_iter().map(|row| watch.alerts(row)).collect()
     }
 

@@ -32,7 +32,7 @@ use super::{
     member_checks,
     trainers::Client,
 };
-use crate::{attachments, error::RunError, kept_history};
+use crate::{alerts::{checkpoint, towers_tags}, attachments, error::RunError};
 
 /// The kind of attachment that holds a candidate's [`Blanks`].
 const BLANKS: &str = "blanks";
@@ -73,7 +73,7 @@ impl Attempt<'_> {
             let sealed: Vec<_> = self.spread(shards.iter().map(bundling).collect()).try_collect().await?;
             Ok((sent, sealed))
         };
-        let ((sent, sealed), (histories, listed)) =
+        let ((sent, sealed), (histories, header)) =
             tokio::try_join!(bundle, self.alert_history(contents, pinned))?;
         let mut seals = Vec::new();
         for (at, member) in sent.iter().enumerate() {
@@ -99,7 +99,10 @@ impl Attempt<'_> {
         let salt_key =
             self.leader.hub.secret.derive(&format!("salts of the alerts on {}", contents.digest()));
         let sealer = Sealer::new(contents, Subject::Alerts, &salt_key, self.layout.alert_bytes());
+        let broken = contents.members.iter().zip(towers_tags(contents));
+        let broken = Vec::from_iter(broken.map(|(name, towers)| header.coverage.boundaries_of(name, towers)));
         let raising = |evidence: Evidence| Raising {
+            broken: broken.clone(),
             customers: customers(evidence.rows.clone()),
             evidence,
             rules: rules.clone(),
@@ -108,7 +111,7 @@ impl Attempt<'_> {
         let mut raised = pin!(self.spread(evidence.into_iter().map(raising).collect()));
         let (mut alerts, mut sealed) = (Spool::new(&self.leader.hub.cache), Vec::new());
         let (mut history, mut tally) =
-            (Index { header: listed.to_bytes(), shards: Vec::new() }, Tally::default());
+            (Index { header: wire::json(&header), shards: Vec::new() }, Tally::default());
         while let Some(shard) = raised.try_next().await? {
             alerts.push(&shard.alerts.0).await;
             sealed.push(shard.sealed);
@@ -125,7 +128,7 @@ impl Attempt<'_> {
         let blanks = Blanks(sent.iter().map(|it| it.blank.to_vec()).collect());
         tokio::try_join!(
             store.save_index(&folder, &index),
-            attachments::save(store, kept_history::KIND, &manifest, history.to_bytes()),
+            attachments::save(store, checkpoint::KIND, &manifest, history.to_bytes()),
             attachments::save(store, BLANKS, &manifest, wire::json(&blanks)),
         )?;
         let (alerts, width) = (alerts.finish().await?, self.layout.alert_bytes());

@@ -16,7 +16,7 @@ use model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{error::RunError, kept_history, runs::alert_history};
+use crate::{alerts::checkpoint, error::RunError, runs::alert_history};
 
 pub fn tasks(kinds: Kinds) -> Kinds {
     kinds.with::<Bundling>().with::<Surveying>().with::<Raising>()
@@ -59,6 +59,9 @@ impl Task for Bundling {
     }
 }
 
+/// By member, the boundaries that its standing alerts are held to.
+type BrokenBoundaries = Vec<Vec<(u16, Boundary)>>;
+
 /// What the tests read of one shard. Each list is by member.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Evidence {
@@ -74,11 +77,12 @@ pub struct Evidence {
 }
 
 impl Evidence {
-    /// Hands `test` each member's examination, and the served version's history.
+    /// Hands `test` each member's examination, and the history that the run starts from. Outliers are sought only if the
+    /// `broken` boundaries are given.
     async fn examine<T: Send + 'static>(
         self,
         shop: &Workshop,
-        with_outliers: bool,
+        broken: Option<BrokenBoundaries>,
         test: impl FnOnce(&Layout, &[Examined], History) -> T + Send + 'static,
     ) -> Result<T, RunError> {
         let (folder, carried) = (bundle::folder(self.run), alert_history::carried(self.run));
@@ -100,7 +104,8 @@ impl Evidence {
                 let embeddings = bundle::unpack(file, rows * layout.embedding_bytes(member))?;
                 let viewed =
                     heads.view(member, &embeddings, Records::from_bytes(records.into(), rows)?, boundary);
-                Some(if with_outliers { viewed.with_outliers(&embeddings) } else { viewed })
+                let Some(broken) = &broken else { return Some(viewed) };
+ Some(viewed.with_outliers(&embeddings).held_to(broken[member.index()].clone(), &embeddings))
             };
             let members =
                 layout.members().iter().zip(files).zip(self.records.into_iter().zip(self.boundaries));
@@ -127,7 +132,7 @@ impl Task for Surveying {
 
     async fn run(self, shop: Arc<Workshop>) -> Result<Survey, RunError> {
         let Self(evidence, rules) = self;
-        evidence.examine(&shop, false, move |_, members, history| rules.survey(members, &history)).await
+        evidence.examine(&shop, None, move |_, members, history| rules.survey(members, &history)).await
     }
 }
 
@@ -136,6 +141,7 @@ impl Task for Surveying {
 pub struct Raising {
     pub evidence: Evidence,
     pub rules: Rules,
+    pub broken: BrokenBoundaries,
     pub sealer: Sealer,
     pub customers: Blob,
 }
@@ -158,7 +164,7 @@ impl Task for Raising {
     }
 
     async fn run(self, shop: Arc<Workshop>) -> Result<Raised, RunError> {
-        let Self { evidence, rules, sealer, customers: Blob(customers) } = self;
+        let Self { evidence, rules, broken, sealer, customers: Blob(customers) } = self;
         let (run, rows) = (evidence.run, evidence.rows.clone());
         let raise = move |layout: &Layout, members: &[Examined], mut history: History| {
             let (alerts, tally) = rules.raise(members, &mut history);
@@ -166,8 +172,8 @@ impl Task for Raising {
             let sealed = sealer.shard(rows.start, bytemuck::cast_slice(&customers), &alerts.0);
             (alerts, sealed, history.into_bytes(), tally)
         };
-        let (alerts, (file, sealed), history, tally) = evidence.examine(&shop, true, raise).await?;
-        let (store, folders) = (shop.cache.store(), [bundle::folder(run), kept_history::shards(run)]);
+        let (alerts, (file, sealed), history, tally) = evidence.examine(&shop, Some(broken), raise).await?;
+        let (store, folders) = (shop.cache.store(), [bundle::folder(run), checkpoint::shards(run)]);
         let (_, history) = tokio::try_join!(
             store.save(&folders[0], file),
             store.save_shard(&folders[1], history.into(), sealed.shard.rows as usize)

@@ -360,7 +360,6 @@ async fn plant_entry(scene: &Scene, bank: &str, payroll: Option<&str>) {
             changes.sign(served.manifest.digest(), |row| Some(roster.fingerprint(row)), &secret(payroll));
         parts.push(wire::EntryPart {
             peaks: Vec::new(),
-            unexamined_floor: Default::default(),
             member: Some(member.0.into()),
             changes: Some((&signed.unwrap()).into()),
         });

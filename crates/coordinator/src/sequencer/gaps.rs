@@ -1,19 +1,18 @@
-//! A run waits for the rows whose [peaks are lost](crate::overlay::examined).
+//! A run waits for the rows whose facts are lost.
 //!
 //! Only those rows say which customers are in doubt, and the next version is never sent them if its table contains them.
 
-use charter::{MemberId, MemberSet, Publication, Revision};
+use charter::{MemberId, MemberSet, Publication};
 use tokio::time::{Instant, sleep};
 
 use crate::{
     leader::{Leader, sequencing::State},
-    overlay::peaks,
     timers,
 };
 
 /// No switch would do without a member that is silent. But one that answers may be unable to catch up in this version.
-pub async fn until_doubts_are_raised(leader: &Leader, served: &Publication) {
-    let (folder, names) = (peaks::folder(&leader.hub.node), &served.manifest.contents.members);
+pub async fn until_gaps_are_known(leader: &Leader, served: &Publication) {
+    let names = &served.manifest.contents.members;
     let mut answering_since = Instant::now();
     let mut hold = None;
     while let Some(state) = leader.sequencing.state() {
@@ -22,8 +21,8 @@ pub async fn until_doubts_are_raised(leader: &Leader, served: &Publication) {
             return;
         }
         let summary = state.borrow().sequencer.head().summary.clone();
-        let first = summary.firsts.get(&served.version).copied().unwrap_or(Revision(1));
-        let examined = peaks::read(&folder, served, first).await.examined;
+        let track = state.borrow().tracks.iter().find(|it| it.base.origin.version == served.version).cloned();
+        let Some(examined) = cluster::blocking(move || track.map(|it| it.watch.lock().coverage().clone())).await else { return };
         let mut doubted = Vec::from_iter(behind.iter().map(|it| &names[it.index()]));
         doubted.retain(|name| !examined.covers(name, summary.floor(name)));
         if doubted.iter().any(|&name| state.borrow().unanswering.contains(name)) {
@@ -31,7 +30,7 @@ pub async fn until_doubts_are_raised(leader: &Leader, served: &Publication) {
         }
         let awaited: MemberSet =
             doubted.iter().filter_map(|name| leader.hub.charter().member(name)).collect();
-        if awaited.is_empty() || answering_since.elapsed() > timers::REPLACED_PEAKS_AWAITED_FOR {
+        if awaited.is_empty() || answering_since.elapsed() > timers::LOST_ROWS_AWAITED_FOR {
             return;
         }
         let why = "the run waits for the embedders to send the updates that the bank has lost";

@@ -1,0 +1,332 @@
+//! Reading the latest checkpoint back, a shard at a time.
+//!
+//! It lies beside the version that its run sealed. If any of it is lost, an older one stands in, with the facts since that
+//! and the seals of the versions that are passed over.
+
+use std::{ops::Range, sync::Arc};
+
+use bundle::{Bundle, BundleError};
+use charter::{Charter, Contents, Digest, Manifest, MemberId, Publication, Revision, RunId, Version};
+use cluster::{
+    blocking,
+    cache::Cache,
+    folders,
+    shards::{AT_ONCE, Index, Source, Spool},
+    store::{StoreError, unless_lost},
+    wire,
+};
+use commit::overlay::Origin;
+use data::Roster;
+use futures::{StreamExt, TryStreamExt, stream};
+use model::alerts::{
+    Absent, Alerts, Carried, Coverage, Customers, History, Journal, Watch, WatchBuilder, WatchPart, Watched,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{RosterCustomers, former, towers_tags};
+use crate::{attachments, overlay::erasures::Erasures};
+
+/// The kind of attachment that holds the index of a checkpoint's history, with its [`Header`].
+pub const KIND: &str = "alert-history";
+
+/// Where a run's checkpoint has its shards.
+pub fn shards(run: RunId) -> String {
+    format!("{}/shards", folders::sealed(run, KIND))
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Header {
+    pub coverage: Coverage,
+    /// The shards of the [`Absent`].
+    pub absent: Vec<Digest>,
+    /// The kept runs whose tables no longer count, each with the member's name.
+    pub voided: Vec<(RunId, String)>,
+}
+
+/// What it takes to read a checkpoint.
+#[derive(Clone)]
+pub struct Sources {
+    pub cache: Cache,
+    pub charter: Arc<Charter>,
+    pub erasures: Arc<Erasures>,
+}
+
+impl Sources {
+    pub async fn customers(&self, contents: &Contents, roster: Roster) -> Result<Arc<RosterCustomers>, StoreError> {
+        Ok(RosterCustomers::load((self.cache.store(), &self.charter, &self.erasures), contents, roster).await?.into())
+    }
+
+    /// `None` if the store has lost some of it.
+    pub(super) async fn bundle(&self, publication: &Publication) -> Result<Option<Arc<Bundle>>, StoreError> {
+        match Bundle::load(&self.cache, &self.charter, publication.clone()).await {
+            Ok(bundle) => Ok(Some(bundle.into())),
+            Err(BundleError::Store(error)) if !error.is_lost() => Err(error),
+            Err(_) => Ok(None),
+        }
+    }
+
+    /// The first revision whose facts this version's checkpoint lacks, or `None` if that is lost.
+    pub async fn first_uncovered(&self, manifest: &Manifest) -> Result<Option<Revision>, StoreError> {
+        let file = attachments::load(self.cache.store(), KIND, manifest).await?;
+        let header = |file| wire::document::<Header>(&Index::from_bytes(&file)?.header).ok()?.coverage.through;
+        Ok(file.map(|file| header(file).map_or(Revision(0), Revision::next)))
+    }
+}
+
+struct Checkpoint {
+    contents: Contents,
+    customers: Arc<RosterCustomers>,
+    files: Files,
+    header: Header,
+    absent: Absent,
+}
+
+enum Files {
+    /// As it was stored before 5.0.0.
+    Whole(bytes::Bytes),
+    Sharded(Index),
+}
+
+/// A roster that a checkpoint is laid over.
+#[derive(Clone)]
+pub struct Target {
+    pub roster: Digest,
+    pub customers: Arc<RosterCustomers>,
+    pub members: Vec<String>,
+}
+
+impl Checkpoint {
+    /// `None` if it is lost, or the roster that says whose it is.
+    async fn open(sources: &Sources, manifest: &Manifest, target: &Target) -> Result<Option<Self>, StoreError> {
+        let (cache, contents) = (&sources.cache, manifest.contents.clone());
+        let Some(file) = attachments::load(cache.store(), KIND, manifest).await? else { return Ok(None) };
+        let mut roster = Some(target.customers.roster.clone());
+        if contents.roster != target.roster {
+            let file = unless_lost(cache.cut(&bundle::folder(contents.run), contents.roster).await)?;
+            roster = blocking(|| Roster::from_bytes(file?.file).ok()).await;
+        }
+        let Some(roster) = roster else { return Ok(None) };
+        let index = Index::from_bytes(&file);
+        let header = index.as_ref().map(|it| it.header.clone()).unwrap_or_default();
+        let (header, absent) = match wire::document::<Header>(&header) {
+            Ok(header) => (header.clone(), load_all(cache, contents.run, &header.absent).await?.map(Absent)),
+            Err(_) => {
+                let coverage = Coverage { run: contents.run, ..Coverage::default() };
+                (Header { coverage, ..Header::default() }, former::absent(sources, &contents, &header).await?)
+            }
+        };
+        let (files, customers) = (index.map_or(Files::Whole(file), Files::Sharded), sources.customers(&contents, roster).await?);
+        Ok(absent.map(|absent| Self { contents, customers, files, header, absent }))
+    }
+
+    /// `None` if a shard that it needs is lost.
+    async fn lay_over(self: &Arc<Self>, cache: &Cache, members: &[String], mut carried: Carried) -> Result<Option<Carried>, StoreError> {
+        let (rows, all) = (self.customers.rows_within(&carried.keys()), self.customers.roster.len());
+        // Even a shard of newcomers reads one, since each has the members' thresholds.
+        let wanted = rows.start.min(all.saturating_sub(1))..rows.end.max(rows.start + 1);
+        let places = Arc::new(Vec::from_iter(members.iter().map(|name| self.contents.place(name))));
+        let files = match &self.files {
+            Files::Whole(file) => vec![(Err(file.clone()), 0..all)],
+            Files::Sharded(index) => index.shards.iter().map(|it| Ok(it.digest)).zip(index.row_ranges()).collect(),
+        };
+        for (file, rows) in files.into_iter().filter(|(_, it)| it.start < wanted.end && wanted.start < it.end) {
+            let file = match file {
+                Ok(digest) => unless_lost(cache.store().load(&shards(self.contents.run), digest).await)?,
+                Err(whole) => Some(whole),
+            };
+            let (own, places) = (self.clone(), places.clone());
+            let take_over = move || {
+                let history = History::of_shard(&file?, own.contents.members.len(), rows.clone()).ok()?;
+                let tags = towers_tags(&own.contents);
+                let towers = Vec::from_iter(places.iter().map(|it| it.map_or(0, |it| tags[it.index()])));
+                carried.take_over(&history.reseated(&places), &own.customers.among(rows), &towers);
+                Some(carried)
+            };
+            let Some(more) = blocking(take_over).await else { return Ok(None) };
+            carried = more;
+        }
+        let own = self.clone();
+        Ok(Some(
+            blocking(move || {
+                let place = |was| places.iter().position(|&it| it == Some(was)).map(|at| MemberId(at as u8));
+                carried.take_over_absent(&own.absent, place);
+                carried
+            })
+            .await,
+        ))
+    }
+}
+
+/// The shards end to end, or `None` if one is lost.
+pub(super) async fn load_all(cache: &Cache, run: RunId, digests: &[Digest]) -> Result<Option<bytes::Bytes>, StoreError> {
+    let mut all = Spool::new(cache);
+    for &digest in digests {
+        let Some(shard) = unless_lost(cache.store().load(&shards(run), digest).await)? else { return Ok(None) };
+        all.push(&shard).await;
+    }
+    all.finish().await.map(Some)
+}
+
+/// The latest checkpoint that can be read, and the versions whose own cannot.
+pub struct Recollection {
+    sources: Sources,
+    pub target: Target,
+    /// One version of each run, the latest first.
+    line: Vec<Publication>,
+    /// How many of those have been passed over.
+    lost: usize,
+    checkpoint: Option<Arc<Checkpoint>>,
+    /// Those that still have their seals, the latest first.
+    passed: Vec<(Arc<Bundle>, Arc<RosterCustomers>)>,
+}
+
+impl Recollection {
+    /// It begins after the first `skipped` of the `line`, of which only the seals count.
+    pub async fn open(sources: Sources, target: Target, line: Vec<Publication>, skipped: usize) -> Result<Self, StoreError> {
+        let mut found = Self { sources, target, line, lost: 0, checkpoint: None, passed: Vec::new() };
+        while let Some(publication) = found.line.get(found.lost) {
+            if found.lost >= skipped {
+                found.checkpoint = Checkpoint::open(&found.sources, &publication.manifest, &found.target).await?.map(Arc::new);
+            }
+            if found.checkpoint.is_some() {
+                break;
+            }
+            if let Some(bundle) = found.sources.bundle(publication).await? {
+                let customers = found.sources.customers(&publication.manifest.contents, bundle.roster.clone()).await?;
+                found.passed.push((bundle, customers));
+            }
+            found.lost += 1;
+        }
+        Ok(found)
+    }
+
+    /// What to go on with if a shard has turned out to be lost.
+    pub async fn older(self) -> Result<Self, StoreError> {
+        Self::open(self.sources, self.target, self.line, self.lost + 1).await
+    }
+
+    /// Leaves out the seals of the runs that are chosen.
+    #[must_use]
+    pub fn without(mut self, is_chosen: impl Fn(RunId) -> bool) -> Self {
+        self.passed.retain(|(it, _)| !is_chosen(it.publication.manifest.contents.run));
+        self
+    }
+
+    pub fn is_latest(&self) -> bool {
+        self.lost == 0
+    }
+
+    /// The version whose checkpoint it has.
+    pub fn version(&self) -> Option<Version> {
+        self.line.get(self.lost).map(|it| it.version)
+    }
+
+    pub fn voided(&self) -> Vec<(RunId, String)> {
+        self.checkpoint.iter().flat_map(|it| it.header.voided.clone()).collect()
+    }
+
+    /// A table accounts for the updates that it contains, since its run has doubted whomever they could hide.
+    pub fn coverage(&self) -> Coverage {
+        let mut coverage = self.checkpoint.as_ref().map(|it| it.header.coverage.clone()).unwrap_or_default();
+        for origin in self.line.iter().take(self.lost + 1).map(|it| Origin::of(it, &self.sources.charter.label_holder)) {
+            origin.members.iter().zip(&origin.cursors).for_each(|(name, it)| coverage.advance(name, &it.log));
+        }
+        coverage
+    }
+
+    /// Whether alerts may have stood in a lost checkpoint of which nothing tells. A coordinator's copy tells of all of them. So
+    /// do the lost versions' seals, with the checkpoint before those.
+    pub fn is_blind(&self, journal: &Journal) -> bool {
+        let Some(latest) = self.line.first().filter(|_| self.lost > 0) else { return false };
+        let has_a_start = self.checkpoint.is_some() || self.line.last().is_some_and(|it| it.version == Version(1));
+        let has_a_copy = journal.iter().any(|(id, _)| id.copy_of >= Some(latest.manifest.contents.run));
+        !(has_a_copy || has_a_start && self.passed.len() == self.lost)
+    }
+
+    /// All that is remembered of one shard of the target, but for the journal. `None` if some of it is lost.
+    pub async fn carry(&self, rows: Range<usize>) -> Result<Option<Carried>, StoreError> {
+        let Target { customers, members, .. } = self.target.clone();
+        let count = members.len();
+        let mut carried = blocking(move || Carried::new(count, rows.start, customers.among(rows.clone()), customers.keys(&rows))).await;
+        if let Some(checkpoint) = &self.checkpoint {
+            let Some(laid) = checkpoint.lay_over(&self.sources.cache, &members, carried).await? else { return Ok(None) };
+            carried = laid;
+        }
+        let passed = self.passed.clone();
+        let take_in_seals = move || {
+            for (nth, (bundle, customers)) in passed.iter().enumerate().rev() {
+                let rows = customers.rows_within(&carried.keys());
+                let (alerts, width) = (bundle.alerts.values(rows.clone()), bundle.layout.alert_bytes());
+                for (member, name) in (0..).map(MemberId).zip(&members) {
+                    let Some(was) = bundle.publication.manifest.contents.place(name) else { continue };
+                    let views = bundle.heads.views(was, &bundle.members[was.index()].values(rows.clone()));
+                    for ((row, view), alerts) in rows.clone().zip(views).zip(alerts.chunks(width)) {
+                        // A later run has ended any alert that it did not seal again.
+                        let has_a_replay = nth == 0 && Alerts::from_bytes(alerts).replay.contains(was);
+                        carried.take_in_seal(customers.at(charter::Row(row as u32)), member, view, has_a_replay);
+                    }
+                }
+            }
+            carried
+        };
+        Ok(Some(blocking(take_in_seals).await))
+    }
+
+    /// Builds what judges the rows that the target's version serves. This reads every embedding, which takes seconds at full
+    /// size. `None` if some of the checkpoint is lost.
+    pub async fn watch(&self, bundle: Arc<Bundle>, is_blind: bool) -> Result<Option<Watch>, StoreError> {
+        let (cache, manifest) = (&self.sources.cache, &bundle.publication.manifest);
+        let is_rollback = self.line[0].manifest.contents.run != manifest.contents.run;
+        let own = match is_rollback {
+            true => Checkpoint::open(&self.sources, manifest, &self.target).await?.map(Arc::new),
+            false => None,
+        };
+        let part = async |rows: Range<usize>| {
+            let Some(carried) = self.carry(rows.clone()).await? else { return Ok(None) };
+            let mut sealed = (!is_rollback && self.is_latest()).then(|| carried.history.clone());
+            if let Some(own) = &own {
+                let Target { customers, members, .. } = &self.target;
+                let empty = Carried::new(members.len(), rows.start, customers.among(rows.clone()), carried.keys());
+                sealed = own.lay_over(cache, members, empty).await?.map(|it| it.history);
+            }
+            let bundle = bundle.clone();
+            let part = move || {
+                let embeddings = Vec::from_iter(bundle.members.iter().map(|it| it.values(rows.clone())));
+                let (absent, alerts) = (carried.absent(), bundle.alerts.values(rows));
+                (WatchPart::new(&bundle.heads, &embeddings, &alerts, carried.history, sealed.as_ref()), absent)
+            };
+            Ok::<_, StoreError>(Some(blocking(part).await))
+        };
+        let mut parts = stream::iter(Vec::from_iter(bundle.roster.shards().into_iter().map(part))).buffered(AT_ONCE);
+        let mut builder = WatchBuilder::new(self.target.members.len(), bundle.roster.len());
+        let (mut table, mut absent) = (Spool::new(cache), Spool::new(cache));
+        while let Some(part) = parts.try_next().await? {
+            let Some((part, leavers)) = part else { return Ok(None) };
+            table.push(&part.table).await;
+            absent.push(&leavers).await;
+            builder = blocking(move || builder.and(part)).await;
+        }
+        drop(parts);
+        let (table, checkpoint) = (table.finish().await?, (Absent(absent.finish().await?), self.coverage()));
+        let Target { customers, members, .. } = self.target.clone();
+        let finish = move || {
+            let Bundle { publication, heads, roster, .. } = &*bundle;
+            // No member is told the nonce, so none can know which rows its outliers are measured against.
+            let seed = u64::from_le_bytes(std::array::from_fn(|at| publication.heads.nonce.0[at]));
+            let boundary = |id: MemberId| heads.boundary(id, roster.len(), |row| bundle.members[id.index()].values(row..row + 1), seed);
+            let watched = Watched {
+                version: publication.version,
+                members,
+                towers: towers_tags(&publication.manifest.contents),
+                boundaries: bundle.charter.everyone().iter().map(boundary).collect(),
+                boundary_number: publication.manifest.contents.run.0 as u16,
+                customers,
+                is_rollback,
+                is_blind,
+            };
+            builder.finish(heads.clone(), watched, table, checkpoint)
+        };
+        Ok(Some(blocking(finish).await))
+    }
+}

@@ -1,0 +1,192 @@
+//! The facts since the checkpoints in use, as one coordinator holds them: the union of the store's entries, its own disk
+//! and what other coordinators have [put back](super::copies).
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    sync::Arc,
+};
+
+use bundle::entries::Shelf;
+use bytes::{Buf, BufMut, Bytes};
+use charter::{Digest, PublicKey, Publication, Revision, RunId, Secret};
+use cluster::{Node, blocking, store::StoreError, wire};
+use commit::{Serving, overlay::Head};
+use futures::TryStreamExt;
+use model::alerts::{Batch, BatchId, Coverage, Fact, Journal};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+
+use super::{
+    checkpoint::Sources,
+    copies::{Disk, Handover},
+    former,
+};
+
+pub struct Facts {
+    pub sources: Sources,
+    journal: RwLock<Journal>,
+    /// The revisions whose entries have been read, and from which on the disk has been.
+    read: tokio::sync::Mutex<Option<RangeInclusive<u64>>>,
+    /// The versions whose entries from an earlier release have been converted.
+    converted: Mutex<BTreeSet<Digest>>,
+    /// By run, the [first revision](Sources::first_uncovered) that each kept checkpoint lacks.
+    uncovered: Mutex<BTreeMap<RunId, Option<Revision>>>,
+    disk: Disk,
+    handover: Handover,
+}
+
+/// A batch's stored form: the length of some JSON, that, and the facts.
+pub fn encode(batch: &Batch) -> Bytes {
+    let (header, mut file) = (wire::json(batch), Vec::new());
+    file.put_u64_le(header.len() as u64);
+    file.extend(header);
+    batch.facts.iter().for_each(|fact| fact.write(&mut file));
+    file.into()
+}
+
+fn decode(mut file: &[u8]) -> Option<Batch> {
+    let length = file.try_get_u64_le().ok()?;
+    let (header, facts) = file.split_at_checked(length as usize)?;
+    Some(Batch { facts: Fact::read_all(facts)?, ..wire::document(header).ok()? })
+}
+
+impl Facts {
+    pub fn new(node: &Node, sources: Sources, secret: &Secret) -> Self {
+        let (journal, read, converted, uncovered) = Default::default();
+        let (disk, handover) = (Disk::open(node.data_dir.join("peaks")), Handover::new(sources.cache.store(), secret));
+        Self { sources, journal, read, converted, uncovered, disk, handover }
+    }
+
+    pub fn journal(&self) -> RwLockReadGuard<'_, Journal> {
+        self.journal.read()
+    }
+
+    /// Takes in batches in their stored form, and copies those that are new to the disk, unless they come `from_disk`.
+    pub async fn insert(self: &Arc<Self>, files: Vec<Bytes>, from_disk: bool) {
+        let facts = self.clone();
+        let insert = move |file: Bytes| {
+            let Some(batch) = decode(&file) else { return tracing::warn!("passing over facts that cannot be read") };
+            let id = batch.id(Digest::of(&file));
+            if facts.journal.write().insert(id, batch.into()) && !from_disk {
+ facts.disk.keep(id, file);
+            }
+        };
+        if !files.is_empty() {
+            blocking(move || files.into_iter().for_each(insert)).await;
+        }
+    }
+
+    /// Takes in the entry that this coordinator has just written.
+    pub async fn on_written(self: &Arc<Self>, revision: Revision, batches: Vec<Bytes>) {
+        self.insert(batches, false).await;
+        if let Ok(mut read) = self.read.try_lock() {
+            *read = read.take().map(|it| if it.end() + 1 == revision.0 { *it.start()..=revision.0 } else { it });
+        }
+    }
+
+    /// Makes sure that the journal has all that survives from this revision up to the head. The `bank` has signed the entries.
+    /// Nothing is forgotten while `then` looks at it.
+    pub async fn read<T>(
+        self: &Arc<Self>,
+        (from, head): (Revision, &Head),
+        bank: &[PublicKey],
+        then: impl FnOnce(&Journal) -> T,
+    ) -> Result<T, StoreError> {
+        let (mut read, from, to) = (self.read.lock().await, from.0, head.revision.0);
+        let spans = match &*read {
+            Some(read) => [from..*read.start(), read.end() + 1..to + 1],
+            None => [from..to + 1, 0..0],
+        };
+        if read.as_ref().is_none_or(|it| from < *it.start()) {
+            self.insert(self.disk.read().await, true).await;
+        }
+        let shelf = Shelf(self.sources.cache.store().clone());
+        for span in spans.into_iter().filter(|it| !it.is_empty()) {
+            let mut batches = shelf.facts(span.start..=span.end - 1, bank.to_vec()).await?;
+            while let Some(files) = batches.try_next().await? {
+                self.insert(files, false).await;
+            }
+        }
+        *read = Some(read.as_ref().map_or(from..=to, |it| from.min(*it.start())..=to.max(*it.end())));
+        Ok(then(&self.journal()))
+    }
+
+    /// A copy of the journal that has all that survives since this checkpoint.
+    pub async fn since(
+        self: &Arc<Self>,
+        coverage: &Coverage,
+        (serving, head): (&Serving, &Head),
+        bank: &[PublicKey],
+    ) -> Result<Journal, StoreError> {
+        self.read((first_uncovered(coverage), head), bank, |_| ()).await?;
+        if coverage.through.is_none() {
+            let first = serving.kept().position(|it| it.manifest.contents.run == coverage.run).unwrap_or(0);
+            for publication in Vec::from_iter(serving.kept().skip(first)) {
+                let name = Digest::of_json(&(publication.version, publication.manifest.digest()));
+                if !self.converted.lock().contains(&name) {
+                    let batches = former::batches(&self.sources, self.disk.folder(), (publication, coverage.run), head).await?;
+                    self.insert(batches.iter().map(encode).collect(), false).await;
+                    self.converted.lock().insert(name);
+                }
+            }
+        }
+        self.read((first_uncovered(coverage), head), bank, Journal::clone).await
+    }
+
+    /// Frees the memory of the facts before this revision. They can be read again.
+    pub fn forget_before(&self, from: Revision) {
+        let Ok(mut read) = self.read.try_lock() else { return };
+        if let Some(span) = read.take_if(|it| *it.start() < from.0) {
+            self.journal.write().forget_before(from);
+            *read = Some(from.0..=*span.end().max(&(from.0 - 1)));
+        }
+    }
+
+    /// The highest revision that has facts, which no later entry may have.
+    pub fn last_revision(&self) -> Revision {
+        self.journal().iter().next_back().map_or(Revision(0), |it| it.0.revision)
+    }
+
+    /// The first revision whose facts some kept checkpoint lacks. Any of those may have to stand in for the latest.
+    pub async fn needed_from(&self, serving: &Serving) -> Result<Revision, StoreError> {
+        let mut all = BTreeMap::new();
+        for Publication { manifest, .. } in serving.runs(serving.active.as_ref()) {
+            let known = self.uncovered.lock().get(&manifest.contents.run).copied();
+            let first = match known {
+                Some(first) => first,
+                None => self.sources.first_uncovered(&manifest).await?,
+            };
+            all.insert(manifest.contents.run, first);
+        }
+        let needed = all.values().flatten().min().copied().unwrap_or_default();
+        *self.uncovered.lock() = all;
+        Ok(needed)
+    }
+
+    /// Takes in what other coordinators have put back.
+    pub async fn take_handed(self: &Arc<Self>) -> Result<(), StoreError> {
+        let (names, files) = self.handover.take().await?;
+        self.insert(files, false).await;
+        self.handover.note_taken(names);
+        Ok(())
+    }
+
+    /// Trades facts with the other coordinators, and deletes the copies that no kept checkpoint needs.
+    pub async fn share(self: &Arc<Self>, serving: &Serving, head: &Head) -> Result<(), StoreError> {
+        let needed = self.needed_from(serving).await?;
+        // A coordinator that cannot load the served version still has its disk to give.
+        if self.read.lock().await.is_none() {
+            self.insert(self.disk.read().await, true).await;
+        }
+        self.take_handed().await?;
+        let ids = Vec::from_iter(self.journal().iter().map(|it| *it.0).filter(|it| it.revision >= needed || it.copy_of.is_some()));
+        let file = |id: &BatchId| self.journal().get(id).map(encode);
+        self.handover.give(ids, head, needed, file).await?;
+        self.disk.delete_before(needed);
+        Ok(())
+    }
+}
+
+pub fn first_uncovered(coverage: &Coverage) -> Revision {
+    coverage.through.map_or(Revision(0), Revision::next)
+}

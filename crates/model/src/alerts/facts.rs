@@ -1,0 +1,311 @@
+//! The facts that the bank records of one member and one customer, and the [`Memory`] that they add up to.
+//!
+//! **An alert stands from its `Raised` fact until an `Ended` fact names it.** [`Memory::apply`] is the only code that
+//! starts or ends one. A fact names no row and no version, so a rollback, a withdrawal or a restore cannot undo it.
+
+use bytes::{Buf, BufMut};
+use charter::MemberId;
+
+use super::own_head::Steps;
+
+/// Stands for a view or a peak that there has never been.
+pub const UNSEEN: Steps = Steps::MIN;
+/// Stands for a peak that the bank has lost. Every view has leapt from it, and it does not fade.
+pub const UNKNOWN_PEAK: Steps = Steps::MAX;
+
+/// A customer in one life. An erasure begins another, of which nothing is known.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Customer {
+    /// The part of the key that all rosters share. Two customers who have the same one also share their alerts.
+    pub stable: u64,
+    pub life: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fact {
+    pub customer: Customer,
+    pub member: MemberId,
+    pub event: Event,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    Seen(Seen),
+    /// The member serves no row in place of the sealed one, so that is no view of the customer.
+    Withheld { is_catching_up: bool },
+    /// The `view` is also the alert's name.
+    Raised { kind: Kind, view: Steps, peak: Steps },
+    /// The `name` [`UNSEEN`] fits any alert of the kind.
+    Ended { kind: Kind, name: Steps, reason: Reason },
+    /// Facts that are lost may have raised a `replay`. This is worked out by each reader, and is in no journal.
+    Doubted,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Seen {
+    pub view: Steps,
+    pub has_record: bool,
+    pub is_update: bool,
+    /// It is the member's latest word on the customer, which a row that a rollback brings back may not be.
+    pub is_latest: bool,
+    /// The version had yet to be sent all that was served before. It then gets only the latest of several rows.
+    pub is_catching_up: bool,
+    /// Stands for the towers that gave the view.
+    pub towers: u16,
+    /// How far the peak comes down, because other towers set it.
+    pub drift: Steps,
+}
+
+/// The `anomaly` kinds are in rising order of what it takes to end them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    Replay,
+    /// A run found the sealed row anomalous among all the others, which only another run can repeat.
+    Ranked,
+    /// The other members dispute an updated view.
+    Disputed,
+    /// An updated embedding lay beyond the [boundary](super::BrokenBoundary) that has this number.
+    Outlying(u16),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reason {
+    /// Also if ordinary change has made the leap unremarkable, which the test cannot tell apart.
+    TakenBack,
+    BorneOut,
+    /// The run that set the peak has been voided.
+    Voided,
+    /// Honest customers do recover, and nothing tells that from a lie that is kept up. The view is accepted.
+    Aged,
+    /// The view is accepted.
+    Cleared,
+}
+
+/// An alert that no fact has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Standing {
+    pub kind: Kind,
+    /// The view that raised it.
+    pub name: Steps,
+    /// How many versions have had it.
+    pub versions: u16,
+}
+
+/// What the facts say of one member and one customer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Memory {
+    /// The riskiest view since the last that was accepted, less what has faded.
+    pub peak: Steps,
+    /// The latest view. A checkpoint keeps it only where it has more to say than the peak.
+    pub view: Steps,
+    /// The view on which an alert was cleared or grew old. It is no `anomaly` while it stays put.
+    pub accepted: Steps,
+    pub replay: Option<Standing>,
+    pub anomaly: Option<Standing>,
+    pub towers: u16,
+    /// How many runs have passed since a row was seen.
+    pub idle: u16,
+    pub has_held: bool,
+    /// Whether the latest view is of a record.
+    pub holds: bool,
+    /// An update has been served since the last run. The next table may lack it, so that table's row counts only
+    /// once it is known to be served.
+    pub is_updated: bool,
+    pub is_doubted: bool,
+}
+
+impl Memory {
+    pub const NONE: Self = Self {
+        peak: UNSEEN,
+        view: UNSEEN,
+        accepted: UNSEEN,
+        replay: None,
+        anomaly: None,
+        towers: 0,
+        idle: 0,
+        has_held: false,
+        holds: false,
+        is_updated: false,
+        is_doubted: false,
+    };
+    pub(super) const BYTES: usize = 23;
+
+    pub fn apply(&mut self, event: Event) {
+        match event {
+            Event::Seen(seen) => {
+                self.has_held |= seen.has_record;
+                self.peak = self.peak.saturating_sub(seen.drift);
+                // A member that does not know a new customer yet has no view to leap from.
+                if self.has_held || !seen.is_update {
+                    self.peak = self.peak.max(seen.view);
+                }
+                if seen.is_latest {
+                    (self.view, self.holds) = (seen.view, seen.has_record);
+                }
+                if seen.is_update {
+                    (self.is_updated, self.towers, self.idle) = (true, seen.towers, 0);
+                }
+            }
+            Event::Withheld { .. } => (self.is_updated, self.idle) = (true, 0),
+            Event::Raised { kind, view, peak } => {
+                *self.slot(kind) = Some(Standing { kind, name: view, versions: 1 });
+                (self.peak, self.accepted) = (self.peak.max(peak), UNSEEN);
+            }
+            Event::Ended { kind, name, reason } => {
+                let ended = self.slot(kind).take_if(|it| it.name == name || name == UNSEEN);
+                let Some(ended) = ended.filter(|_| matches!(reason, Reason::Aged | Reason::Cleared)) else {
+                    return;
+                };
+                let is_of_another_row = self.view == UNSEEN || ended.kind == Kind::Ranked && self.is_updated;
+                self.accepted = if is_of_another_row { ended.name } else { self.view };
+                if kind == Kind::Replay {
+                    self.peak = self.accepted;
+                }
+            }
+            Event::Doubted => self.is_doubted = true,
+        }
+    }
+
+    fn slot(&mut self, kind: Kind) -> &mut Option<Standing> {
+        if kind == Kind::Replay { &mut self.replay } else { &mut self.anomaly }
+    }
+
+    pub fn alerts(&self) -> impl Iterator<Item = Standing> + use<> {
+        self.replay.into_iter().chain(self.anomaly)
+    }
+
+    pub fn is_alerted(&self) -> bool {
+        self.replay.is_some() || self.anomaly.is_some() || self.is_doubted
+    }
+
+    pub(super) fn accepts(&self, view: Steps, threshold: Steps) -> bool {
+        self.accepted != UNSEEN && self.accepted.abs_diff(view) <= threshold.unsigned_abs()
+    }
+
+    /// Whether a checkpoint needs no more of it than the peak, and who has held a record.
+    pub(super) fn is_plain(&self) -> bool {
+        !self.is_alerted() && self.accepted == UNSEEN && !self.is_updated
+    }
+
+    /// Ends the alerts that are chosen, and returns whether there were any.
+    pub(super) fn end(&mut self, reason: Reason, is_chosen: impl Fn(Standing) -> bool) -> bool {
+        let chosen = self.alerts().filter(|&it| is_chosen(it));
+        chosen.map(|it| self.apply(Event::Ended { kind: it.kind, name: it.name, reason })).count() > 0
+    }
+
+    /// A checkpoint outlives the search for lost facts, so a doubt in it becomes an alert like any other.
+    pub(super) fn confirm_doubt(&mut self) {
+        if std::mem::take(&mut self.is_doubted) {
+            self.apply(Event::Raised { kind: Kind::Replay, view: self.view, peak: UNKNOWN_PEAK });
+            self.replay.iter_mut().for_each(|it| it.versions = 0);
+        }
+    }
+
+    /// Counts one more version, unless an alert has had its `lifetime` of them.
+    pub(super) fn age(&mut self, lifetime: u16) {
+        self.end(Reason::Aged, |it| it.versions >= lifetime);
+        self.replay.iter_mut().chain(&mut self.anomaly).for_each(|it| it.versions += 1);
+    }
+
+    pub(super) fn write(&self, file: &mut Vec<u8>) {
+        let flags = [self.has_held, self.holds, self.is_updated, self.replay.is_some(), self.anomaly.is_some()];
+        file.put_u8(bits(&flags));
+        [self.peak, self.view, self.accepted].into_iter().for_each(|it| file.put_i16_le(it));
+        for alert in [self.replay, self.anomaly] {
+            file.put_i16_le(alert.map_or(0, |it| it.name));
+            file.put_u16_le(alert.map_or(0, |it| it.versions));
+        }
+        let (kind, boundary) = self.anomaly.map_or(Kind::Ranked, |it| it.kind).numbers();
+        [kind.into(), boundary, self.towers, self.idle].into_iter().for_each(|it| file.put_u16_le(it));
+    }
+
+    pub(super) fn read(mut bytes: &[u8]) -> Self {
+        let [has_held, holds, is_updated, has_replay, has_anomaly] = flags(bytes.get_u8());
+        let [peak, view, accepted] = [(); 3].map(|()| bytes.get_i16_le());
+        let [replay, anomaly] = [(); 2].map(|()| (bytes.get_i16_le(), bytes.get_u16_le()));
+        let [kind, boundary, towers, idle] = [(); 4].map(|()| bytes.get_u16_le());
+        let standing = |kind, (name, versions)| Standing { kind, name, versions };
+        let replay = has_replay.then(|| standing(Kind::Replay, replay));
+        let anomaly = has_anomaly.then(|| standing(Kind::of(kind as u8, boundary), anomaly));
+        Self { peak, view, accepted, replay, anomaly, towers, idle, has_held, holds, is_updated, ..Self::NONE }
+    }
+}
+
+impl Kind {
+    fn numbers(self) -> (u8, u16) {
+        match self {
+            Self::Replay => (0, 0),
+            Self::Ranked => (1, 0),
+            Self::Disputed => (2, 0),
+            Self::Outlying(boundary) => (3, boundary),
+        }
+    }
+
+    fn of(number: u8, boundary: u16) -> Self {
+        [Self::Replay, Self::Ranked, Self::Disputed, Self::Outlying(boundary)][usize::from(number & 3)]
+    }
+}
+
+impl Customer {
+    pub(super) fn write(self, file: &mut Vec<u8>) {
+        file.put_u64_le(self.stable);
+        file.put_u64_le(self.life);
+    }
+
+    pub(super) fn read(bytes: &mut &[u8]) -> Self {
+        Self { stable: bytes.get_u64_le(), life: bytes.get_u64_le() }
+    }
+}
+
+impl Fact {
+    const BYTES: usize = 25;
+    const REASONS: [Reason; 5] =
+        [Reason::TakenBack, Reason::BorneOut, Reason::Voided, Reason::Aged, Reason::Cleared];
+
+    pub fn write(&self, file: &mut Vec<u8>) {
+        let (tag, (small, number), steps) = match self.event {
+            Event::Seen(it) => {
+                let flags = bits(&[it.has_record, it.is_update, it.is_latest, it.is_catching_up]);
+                (0, (flags, it.towers), [it.view, it.drift])
+            }
+            Event::Withheld { is_catching_up } => (1, (is_catching_up.into(), 0), [0; 2]),
+            Event::Raised { kind, view, peak } => (2, kind.numbers(), [view, peak]),
+            Event::Ended { kind, name, reason } => (3, kind.numbers(), [name, reason as Steps]),
+            Event::Doubted => (4, (0, 0), [0; 2]),
+        };
+        self.customer.write(file);
+        file.extend([self.member.0, tag, small]);
+        file.put_u16_le(number);
+        steps.into_iter().for_each(|it| file.put_i16_le(it));
+    }
+
+    /// `None` unless the file is a whole number of facts.
+    pub fn read_all(file: &[u8]) -> Option<Vec<Self>> {
+        let read = |bytes: &[u8; Self::BYTES]| {
+            let mut bytes = &bytes[..];
+            let (customer, [member, tag, small]) = (Customer::read(&mut bytes), [(); 3].map(|()| bytes.get_u8()));
+            let (number, view, second) = (bytes.get_u16_le(), bytes.get_i16_le(), bytes.get_i16_le());
+            let ([has_record, is_update, is_latest, is_catching_up], kind) = (flags(small), Kind::of(small, number));
+            let (towers, drift) = (number, second);
+            let event = match tag {
+                0 => Event::Seen(Seen { view, has_record, is_update, is_latest, is_catching_up, towers, drift }),
+                1 => Event::Withheld { is_catching_up: small != 0 },
+                2 => Event::Raised { kind, view, peak: second },
+                3 => Event::Ended { kind, name: view, reason: *Self::REASONS.get(second as usize)? },
+                4 => Event::Doubted,
+                _ => return None,
+            };
+            Some(Self { customer, member: MemberId(member), event })
+        };
+        let (facts, rest) = file.as_chunks();
+        facts.iter().map(read).collect::<Option<_>>().filter(|_| rest.is_empty())
+    }
+}
+
+fn bits(flags: &[bool]) -> u8 {
+    flags.iter().rev().fold(0, |bits, &flag| bits << 1 | u8::from(flag))
+}
+
+fn flags<const N: usize>(bits: u8) -> [bool; N] {
+    std::array::from_fn(|at| bits >> at & 1 == 1)
+}

@@ -1,0 +1,221 @@
+//! The facts that no checkpoint covers yet, and the gaps in them.
+//!
+//! Each entry of updates holds one [`Batch`] for each version that it changes. A batch never changes, so copies of the
+//! [`Journal`] merge by union. A [`Reading`] goes through it in order, from a checkpoint on.
+//!
+//! A member that is asked again for updates that were served sends only its latest rows. If the facts of the earlier
+//! ones are missing, nothing tells which had leapt, so each such row is [doubted](Event::Doubted). A doubt is in no
+//! batch, so it ends as soon as the missing ones turn up.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use charter::{CursorSet, Digest, LogCursor, MemberId, MemberSet, Revision, RunId, Version};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Boundary,
+    facts::{Event, Fact, Seen},
+};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Batch {
+    pub revision: Revision,
+    /// Set if it only repeats the alerts that stand in this run's checkpoint, in case that is lost.
+    pub copy_of: Option<RunId>,
+    pub version: Version,
+    /// The names that the facts' members have.
+    pub members: Vec<String>,
+    pub logs: Vec<LogStep>,
+    pub boundaries: Vec<BrokenBoundary>,
+    #[serde(skip)]
+    pub facts: Vec<Fact>,
+}
+
+/// How far a batch has examined one member's log.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct LogStep {
+    pub member: String,
+    /// What had been served before.
+    pub floor: CursorSet,
+    pub until: LogCursor,
+    /// With this batch the version has been sent all that was served before, so every row that a gap hides is known.
+    pub has_caught_up: bool,
+}
+
+/// Where a member's usual embeddings ended when one of its updates lay beyond that. Later tables may make such rows the
+/// norm, so the alert is held to this boundary and not to theirs.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct BrokenBoundary {
+    pub member: String,
+    pub number: u16,
+    /// It says nothing of other towers' embeddings.
+    pub towers: u16,
+    pub boundary: Boundary,
+    /// How many runs it has been kept for.
+    pub runs: u16,
+}
+
+/// Which facts a checkpoint has taken in.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Coverage {
+    pub run: RunId,
+    /// `None` if it has taken in no batch.
+    pub through: Option<Revision>,
+    /// By the member's name, how much of its log that accounts for.
+    pub examined: BTreeMap<String, LogCursor>,
+    pub boundaries: Vec<BrokenBoundary>,
+}
+
+impl Coverage {
+    pub fn advance(&mut self, member: &str, cursor: &LogCursor) {
+        let own = self.examined.entry(member.to_owned()).or_default();
+        *own = own.union(cursor);
+    }
+
+    /// Releases that signed no floors recorded nothing that they could be held to, so those are trusted.
+    pub fn covers(&self, member: &str, floor: &CursorSet) -> bool {
+        floor.is_covered_by(self.examined.get(member).unwrap_or(&LogCursor::EMPTY))
+            || floor.iter().all(|it| it.signer().is_none())
+    }
+
+    /// Whether a table that contains the member's log up to this position hides updates that were served and never examined.
+    /// Its version is sent only the later ones, so nothing tells whose they were.
+    pub fn falls_short_of(&self, member: &str, floor: &CursorSet, table: u64) -> bool {
+        table > self.examined.get(member).map_or(0, LogCursor::position) && !self.covers(member, floor)
+    }
+
+    /// The boundaries that this member's embeddings can be held to, under these towers.
+    pub fn boundaries_of(&self, member: &str, towers: u16) -> Vec<(u16, Boundary)> {
+        let own = self.boundaries.iter().filter(|it| it.member == member && it.towers == towers);
+        own.map(|it| (it.number, it.boundary.clone())).collect()
+    }
+
+    /// That of the checkpoint which a run makes of all that has been read.
+    #[must_use]
+    pub fn for_run(mut self, run: RunId, through: Revision, lifetime: u16) -> Self {
+        self.boundaries.iter_mut().for_each(|it| it.runs = it.runs.saturating_add(1));
+        self.boundaries.retain(|it| it.runs <= lifetime);
+        Self { run, through: Some(through), ..self }
+    }
+}
+
+/// A batch's place in the journal. The digest tells apart two that a restore has given the same revision.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BatchId {
+    pub revision: Revision,
+    pub copy_of: Option<RunId>,
+    pub version: Version,
+    pub digest: Digest,
+}
+
+impl Batch {
+    /// `digest` is that of its stored form.
+    pub fn id(&self, digest: Digest) -> BatchId {
+        BatchId { revision: self.revision, copy_of: self.copy_of, version: self.version, digest }
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Journal {
+    batches: BTreeMap<BatchId, Arc<Batch>>,
+    /// The batches that did not come last, in the order in which they came.
+    late: Vec<BatchId>,
+}
+
+impl Journal {
+    /// Returns whether the batch is new. Only the latest run's copy is kept, since that has ended some of the others' alerts.
+    pub fn insert(&mut self, id: BatchId, batch: Arc<Batch>) -> bool {
+        if id.copy_of.is_some() {
+            if self.batches.keys().any(|it| it.copy_of >= id.copy_of) {
+                return false;
+            }
+            self.batches.retain(|it, _| it.copy_of.is_none());
+        }
+        let is_late = self.batches.last_key_value().is_some_and(|(last, _)| id < *last);
+        let is_new = self.batches.insert(id, batch).is_none();
+        self.late.extend((is_new && is_late).then_some(id));
+        is_new
+    }
+
+    pub fn get(&self, id: &BatchId) -> Option<&Batch> {
+ self.batches.get(id).map(|it| &**it)
+}
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&BatchId, &Arc<Batch>)> {
+        self.batches.iter()
+    }
+
+    pub fn forget_before(&mut self, revision: Revision) {
+        self.batches.retain(|id, _| id.revision >= revision || id.copy_of.is_some());
+    }
+}
+
+/// One pass through the journal, from a checkpoint on.
+#[derive(Clone)]
+pub struct Reading {
+    /// The facts come out with their members' places in this list.
+    members: Vec<String>,
+    /// The checkpoint's, with the logs and the boundaries that have been read since.
+    pub coverage: Coverage,
+    last: Option<BatchId>,
+    late: usize,
+}
+
+impl Reading {
+    pub fn new(coverage: Coverage, members: Vec<String>, journal: &Journal) -> Self {
+        Self { members, coverage, last: None, late: journal.late.len() }
+    }
+
+    fn wants(&self, id: &BatchId) -> bool {
+        id.copy_of.map_or(Some(id.revision) > self.coverage.through, |run| run > self.coverage.run)
+    }
+
+    /// Whether a batch has turned up that belongs before some that have been read. The reading must then begin again.
+    pub(super) fn has_missed_some(&mut self, journal: &Journal) -> bool {
+        let late = &journal.late[std::mem::replace(&mut self.late, journal.late.len())..];
+        late.iter().any(|id| Some(*id) <= self.last && self.wants(id))
+    }
+
+    pub fn unread(&self, journal: &Journal) -> Vec<(BatchId, Arc<Batch>)> {
+        let from = self.last.unwrap_or_default();
+        let later = journal.batches.range(from..).filter(|(id, _)| Some(**id) > self.last && self.wants(id));
+        later.map(|(&id, batch)| (id, batch.clone())).collect()
+    }
+
+    /// The batch's facts, each followed by any doubt that it calls for.
+    pub fn read<'a>(&mut self, id: BatchId, batch: &'a Batch) -> impl Iterator<Item = Fact> + use<'a> {
+        self.last = self.last.max(Some(id));
+        let place = |name: &String| self.members.iter().position(|it| it == name).map(|at| MemberId(at as u8));
+        let (places, mut gaps) = (Vec::from_iter(batch.members.iter().map(place)), MemberSet::EMPTY);
+        for LogStep { member, floor, until, has_caught_up } in &batch.logs {
+            let has_a_gap = !self.coverage.covers(member, floor);
+            gaps = place(member).filter(|_| has_a_gap).into_iter().fold(gaps, MemberSet::with);
+            if !has_a_gap || *has_caught_up {
+                self.coverage.advance(member, until);
+            }
+        }
+        for broken in &batch.boundaries {
+            self.coverage.boundaries.retain(|it| (&it.member, it.number) != (&broken.member, broken.number));
+            self.coverage.boundaries.push(broken.clone());
+        }
+        let reseated = move |fact: &Fact| Some(Fact { member: (*places.get(fact.member.index())?)?, ..*fact });
+        batch.facts.iter().filter_map(reseated).flat_map(move |fact| {
+            let may_hide = matches!(
+                fact.event,
+                Event::Seen(Seen { is_catching_up: true, .. }) | Event::Withheld { is_catching_up: true }
+            );
+            let doubt = (may_hide && gaps.contains(fact.member)).then_some(Fact { event: Event::Doubted, ..fact });
+            [Some(fact), doubt].into_iter().flatten()
+        })
+    }
+
+    /// Every fact up to this revision, by customer and then in order.
+    pub fn through(&mut self, journal: &Journal, revision: Revision) -> Vec<Fact> {
+        let mut facts = Vec::new();
+        for (id, batch) in self.unread(journal).iter().filter(|it| it.0.revision <= revision) {
+            facts.extend(self.read(*id, batch));
+        }
+        rayon::slice::ParallelSliceMut::par_sort_by_key(&mut facts[..], |it| it.customer.stable);
+        facts
+    }
+}

@@ -1,0 +1,77 @@
+//! The one rule that turns a row into facts, for seals and updates alike.
+
+use arrayvec::ArrayVec;
+
+use super::{
+    facts::{Event, Kind, Memory, Reason, Seen, Standing, UNSEEN},
+    favourites::is_still_disputed,
+    leaps::is_leap,
+    own_head::Steps,
+};
+
+/// One member's row of one customer, and what the tests that need other rows have found.
+pub struct Evidence {
+    pub seen: Seen,
+    /// No version has been served this row before. One that is only sent again ends nothing.
+    pub is_new: bool,
+    /// Some member's row of the customer is new.
+    pub has_news: bool,
+    /// How far at least half of the other members' latest views have fallen.
+    pub borne_out: Steps,
+    /// The view that most of the other members reach.
+    pub others: Steps,
+    /// A crowd or an overhaul excuses a leap. That ends no alert.
+    pub is_excused: bool,
+    pub anomaly: Option<Kind>,
+    /// The row has been ranked among a whole seal.
+    pub is_ranked: bool,
+    /// It lies within the boundary that the standing `anomaly` broke.
+    pub passes: bool,
+}
+
+/// How far a view may fall from its peak.
+#[derive(Clone, Copy)]
+pub struct Thresholds {
+    /// The latest run's.
+    pub sealed: Steps,
+    /// What updates have lifted that to. It spares later leaps, and ends no alert.
+    pub lifted: Steps,
+}
+
+/// The new facts, in order. The first is always the row's `Seen`.
+pub fn judge(mut memory: Memory, row: &Evidence, thresholds: Thresholds) -> ArrayVec<Event, 3> {
+    let (Seen { view, is_latest, .. }, threshold) = (row.seen, thresholds.sealed);
+    let has_leapt_again = is_latest && memory.view != UNSEEN && memory.view.saturating_sub(view) > threshold;
+    memory.apply(Event::Seen(row.seen));
+    let (fall, has_news) = (memory.peak.saturating_sub(view), row.has_news && is_latest);
+    let raised = |kind, peak| Event::Raised { kind, view, peak };
+    let ended = |it: Standing, reason| Event::Ended { kind: it.kind, name: it.name, reason };
+
+    let replay = match memory.replay {
+        None => (!row.is_excused && is_leap(fall, row.borne_out, thresholds.lifted))
+            .then(|| raised(Kind::Replay, memory.peak)),
+        Some(alert) if fall <= threshold => row.is_new.then(|| ended(alert, Reason::TakenBack)),
+        Some(alert) if !is_leap(fall, row.borne_out, threshold) => has_news.then(|| ended(alert, Reason::BorneOut)),
+        // The count of versions starts again, so that a lie cannot ride on an alert that is about to end.
+        Some(_) => has_leapt_again.then(|| raised(Kind::Replay, memory.peak)),
+    };
+
+    let is_accepted = memory.accepts(view, threshold) && replay.is_none_or(|it| matches!(it, Event::Ended { .. }));
+    let anomaly = match (memory.anomaly, row.anomaly.filter(|_| !is_accepted)) {
+        (standing, Some(kind)) => {
+            let is_graver = |it: Standing| it.kind < kind && !matches!(it.kind, Kind::Outlying(_));
+            standing.is_none_or(is_graver).then(|| raised(kind, UNSEEN))
+        }
+        (Some(alert), None) => {
+            let is_disputed = is_still_disputed((view, row.others), alert.name, threshold);
+            let has_ended = match alert.kind {
+                Kind::Replay | Kind::Ranked => row.is_ranked,
+                Kind::Disputed => has_news && !is_disputed,
+                Kind::Outlying(_) => row.is_new && row.passes && !is_disputed,
+            };
+            has_ended.then(|| ended(alert, if row.is_new { Reason::TakenBack } else { Reason::BorneOut }))
+        }
+        (None, None) => None,
+    };
+    [Some(Event::Seen(row.seen)), replay, anomaly].into_iter().flatten().collect()
+}

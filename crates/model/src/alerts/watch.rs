@@ -1,0 +1,596 @@
+//! Judging the rows that one version serves, between runs.
+//!
+//! A [`Watch`] reads the latest checkpoint and the journal since. It judges a row when the row changes, and when a fact about
+//! its customer comes from anywhere else. So a switch, a rollback and a restore are one step: the version begins with all
+//! the rows due of which the facts say more than its seals.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    mem,
+    sync::Arc,
+};
+
+use arrayvec::ArrayVec;
+use bytes::Bytes;
+use charter::{MAX_MEMBERS, MemberId, MemberSet, Revision, Row, Version};
+
+use super::{
+    Absent, Alerts, Boundary, ByMember, Counts, History, Records,
+    facts::{Customer, Event, Fact, Kind, Memory, Seen, UNKNOWN_PEAK, UNSEEN},
+    favourites::Safest,
+    journal::{Batch, BatchId, BrokenBoundary, Coverage, Journal, LogStep, Reading},
+    judge::{Evidence, Thresholds, judge},
+    leaps::{Threshold, known_fall},
+    own_head::Steps,
+};
+use crate::Heads;
+
+/// Who is on a version's roster.
+pub trait Customers: Send + Sync {
+    fn at(&self, row: Row) -> Customer;
+    /// There are several only for namesakes.
+    fn rows_of(&self, customer: Customer) -> Vec<Row>;
+}
+
+/// What a [`Watch`] is of.
+pub struct Watched {
+    pub version: Version,
+    pub members: Vec<String>,
+    /// By member.
+    pub towers: Vec<u16>,
+    pub boundaries: Vec<Boundary>,
+    /// The number by which alerts name those boundaries.
+    pub boundary_number: u16,
+    pub customers: Arc<dyn Customers>,
+    /// A later run has sealed other tables, so this version's rows may be older than their peaks.
+    pub is_rollback: bool,
+    /// The checkpoint is lost, and nothing tells what it held.
+    pub is_blind: bool,
+}
+
+pub struct Watch {
+    heads: Heads,
+    of: Watched,
+    /// For each sealed row: every member's view and the checkpoint's peak, and then its alerts. It may be mapped from a disk.
+    table: Bytes,
+    sealed_rows: usize,
+    members: Vec<Member>,
+    absent: Absent,
+    checkpoint: Coverage,
+    added: Vec<Customer>,
+    /// Each added customer's latest row.
+    places: HashMap<Customer, Row>,
+    /// `None` until the journal has been followed.
+    reading: Option<Reading>,
+    /// The memories that the journal has changed.
+    memories: HashMap<(Customer, MemberId), Memory>,
+    /// The version that is rolling out, if any of its batches have been passed over.
+    passed_over: Option<Version>,
+    /// The alerts that entries have put in place of the sealed ones.
+    shown: HashMap<Row, Alerts>,
+    due: BTreeSet<Row>,
+    behind: MemberSet,
+    catching_up: MemberSet,
+}
+
+struct Member {
+    /// The records that it has sealed in this version, and all that the checkpoint knows it to have held.
+    records: Records,
+    held: Records,
+    /// The checkpoint's, in the order of the rows.
+    notes: Vec<(Row, Memory)>,
+    sent: HashMap<Row, Sent>,
+    withheld: BTreeSet<Row>,
+    /// The rows that are due once it is no longer behind. Until then they may not be its latest, and it counts as missing.
+    deferred: BTreeSet<Row>,
+    /// The facts of the rows that have come since the last batch.
+    arrivals: Vec<Fact>,
+    has_recorded_its_boundary: bool,
+    threshold: Threshold,
+    safest: Safest,
+}
+
+/// The row that a member has sent in place of the sealed one.
+#[derive(Clone, Copy)]
+struct Sent {
+    view: Steps,
+    /// The riskiest view that this version has had. Only a new one counts as a rise, so that moving one row up and
+    /// down lifts no threshold.
+    highest: Steps,
+    has_record: bool,
+    is_outlying: bool,
+    /// See [`Evidence::passes`].
+    passes: bool,
+    /// See [`Evidence::is_new`]. It is so only until the row has been judged.
+    is_new: bool,
+    /// Its updates have said something that the seal did not, so it has lost any excuse that the seal was given.
+    has_departed: bool,
+}
+
+/// One of a member's changes to a version.
+#[derive(Clone, Copy)]
+pub struct Arrival<'a> {
+    pub row: Row,
+    pub sent: Change<'a>,
+    /// No version has served it before.
+    pub is_new: bool,
+    /// It comes from the member's log, and not from its table.
+    pub is_logged: bool,
+}
+
+#[derive(Clone, Copy)]
+pub enum Change<'a> {
+    Row { embedding: &'a [u8], has_record: bool },
+    /// The sealed row counts again. That is an update like any other, so it may be a leap.
+    Seal,
+    Withheld,
+}
+
+/// What a [`WatchBuilder`] needs of one shard. Any number can be made at once.
+pub struct WatchPart {
+    pub table: Vec<u8>,
+    history: History,
+    records: Vec<Records>,
+    views: Vec<Counts<Steps>>,
+}
+
+/// Makes a [`Watch`] from a version's shards, in order.
+pub struct WatchBuilder {
+    members: Vec<(Records, Records, Vec<(Row, Memory)>)>,
+    views: Vec<Counts<Steps>>,
+    thresholds: Vec<Steps>,
+    rows: usize,
+}
+
+const MARKS_BYTES: usize = 2 * size_of::<Steps>();
+
+impl WatchPart {
+    /// Takes a shard's embeddings, by member, its `sealed` alerts, and the latest checkpoint laid over its rows. Who holds a
+    /// record is read from the version's `own` checkpoint, or failing that from the alerts.
+    pub fn new(heads: &Heads, embeddings: &[Vec<u8>], sealed: &[u8], latest: History, own: Option<&History>) -> Self {
+        let (layout, rows) = (heads.layout(), latest.rows().len());
+        let views = Vec::from_iter(layout.members().iter().zip(embeddings).map(|(id, it)| heads.views(id, it)));
+        let alerts = |row: usize| &sealed[row * layout.alert_bytes()..][..layout.alert_bytes()];
+        let records = |id: MemberId| match own {
+            Some(own) => own.members[id.index()].records.clone(),
+            None => Records::from_fn(rows, |row| layout.record_rule().is_held(Alerts::from_bytes(alerts(row)), id)),
+        };
+        let mut table = Vec::with_capacity(rows * (views.len() * MARKS_BYTES + layout.alert_bytes()));
+        for row in 0..rows {
+            for (views, past) in views.iter().zip(&latest.members) {
+                table.extend([views[row], past.all.peaks[row]].map(Steps::to_le_bytes).as_flattened());
+            }
+            table.extend(alerts(row));
+        }
+        let (records, views) = (layout.members().iter().map(records), views.iter().map(|it| Counts::of_views(it)));
+        Self { table, history: latest, records: records.collect(), views: views.collect() }
+    }
+}
+
+impl WatchBuilder {
+    /// For a roster of so many `rows`.
+    pub fn new(members: usize, rows: usize) -> Self {
+        let member = (Records::none(rows), Records::none(rows), Vec::new());
+        Self { members: vec![member; members], views: vec![Counts::default(); members], thresholds: vec![0; members], rows: 0 }
+    }
+
+    /// Takes the next shard.
+    #[must_use]
+    pub fn and(mut self, part: WatchPart) -> Self {
+        let rows = self.rows..self.rows + part.history.rows().len();
+        for (at, ((past, sealed), views)) in part.history.members.iter().zip(part.records).zip(part.views).enumerate() {
+            let (records, held, notes) = &mut self.members[at];
+            records.place(rows.clone(), &sealed.0);
+            [&sealed, &past.records, &past.withdrawn].iter().for_each(|it| held.place(rows.clone(), &it.0));
+            notes.extend(past.all.notes.iter().map(|(row, &note)| (Row(rows.start as u32 + row.0), note)));
+            self.thresholds[at] = self.thresholds[at].max(past.threshold);
+            self.views[at].add(views);
+        }
+        Self { rows: rows.end, ..self }
+    }
+
+    /// `table` has each part's, end to end, and `absent` has all whom the version's roster lacks.
+    pub fn finish(self, heads: Heads, of: Watched, table: Bytes, (absent, checkpoint): (Absent, Coverage)) -> Watch {
+        let (count, everyone) = (self.views.len(), heads.layout().members());
+        let member = |(id, (records, held, notes)): (MemberId, _)| Member {
+            records,
+            held,
+            notes,
+            sent: HashMap::new(),
+            withheld: BTreeSet::new(),
+            deferred: BTreeSet::new(),
+            arrivals: Vec::new(),
+            has_recorded_its_boundary: false,
+            threshold: Threshold::new(self.thresholds[id.index()], heads.own_head(id).scale, self.rows, count),
+            safest: Safest::among(&self.views[id.index()], count),
+        };
+        let members = Vec::from_iter(everyone.iter().zip(self.members).map(member));
+        let notes = members.iter().flat_map(|it| &it.notes);
+        let due = notes.filter(|(_, it)| it.is_updated || of.is_rollback && it.is_alerted()).map(|it| it.0).collect();
+        let (added, places, memories, shown) = Default::default();
+        Watch {
+            heads,
+            of,
+            table,
+            sealed_rows: self.rows,
+            members,
+            absent,
+            checkpoint,
+            added,
+            places,
+            reading: None,
+            memories,
+            passed_over: None,
+            shown,
+            due,
+            behind: everyone,
+            catching_up: everyone,
+        }
+    }
+}
+
+impl Watch {
+    /// The version's roster, and the customers who have been added since.
+    pub fn rows(&self) -> usize {
+        self.sealed_rows + self.added.len()
+    }
+
+    /// Makes room for a customer whom the bank has added.
+    pub fn add_row(&mut self, customer: Customer) {
+        let row = Row(self.rows() as u32);
+        self.places.insert(customer, row);
+        self.added.push(customer);
+        self.due.insert(row);
+    }
+
+    fn customer(&self, row: Row) -> Customer {
+        (row.0 as usize).checked_sub(self.sealed_rows).map_or_else(|| self.of.customers.at(row), |at| self.added[at])
+    }
+
+    /// The member's sealed view, the checkpoint's peak, and the sealed alerts. `None` for a customer who has been added.
+    fn sealed(&self, member: MemberId, row: Row) -> Option<(Steps, Steps, Alerts)> {
+        let marks = self.members.len() * MARKS_BYTES;
+        let width = marks + self.heads.layout().alert_bytes();
+        let (marks, alerts) = self.table.get(row.0 as usize * width..)?.get(..width)?.split_at(marks);
+        let [a, b, c, d] = marks.as_chunks::<MARKS_BYTES>().0[member.index()];
+        Some((Steps::from_le_bytes([a, b]), Steps::from_le_bytes([c, d]), Alerts::from_bytes(alerts)))
+    }
+
+    /// What the checkpoint alone says. A `row` of the customer's saves a search.
+    fn checkpointed(&self, id: MemberId, customer: Customer, row: Option<Row>) -> Memory {
+        let row = row.filter(|it| (it.0 as usize) < self.sealed_rows);
+        let row = row.or_else(|| self.of.customers.rows_of(customer).pop());
+        let Some((row, (view, peak, _))) = row.and_then(|row| Some((row, self.sealed(id, row)?))) else {
+            return self.absent.get(customer, id);
+        };
+        let (member, at) = (&self.members[id.index()], row.0 as usize);
+        let note = member.notes.binary_search_by_key(&row, |it| it.0).map(|at| member.notes[at].1);
+        // The latest run's view is known only if that run sealed this version.
+        let view = if self.of.is_rollback { UNSEEN } else { view };
+        let memory = note.unwrap_or(Memory { view, holds: member.records.holds(at), ..Memory::NONE });
+        Memory { peak, has_held: member.held.holds(at), towers: self.of.towers[id.index()], ..memory }
+    }
+
+    fn remembered(&self, id: MemberId, customer: Customer, row: Option<Row>) -> Memory {
+        self.memories.get(&(customer, id)).copied().unwrap_or_else(|| self.checkpointed(id, customer, row))
+    }
+
+    fn apply(&mut self, Fact { customer, member, event }: Fact, row: Option<Row>) {
+        let mut memory = self.remembered(member, customer, row);
+        memory.apply(event);
+        self.memories.insert((customer, member), memory);
+    }
+
+    fn make_due(&mut self, customer: Customer) {
+        self.due.extend(self.of.customers.rows_of(customer).into_iter().chain(self.places.get(&customer).copied()));
+    }
+
+    /// Takes in what the journal has gained. The facts of the version that is rolling out to be its `successor` are of rows that
+    /// this one does not serve, so they count only if that roll-out is given up.
+    pub fn follow(&mut self, journal: &Journal, successor: Option<Version>) {
+        let is_stale = self.reading.as_mut().is_none_or(|it| it.has_missed_some(journal));
+        if is_stale || self.passed_over.is_some_and(|it| Some(it) != successor) {
+            mem::take(&mut self.memories).into_keys().for_each(|(customer, _)| self.make_due(customer));
+            self.reading = Some(Reading::new(self.checkpoint.clone(), self.of.members.clone(), journal));
+            self.passed_over = None;
+        }
+        for (id, batch) in self.reading().unread(journal) {
+            match Some(batch.version) == successor && batch.copy_of.is_none() {
+                true => self.passed_over = successor,
+                false => self.read(id, &batch),
+            }
+        }
+    }
+
+    /// What the checkpoint and the facts since account for.
+    pub fn coverage(&self) -> &Coverage {
+        self.reading.as_ref().map_or(&self.checkpoint, |it| &it.coverage)
+    }
+
+    fn reading(&mut self) -> &mut Reading {
+        self.reading.as_mut().expect("the journal has been followed")
+    }
+
+    /// Takes in a batch that comes after all that have been read.
+    pub fn read(&mut self, id: BatchId, batch: &Batch) {
+        // A later version's row may have ended an alert, and this one may still serve the row that raised it.
+        let is_later = batch.version > self.of.version;
+        for fact in self.reading().read(id, batch).filter(|it| !(is_later && matches!(it.event, Event::Ended { .. }))) {
+            self.apply(fact, None);
+            self.make_due(fact.customer);
+        }
+    }
+
+    /// Takes in one member's changes. Only the writer of the entry needs their facts, and so `will_judge` them.
+    pub fn receive(&mut self, id: MemberId, arrivals: &[Arrival], will_judge: bool) {
+        let embedding = |it: &Arrival<'_>| if let Change::Row { embedding, .. } = it.sent { embedding.to_vec() } else { Vec::new() };
+        let embeddings = Vec::from_iter(arrivals.iter().flat_map(embedding));
+        let (views, outliers) = (self.heads.views(id, &embeddings), self.of.boundaries[id.index()].outliers(&embeddings));
+        let mut views = views.into_iter().enumerate();
+        for &Arrival { row, sent, is_new, is_logged } in arrivals {
+            let (sealed, customer) = (self.sealed(id, row), self.customer(row));
+            let is_catching_up = is_logged && self.catching_up.contains(id);
+            let (member, at) = (&mut self.members[id.index()], row.0 as usize);
+            let before = member.sent.get(&row).copied();
+            self.due.insert(row);
+            member.withheld.remove(&row);
+            let (view, has_record, is_outlying, embedding) = match (sent, sealed) {
+                (Change::Row { embedding, has_record }, _) => {
+                    let (nth, view) = views.next().expect("each embedding has a view");
+                    (view, has_record, outliers.binary_search(&nth).is_ok(), embedding)
+                }
+                (Change::Seal, Some((view, ..))) if before.is_some() => (view, member.records.holds(at), false, &[][..]),
+                (Change::Seal, _) => continue,
+                (Change::Withheld, _) => {
+                    member.withheld.insert(row);
+                    let event = Event::Withheld { is_catching_up };
+                    member.arrivals.extend(will_judge.then_some(Fact { customer, member: id, event }));
+                    continue;
+                }
+            };
+            let (threshold, towers) = (member.threshold.sealed, self.of.towers[id.index()]);
+            let highest = before.map(|it| it.highest).or(sealed.map(|(view, peak, _)| view.max(peak))).unwrap_or(UNSEEN);
+            if highest != UNSEEN {
+                member.threshold.note_rise(view.saturating_sub(highest));
+            }
+            let is_as_sealed = sealed.is_some_and(|(sealed, ..)| (0..=threshold).contains(&view.saturating_sub(sealed)));
+            let has_departed = !is_as_sealed || before.is_some_and(|it| it.has_departed);
+            let highest = if has_record { highest.max(view) } else { highest };
+            let mut sent = Sent { view, highest, has_record, is_outlying, passes: false, is_new, has_departed };
+            if will_judge {
+                let memory = self.remembered(id, customer, Some(row));
+                sent.passes = self.passes(id, memory, embedding);
+                // Other towers see an unchanged row differently, and no seal shows that of an added customer. The bank
+                // cannot tell whether the row is unchanged, so the peak follows the view only as far as honest views move.
+                let may_drift = sealed.is_none() && before.is_none() && memory.towers != towers;
+                let drift = match memory.view {
+                    _ if !may_drift || memory.replay.is_some() || memory.peak == UNKNOWN_PEAK => 0,
+                    UNSEEN => threshold,
+                    last => last.saturating_sub(view).clamp(0, threshold),
+                };
+                // Whether it is the latest is said once it is judged.
+                let seen = Seen { view, has_record, is_update: true, is_latest: false, is_catching_up, towers, drift };
+                self.members[id.index()].arrivals.push(Fact { customer, member: id, event: Event::Seen(seen) });
+            }
+            self.members[id.index()].sent.insert(row, sent);
+        }
+    }
+
+    fn passes(&self, id: MemberId, memory: Memory, embedding: &[u8]) -> bool {
+        let Some(Kind::Outlying(number)) = memory.anomaly.map(|it| it.kind) else { return false };
+        let wanted = (&self.of.members[id.index()], number, self.of.towers[id.index()]);
+        let broken = self.coverage().boundaries.iter().find(|it| (&it.member, it.number, it.towers) == wanted);
+        !embedding.is_empty() && broken.is_some_and(|it| it.boundary.outliers(embedding).is_empty())
+    }
+
+    /// Takes in where an entry leaves the members: who is `behind`, and who `owes` rows for customers whom the bank has
+    /// added again. Returns those that have only now caught up.
+    pub fn note_progress(&mut self, behind: MemberSet, owes: MemberSet) -> MemberSet {
+        let before = mem::replace(&mut self.catching_up, MemberSet::EMPTY);
+        self.catching_up = before.iter().filter(|&it| behind.contains(it) || owes.contains(it)).collect();
+        self.set_behind(behind);
+        before.iter().filter(|&it| !self.catching_up.contains(it)).collect()
+    }
+
+    pub fn set_behind(&mut self, behind: MemberSet) {
+        self.behind = behind;
+        for (_, member) in (0..).map(MemberId).zip(&mut self.members).filter(|it| !behind.contains(it.0)) {
+            self.due.extend(mem::take(&mut member.deferred));
+        }
+    }
+
+    /// Takes in the alerts that another coordinator has written.
+    pub fn show(&mut self, row: Row, alerts: Alerts) {
+        self.shown.insert(row, alerts);
+    }
+
+    /// The alerts that the version serves.
+    pub fn alerts(&self, row: Row) -> Alerts {
+        self.shown.get(&row).copied().or_else(|| Some(self.sealed(MemberId(0), row)?.2)).unwrap_or_default()
+    }
+
+    /// Whether some row calls for a fact or for other alerts, although no member has changed it.
+    pub fn has_work(&mut self) -> bool {
+        while let Some(&row) = self.due.first() {
+            if !self.judged(row).is_empty() || self.findings(row) != self.alerts(row) {
+                return true;
+            }
+            self.finish_with(row);
+            self.due.pop_first();
+        }
+        false
+    }
+
+    fn finish_with(&mut self, row: Row) {
+        for (id, member) in (0..).map(MemberId).zip(&mut self.members) {
+            match self.behind.contains(id) {
+                true => _ = member.deferred.insert(row),
+                false => member.sent.get_mut(&row).into_iter().for_each(|it| it.is_new = false),
+            }
+        }
+    }
+
+    /// Judges every row that is due, and returns the batch of an entry. `identify` is given that, and tells its place in the
+    /// journal. Also returns the rows whose alerts have changed.
+    pub fn write(
+        &mut self,
+        revision: Revision,
+        logs: Vec<LogStep>,
+        identify: impl FnOnce(&Batch) -> BatchId,
+    ) -> (Batch, Vec<Row>) {
+        let (version, members) = (self.of.version, self.of.members.clone());
+        let mut facts = Vec::from_iter(self.members.iter_mut().flat_map(|it| mem::take(&mut it.arrivals)));
+        let places = HashMap::<_, _>::from_iter(facts.iter().enumerate().map(|(at, it)| ((it.customer, it.member), at)));
+        facts.iter().for_each(|&fact| self.apply(fact, None));
+        let (due, mut boundaries) = (mem::take(&mut self.due), Vec::new());
+        for &row in &due {
+            for fact in self.judged(row) {
+                self.apply(fact, Some(row));
+                let member = &mut self.members[fact.member.index()];
+                let arrival = places.get(&(fact.customer, fact.member)).map(|&at| &mut facts[at].event);
+                match (fact.event, arrival) {
+                    // One fact can say both that the row has come and that it is the latest.
+                    (Event::Seen(seen), Some(Event::Seen(came))) if came.view == seen.view => came.is_latest = seen.is_latest,
+                    _ => facts.push(fact),
+                }
+                if let Event::Raised { kind: Kind::Outlying(number), .. } = fact.event
+                    && !mem::replace(&mut member.has_recorded_its_boundary, true)
+                {
+                    let at = fact.member.index();
+                    let (member, boundary) = (members[at].clone(), self.of.boundaries[at].clone());
+                    boundaries.push(BrokenBoundary { member, number, towers: self.of.towers[at], boundary, runs: 0 });
+                }
+            }
+            self.finish_with(row);
+        }
+        let batch = Batch { revision, copy_of: None, version, members, logs, boundaries, facts };
+        let doubts = self.reading().read(identify(&batch), &batch).filter(|it| it.event == Event::Doubted);
+        doubts.for_each(|fact| self.apply(fact, None));
+        let changed = due.into_iter().map(|row| (row, self.findings(row))).filter(|it| it.1 != self.alerts(it.0));
+        let changed = Vec::from_iter(changed);
+        self.shown.extend(changed.iter().copied());
+        (batch, changed.into_iter().map(|it| it.0).collect())
+    }
+
+    /// The row that the member serves, as a fact.
+    fn seen(&self, id: MemberId, row: Row, memory: &Memory) -> Option<Seen> {
+        let (member, is_latest) = (&self.members[id.index()], !self.of.is_rollback);
+        let seen = Seen { towers: self.of.towers[id.index()], ..Seen::default() };
+        match member.sent.get(&row) {
+            Some(&Sent { view, has_record, is_new, .. }) => {
+                let is_latest = is_latest || is_new || (memory.view, memory.towers) == (view, seen.towers);
+                Some(Seen { view, has_record, is_update: true, is_latest, ..seen })
+            }
+            None => {
+                let (view, ..) = self.sealed(id, row)?;
+                Some(Seen { view, has_record: member.records.holds(row.0 as usize), is_latest, ..seen })
+            }
+        }
+    }
+
+    /// The facts that a row calls for, beyond those that there are.
+    fn judged(&self, row: Row) -> Vec<Fact> {
+        let (customer, count) = (self.customer(row), self.members.len());
+        // Only a customer's latest place speaks for them.
+        if self.places.get(&customer).is_some_and(|&latest| latest != row) {
+            return Vec::new();
+        }
+        let ids = || (0..count as u8).map(MemberId);
+        let memories: ArrayVec<_, MAX_MEMBERS> = ids().map(|id| self.remembered(id, customer, Some(row))).collect();
+        let rows: ArrayVec<_, MAX_MEMBERS> = ids().zip(&memories).map(|(id, it)| self.seen(id, row, it)).collect();
+        let is_served = |id: MemberId| !self.behind.contains(id) && !self.members[id.index()].withheld.contains(&row);
+        let is_new = |id: MemberId| is_served(id) && self.members[id.index()].sent.get(&row).is_some_and(|it| it.is_new);
+        // A row that may be older than its peak has seen no improvement, so it excuses nobody.
+        let falls = ByMember::from_fn(count, |at| {
+            let latest = rows[at].filter(|it| it.is_latest && is_served(MemberId(at as u8))).map(|it| it.view);
+            let view = latest.unwrap_or(memories[at].view);
+            if view == UNSEEN { 0 } else { known_fall(memories[at].peak, view).max(0) }
+        });
+        let views = ByMember::of_views(count, |at| rows[at].filter(|it| it.has_record).map(|it| it.view));
+        let mut facts = Vec::new();
+        for (id, (&memory, seen)) in ids().zip(memories.iter().zip(&rows)).filter(|it| is_served(it.0)) {
+            let (member, at) = (&self.members[id.index()], id.index());
+            let (sent, sealed) = (member.sent.get(&row), self.sealed(id, row));
+            // A run has judged every seal, except those that an update might have replaced.
+            let Some(seen) = seen.filter(|_| sent.is_some() || memory.is_updated) else { continue };
+            let (sealed_alerts, others) = (sealed.map(|it| it.2).unwrap_or_default(), views.others_view(at));
+            let is_as_examined = sealed.is_some_and(|(view, peak, _)| memory.peak <= peak.max(view))
+                && sent.is_none_or(|it| !it.has_departed)
+                && !self.of.is_rollback;
+            // A seal is newer than the alerts that its own run took in, and no others.
+            let is_new = is_new(id)
+                || sent.is_none() && seen.is_latest && self.checkpointed(id, customer, Some(row)).alerts().eq(memory.alerts());
+            let outlying = sent.filter(|it| it.is_outlying).map(|_| Kind::Outlying(self.of.boundary_number));
+            let disputed = sent.filter(|it| member.safest.is_disputed(it.view, others)).map(|_| Kind::Disputed);
+            let evidence = Evidence {
+                seen,
+                is_new,
+                has_news: is_new || ids().any(|it| is_served(it) && self.members[it.index()].sent.get(&row).is_some_and(|it| it.is_new)),
+                borne_out: falls.middle_of_others(at)[1],
+                others,
+                is_excused: is_as_examined && !sealed_alerts.replay.contains(id),
+                anomaly: outlying.or(disputed),
+                is_ranked: false,
+                passes: sent.map_or(!sealed_alerts.anomaly.contains(id), |it| it.passes),
+            };
+            let Threshold { sealed, now, .. } = member.threshold;
+            let lifted = if sealed_alerts.replay.contains(id) { sealed } else { now };
+            let mut after = memory;
+            for event in judge(memory, &evidence, Thresholds { sealed, lifted }) {
+                let before = after;
+                after.apply(event);
+                facts.extend((after != before).then_some(Fact { customer, member: id, event }));
+            }
+        }
+        facts
+    }
+
+    /// The alerts that the facts call for.
+    fn findings(&self, row: Row) -> Alerts {
+        let (customer, at) = (self.customer(row), row.0 as usize);
+        let sealed = self.sealed(MemberId(0), row).map(|it| it.2);
+        let holds = |member: usize| {
+            let Member { sent, records, .. } = &self.members[member];
+            sent.get(&row).map_or_else(|| sealed.is_some() && records.holds(at), |it| it.has_record)
+        };
+        let mut alerts = self.heads.layout().record_rule().alerts(holds);
+        // A new customer needs an answer from all members but one. That one counts as missing instead.
+        let answers = self.members.iter().filter(|it| it.sent.contains_key(&row)).count();
+        alerts.no_record |= sealed.is_none() && answers + 1 < self.members.len();
+        let sealed = sealed.unwrap_or_default();
+        for (id, member) in (0..).map(MemberId).zip(&self.members) {
+            let memory = self.remembered(id, customer, Some(row));
+            let (is_sent, is_withheld) = (member.sent.contains_key(&row), member.withheld.contains(&row));
+            let is_doubted = memory.is_doubted || self.of.is_blind && is_sent;
+            let add = |named: &mut MemberSet, is_named| *named = if is_named { named.with(id) } else { *named };
+            add(&mut alerts.replay, memory.replay.is_some() || is_doubted);
+            add(&mut alerts.replay, sealed.replay.contains(id) && !is_sent && !is_withheld);
+            add(&mut alerts.anomaly, memory.anomaly.is_some() || sealed.anomaly.contains(id) && !is_withheld);
+            add(&mut alerts.withdrawn, alerts.no_record && memory.has_held && !holds(id.index()));
+        }
+        alerts
+    }
+
+    /// The alerts that stand in the checkpoint, as a batch that can do in its place.
+    pub fn copy_of_checkpoint(&self) -> Batch {
+        let sealed = (0..).map(MemberId).zip(&self.members).flat_map(|(id, member)| {
+            let alerted = member.notes.iter().filter(|it| it.1.is_alerted()).map(|it| (self.customer(it.0), it.0));
+            alerted.map(move |(customer, row)| (customer, id, self.checkpointed(id, customer, Some(row))))
+        });
+        let raised = |(customer, member, memory): (_, _, Memory)| {
+            let event = move |it: super::Standing| Event::Raised { kind: it.kind, view: it.name, peak: memory.peak };
+            memory.alerts().map(move |it| Fact { customer, member, event: event(it) })
+        };
+        let Coverage { run, through, examined, boundaries } = self.checkpoint.clone();
+        let step = |(member, until)| LogStep { member, floor: <_>::default(), until, has_caught_up: true };
+        Batch {
+            revision: through.unwrap_or_default(),
+            copy_of: Some(run),
+            version: self.of.version,
+            members: self.of.members.clone(),
+            logs: examined.into_iter().map(step).collect(),
+            boundaries,
+            facts: sealed.chain(self.absent.among(0..=u64::MAX)).flat_map(raised).collect(),
+        }
+    }
+}
