@@ -355,9 +355,15 @@ fn check(
             let known = added.len();
             added.extend(base.additions(&changes.changes.roster_changes));
             for wire::InheritedPeak { member: named, row, peak, bearing } in part.peaks {
-                let member = member.or(named.try_into().ok().map(MemberId)).filter(|it| it.index() < cursors.len())?;
+                let member =
+                    member.or(named.try_into().ok().map(MemberId)).filter(|it| it.index() < cursors.len())?;
                 base.customers([added, &[]])(Row(row))?;
-                peaks.push(FormerPeak { member, row: Row(row), peak: peak.try_into().ok()?, ends_a_doubt: bearing == 3 });
+                peaks.push(FormerPeak {
+                    member,
+                    row: Row(row),
+                    peak: peak.try_into().ok()?,
+                    ends_a_doubt: bearing == 3,
+                });
             }
             signed.push((member, changes, known));
         }
@@ -372,7 +378,7 @@ fn check(
                 changes: Vec::new(),
                 alerts: Vec::new(),
                 is_without_facts: facts.is_empty(),
- former_peaks: peaks,
+                former_peaks: peaks,
             },
             signed,
         ));

@@ -55,7 +55,12 @@ pub struct Stored {
 
 impl Stored {
     /// An entry that calls for no facts.
-    pub fn sign(place: (Revision, Digest), summary: Summary, parts: Vec<wire::EntryPart>, secret: &Secret) -> Self {
+    pub fn sign(
+        place: (Revision, Digest),
+        summary: Summary,
+        parts: Vec<wire::EntryPart>,
+        secret: &Secret,
+    ) -> Self {
         Self::sign_with_facts(place, summary, (parts, &[]), secret)
     }
 
@@ -71,12 +76,21 @@ impl Stored {
             summary_json: Bytes::new(),
             summary: zstd::bulk::compress(&wire::json(&summary), 0).expect("it is done in memory").into(),
             parts,
-            facts: facts.iter().map(|it| zstd::bulk::compress(it, 1).expect("it is done in memory").into()).collect(),
+            facts: facts
+                .iter()
+                .map(|it| zstd::bulk::compress(it, 1).expect("it is done in memory").into())
+                .collect(),
         };
         let encoded = Bytes::from(body.encode_to_vec());
         let head = Head { revision, digest: Digest::of(&encoded), summary };
         let signature = Bytes::copy_from_slice(&Signature::on_entry(Digest::of_json(&head), secret).0);
-        Self { head, previous, parts: body.parts, facts: body.facts, signed: wire::StoredEntry { body: encoded, signature } }
+        Self {
+            head,
+            previous,
+            parts: body.parts,
+            facts: body.facts,
+            signed: wire::StoredEntry { body: encoded, signature },
+        }
     }
 
     fn parse(signed: wire::StoredEntry) -> Option<Self> {
@@ -86,7 +100,13 @@ impl Stored {
             false => wire::document(&zstd::bulk::decompress(&body.summary, MAX_SUMMARY_BYTES).ok()?).ok()?,
         };
         let head = Head { revision: Revision(body.revision), digest: Digest::of(&signed.body), summary };
-        Some(Self { head, previous: wire::digest(&body.previous).ok()?, parts: body.parts, facts: body.facts, signed })
+        Some(Self {
+            head,
+            previous: wire::digest(&body.previous).ok()?,
+            parts: body.parts,
+            facts: body.facts,
+            signed,
+        })
     }
 
     /// Those of release 1 do not verify, though nothing is lost.
@@ -317,7 +337,11 @@ impl Shelf {
     }
 
     /// The batches of facts in all of these entries that survive and that the `bank` has signed.
-    pub async fn facts(&self, span: Span, bank: Vec<PublicKey>) -> Result<BoxStream<'_, Result<Vec<Bytes>, StoreError>>, StoreError> {
+    pub async fn facts(
+        &self,
+        span: Span,
+        bank: Vec<PublicKey>,
+    ) -> Result<BoxStream<'_, Result<Vec<Bytes>, StoreError>>, StoreError> {
         let entries = self.surviving(span.clone()).await?;
         let facts = move |mut entries: Vec<Stored>| {
             entries.retain(|it| span.contains(&it.head.revision.0) && !it.facts.is_empty());
@@ -360,8 +384,13 @@ impl Shelf {
     /// [Tidies](Self::tidy), and also keeps every entry from this revision on, whose facts some checkpoint lacks.
     pub async fn tidy_keeping(&self, head: &Head, facts_from: Revision) -> Result<(), StoreError> {
         let firsts = &head.summary.firsts;
-        let needed =
-            firsts.keys().filter_map(|&it| head.summary.earliest(it)).min().unwrap_or(head.revision).min(facts_from).0;
+        let needed = firsts
+            .keys()
+            .filter_map(|&it| head.summary.earliest(it))
+            .min()
+            .unwrap_or(head.revision)
+            .min(facts_from)
+            .0;
         let (packs, mark) = (self.packs().await?, self.loose().mark().await?);
         let mut spare = mark.max(needed.saturating_sub(1));
 

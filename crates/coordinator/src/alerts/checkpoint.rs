@@ -53,8 +53,14 @@ pub struct Sources {
 }
 
 impl Sources {
-    pub async fn customers(&self, contents: &Contents, roster: Roster) -> Result<Arc<RosterCustomers>, StoreError> {
-        Ok(RosterCustomers::load((self.cache.store(), &self.charter, &self.erasures), contents, roster).await?.into())
+    pub async fn customers(
+        &self,
+        contents: &Contents,
+        roster: Roster,
+    ) -> Result<Arc<RosterCustomers>, StoreError> {
+        Ok(RosterCustomers::load((self.cache.store(), &self.charter, &self.erasures), contents, roster)
+            .await?
+            .into())
     }
 
     /// `None` if the store has lost some of it.
@@ -69,7 +75,8 @@ impl Sources {
     /// The first revision whose facts this version's checkpoint lacks, or `None` if that is lost.
     pub async fn first_uncovered(&self, manifest: &Manifest) -> Result<Option<Revision>, StoreError> {
         let file = attachments::load(self.cache.store(), KIND, manifest).await?;
-        let header = |file| wire::document::<Header>(&Index::from_bytes(&file)?.header).ok()?.coverage.through;
+        let header =
+            |file| wire::document::<Header>(&Index::from_bytes(&file)?.header).ok()?.coverage.through;
         Ok(file.map(|file| header(file).map_or(Revision(0), Revision::next)))
     }
 }
@@ -98,7 +105,11 @@ pub struct Target {
 
 impl Checkpoint {
     /// `None` if it is lost, or the roster that says whose it is.
-    async fn open(sources: &Sources, manifest: &Manifest, target: &Target) -> Result<Option<Self>, StoreError> {
+    async fn open(
+        sources: &Sources,
+        manifest: &Manifest,
+        target: &Target,
+    ) -> Result<Option<Self>, StoreError> {
         let (cache, contents) = (&sources.cache, manifest.contents.clone());
         let Some(file) = attachments::load(cache.store(), KIND, manifest).await? else { return Ok(None) };
         let mut roster = Some(target.customers.roster.clone());
@@ -116,21 +127,30 @@ impl Checkpoint {
                 (Header { coverage, ..Header::default() }, former::absent(sources, &contents, &header).await?)
             }
         };
-        let (files, customers) = (index.map_or(Files::Whole(file), Files::Sharded), sources.customers(&contents, roster).await?);
+        let (files, customers) =
+            (index.map_or(Files::Whole(file), Files::Sharded), sources.customers(&contents, roster).await?);
         Ok(absent.map(|absent| Self { contents, customers, files, header, absent }))
     }
 
     /// `None` if a shard that it needs is lost.
-    async fn lay_over(self: &Arc<Self>, cache: &Cache, members: &[String], mut carried: Carried) -> Result<Option<Carried>, StoreError> {
+    async fn lay_over(
+        self: &Arc<Self>,
+        cache: &Cache,
+        members: &[String],
+        mut carried: Carried,
+    ) -> Result<Option<Carried>, StoreError> {
         let (rows, all) = (self.customers.rows_within(&carried.keys()), self.customers.roster.len());
         // Even a shard of newcomers reads one, since each has the members' thresholds.
         let wanted = rows.start.min(all.saturating_sub(1))..rows.end.max(rows.start + 1);
         let places = Arc::new(Vec::from_iter(members.iter().map(|name| self.contents.place(name))));
         let files = match &self.files {
             Files::Whole(file) => vec![(Err(file.clone()), 0..all)],
-            Files::Sharded(index) => index.shards.iter().map(|it| Ok(it.digest)).zip(index.row_ranges()).collect(),
+            Files::Sharded(index) => {
+                index.shards.iter().map(|it| Ok(it.digest)).zip(index.row_ranges()).collect()
+            }
         };
-        for (file, rows) in files.into_iter().filter(|(_, it)| it.start < wanted.end && wanted.start < it.end) {
+        for (file, rows) in files.into_iter().filter(|(_, it)| it.start < wanted.end && wanted.start < it.end)
+        {
             let file = match file {
                 Ok(digest) => unless_lost(cache.store().load(&shards(self.contents.run), digest).await)?,
                 Err(whole) => Some(whole),
@@ -159,10 +179,16 @@ impl Checkpoint {
 }
 
 /// The shards end to end, or `None` if one is lost.
-pub(super) async fn load_all(cache: &Cache, run: RunId, digests: &[Digest]) -> Result<Option<bytes::Bytes>, StoreError> {
+pub(super) async fn load_all(
+    cache: &Cache,
+    run: RunId,
+    digests: &[Digest],
+) -> Result<Option<bytes::Bytes>, StoreError> {
     let mut all = Spool::new(cache);
     for &digest in digests {
-        let Some(shard) = unless_lost(cache.store().load(&shards(run), digest).await)? else { return Ok(None) };
+        let Some(shard) = unless_lost(cache.store().load(&shards(run), digest).await)? else {
+            return Ok(None);
+        };
         all.push(&shard).await;
     }
     all.finish().await.map(Some)
@@ -183,17 +209,25 @@ pub struct Recollection {
 
 impl Recollection {
     /// It begins after the first `skipped` of the `line`, of which only the seals count.
-    pub async fn open(sources: Sources, target: Target, line: Vec<Publication>, skipped: usize) -> Result<Self, StoreError> {
+    pub async fn open(
+        sources: Sources,
+        target: Target,
+        line: Vec<Publication>,
+        skipped: usize,
+    ) -> Result<Self, StoreError> {
         let mut found = Self { sources, target, line, lost: 0, checkpoint: None, passed: Vec::new() };
         while let Some(publication) = found.line.get(found.lost) {
             if found.lost >= skipped {
-                found.checkpoint = Checkpoint::open(&found.sources, &publication.manifest, &found.target).await?.map(Arc::new);
+                found.checkpoint = Checkpoint::open(&found.sources, &publication.manifest, &found.target)
+                    .await?
+                    .map(Arc::new);
             }
             if found.checkpoint.is_some() {
                 break;
             }
             if let Some(bundle) = found.sources.bundle(publication).await? {
-                let customers = found.sources.customers(&publication.manifest.contents, bundle.roster.clone()).await?;
+                let customers =
+                    found.sources.customers(&publication.manifest.contents, bundle.roster.clone()).await?;
                 found.passed.push((bundle, customers));
             }
             found.lost += 1;
@@ -229,7 +263,9 @@ impl Recollection {
     /// A table accounts for the updates that it contains, since its run has doubted whomever they could hide.
     pub fn coverage(&self) -> Coverage {
         let mut coverage = self.checkpoint.as_ref().map(|it| it.header.coverage.clone()).unwrap_or_default();
-        for origin in self.line.iter().take(self.lost + 1).map(|it| Origin::of(it, &self.sources.charter.label_holder)) {
+        for origin in
+            self.line.iter().take(self.lost + 1).map(|it| Origin::of(it, &self.sources.charter.label_holder))
+        {
             origin.members.iter().zip(&origin.cursors).for_each(|(name, it)| coverage.advance(name, &it.log));
         }
         coverage
@@ -239,7 +275,8 @@ impl Recollection {
     /// do the lost versions' seals, with the checkpoint before those.
     pub fn is_blind(&self, journal: &Journal) -> bool {
         let Some(latest) = self.line.first().filter(|_| self.lost > 0) else { return false };
-        let has_a_start = self.checkpoint.is_some() || self.line.last().is_some_and(|it| it.version == Version(1));
+        let has_a_start =
+            self.checkpoint.is_some() || self.line.last().is_some_and(|it| it.version == Version(1));
         let has_a_copy = journal.iter().any(|(id, _)| id.copy_of >= Some(latest.manifest.contents.run));
         !(has_a_copy || has_a_start && self.passed.len() == self.lost)
     }
@@ -248,9 +285,14 @@ impl Recollection {
     pub async fn carry(&self, rows: Range<usize>) -> Result<Option<Carried>, StoreError> {
         let Target { customers, members, .. } = self.target.clone();
         let count = members.len();
-        let mut carried = blocking(move || Carried::new(count, rows.start, customers.among(rows.clone()), customers.keys(&rows))).await;
+        let mut carried = blocking(move || {
+            Carried::new(count, rows.start, customers.among(rows.clone()), customers.keys(&rows))
+        })
+        .await;
         if let Some(checkpoint) = &self.checkpoint {
-            let Some(laid) = checkpoint.lay_over(&self.sources.cache, &members, carried).await? else { return Ok(None) };
+            let Some(laid) = checkpoint.lay_over(&self.sources.cache, &members, carried).await? else {
+                return Ok(None);
+            };
             carried = laid;
         }
         let passed = self.passed.clone();
@@ -264,7 +306,12 @@ impl Recollection {
                     for ((row, view), alerts) in rows.clone().zip(views).zip(alerts.chunks(width)) {
                         // A later run has ended any alert that it did not seal again.
                         let has_a_replay = nth == 0 && Alerts::from_bytes(alerts).replay.contains(was);
-                        carried.take_in_seal(customers.at(charter::Row(row as u32)), member, view, has_a_replay);
+                        carried.take_in_seal(
+                            customers.at(charter::Row(row as u32)),
+                            member,
+                            view,
+                            has_a_replay,
+                        );
                     }
                 }
             }
@@ -287,18 +334,23 @@ impl Recollection {
             let mut sealed = (!is_rollback && self.is_latest()).then(|| carried.history.clone());
             if let Some(own) = &own {
                 let Target { customers, members, .. } = &self.target;
-                let empty = Carried::new(members.len(), rows.start, customers.among(rows.clone()), carried.keys());
+                let empty =
+                    Carried::new(members.len(), rows.start, customers.among(rows.clone()), carried.keys());
                 sealed = own.lay_over(cache, members, empty).await?.map(|it| it.history);
             }
             let bundle = bundle.clone();
             let part = move || {
                 let embeddings = Vec::from_iter(bundle.members.iter().map(|it| it.values(rows.clone())));
                 let (absent, alerts) = (carried.absent(), bundle.alerts.values(rows));
-                (WatchPart::new(&bundle.heads, &embeddings, &alerts, carried.history, sealed.as_ref()), absent)
+                (
+                    WatchPart::new(&bundle.heads, &embeddings, &alerts, carried.history, sealed.as_ref()),
+                    absent,
+                )
             };
             Ok::<_, StoreError>(Some(blocking(part).await))
         };
-        let mut parts = stream::iter(Vec::from_iter(bundle.roster.shards().into_iter().map(part))).buffered(AT_ONCE);
+        let mut parts =
+            stream::iter(Vec::from_iter(bundle.roster.shards().into_iter().map(part))).buffered(AT_ONCE);
         let mut builder = WatchBuilder::new(self.target.members.len(), bundle.roster.len());
         let (mut table, mut absent) = (Spool::new(cache), Spool::new(cache));
         while let Some(part) = parts.try_next().await? {
@@ -314,7 +366,9 @@ impl Recollection {
             let Bundle { publication, heads, roster, .. } = &*bundle;
             // No member is told the nonce, so none can know which rows its outliers are measured against.
             let seed = u64::from_le_bytes(std::array::from_fn(|at| publication.heads.nonce.0[at]));
-            let boundary = |id: MemberId| heads.boundary(id, roster.len(), |row| bundle.members[id.index()].values(row..row + 1), seed);
+            let boundary = |id: MemberId| {
+                heads.boundary(id, roster.len(), |row| bundle.members[id.index()].values(row..row + 1), seed)
+            };
             let watched = Watched {
                 version: publication.version,
                 members,

@@ -145,18 +145,23 @@ impl Writer {
     fn serve(&mut self, request: Request) -> anyhow::Result<()> {
         match request {
             Request::Keep(BatchId { copy_of: Some(run), digest, .. }, batch) => {
-                let (names, path) = (self.names()?, self.folder.join(format!("{STANDING}-{run}-{digest:.16}")));
+                let (names, path) =
+                    (self.names()?, self.folder.join(format!("{STANDING}-{run}-{digest:.16}")));
                 fs::write(&path, record(&batch))?;
                 files::sync(&path)?;
-                for name in names.iter().filter(|it| it.starts_with(STANDING) && is_spare(it, self.needed, Some(run.0))) {
+                for name in names
+                    .iter()
+                    .filter(|it| it.starts_with(STANDING) && is_spare(it, self.needed, Some(run.0)))
+                {
                     fs::remove_file(self.folder.join(name))?;
                 }
             }
             Request::Keep(id, batch) => {
-                let is_full = |it: &mut (File, _, _)| it.0.metadata().is_ok_and(|it| it.len() >= SEGMENT_BYTES);
+                let is_full =
+                    |it: &mut (File, _, _)| it.0.metadata().is_ok_and(|it| it.len() >= SEGMENT_BYTES);
                 if self.segment.as_mut().is_some_and(is_full) {
- self.close()?;
-}
+                    self.close()?;
+                }
                 let last = self.segment.as_ref().map_or(id.revision, |it| it.2.max(id.revision));
                 let path = self.folder.join(format!("{FACTS}-{last}-{:.16}", id.digest));
                 let mut file = match self.segment.take() {
@@ -171,7 +176,9 @@ impl Writer {
                 let mut names = self.names()?;
                 names.retain(|it| matches!(kind_and_number(it), Some((FACTS | STANDING, _))));
                 names.sort_by_key(|it| kind_and_number(it).map(|it| it.1));
-                let read = names.iter().map(|it| fs::read(self.folder.join(it)).map(|it| batches.extend(records(it.into()))));
+                let read = names
+                    .iter()
+                    .map(|it| fs::read(self.folder.join(it)).map(|it| batches.extend(records(it.into()))));
                 let read = Vec::from_iter(read);
                 reply.send(batches).ok();
                 read.into_iter().collect::<io::Result<()>>()?;
@@ -210,14 +217,21 @@ impl Handover {
 
     /// What to [note](Self::note_taken) once the batches that are new have been taken in, and those.
     pub async fn take(&self) -> Result<(BTreeMap<String, Vec<Digest>>, Vec<Bytes>), StoreError> {
-        let (mut names, mut taken, mut batches) = (self.store.list(HANDED).await?, BTreeMap::new(), Vec::new());
+        let (mut names, mut taken, mut batches) =
+            (self.store.list(HANDED).await?, BTreeMap::new(), Vec::new());
         self.known.lock().retain(|name, _| names.contains(name));
-        names.retain(|it| matches!(kind_and_number(it), Some((FACTS | STANDING, _))) && !self.known.lock().contains_key(it));
+        names.retain(|it| !self.known.lock().contains_key(it));
         for name in names {
+            if !matches!(kind_and_number(&name), Some((FACTS | STANDING, _))) {
+                taken.insert(name, Vec::new());
+                continue;
+            }
             let Some(mut object) = self.store.get(&name).await? else { continue };
             let seal = object.split_to(size_of::<Digest>().min(object.len()));
             if seal != self.seal(&name, &object).0[..] {
-                tracing::warn!("passing over {name} in the bank's store, which no coordinator with this secret wrote");
+                tracing::warn!(
+                    "passing over {name} in the bank's store, which no coordinator with this secret wrote"
+                );
                 object.clear();
             }
             let found = Vec::from_iter(records(object));
@@ -243,10 +257,13 @@ impl Handover {
         held.retain(|it| !handed.contains(&it.digest));
         // An entry from before a version's updates were collected anew may be there, and be damaged or another.
         let restarts = head.summary.restarted.keys().filter_map(|it| head.summary.firsts.get(it));
-        let (sound_from, stored) = (restarts.max().copied().unwrap_or(Revision(1)), Shelf(self.store.clone()).spans().await?);
+        let sound_from = restarts.max().copied().unwrap_or(Revision(1));
+        let stored = if held.is_empty() { Vec::new() } else { Shelf(self.store.clone()).spans().await? };
         let is_stored = |id: &BatchId| {
             let after = stored.partition_point(|it| *it.start() <= id.revision.0);
-            id.copy_of.is_none() && id.revision >= sound_from && stored[..after].iter().rev().any(|it| it.contains(&id.revision.0))
+            id.copy_of.is_none()
+                && id.revision >= sound_from
+                && stored[..after].iter().rev().any(|it| it.contains(&id.revision.0))
         };
         held.retain(|it| !is_stored(it));
         for ids in held.chunk_by(|a, b| a.copy_of == b.copy_of) {
@@ -257,9 +274,10 @@ impl Handover {
             self.store.put(&name, [&self.seal(&name, &records).0[..], &records].concat().into()).await?;
             self.known.lock().insert(name, ids.iter().map(|it| it.digest).collect());
         }
-        let names = self.store.list(HANDED).await?;
+        let names = Vec::from_iter(self.known.lock().keys().cloned());
         // A name that nobody has sealed must not make a sound copy look old.
-        let sealed = Vec::from_iter(self.known.lock().iter().filter(|it| !it.1.is_empty()).map(|it| it.0.clone()));
+        let sealed =
+            Vec::from_iter(self.known.lock().iter().filter(|it| !it.1.is_empty()).map(|it| it.0.clone()));
         for name in names.iter().filter(|it| is_spare(it, needed, last_copy(&sealed))) {
             self.store.delete(name).await.ok();
         }
@@ -272,7 +290,10 @@ async fn a_disk_gives_back_its_batches_up_to_a_torn_end_until_no_checkpoint_need
     let folder = tempfile::tempdir().unwrap();
     let keep = |disk: &Disk, revision, copy_of: Option<u64>, batch: &'static [u8]| {
         let (revision, copy_of) = (Revision(revision), copy_of.map(charter::RunId));
-        disk.keep(BatchId { revision, copy_of, digest: Digest::of(batch), ..BatchId::default() }, batch.into());
+        disk.keep(
+            BatchId { revision, copy_of, digest: Digest::of(batch), ..BatchId::default() },
+            batch.into(),
+        );
     };
     let disk = Disk::open(folder.path().into());
     keep(&disk, 3, None, b"early");

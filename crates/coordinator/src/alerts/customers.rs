@@ -69,7 +69,8 @@ impl RosterCustomers {
 
     pub fn rows_within(&self, keys: &RangeInclusive<u64>) -> Range<usize> {
         let all = self.roster.fingerprints();
-        all.partition_point(|it| it.stable() < *keys.start())..all.partition_point(|it| it.stable() <= *keys.end())
+        all.partition_point(|it| it.stable() < *keys.start())
+            ..all.partition_point(|it| it.stable() <= *keys.end())
     }
 }
 

@@ -11,12 +11,14 @@ use bundle::{
     entries::{Base, ReadError, Reader},
 };
 use bytes::Buf;
-use charter::{Contents, Digest, Life, LogCursor, MAX_MEMBERS, MemberId, Publication, Revision, RosterChange, Row, RunId};
+use charter::{
+    Contents, Digest, Life, LogCursor, MAX_MEMBERS, MemberId, Publication, Revision, RosterChange, Row, RunId,
+};
 use cluster::{blocking, store::StoreError, wire};
 use commit::overlay::Head;
 use model::alerts::{
-    Absent, Alerts, Batch, Customer, Customers, Event, Fact, Kind, LogStep, Memory, Reason, Seen, Standing, Steps,
-    UNKNOWN_PEAK, UNSEEN, absent_to_bytes,
+    Absent, Alerts, Batch, Customer, Customers, Event, Fact, Kind, LogStep, Memory, Reason, Seen, Standing,
+    Steps, UNKNOWN_PEAK, UNSEEN, absent_to_bytes,
 };
 use serde::{Deserialize, de::IgnoredAny};
 
@@ -44,14 +46,24 @@ struct Waiting {
 /// The `replay` alerts of the absent, peaks that the history has too, the leavers' shards, runs that doubted everyone, and
 /// the `anomaly` alerts of the absent.
 #[derive(Default, Deserialize)]
-struct Lists(Vec<(Owner, Waiting)>, IgnoredAny, Vec<Digest>, #[serde(default)] IgnoredAny, #[serde(default)] Vec<(Owner, Waiting)>);
+struct Lists(
+    Vec<(Owner, Waiting)>,
+    IgnoredAny,
+    Vec<Digest>,
+    #[serde(default)] IgnoredAny,
+    #[serde(default)] Vec<(Owner, Waiting)>,
+);
 
 fn owner(lives: &LivesByPosition, stable: u64, life: u64) -> Customer {
     if life & IS_LIFE == 0 { lives.customer(stable, life) } else { Customer { stable, life } }
 }
 
 /// Those whom a history's roster lacks, given its index's `header`. `None` if some are lost.
-pub async fn absent(sources: &Sources, contents: &Contents, header: &[u8]) -> Result<Option<Absent>, StoreError> {
+pub async fn absent(
+    sources: &Sources,
+    contents: &Contents,
+    header: &[u8],
+) -> Result<Option<Absent>, StoreError> {
     let lists = if header.is_empty() { Ok(Lists::default()) } else { wire::document(header) };
     let Ok(Lists(replays, _, shards, _, anomalies)) = lists else { return Ok(None) };
     let Some(leavers) = load_all(&sources.cache, contents.run, &shards).await? else { return Ok(None) };
@@ -68,7 +80,10 @@ pub async fn absent(sources: &Sources, contents: &Contents, header: &[u8]) -> Re
                 absent.extend((peak > UNSEEN).then_some(((customer, MemberId(member)), memory)));
             }
         }
-        let alerts = replays.into_iter().map(|it| (Kind::Replay, it)).chain(anomalies.into_iter().map(|it| (Kind::Disputed, it)));
+        let alerts = replays
+            .into_iter()
+            .map(|it| (Kind::Replay, it))
+            .chain(anomalies.into_iter().map(|it| (Kind::Disputed, it)));
         for (kind, (Owner { member, stable, life }, Waiting { peak, versions })) in alerts {
             let memory = absent.entry((owner(&lives, stable, life), member)).or_insert(Memory::NONE);
             let standing = |name| Some(Standing { kind, name, versions: age(versions) });
@@ -90,19 +105,35 @@ pub async fn batches(
     (publication, checkpoint): (&Publication, RunId),
     head: &Head,
 ) -> Result<Vec<Batch>, StoreError> {
-    let (own, folder, lives) = (publication.clone(), folder.to_owned(), LivesByPosition::new(&sources.erasures));
+    let (own, folder, lives) =
+        (publication.clone(), folder.to_owned(), LivesByPosition::new(&sources.erasures));
     let mut batches = vec![blocking(move || of_files(&folder, &own, &lives)).await];
     if head.summary.firsts.contains_key(&publication.version) {
-        batches.extend(of_entries(sources, publication, publication.manifest.contents.run == checkpoint, head).await?);
+        batches.extend(
+            of_entries(sources, publication, publication.manifest.contents.run == checkpoint, head).await?,
+        );
     }
     batches.retain(|it| !it.facts.is_empty() || !it.logs.is_empty());
     Ok(batches)
 }
 
-fn batch(publication: &Publication, revision: Revision, examined: impl Iterator<Item = (String, LogCursor)>, facts: Vec<Fact>) -> Batch {
+fn batch(
+    publication: &Publication,
+    revision: Revision,
+    examined: impl Iterator<Item = (String, LogCursor)>,
+    facts: Vec<Fact>,
+) -> Batch {
     let step = |(member, until)| LogStep { member, floor: <_>::default(), until, has_caught_up: true };
     let (version, members) = (publication.version, publication.manifest.contents.members.clone());
-    Batch { revision, copy_of: None, version, members, logs: examined.map(step).collect(), boundaries: Vec::new(), facts }
+    Batch {
+        revision,
+        copy_of: None,
+        version,
+        members,
+        logs: examined.map(step).collect(),
+        boundaries: Vec::new(),
+        facts,
+    }
 }
 
 /// Peaks that updates have set, of which nothing else is known. An unknown one was a `replay`, until its doubt ended.
@@ -126,11 +157,21 @@ impl Peaks {
 
     fn facts(self, towers: Vec<u16>) -> impl Iterator<Item = Fact> {
         let seen = self.known.into_iter().filter_map(move |((customer, member), view)| {
-            let seen = Seen { view, has_record: true, is_update: true, towers: *towers.get(member.index())?, ..Seen::default() };
+            let seen = Seen {
+                view,
+                has_record: true,
+                is_update: true,
+                towers: *towers.get(member.index())?,
+                ..Seen::default()
+            };
             Some(Fact { customer, member, event: Event::Seen(seen) })
         });
         let event = Event::Raised { kind: Kind::Replay, view: UNSEEN, peak: UNKNOWN_PEAK };
-        seen.chain(self.doubts.into_iter().filter(|it| it.1.1).map(move |((customer, member), _)| Fact { customer, member, event }))
+        seen.chain(self.doubts.into_iter().filter(|it| it.1.1).map(move |((customer, member), _)| Fact {
+            customer,
+            member,
+            event,
+        }))
     }
 }
 
@@ -147,20 +188,27 @@ fn of_files(folder: &Path, publication: &Publication, lives: &LivesByPosition) -
         while let Some((digest, record)) = rest.split_first_chunk::<32>()
             && let Some(mut numbers) = record.get(..16)
             && let (revision, count) = (numbers.get_u64_le(), numbers.get_u64_le())
-            && let Some(length) = count.checked_sub(1 << 63).or(count.checked_mul(19)).and_then(|it| it.checked_add(16))
+            && let Some(length) =
+                count.checked_sub(1 << 63).or(count.checked_mul(19)).and_then(|it| it.checked_add(16))
             && let Some((record, later)) = record.split_at_checked(length as usize)
             && Digest::of(record).0 == *digest
         {
             rest = later;
             if count >> 63 == 1 {
-                examined.extend(wire::document::<BTreeMap<String, LogCursor>>(&record[16..]).into_iter().flatten());
+                examined.extend(
+                    wire::document::<BTreeMap<String, LogCursor>>(&record[16..]).into_iter().flatten(),
+                );
                 continue;
             }
             for mut rise in record[16..].chunks_exact(19) {
                 let (marks, customer) = (rise.get_u8(), owner(lives, rise.get_u64_le(), rise.get_u64_le()));
                 let (member, peak) = (MemberId(marks & 0b11_1111), rise.get_i16_le());
                 match marks >> 6 {
-                    1 => facts.push(Fact { customer, member, event: Event::Raised { kind: Kind::Disputed, view: peak, peak: UNSEEN } }),
+                    1 => facts.push(Fact {
+                        customer,
+                        member,
+                        event: Event::Raised { kind: Kind::Disputed, view: peak, peak: UNSEEN },
+                    }),
                     // What a version was owed has the revision 0, and no entry ended it.
                     kind => peaks.note((customer, member), peak, kind == 2, revision.wrapping_sub(1)),
                 }
@@ -173,23 +221,34 @@ fn of_files(folder: &Path, publication: &Publication, lives: &LivesByPosition) -
 
 /// A member's rows become `Seen`, and the alerts that the bank last signed for them `Raised` or `Ended`. Only the version
 /// that `is_latest` can end one, since a rollback's had gone back to an older history.
-async fn of_entries(sources: &Sources, publication: &Publication, is_latest: bool, head: &Head) -> Result<Option<Batch>, StoreError> {
+async fn of_entries(
+    sources: &Sources,
+    publication: &Publication,
+    is_latest: bool,
+    head: &Head,
+) -> Result<Option<Batch>, StoreError> {
     let Some(bundle) = sources.bundle(publication).await? else { return Ok(None) };
     let (contents, base) = (&publication.manifest.contents, Arc::new(Base::of(&bundle)));
     let (mut reader, mut entries) = (Reader::new(sources.cache.store(), base), Vec::new());
     loop {
         match reader.next(head).await {
-            Ok(Some(more)) => entries.extend(more.into_iter().filter(|it| it.is_without_facts && !it.changes.is_empty() | !it.alerts.is_empty())),
+            Ok(Some(more)) => entries.extend(
+                more.into_iter()
+                    .filter(|it| it.is_without_facts && !it.changes.is_empty() | !it.alerts.is_empty()),
+            ),
             Err(ReadError::Store(error)) => return Err(error),
             Ok(None) | Err(_) => break,
         }
     }
-    let (sealed, publication) = (sources.customers(contents, bundle.roster.clone()).await?, publication.clone());
+    let (sealed, publication) =
+        (sources.customers(contents, bundle.roster.clone()).await?, publication.clone());
     let (towers, lives) = (towers_tags(contents), LivesByPosition::new(&sources.erasures));
     let convert = move || {
         let (mut added, mut facts, mut peaks) = (Vec::new(), Vec::new(), Peaks::default());
         let (mut shown, mut views) = (BTreeMap::new(), BTreeMap::new());
-        let of = |added: &[Customer], row: Row| (row.0 as usize).checked_sub(sealed.roster.len()).map_or_else(|| sealed.at(row), |at| added[at]);
+        let of = |added: &[Customer], row: Row| {
+            (row.0 as usize).checked_sub(sealed.roster.len()).map_or_else(|| sealed.at(row), |at| added[at])
+        };
         for (order, entry) in (0..).step_by(1 << 32).zip(&entries) {
             for (member, changes) in &entry.changes {
                 for change in &changes.roster_changes {
@@ -203,8 +262,16 @@ async fn of_entries(sources: &Sources, publication: &Publication, is_latest: boo
                 for change in changes.iter().filter(|it| !it.restores_the_seal()) {
                     let mut event = Event::Withheld { is_catching_up: false };
                     if !is_withheld(change.embedding) {
-                        let (view, towers) = (bundle.heads.views(*member, change.embedding)[0], towers[member.index()]);
-                        let seen = Seen { view, has_record: change.has_record, is_update: true, is_latest, towers, ..Seen::default() };
+                        let (view, towers) =
+                            (bundle.heads.views(*member, change.embedding)[0], towers[member.index()]);
+                        let seen = Seen {
+                            view,
+                            has_record: change.has_record,
+                            is_update: true,
+                            is_latest,
+                            towers,
+                            ..Seen::default()
+                        };
                         views.insert((change.row, *member), view);
                         event = Event::Seen(seen);
                     }
@@ -222,15 +289,21 @@ async fn of_entries(sources: &Sources, publication: &Publication, is_latest: boo
         facts.splice(..0, peaks.facts(towers));
         for (&row, alerts) in &shown {
             let (at, customer) = (row.0 as usize, of(&added, row));
-            let was = (at < sealed.roster.len()).then(|| Alerts::from_bytes(&bundle.alerts.values(at..at + 1))).unwrap_or_default();
+            let was = (at < sealed.roster.len())
+                .then(|| Alerts::from_bytes(&bundle.alerts.values(at..at + 1)))
+                .unwrap_or_default();
             for member in bundle.charter.everyone().iter() {
                 let view = views.get(&(row, member)).copied();
-                for (kind, is, was) in [(Kind::Replay, alerts.replay, was.replay), (Kind::Disputed, alerts.anomaly, was.anomaly)] {
+                for (kind, is, was) in
+                    [(Kind::Replay, alerts.replay, was.replay), (Kind::Disputed, alerts.anomaly, was.anomaly)]
+                {
                     let event = match (is.contains(member), was.contains(member)) {
                         (true, was) if !was || kind == Kind::Replay && view.is_some() && !is_latest => {
                             Event::Raised { kind, view: view.unwrap_or(UNSEEN), peak: UNSEEN }
                         }
-                        (false, true) if is_latest && view.is_some() => Event::Ended { kind, name: UNSEEN, reason: Reason::TakenBack },
+                        (false, true) if is_latest && view.is_some() => {
+                            Event::Ended { kind, name: UNSEEN, reason: Reason::TakenBack }
+                        }
                         _ => continue,
                     };
                     facts.push(Fact { customer, member, event });
@@ -238,7 +311,13 @@ async fn of_entries(sources: &Sources, publication: &Publication, is_latest: boo
             }
         }
         let last = entries.last()?;
-        let examined = publication.manifest.contents.members.iter().cloned().zip(last.cursors.iter().map(|it| it.log.cursor().clone()));
+        let examined = publication
+            .manifest
+            .contents
+            .members
+            .iter()
+            .cloned()
+            .zip(last.cursors.iter().map(|it| it.log.cursor().clone()));
         Some(batch(&publication, last.revision, examined, facts))
     };
     Ok(blocking(convert).await)

@@ -53,7 +53,8 @@ fn decode(mut file: &[u8]) -> Option<Batch> {
 impl Facts {
     pub fn new(node: &Node, sources: Sources, secret: &Secret) -> Self {
         let (journal, read, converted, uncovered) = Default::default();
-        let (disk, handover) = (Disk::open(node.data_dir.join("peaks")), Handover::new(sources.cache.store(), secret));
+        let (disk, handover) =
+            (Disk::open(node.data_dir.join("peaks")), Handover::new(sources.cache.store(), secret));
         Self { sources, journal, read, converted, uncovered, disk, handover }
     }
 
@@ -65,10 +66,12 @@ impl Facts {
     pub async fn insert(self: &Arc<Self>, files: Vec<Bytes>, from_disk: bool) {
         let facts = self.clone();
         let insert = move |file: Bytes| {
-            let Some(batch) = decode(&file) else { return tracing::warn!("passing over facts that cannot be read") };
+            let Some(batch) = decode(&file) else {
+                return tracing::warn!("passing over facts that cannot be read");
+            };
             let id = batch.id(Digest::of(&file));
             if facts.journal.write().insert(id, batch.into()) && !from_disk {
- facts.disk.keep(id, file);
+                facts.disk.keep(id, file);
             }
         };
         if !files.is_empty() {
@@ -80,7 +83,8 @@ impl Facts {
     pub async fn on_written(self: &Arc<Self>, revision: Revision, batches: Vec<Bytes>) {
         self.insert(batches, false).await;
         if let Ok(mut read) = self.read.try_lock() {
-            *read = read.take().map(|it| if it.end() + 1 == revision.0 { *it.start()..=revision.0 } else { it });
+            *read =
+                read.take().map(|it| if it.end() + 1 == revision.0 { *it.start()..=revision.0 } else { it });
         }
     }
 
@@ -124,7 +128,9 @@ impl Facts {
             for publication in Vec::from_iter(serving.kept().skip(first)) {
                 let name = Digest::of_json(&(publication.version, publication.manifest.digest()));
                 if !self.converted.lock().contains(&name) {
-                    let batches = former::batches(&self.sources, self.disk.folder(), (publication, coverage.run), head).await?;
+                    let batches =
+                        former::batches(&self.sources, self.disk.folder(), (publication, coverage.run), head)
+                            .await?;
                     self.insert(batches.iter().map(encode).collect(), false).await;
                     self.converted.lock().insert(name);
                 }
@@ -179,7 +185,9 @@ impl Facts {
             self.insert(self.disk.read().await, true).await;
         }
         self.take_handed().await?;
-        let ids = Vec::from_iter(self.journal().iter().map(|it| *it.0).filter(|it| it.revision >= needed || it.copy_of.is_some()));
+        let ids = Vec::from_iter(
+            self.journal().iter().map(|it| *it.0).filter(|it| it.revision >= needed || it.copy_of.is_some()),
+        );
         let file = |id: &BatchId| self.journal().get(id).map(encode);
         self.handover.give(ids, head, needed, file).await?;
         self.disk.delete_before(needed);

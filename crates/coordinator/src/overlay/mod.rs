@@ -14,7 +14,10 @@ use tokio::{sync::Mutex, time::Instant};
 
 use self::erasures::Erasures;
 pub use self::{replica::Replica, track::Track, trouble::Trouble};
-use crate::{alerts::{Facts, checkpoint::Sources}, timers};
+use crate::{
+    alerts::{Facts, checkpoint::Sources},
+    timers,
+};
 
 pub struct Overlay {
     pub erasures: Arc<Erasures>,
@@ -32,7 +35,12 @@ impl Overlay {
         let erasures = Arc::new(Erasures::new(node.charter.clone()));
         let sources = Sources { cache, charter: node.charter.clone(), erasures: erasures.clone() };
         let facts = Arc::new(Facts::new(node, sources, secret));
-        Ok(Self { replica: Replica::new(facts.clone()).into(), erasures, facts, waiting_since: Weak::new().into() })
+        Ok(Self {
+            replica: Replica::new(facts.clone()).into(),
+            erasures,
+            facts,
+            waiting_since: Weak::new().into(),
+        })
     }
 
     pub fn is_stalled(&self) -> bool {

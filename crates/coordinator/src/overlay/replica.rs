@@ -61,7 +61,9 @@ impl Replica {
     pub async fn follow(&mut self, record: &Record, head: &Head) -> Result<(), ReadError> {
         let serving = &record.serving;
         self.next = serving.next.as_ref().map(|it| it.publication.version);
-        self.manifests.retain(|&version, manifest| serving.wanted().any(|it| it.version == version && it.manifest == *manifest));
+        self.manifests.retain(|&version, manifest| {
+            serving.wanted().any(|it| it.version == version && it.manifest == *manifest)
+        });
         let is_wanted = |version: &Version| self.manifests.contains_key(version);
         self.loaded.retain(|version, following| is_wanted(version) && !following.in_doubt);
         self.loading.retain(|version, _| is_wanted(version));
@@ -83,11 +85,16 @@ impl Replica {
         let (tracks, facts, next) = (self.tracks(), self.facts.clone(), self.next);
         blocking(move || {
             for track in &tracks {
-                track.watch.lock().follow(&facts.journal(), next.filter(|&it| it != track.base.origin.version));
+                track
+                    .watch
+                    .lock()
+                    .follow(&facts.journal(), next.filter(|&it| it != track.base.origin.version));
             }
         })
         .await;
-        if let Some(from) = self.loaded.values().map(|it| it.track.facts_from).min().filter(|_| self.loading.is_empty()) {
+        if let Some(from) =
+            self.loaded.values().map(|it| it.track.facts_from).min().filter(|_| self.loading.is_empty())
+        {
             self.facts.forget_before(from);
         }
         let outdated = self.loaded.iter().find(|(_, following)| following.track.tally().lacks_positions);
@@ -104,11 +111,13 @@ impl Replica {
             let latest = record.serving.runs(Some(publication));
             let needed = record.serving.wanted().chain(latest.first());
             cache.keep_only(needed.map(|it| bundle::folder(it.manifest.contents.run)).collect());
-            let (facts, publication, serving, head) = (self.facts.clone(), publication.clone(), record.serving.clone(), head.clone());
+            let (facts, publication, serving, head) =
+                (self.facts.clone(), publication.clone(), record.serving.clone(), head.clone());
             AbortOnDropHandle::new(tokio::spawn(async move {
                 let load = || {
-                    Track::load(&facts, &publication, (&serving, &head))
-                        .inspect_err(|error| tracing::warn!(%error, %version, "cannot take updates to a version yet"))
+                    Track::load(&facts, &publication, (&serving, &head)).inspect_err(
+                        |error| tracing::warn!(%error, %version, "cannot take updates to a version yet"),
+                    )
                 };
                 retry::until_ok(timers::LOAD_RETRY, load).await
             }))
@@ -117,7 +126,10 @@ impl Replica {
         self.loading.remove(&version);
         if let Ok(track) = loaded {
             let (reader, track) = (Reader::new(cache.store(), track.base.clone()), track.into());
-            self.loaded.insert(version, Following { track, reader, applied: Revision(0), in_doubt: false, is_copied: false });
+            self.loaded.insert(
+                version,
+                Following { track, reader, applied: Revision(0), in_doubt: false, is_copied: false },
+            );
         }
     }
 
@@ -134,13 +146,21 @@ impl Replica {
 
     /// Judges the draft's changes, and signs the entry. Also returns its facts. The replica is then of no more use, unless
     /// it is told that the entry was written.
-    pub async fn examine(&mut self, draft: Draft<VerifiedChanges>, has_work: bool, secret: Secret) -> (Stored, Vec<Bytes>) {
+    pub async fn examine(
+        &mut self,
+        draft: Draft<VerifiedChanges>,
+        has_work: bool,
+        secret: Secret,
+    ) -> (Stored, Vec<Bytes>) {
         let Draft { revision, previous, summary, mut offers } = draft;
         let mut shares = Vec::new();
         // An entry that only claims the sequence must not put the tracks at risk.
-        for (version, following) in self.loaded.iter_mut().filter(|_| has_work || !offers.is_empty()).collect::<Vec<_>>() {
+        for (version, following) in
+            self.loaded.iter_mut().filter(|_| has_work || !offers.is_empty()).collect::<Vec<_>>()
+        {
             let own = offers.extract_if(.., |offer| offer.question.version == *version);
-            let mut replies: Vec<Reply> = own.filter_map(|it| Some((it.question.member, it.changes?, it.question.floor))).collect();
+            let mut replies: Vec<Reply> =
+                own.filter_map(|it| Some((it.question.member, it.changes?, it.question.floor))).collect();
             replies.sort_by_key(|it| it.0 != following.track.base.origin.bank);
             // A version that has no entry yet takes these facts in once they are written.
             if summary.firsts.contains_key(version) {

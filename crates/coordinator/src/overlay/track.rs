@@ -12,8 +12,8 @@ use bundle::{
 };
 use bytes::Bytes;
 use charter::{
-    Cursor, CursorSet, Digest, Fingerprint, MemberId, MemberSet, Publication, Revision, RosterChange, Row, Secret,
-    SignedVersion,
+    Cursor, CursorSet, Digest, Fingerprint, MemberId, MemberSet, Publication, Revision, RosterChange, Row,
+    Secret, SignedVersion,
 };
 use cluster::wire;
 use commit::{
@@ -31,7 +31,7 @@ use crate::alerts::{
 
 /// The alerts' own threads. In the common pool, an update would wait behind whole stages of a run.
 static EXAMINERS: LazyLock<ThreadPool> =
-    LazyLock::new(|| ThreadPoolBuilder::new().num_threads(2).build().expect("two threads can be started"));
+    LazyLock::new(|| ThreadPoolBuilder::new().num_threads(4).build().expect("four threads can be started"));
 
 /// One version's overlay, without the embeddings.
 pub struct Track {
@@ -77,9 +77,11 @@ impl Track {
     ) -> Result<Self, BundleError> {
         let (sources, contents) = (&facts.sources, &publication.manifest.contents);
         let bundle = Arc::new(Bundle::load(&sources.cache, &sources.charter, publication.clone()).await?);
-        let (base, customers) = (Base::of(&bundle), sources.customers(contents, bundle.roster.clone()).await?);
+        let (base, customers) =
+            (Base::of(&bundle), sources.customers(contents, bundle.roster.clone()).await?);
         let target = Target { roster: contents.roster, customers, members: contents.members.clone() };
-        let mut past = Recollection::open(sources.clone(), target, serving.runs(Some(publication)), 0).await?;
+        let mut past =
+            Recollection::open(sources.clone(), target, serving.runs(Some(publication)), 0).await?;
         let watch = loop {
             let journal = facts.since(&past.coverage(), (serving, head), &base.bank_keys).await?;
             match past.watch(bundle.clone(), past.is_blind(&journal)).await? {
@@ -120,11 +122,20 @@ impl Track {
     /// The members that have yet to answer for some customer whom the bank has added, or is still to add again.
     fn owing(&self, behind: MemberSet, cursors: &[Cursor]) -> MemberSet {
         let (bank, answered) = (self.base.origin.bank, |it: MemberId| cursors[it.index()].roster_changes);
-        MemberSet::all(cursors.len()).iter().filter(|&it| behind.contains(bank) || answered(it) < answered(bank)).collect()
+        MemberSet::all(cursors.len())
+            .iter()
+            .filter(|&it| behind.contains(bank) || answered(it) < answered(bank))
+            .collect()
     }
 
     /// The entry's writer gives the member's `floor`.
-    fn receive(&self, watch: &mut Watch, member: MemberId, changes: &VerifiedChanges, floor: Option<&CursorSet>) {
+    fn receive(
+        &self,
+        watch: &mut Watch,
+        member: MemberId,
+        changes: &VerifiedChanges,
+        floor: Option<&CursorSet>,
+    ) {
         let mut added = Vec::new();
         for change in &changes.roster_changes {
             if let RosterChange::Added(customer, life) = change {
@@ -133,18 +144,21 @@ impl Track {
             }
         }
         // A withdrawal has no position, so it is known to be new only if the member had nothing to send again.
-        let are_all_new = floor.is_some_and(|it| it.is_covered_by(&changes.since.log)) && changes.since.log != changes.until.log;
+        let are_all_new = floor.is_some_and(|it| it.is_covered_by(&changes.since.log))
+            && changes.since.log != changes.until.log;
         let served = floor.map_or(u64::MAX, CursorSet::position);
-        let arrivals = Vec::from_iter(changes.iter().map(|it @ changes::Change { row, embedding, has_record, position }| Arrival {
-            row,
-            sent: match is_withheld(embedding) {
-                false => Change::Row { embedding, has_record },
-                true if it.restores_the_seal() => Change::Seal,
-                true => Change::Withheld,
+        let arrivals = Vec::from_iter(changes.iter().map(
+            |it @ changes::Change { row, embedding, has_record, position }| Arrival {
+                row,
+                sent: match is_withheld(embedding) {
+                    false => Change::Row { embedding, has_record },
+                    true if it.restores_the_seal() => Change::Seal,
+                    true => Change::Withheld,
+                },
+                is_new: position.map_or(are_all_new, |it| it > served),
+                is_logged: position != TABLE,
             },
-            is_new: position.map_or(are_all_new, |it| it > served),
-            is_logged: position != TABLE,
-        }));
+        ));
         EXAMINERS.install(|| watch.receive(member, &arrivals, floor.is_some()));
 
         let mut tally = self.tally.write();
@@ -157,10 +171,17 @@ impl Track {
 
     /// Judges the members' `replies`, the bank's first, and whatever else is due. The entry leaves things as in the `summary`.
     /// `None` if this version has no part in it.
-    pub(super) fn examine(&self, (revision, summary): (Revision, &Summary), replies: &[Reply], secret: &Secret) -> Option<Examined> {
+    pub(super) fn examine(
+        &self,
+        (revision, summary): (Revision, &Summary),
+        replies: &[Reply],
+        secret: &Secret,
+    ) -> Option<Examined> {
         let (mut watch, origin) = (self.watch.lock(), &self.base.origin);
         let first_added = watch.rows() as u32;
-        replies.iter().for_each(|(member, changes, floor)| self.receive(&mut watch, *member, changes, Some(floor)));
+        replies
+            .iter()
+            .for_each(|(member, changes, floor)| self.receive(&mut watch, *member, changes, Some(floor)));
         let (behind, cursors) = (summary.behind(origin), summary.cursors(origin));
         let caught_up = watch.note_progress(behind, self.owing(behind, cursors));
         if replies.is_empty() && caught_up.is_empty() && !watch.has_work() {
@@ -169,21 +190,37 @@ impl Track {
         let step = |member: MemberId| {
             let floor = replies.iter().find(|it| it.0 == member).map(|it| it.2.clone());
             let has_caught_up = caught_up.contains(member);
-            let (member, until) = (origin.members[member.index()].clone(), cursors[member.index()].log.cursor().clone());
-            Some(LogStep { member, floor: floor.or(has_caught_up.then(CursorSet::default))?, until, has_caught_up })
+            let (member, until) =
+                (origin.members[member.index()].clone(), cursors[member.index()].log.cursor().clone());
+            Some(LogStep {
+                member,
+                floor: floor.or(has_caught_up.then(CursorSet::default))?,
+                until,
+                has_caught_up,
+            })
         };
         let (logs, mut stored) = (MemberSet::all(cursors.len()).iter().filter_map(step).collect(), None);
-        let (batch, mut touched) = watch.write(revision, logs, |batch| {
+        let identify = |batch: &Batch| {
             let file = alerts::encode(batch);
             stored.insert((batch.id(Digest::of(&file)), file)).0
-        });
+        };
+        let watch = &mut *watch;
+        let (batch, mut touched) = EXAMINERS.install(|| watch.write(revision, logs, identify));
         let (id, stored_batch) = stored.expect("the batch has been identified");
-        touched.extend(replies.iter().flat_map(|it| &it.1.rows).copied().chain((first_added..watch.rows() as u32).map(Row)));
+        touched.extend(
+            replies
+                .iter()
+                .flat_map(|it| &it.1.rows)
+                .copied()
+                .chain((first_added..watch.rows() as u32).map(Row)),
+        );
         touched.sort_unstable();
         touched.dedup();
         let tally = self.tally();
-        let alerts = Vec::from_iter(touched.into_iter().map(|row| (row, watch.alerts(row), tally.bases.of(row))));
-        let alerts = self.base.sign_alerts(revision, &alerts, self.base.customers([&tally.added, &[]]), secret);
+        let alerts =
+            Vec::from_iter(touched.into_iter().map(|row| (row, watch.alerts(row), tally.bases.of(row))));
+        let alerts =
+            self.base.sign_alerts(revision, &alerts, self.base.customers([&tally.added, &[]]), secret);
         let part = |(member, changes, _): &Reply| wire::EntryPart {
             member: Some(member.0.into()),
             changes: Some(changes.signed().into()),

@@ -61,7 +61,11 @@ fn stable_key(customer: &CustomerId) -> u64 {
 impl Attempt<'_> {
     /// Stores the history to compare this run's seals with in [`carried`]. Returns a digest for each shard of this run's
     /// roster, and the next checkpoint's header.
-    pub async fn alert_history(&self, contents: &Contents, pinned: &Pinned) -> Result<(Vec<Digest>, Header), RunError> {
+    pub async fn alert_history(
+        &self,
+        contents: &Contents,
+        pinned: &Pinned,
+    ) -> Result<(Vec<Digest>, Header), RunError> {
         let (hub, serving) = (&self.leader.hub, self.leader.record().serving.clone());
         // Every term must raise the same alerts. Later facts are read by the new version's watch.
         let known = self.pinned(|run| run.examined_through.map(|it| (it, run.doubted.clone())));
@@ -72,10 +76,15 @@ impl Attempt<'_> {
         let through = known.as_ref().map_or(head.revision, |it| it.0);
         let customers = Arc::new(RosterCustomers::new(pinned.roster.clone(), &pinned.lives));
         let target = Target { roster: contents.roster, customers, members: contents.members.clone() };
-        let mut latest = Recollection::open(hub.overlay.facts.sources.clone(), target, line.clone(), 0).await?;
+        let mut latest =
+            Recollection::open(hub.overlay.facts.sources.clone(), target, line.clone(), 0).await?;
         let clearance = self.pinned(|run| run.cleared.clone());
         let mut voided = latest.voided();
-        voided.extend(clearance.iter().filter_map(|it| Some((it.voided_run?, self.charter().name(it.member).to_owned()))));
+        voided.extend(
+            clearance
+                .iter()
+                .filter_map(|it| Some((it.voided_run?, self.charter().name(it.member).to_owned()))),
+        );
         voided.retain(|(run, _)| line.iter().any(|it| it.manifest.contents.run == *run));
         let without = match clearance.as_ref().filter(|it| it.voided_run.is_some()) {
             Some(it) => self.without(&latest, (it.member, &voided), &line, (&head, through)).await?,
@@ -83,8 +92,11 @@ impl Attempt<'_> {
         };
         let (shards, mut coverage, doubted) = loop {
             let (past, mut reading, is_blind) = self.read_on(latest, (&head, through)).await?;
-            let hides = |&(name, &table): &(&String, _)| is_blind || reading.coverage.falls_short_of(name, head.summary.floor(name), table);
-            let hiding = contents.members.iter().zip(&contents.positions).filter(hides).map(|it| it.0.clone());
+            let hides = |&(name, &table): &(&String, _)| {
+                is_blind || reading.coverage.falls_short_of(name, head.summary.floor(name), table)
+            };
+            let hiding =
+                contents.members.iter().zip(&contents.positions).filter(hides).map(|it| it.0.clone());
             let doubted = known.as_ref().map_or_else(|| Vec::from_iter(hiding), |it| it.1.clone());
             let orders = self.orders(&doubted, clearance.clone()).await;
             let fold = async |rows| self.fold(rows, (&past, without.as_ref()), &orders).await;
@@ -108,7 +120,8 @@ impl Attempt<'_> {
             self.leader.update(pin).await;
         }
         if let Some(clearance) = clearance.filter(|it| it.voided_run.is_none()) {
-            self.warn_of_uncleared(&clearance, &shards.iter().flat_map(|it| &it.cleared).copied().collect()).await;
+            self.warn_of_uncleared(&clearance, &shards.iter().flat_map(|it| &it.cleared).copied().collect())
+                .await;
         }
         // A member that is expelled may come back with a new log.
         coverage.examined.retain(|name, _| contents.members.contains(name));
@@ -118,12 +131,18 @@ impl Attempt<'_> {
     }
 
     /// Reads the facts since a checkpoint. Also returns whether that [is blind](Recollection::is_blind).
-    async fn read_on(&self, from: Recollection, (head, through): (&Head, charter::Revision)) -> Result<(Past, Reading, bool), RunError> {
-        let (serving, signers) = (self.leader.record().serving.clone(), sequencer::signers(self.leader).await);
+    async fn read_on(
+        &self,
+        from: Recollection,
+        (head, through): (&Head, charter::Revision),
+    ) -> Result<(Past, Reading, bool), RunError> {
+        let (serving, signers) =
+            (self.leader.record().serving.clone(), sequencer::signers(self.leader).await);
         let facts = &self.leader.hub.overlay.facts;
         facts.take_handed().await?;
         let journal = facts.since(&from.coverage(), (&serving, head), &signers).await?;
-        let (mut reading, is_blind) = (Reading::new(from.coverage(), from.target.members.clone(), &journal), from.is_blind(&journal));
+        let (mut reading, is_blind) =
+            (Reading::new(from.coverage(), from.target.members.clone(), &journal), from.is_blind(&journal));
         let (facts, reading) = blocking(move || (reading.through(&journal, through), reading)).await;
         Ok((Past(from, facts.into()), reading, is_blind))
     }
@@ -138,21 +157,33 @@ impl Attempt<'_> {
         at: (&Head, charter::Revision),
     ) -> Result<Option<Past>, RunError> {
         let is_voided = |run| voided.contains(&(run, self.charter().name(member).to_owned()));
-        let last = line[..line.len().saturating_sub(1)].iter().rposition(|it| is_voided(it.manifest.contents.run));
+        let last =
+            line[..line.len().saturating_sub(1)].iter().rposition(|it| is_voided(it.manifest.contents.run));
         let (sources, target) = (self.leader.hub.overlay.facts.sources.clone(), latest.target.clone());
-        let before = Recollection::open(sources, target, line.into(), last.map_or(line.len(), |it| it + 1)).await?;
+        let before =
+            Recollection::open(sources, target, line.into(), last.map_or(line.len(), |it| it + 1)).await?;
         if before.version().is_none() {
-            self.warn(member, "nothing was voided, since no alert history from before that run is kept").await;
+            self.warn(member, "nothing was voided, since no alert history from before that run is kept")
+                .await;
             return Ok(None);
         }
         let (Past(before, facts), ..) = self.read_on(before.without(is_voided), at).await?;
         // An alert repeats the peak that it broke, which may be one of those.
-        Ok(Some(Past(before, facts.iter().filter(|it| matches!(it.event, Event::Seen(_))).copied().collect())))
+        Ok(Some(Past(
+            before,
+            facts.iter().filter(|it| matches!(it.event, Event::Seen(_))).copied().collect(),
+        )))
     }
 
     async fn orders(&self, doubted: &[String], clearance: Option<Clearance>) -> Arc<Orders> {
         let erasures = self.leader.hub.overlay.erasures.clone();
-        let erased = move || erasures.lives_among(|_| true).into_iter().map(|(stable, (_, life))| (stable, life_tag(life))).collect();
+        let erased = move || {
+            erasures
+                .lives_among(|_| true)
+                .into_iter()
+                .map(|(stable, (_, life))| (stable, life_tag(life)))
+                .collect()
+        };
         Arc::new(Orders {
             doubted: doubted.iter().filter_map(|name| self.charter().member(name)).collect(),
             chosen: clearance.iter().flat_map(|it| &it.customers).map(stable_key).collect(),
@@ -163,7 +194,12 @@ impl Attempt<'_> {
     }
 
     /// `None` if some of the checkpoint is lost.
-    async fn fold(&self, rows: Range<usize>, (past, without): (&Past, Option<&Past>), orders: &Arc<Orders>) -> Result<Option<FoldedShard>, RunError> {
+    async fn fold(
+        &self,
+        rows: Range<usize>,
+        (past, without): (&Past, Option<&Past>),
+        orders: &Arc<Orders>,
+    ) -> Result<Option<FoldedShard>, RunError> {
         let with_facts = async |Past(checkpoint, facts): &Past| {
             let (carried, facts) = (checkpoint.carry(rows.clone()).await?, facts.clone());
             let take_in = move |mut carried: Carried| {
@@ -177,16 +213,24 @@ impl Attempt<'_> {
         if let Some((without, clearance)) = without.zip(orders.clearance.as_ref()) {
             voided = with_facts(without).await?;
             if voided.is_none() {
-                self.warn(clearance.member, "some peaks were not voided, since an older alert history is lost").await;
+                self.warn(
+                    clearance.member,
+                    "some peaks were not voided, since an older alert history is lost",
+                )
+                .await;
             }
         }
         let (cleared, absent, history) = blocking(move || {
             let mut cleared = Vec::new();
             orders.doubted.iter().for_each(|member| carried.doubt(member));
             match &orders.clearance {
-                Some(Clearance { member, voided_run: Some(_), .. }) => voided.iter().for_each(|it| carried.void(*member, it)),
+                Some(Clearance { member, voided_run: Some(_), .. }) => {
+                    voided.iter().for_each(|it| carried.void(*member, it))
+                }
                 Some(Clearance { member, customers, withdrawals, .. }) => {
-                    cleared = carried.clear(*member, *withdrawals, |it| customers.is_empty() || orders.chosen.contains(&it));
+                    cleared = carried.clear(*member, *withdrawals, |it| {
+                        customers.is_empty() || orders.chosen.contains(&it)
+                    });
                 }
                 None => {}
             }
@@ -199,22 +243,36 @@ impl Attempt<'_> {
             true => None,
             false => Some(self.store().save(&checkpoint::shards(self.run), absent.into()).await?),
         };
-        Ok(Some(FoldedShard { history: self.store().save(&self::carried(self.run), history.into()).await?, absent, cleared }))
+        Ok(Some(FoldedShard {
+            history: self.store().save(&self::carried(self.run), history.into()).await?,
+            absent,
+            cleared,
+        }))
     }
 
     async fn warn_of_a_loss(&self, used: &Recollection, is_blind: bool) {
         let outcome = match used.version() {
             _ if used.is_latest() => return,
-            _ if is_blind => "every customer has a `replay` on every member until `tribunal repair clear-alerts` ends it".into(),
-            Some(older) => format!("replays are sought against version {older}, and all that has been served since"),
-            None => "replays are sought against the versions that are kept, and the alerts that stood go on".into(),
+            _ if is_blind => {
+                "every customer has a `replay` on every member until `tribunal repair clear-alerts` ends it"
+                    .into()
+            }
+            Some(older) => {
+                format!("replays are sought against version {older}, and all that has been served since")
+            }
+            None => "replays are sought against the versions that are kept, and the alerts that stood go on"
+                .into(),
         };
         let warning = format!("its store has lost the served version's alert history, so {outcome}");
         tracing::warn!(warning, "the alert history is lost");
         self.warn(self.charter().bank(), warning).await;
     }
 
-    async fn warn_of_uncleared(&self, Clearance { member, customers, .. }: &Clearance, cleared: &BTreeSet<u64>) {
+    async fn warn_of_uncleared(
+        &self,
+        Clearance { member, customers, .. }: &Clearance,
+        cleared: &BTreeSet<u64>,
+    ) {
         let left = customers.iter().filter(|it| !cleared.contains(&stable_key(it)));
         let left = Vec::from_iter(left.map(CustomerId::as_str));
         let whom = match left.len() {
@@ -223,6 +281,7 @@ impl Attempt<'_> {
             1..=NAMED_CUSTOMERS => left.join(", "),
             count => format!("{} and {} more", left[..NAMED_CUSTOMERS].join(", "), count - NAMED_CUSTOMERS),
         };
-        self.warn(*member, format!("nothing was cleared for {whom}, since no such alert names it for them")).await;
+        self.warn(*member, format!("nothing was cleared for {whom}, since no such alert names it for them"))
+            .await;
     }
 }

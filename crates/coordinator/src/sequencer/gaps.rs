@@ -22,7 +22,11 @@ pub async fn until_gaps_are_known(leader: &Leader, served: &Publication) {
         }
         let summary = state.borrow().sequencer.head().summary.clone();
         let track = state.borrow().tracks.iter().find(|it| it.base.origin.version == served.version).cloned();
-        let Some(examined) = cluster::blocking(move || track.map(|it| it.watch.lock().coverage().clone())).await else { return };
+        let Some(examined) =
+            cluster::blocking(move || track.map(|it| it.watch.lock().coverage().clone())).await
+        else {
+            return;
+        };
         let mut doubted = Vec::from_iter(behind.iter().map(|it| &names[it.index()]));
         doubted.retain(|name| !examined.covers(name, summary.floor(name)));
         if doubted.iter().any(|&name| state.borrow().unanswering.contains(name)) {

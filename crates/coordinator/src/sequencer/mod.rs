@@ -62,7 +62,9 @@ pub fn allow_phase(leader: &Leader, version: Version, phase: Phase) -> Result<()
     };
     match has_its_alerts {
         true => session.consult(|sequencer| sequencer.allow_phase(version, phase, clock::now())),
-        false => session.consult(|sequencer| sequencer.allow_switch(version, clock::now())).and(Err(Vec::new())),
+        false => {
+            session.consult(|sequencer| sequencer.allow_switch(version, clock::now())).and(Err(Vec::new()))
+        }
     }
 }
 

@@ -172,7 +172,9 @@ impl<'a> Session<'a> {
     ) -> Result<(), Setback> {
         let hub = &self.leader.hub;
         // Another coordinator's disk may know of revisions that the store has lost, and none may be used again.
-        if hub.overlay.facts.last_revision() > self.head().revision && self.leader.record().serving.active.is_some() {
+        if hub.overlay.facts.last_revision() > self.head().revision
+            && self.leader.record().serving.active.is_some()
+        {
             hub.last_revision.raise_to(hub.overlay.facts.last_revision());
             return Err(Setback::Overtaken);
         }
@@ -180,7 +182,9 @@ impl<'a> Session<'a> {
         if !self.state.borrow().may_write {
             return Ok(());
         }
-        let Some(draft) = self.consult(|sequencer| sequencer.draft_for(&due, clock::now())) else { return Ok(()) };
+        let Some(draft) = self.consult(|sequencer| sequencer.draft_for(&due, clock::now())) else {
+            return Ok(());
+        };
         let rows: usize =
             draft.offers.iter().flat_map(|offer| &offer.changes).map(|changes| changes.rows.len()).sum();
         let (entry, facts) = replica.examine(draft, !due.is_empty(), hub.secret.clone()).await;

@@ -33,7 +33,8 @@ impl Absent {
     }
 
     pub(super) fn get(&self, customer: Customer, member: MemberId) -> Memory {
-        let found = self.among(customer.stable..=customer.stable).find(|it| (it.0, it.1) == (customer, member));
+        let found =
+            self.among(customer.stable..=customer.stable).find(|it| (it.0, it.1) == (customer, member));
         found.map_or(Memory::NONE, |it| it.2)
     }
 }
@@ -60,14 +61,16 @@ impl Carried {
 
     fn rows_of(&self, customer: Customer) -> impl Iterator<Item = Row> {
         let first = self.customers.partition_point(|it| it.stable < customer.stable);
-        let namesakes = (first..self.customers.len()).take_while(move |&at| self.customers[at].stable == customer.stable);
+        let namesakes =
+            (first..self.customers.len()).take_while(move |&at| self.customers[at].stable == customer.stable);
         namesakes.filter(move |&at| self.customers[at] == customer).map(|at| Row(at as u32))
     }
 
     /// Takes over one shard of the checkpoint's history, whose rows are of these `customers`. `towers` are by member.
     pub fn take_over(&mut self, from: &History, customers: &[Customer], towers: &[u16]) {
         let (mut earlier, mut at) = (vec![None; self.customers.len()], 0);
-        for (was, &customer) in customers.iter().enumerate().filter(|(_, it)| self.keys.contains(&it.stable)) {
+        for (was, &customer) in customers.iter().enumerate().filter(|(_, it)| self.keys.contains(&it.stable))
+        {
             // Both are in one order, so a search is needed only for namesakes.
             at += self.customers[at..].iter().take_while(|it| it.stable < customer.stable).count();
             let row = match self.customers.get(at) == Some(&customer) && earlier[at].is_none() {
@@ -115,7 +118,8 @@ impl Carried {
     /// Takes in what a version has sealed, if its own checkpoint is lost. Only a member that has leapt has a `replay`, so
     /// one that is not known to have was from a peak that is lost.
     pub fn take_in_seal(&mut self, customer: Customer, member: MemberId, view: Steps, has_a_replay: bool) {
-        let (threshold, is_absent) = (self.history.members[member.index()].threshold, self.rows_of(customer).next().is_none());
+        let (threshold, is_absent) =
+            (self.history.members[member.index()].threshold, self.rows_of(customer).next().is_none());
         self.change(customer, member, |memory| {
             (memory.peak, memory.has_held) = (memory.peak.max(view), memory.has_held || is_absent);
             if has_a_replay && memory.replay.is_none() {
@@ -136,7 +140,9 @@ impl Carried {
         self.change_all(|memory| memory.is_updated = false);
         let first = facts.partition_point(|it| it.customer.stable < *self.keys.start());
         let end = facts.partition_point(|it| it.customer.stable <= *self.keys.end());
-        facts[first..end].iter().for_each(|it| self.change(it.customer, it.member, |memory| memory.apply(it.event)));
+        facts[first..end]
+            .iter()
+            .for_each(|it| self.change(it.customer, it.member, |memory| memory.apply(it.event)));
         self.change_all(Memory::confirm_doubt);
     }
 
@@ -158,14 +164,21 @@ impl Carried {
     }
 
     /// Ends the member's alerts, or forgets its `withdrawals`, for the chosen stable keys. Returns those that had any.
-    pub fn clear(&mut self, member: MemberId, withdrawals: bool, is_chosen: impl Fn(u64) -> bool) -> Vec<u64> {
+    pub fn clear(
+        &mut self,
+        member: MemberId,
+        withdrawals: bool,
+        is_chosen: impl Fn(u64) -> bool,
+    ) -> Vec<u64> {
         let stable = |row: Row| self.customers[row.0 as usize].stable;
         let rows = match withdrawals {
             true => self.history.clear_withdrawals(member, |row| is_chosen(stable(row))),
             false => self.history.clear_alerts(member, |row| is_chosen(stable(row))),
         };
         let mut cleared = Vec::from_iter(rows.into_iter().map(stable));
-        let chosen = |(customer, of): &(Customer, MemberId)| *of == member && is_chosen(customer.stable) && !withdrawals;
+        let chosen = |(customer, of): &(Customer, MemberId)| {
+            *of == member && is_chosen(customer.stable) && !withdrawals
+        };
         for ((customer, _), memory) in self.absent.iter_mut().filter(|it| chosen(it.0)) {
             cleared.extend(memory.end(Reason::Cleared, |_| true).then_some(customer.stable));
         }
@@ -174,13 +187,15 @@ impl Carried {
 
     /// Brings the member's peaks and limits down to those of the same range as it would be `without` some runs' tables.
     pub fn void(&mut self, member: MemberId, without: &Self) {
-        let (past, theirs) = (&mut self.history.members[member.index()], &without.history.members[member.index()]);
+        let (past, theirs) =
+            (&mut self.history.members[member.index()], &without.history.members[member.index()]);
         (past.troughs, past.threshold, past.fade) = (theirs.troughs.clone(), theirs.threshold, theirs.fade);
         // A peak that is unknown was set by no table.
         let lowered = |own: Steps, other: Steps| if own == UNKNOWN_PEAK { own } else { own.min(other) };
         let end = |memory: &mut Memory| {
             let (peak, view) = (memory.peak, memory.view);
-            let is_explained = |name| peak.saturating_sub(if view == UNSEEN { name } else { view }) <= theirs.threshold;
+            let is_explained =
+                |name| peak.saturating_sub(if view == UNSEEN { name } else { view }) <= theirs.threshold;
             memory.end(Reason::Voided, |it| it.kind == super::Kind::Replay && is_explained(it.name));
         };
         for (own, other) in [(&mut past.all, &theirs.all), (&mut past.of_seals, &theirs.of_seals)] {
@@ -201,7 +216,8 @@ impl Carried {
             memory.age(lifetime);
             // No row can show that ordinary change has explained an alert, so its peak waits as it is.
             if memory.replay.is_none() && memory.idle > 0 {
-                memory.peak = if past.threshold == 0 { UNSEEN } else { memory.peak.saturating_sub(past.fade) };
+                memory.peak =
+                    if past.threshold == 0 { UNSEEN } else { memory.peak.saturating_sub(past.fade) };
             }
             (memory.idle, memory.is_updated) = (memory.idle.saturating_add(1), false);
             (memory.is_alerted() || memory.has_held && memory.idle <= lifetime) && !is_erased(customer)

@@ -32,11 +32,21 @@ pub struct Fact {
 pub enum Event {
     Seen(Seen),
     /// The member serves no row in place of the sealed one, so that is no view of the customer.
-    Withheld { is_catching_up: bool },
+    Withheld {
+        is_catching_up: bool,
+    },
     /// The `view` is also the alert's name.
-    Raised { kind: Kind, view: Steps, peak: Steps },
+    Raised {
+        kind: Kind,
+        view: Steps,
+        peak: Steps,
+    },
     /// The `name` [`UNSEEN`] fits any alert of the kind.
-    Ended { kind: Kind, name: Steps, reason: Reason },
+    Ended {
+        kind: Kind,
+        name: Steps,
+        reason: Reason,
+    },
     /// Facts that are lost may have raised a `replay`. This is worked out by each reader, and is in no journal.
     Doubted,
 }
@@ -208,7 +218,8 @@ impl Memory {
     }
 
     pub(super) fn write(&self, file: &mut Vec<u8>) {
-        let flags = [self.has_held, self.holds, self.is_updated, self.replay.is_some(), self.anomaly.is_some()];
+        let flags =
+            [self.has_held, self.holds, self.is_updated, self.replay.is_some(), self.anomaly.is_some()];
         file.put_u8(bits(&flags));
         [self.peak, self.view, self.accepted].into_iter().for_each(|it| file.put_i16_le(it));
         for alert in [self.replay, self.anomaly] {
@@ -227,7 +238,19 @@ impl Memory {
         let standing = |kind, (name, versions)| Standing { kind, name, versions };
         let replay = has_replay.then(|| standing(Kind::Replay, replay));
         let anomaly = has_anomaly.then(|| standing(Kind::of(kind as u8, boundary), anomaly));
-        Self { peak, view, accepted, replay, anomaly, towers, idle, has_held, holds, is_updated, ..Self::NONE }
+        Self {
+            peak,
+            view,
+            accepted,
+            replay,
+            anomaly,
+            towers,
+            idle,
+            has_held,
+            holds,
+            is_updated,
+            ..Self::NONE
+        }
     }
 }
 
@@ -283,12 +306,22 @@ impl Fact {
     pub fn read_all(file: &[u8]) -> Option<Vec<Self>> {
         let read = |bytes: &[u8; Self::BYTES]| {
             let mut bytes = &bytes[..];
-            let (customer, [member, tag, small]) = (Customer::read(&mut bytes), [(); 3].map(|()| bytes.get_u8()));
+            let (customer, [member, tag, small]) =
+                (Customer::read(&mut bytes), [(); 3].map(|()| bytes.get_u8()));
             let (number, view, second) = (bytes.get_u16_le(), bytes.get_i16_le(), bytes.get_i16_le());
-            let ([has_record, is_update, is_latest, is_catching_up], kind) = (flags(small), Kind::of(small, number));
+            let ([has_record, is_update, is_latest, is_catching_up], kind) =
+                (flags(small), Kind::of(small, number));
             let (towers, drift) = (number, second);
             let event = match tag {
-                0 => Event::Seen(Seen { view, has_record, is_update, is_latest, is_catching_up, towers, drift }),
+                0 => Event::Seen(Seen {
+                    view,
+                    has_record,
+                    is_update,
+                    is_latest,
+                    is_catching_up,
+                    towers,
+                    drift,
+                }),
                 1 => Event::Withheld { is_catching_up: small != 0 },
                 2 => Event::Raised { kind, view, peak: second },
                 3 => Event::Ended { kind, name: view, reason: *Self::REASONS.get(second as usize)? },

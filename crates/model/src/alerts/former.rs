@@ -34,7 +34,8 @@ pub fn read(
     let prefix = if rows_in("sealed_aged").is_some() { "sealed_" } else { "" };
     for (memories, prefix) in [(&mut *all, ""), (of_seals, prefix)] {
         for (row, age) in list(&format!("{prefix}aged"), &format!("{prefix}ages"), 2)? {
-            let (mut memory, versions, view) = (Memory { view: age[1], ..memories.get(row) }, age[0] as u16, age[1]);
+            let (mut memory, versions, view) =
+                (Memory { view: age[1], ..memories.get(row) }, age[0] as u16, age[1]);
             let standing = |kind| Some(Standing { kind, name: view, versions });
             // An age did not say which alert it was of. One that was both gets its `anomaly` back from the next run.
             match versions {
@@ -48,7 +49,10 @@ pub fn read(
     for (row, view) in list("disputed", "disputed_views", 1)? {
         let memory = all.get(row);
         let versions = memory.alerts().next().map_or(1, |it| it.versions);
-        all.put(row, Memory { anomaly: Some(Standing { kind: Kind::Disputed, name: view[0], versions }), ..memory });
+        all.put(
+            row,
+            Memory { anomaly: Some(Standing { kind: Kind::Disputed, name: view[0], versions }), ..memory },
+        );
     }
     // The alerts on these rows were those of a seal that their member withheld.
     for row in rows_in("left_out").into_iter().flatten() {

@@ -62,7 +62,9 @@ impl Memories {
         self.peaks[row.0 as usize] = memory.peak;
         match memory.is_plain() {
             true => self.notes.remove(&row),
-            false => self.notes.insert(row, Memory { peak: UNSEEN, has_held: false, towers: 0, idle: 0, ..memory }),
+            false => {
+                self.notes.insert(row, Memory { peak: UNSEEN, has_held: false, towers: 0, idle: 0, ..memory })
+            }
         };
     }
 
@@ -167,7 +169,9 @@ impl History {
     pub fn take_over(&mut self, from: &Self, earlier: &[Option<Row>]) {
         let theirs = from.rows();
         let within = |(row, earlier): (usize, &Option<Row>)| {
-            Some(earlier.as_ref()?.0 as usize).filter(|it| theirs.contains(it)).map(|it| (it - from.first, row))
+            Some(earlier.as_ref()?.0 as usize)
+                .filter(|it| theirs.contains(it))
+                .map(|it| (it - from.first, row))
         };
         let mut pairs = Vec::from_iter(earlier.iter().enumerate().filter_map(within));
         pairs.sort_unstable();
@@ -184,7 +188,9 @@ impl History {
             for (new, old) in [(&mut new.all, &old.all), (&mut new.of_seals, &old.of_seals)] {
                 for (&Row(was), &note) in &old.notes {
                     let later = pairs[pairs.partition_point(|it| it.0 < was as usize)..].iter();
-                    new.notes.extend(later.take_while(|it| it.0 == was as usize).map(|it| (Row(it.1 as u32), note)));
+                    new.notes.extend(
+                        later.take_while(|it| it.0 == was as usize).map(|it| (Row(it.1 as u32), note)),
+                    );
                 }
             }
         });
@@ -214,7 +220,9 @@ impl History {
                 lists[1].put_u32_le(row.0);
                 all.get(row).write(&mut lists[1]);
             }
-            for (row, (&peak, _)) in (0..).zip(all.peaks.iter().zip(&of_seals.peaks)).filter(|(_, (a, b))| a != b) {
+            for (row, (&peak, _)) in
+                (0..).zip(all.peaks.iter().zip(&of_seals.peaks)).filter(|(_, (a, b))| a != b)
+            {
                 lists[2].put_u32_le(row);
                 lists[2].put_i16_le(peak);
             }
@@ -234,18 +242,23 @@ impl History {
         let read = |index| {
             let name = |part| format!("{index}.{part}");
             let records = |part| reader.vector(&name(part), Records::bytes(rows)).map(Records);
-            let (peaks, threshold) = (reader.vector(&name("peaks"), rows)?, reader.vector(&name("threshold"), 1)?[0]);
+            let (peaks, threshold) =
+                (reader.vector(&name("peaks"), rows)?, reader.vector(&name("threshold"), 1)?[0]);
             let mut of_seals = Memories { peaks, notes: BTreeMap::new() };
             let mut all = of_seals.clone();
             match reader.vector::<u64>(&name("lengths"), 3) {
                 Ok(lengths) => {
-                    let lists: Vec<u8> = reader.vector(&name("lists"), lengths.iter().sum::<u64>() as usize)?;
+                    let lists: Vec<u8> =
+                        reader.vector(&name("lists"), lengths.iter().sum::<u64>() as usize)?;
                     let (sealed, rest) = lists.split_at(lengths[0] as usize);
                     let (differing, peaks) = rest.split_at(lengths[1] as usize);
                     let note = |mut it: &[u8]| (Row(it.get_u32_le()), Memory::read(it));
                     of_seals.notes = sealed.chunks_exact(4 + Memory::BYTES).map(note).collect();
                     all.notes.clone_from(&of_seals.notes);
-                    differing.chunks_exact(4 + Memory::BYTES).map(note).for_each(|(row, it)| all.put(row, it));
+                    differing
+                        .chunks_exact(4 + Memory::BYTES)
+                        .map(note)
+                        .for_each(|(row, it)| all.put(row, it));
                     for mut peak in peaks.chunks_exact(4 + 2) {
                         let row = peak.get_u32_le() as usize;
                         all.peaks[row] = peak.get_i16_le();

@@ -138,8 +138,8 @@ impl Journal {
     }
 
     pub fn get(&self, id: &BatchId) -> Option<&Batch> {
- self.batches.get(id).map(|it| &**it)
-}
+        self.batches.get(id).map(|it| &**it)
+    }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&BatchId, &Arc<Batch>)> {
         self.batches.iter()
@@ -185,7 +185,8 @@ impl Reading {
     /// The batch's facts, each followed by any doubt that it calls for.
     pub fn read<'a>(&mut self, id: BatchId, batch: &'a Batch) -> impl Iterator<Item = Fact> + use<'a> {
         self.last = self.last.max(Some(id));
-        let place = |name: &String| self.members.iter().position(|it| it == name).map(|at| MemberId(at as u8));
+        let place =
+            |name: &String| self.members.iter().position(|it| it == name).map(|at| MemberId(at as u8));
         let (places, mut gaps) = (Vec::from_iter(batch.members.iter().map(place)), MemberSet::EMPTY);
         for LogStep { member, floor, until, has_caught_up } in &batch.logs {
             let has_a_gap = !self.coverage.covers(member, floor);
@@ -198,13 +199,15 @@ impl Reading {
             self.coverage.boundaries.retain(|it| (&it.member, it.number) != (&broken.member, broken.number));
             self.coverage.boundaries.push(broken.clone());
         }
-        let reseated = move |fact: &Fact| Some(Fact { member: (*places.get(fact.member.index())?)?, ..*fact });
+        let reseated =
+            move |fact: &Fact| Some(Fact { member: (*places.get(fact.member.index())?)?, ..*fact });
         batch.facts.iter().filter_map(reseated).flat_map(move |fact| {
             let may_hide = matches!(
                 fact.event,
                 Event::Seen(Seen { is_catching_up: true, .. }) | Event::Withheld { is_catching_up: true }
             );
-            let doubt = (may_hide && gaps.contains(fact.member)).then_some(Fact { event: Event::Doubted, ..fact });
+            let doubt =
+                (may_hide && gaps.contains(fact.member)).then_some(Fact { event: Event::Doubted, ..fact });
             [Some(fact), doubt].into_iter().flatten()
         })
     }

@@ -51,12 +51,15 @@ pub fn judge(mut memory: Memory, row: &Evidence, thresholds: Thresholds) -> Arra
         None => (!row.is_excused && is_leap(fall, row.borne_out, thresholds.lifted))
             .then(|| raised(Kind::Replay, memory.peak)),
         Some(alert) if fall <= threshold => row.is_new.then(|| ended(alert, Reason::TakenBack)),
-        Some(alert) if !is_leap(fall, row.borne_out, threshold) => has_news.then(|| ended(alert, Reason::BorneOut)),
+        Some(alert) if !is_leap(fall, row.borne_out, threshold) => {
+            has_news.then(|| ended(alert, Reason::BorneOut))
+        }
         // The count of versions starts again, so that a lie cannot ride on an alert that is about to end.
         Some(_) => has_leapt_again.then(|| raised(Kind::Replay, memory.peak)),
     };
 
-    let is_accepted = memory.accepts(view, threshold) && replay.is_none_or(|it| matches!(it, Event::Ended { .. }));
+    let is_accepted =
+        memory.accepts(view, threshold) && replay.is_none_or(|it| matches!(it, Event::Ended { .. }));
     let anomaly = match (memory.anomaly, row.anomaly.filter(|_| !is_accepted)) {
         (standing, Some(kind)) => {
             let is_graver = |it: Standing| it.kind < kind && !matches!(it.kind, Kind::Outlying(_));

@@ -215,8 +215,12 @@ pub struct Rises {
 
 impl Rises {
     pub fn of(member: &Examined, past: &MemberHistory) -> Self {
-        let rise = |(view, trough): (&Steps, &Steps)| Reverse(view.saturating_sub(trough.saturating_add(past.fade)).max(0));
-        let new_peak = |(view, &peak): (&Steps, _)| Reverse(if peak == UNSEEN { 0 } else { view.saturating_sub(peak).max(0) });
+        let rise = |(view, trough): (&Steps, &Steps)| {
+            Reverse(view.saturating_sub(trough.saturating_add(past.fade)).max(0))
+        };
+        let new_peak = |(view, &peak): (&Steps, _)| {
+            Reverse(if peak == UNSEEN { 0 } else { view.saturating_sub(peak).max(0) })
+        };
         let views = &member.views[..past.troughs.len()];
         Self {
             counts: Counts::of(views.iter().zip(&past.troughs).map(rise).collect()),
@@ -257,8 +261,9 @@ pub fn borne_out(members: &[Examined], history: &[Memories], member: usize, row:
 fn leaps_of(members: &[Examined], history: &[Memories], member: usize, threshold: Steps) -> Vec<usize> {
     let fall = |row: usize| history[member].peaks[row].saturating_sub(members[member].views[row]);
     // The first test only saves asking the others about every row.
-    let leaps =
-        |&row: &usize| fall(row) > threshold && is_leap(fall(row), borne_out(members, history, member, row), threshold);
+    let leaps = |&row: &usize| {
+        fall(row) > threshold && is_leap(fall(row), borne_out(members, history, member, row), threshold)
+    };
     (0..members[member].views.len()).into_par_iter().filter(leaps).collect()
 }
 

@@ -151,12 +151,13 @@ impl Examined {
     }
 
     pub fn boundary(&self) -> &Boundary {
- &self.boundary
-}
+        &self.boundary
+    }
 
     fn passes(&self, row: Row, number: u16) -> bool {
         let ((boundaries, embeddings), rows) = (&self.broken, self.views.len());
-        let embedding = || &embeddings[row.0 as usize * (embeddings.len() / rows)..][..embeddings.len() / rows];
+        let embedding =
+            || &embeddings[row.0 as usize * (embeddings.len() / rows)..][..embeddings.len() / rows];
         boundaries.iter().any(|(of, boundary)| *of == number && boundary.outliers(embedding()).is_empty())
     }
 

@@ -142,14 +142,20 @@ impl Rules {
     pub fn raise(&self, members: &[Examined], history: &mut History) -> (Vec<Alerts>, Tally) {
         assert!(self.next.is_none(), "the rules are incomplete");
         let (mut alerts, denials) = records::compare(members, history);
-        let take = |memories: &mut Memories| Memories { peaks: std::mem::take(&mut memories.peaks), notes: std::mem::take(&mut memories.notes) };
-        let sealed = self.remembered(members, history.members.iter_mut().map(|it| (take(&mut it.of_seals), it.fade)));
+        let take = |memories: &mut Memories| Memories {
+            peaks: std::mem::take(&mut memories.peaks),
+            notes: std::mem::take(&mut memories.notes),
+        };
+        let sealed =
+            self.remembered(members, history.members.iter_mut().map(|it| (take(&mut it.of_seals), it.fade)));
         let all = self.remembered(members, history.members.iter_mut().map(|it| (take(&mut it.all), it.fade)));
         let shards = [&sealed, &all].map(|it| (members, &it[..], history.first));
         let leaps = shards.map(|shard| leaps::find(shard, &self.limits, self.terms));
         let mut verdicts = Vec::new();
         for (at, member) in members.iter().enumerate() {
-            let anomalies = BTreeSet::from_iter(self.disputes[at].among(members, at).into_iter().chain(member.outliers.clone()));
+            let anomalies = BTreeSet::from_iter(
+                self.disputes[at].among(members, at).into_iter().chain(member.outliers.clone()),
+            );
             verdicts.push([0, 1].map(|it| self.judge_seals(shards[it], at, &leaps[it][at], &anomalies)));
         }
         for (at, (memories, [of_seals, of_all])) in sealed.into_iter().zip(all).zip(verdicts).enumerate() {
@@ -169,7 +175,11 @@ impl Rules {
     }
 
     /// Takes each member's memories and its fade.
-    fn remembered(&self, members: &[Examined], pasts: impl Iterator<Item = (Memories, Steps)>) -> Vec<Memories> {
+    fn remembered(
+        &self,
+        members: &[Examined],
+        pasts: impl Iterator<Item = (Memories, Steps)>,
+    ) -> Vec<Memories> {
         let remember = |(member, (mut memories, fade)): (&Examined, _)| {
             leaps::remember(&member.views, &mut memories, fade, self.terms);
             memories
@@ -178,7 +188,13 @@ impl Rules {
     }
 
     /// Judges each of one member's rows that a test has found, or of which more is remembered than a peak.
-    fn judge_seals(&self, (members, history, _): Shard, at: usize, leaps: &Leaps, anomalies: &BTreeSet<Row>) -> Vec<Verdict> {
+    fn judge_seals(
+        &self,
+        (members, history, _): Shard,
+        at: usize,
+        leaps: &Leaps,
+        anomalies: &BTreeSet<Row>,
+    ) -> Vec<Verdict> {
         let (member, threshold) = (&members[at], self.limits[at].threshold);
         let found = leaps.rows.iter().map(|&row| Row(row as u32)).chain(anomalies.iter().copied());
         let verdict = |row: Row| {
@@ -192,9 +208,12 @@ impl Rules {
                 others: others_view(members, at, index),
                 is_excused: leaps.rows.binary_search(&index).is_err(),
                 // A table that leaves out an updated customer says nothing of them.
-                anomaly: (anomalies.contains(&row) && (has_record || !memory.is_updated)).then_some(Kind::Ranked),
+                anomaly: (anomalies.contains(&row) && (has_record || !memory.is_updated))
+                    .then_some(Kind::Ranked),
                 is_ranked: true,
-                passes: memory.anomaly.is_some_and(|it| matches!(it.kind, Kind::Outlying(number) if member.passes(row, number))),
+                passes: memory.anomaly.is_some_and(
+                    |it| matches!(it.kind, Kind::Outlying(number) if member.passes(row, number)),
+                ),
             };
             let (mut recorded, mut sealed) = (memory, memory);
             for event in judge(memory, &evidence, Thresholds { sealed: threshold, lifted: threshold }) {
@@ -202,7 +221,10 @@ impl Rules {
                 // An update may be served in place of this row. If none is, the version's watch judges it again, by every
                 // test but the one that ranks it.
                 if !memory.is_updated
-                    || matches!(event, Event::Raised { kind: Kind::Ranked, .. } | Event::Ended { kind: Kind::Ranked, .. })
+                    || matches!(
+                        event,
+                        Event::Raised { kind: Kind::Ranked, .. } | Event::Ended { kind: Kind::Ranked, .. }
+                    )
                 {
                     recorded.apply(event);
                 }

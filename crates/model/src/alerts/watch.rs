@@ -4,15 +4,13 @@
 //! its customer comes from anywhere else. So a switch, a rollback and a restore are one step: the version begins with all
 //! the rows due of which the facts say more than its seals.
 
-use std::{
-    collections::{BTreeSet, HashMap},
-    mem,
-    sync::Arc,
-};
+use std::{collections::BTreeSet, mem, sync::Arc};
 
 use arrayvec::ArrayVec;
 use bytes::Bytes;
 use charter::{MAX_MEMBERS, MemberId, MemberSet, Revision, Row, Version};
+use foldhash::{HashMap, HashMapExt};
+use rayon::prelude::*;
 
 use super::{
     Absent, Alerts, Boundary, ByMember, Counts, History, Records,
@@ -120,7 +118,10 @@ pub struct Arrival<'a> {
 
 #[derive(Clone, Copy)]
 pub enum Change<'a> {
-    Row { embedding: &'a [u8], has_record: bool },
+    Row {
+        embedding: &'a [u8],
+        has_record: bool,
+    },
     /// The sealed row counts again. That is an update like any other, so it may be a leap.
     Seal,
     Withheld,
@@ -142,18 +143,29 @@ pub struct WatchBuilder {
     rows: usize,
 }
 
+/// Fewer rows are judged on the caller's own thread.
+const ROWS_IN_A_SHARE: usize = 1024;
 const MARKS_BYTES: usize = 2 * size_of::<Steps>();
 
 impl WatchPart {
     /// Takes a shard's embeddings, by member, its `sealed` alerts, and the latest checkpoint laid over its rows. Who holds a
     /// record is read from the version's `own` checkpoint, or failing that from the alerts.
-    pub fn new(heads: &Heads, embeddings: &[Vec<u8>], sealed: &[u8], latest: History, own: Option<&History>) -> Self {
+    pub fn new(
+        heads: &Heads,
+        embeddings: &[Vec<u8>],
+        sealed: &[u8],
+        latest: History,
+        own: Option<&History>,
+    ) -> Self {
         let (layout, rows) = (heads.layout(), latest.rows().len());
-        let views = Vec::from_iter(layout.members().iter().zip(embeddings).map(|(id, it)| heads.views(id, it)));
+        let views =
+            Vec::from_iter(layout.members().iter().zip(embeddings).map(|(id, it)| heads.views(id, it)));
         let alerts = |row: usize| &sealed[row * layout.alert_bytes()..][..layout.alert_bytes()];
         let records = |id: MemberId| match own {
             Some(own) => own.members[id.index()].records.clone(),
-            None => Records::from_fn(rows, |row| layout.record_rule().is_held(Alerts::from_bytes(alerts(row)), id)),
+            None => Records::from_fn(rows, |row| {
+                layout.record_rule().is_held(Alerts::from_bytes(alerts(row)), id)
+            }),
         };
         let mut table = Vec::with_capacity(rows * (views.len() * MARKS_BYTES + layout.alert_bytes()));
         for row in 0..rows {
@@ -162,7 +174,8 @@ impl WatchPart {
             }
             table.extend(alerts(row));
         }
-        let (records, views) = (layout.members().iter().map(records), views.iter().map(|it| Counts::of_views(it)));
+        let (records, views) =
+            (layout.members().iter().map(records), views.iter().map(|it| Counts::of_views(it)));
         Self { table, history: latest, records: records.collect(), views: views.collect() }
     }
 }
@@ -171,14 +184,21 @@ impl WatchBuilder {
     /// For a roster of so many `rows`.
     pub fn new(members: usize, rows: usize) -> Self {
         let member = (Records::none(rows), Records::none(rows), Vec::new());
-        Self { members: vec![member; members], views: vec![Counts::default(); members], thresholds: vec![0; members], rows: 0 }
+        Self {
+            members: vec![member; members],
+            views: vec![Counts::default(); members],
+            thresholds: vec![0; members],
+            rows: 0,
+        }
     }
 
     /// Takes the next shard.
     #[must_use]
     pub fn and(mut self, part: WatchPart) -> Self {
         let rows = self.rows..self.rows + part.history.rows().len();
-        for (at, ((past, sealed), views)) in part.history.members.iter().zip(part.records).zip(part.views).enumerate() {
+        for (at, ((past, sealed), views)) in
+            part.history.members.iter().zip(part.records).zip(part.views).enumerate()
+        {
             let (records, held, notes) = &mut self.members[at];
             records.place(rows.clone(), &sealed.0);
             [&sealed, &past.records, &past.withdrawn].iter().for_each(|it| held.place(rows.clone(), &it.0));
@@ -190,7 +210,13 @@ impl WatchBuilder {
     }
 
     /// `table` has each part's, end to end, and `absent` has all whom the version's roster lacks.
-    pub fn finish(self, heads: Heads, of: Watched, table: Bytes, (absent, checkpoint): (Absent, Coverage)) -> Watch {
+    pub fn finish(
+        self,
+        heads: Heads,
+        of: Watched,
+        table: Bytes,
+        (absent, checkpoint): (Absent, Coverage),
+    ) -> Watch {
         let (count, everyone) = (self.views.len(), heads.layout().members());
         let member = |(id, (records, held, notes)): (MemberId, _)| Member {
             records,
@@ -201,12 +227,20 @@ impl WatchBuilder {
             deferred: BTreeSet::new(),
             arrivals: Vec::new(),
             has_recorded_its_boundary: false,
-            threshold: Threshold::new(self.thresholds[id.index()], heads.own_head(id).scale, self.rows, count),
+            threshold: Threshold::new(
+                self.thresholds[id.index()],
+                heads.own_head(id).scale,
+                self.rows,
+                count,
+            ),
             safest: Safest::among(&self.views[id.index()], count),
         };
         let members = Vec::from_iter(everyone.iter().zip(self.members).map(member));
         let notes = members.iter().flat_map(|it| &it.notes);
-        let due = notes.filter(|(_, it)| it.is_updated || of.is_rollback && it.is_alerted()).map(|it| it.0).collect();
+        let due = notes
+            .filter(|(_, it)| it.is_updated || of.is_rollback && it.is_alerted())
+            .map(|it| it.0)
+            .collect();
         let (added, places, memories, shown) = Default::default();
         Watch {
             heads,
@@ -244,7 +278,9 @@ impl Watch {
     }
 
     fn customer(&self, row: Row) -> Customer {
-        (row.0 as usize).checked_sub(self.sealed_rows).map_or_else(|| self.of.customers.at(row), |at| self.added[at])
+        (row.0 as usize)
+            .checked_sub(self.sealed_rows)
+            .map_or_else(|| self.of.customers.at(row), |at| self.added[at])
     }
 
     /// The member's sealed view, the checkpoint's peak, and the sealed alerts. `None` for a customer who has been added.
@@ -282,7 +318,9 @@ impl Watch {
     }
 
     fn make_due(&mut self, customer: Customer) {
-        self.due.extend(self.of.customers.rows_of(customer).into_iter().chain(self.places.get(&customer).copied()));
+        self.due.extend(
+            self.of.customers.rows_of(customer).into_iter().chain(self.places.get(&customer).copied()),
+        );
     }
 
     /// Takes in what the journal has gained. The facts of the version that is rolling out to be its `successor` are of rows that
@@ -315,7 +353,9 @@ impl Watch {
     pub fn read(&mut self, id: BatchId, batch: &Batch) {
         // A later version's row may have ended an alert, and this one may still serve the row that raised it.
         let is_later = batch.version > self.of.version;
-        for fact in self.reading().read(id, batch).filter(|it| !(is_later && matches!(it.event, Event::Ended { .. }))) {
+        for fact in
+            self.reading().read(id, batch).filter(|it| !(is_later && matches!(it.event, Event::Ended { .. })))
+        {
             self.apply(fact, None);
             self.make_due(fact.customer);
         }
@@ -323,9 +363,12 @@ impl Watch {
 
     /// Takes in one member's changes. Only the writer of the entry needs their facts, and so `will_judge` them.
     pub fn receive(&mut self, id: MemberId, arrivals: &[Arrival], will_judge: bool) {
-        let embedding = |it: &Arrival<'_>| if let Change::Row { embedding, .. } = it.sent { embedding.to_vec() } else { Vec::new() };
+        let embedding = |it: &Arrival<'_>| {
+            if let Change::Row { embedding, .. } = it.sent { embedding.to_vec() } else { Vec::new() }
+        };
         let embeddings = Vec::from_iter(arrivals.iter().flat_map(embedding));
-        let (views, outliers) = (self.heads.views(id, &embeddings), self.of.boundaries[id.index()].outliers(&embeddings));
+        let (views, outliers) =
+            (self.heads.views(id, &embeddings), self.of.boundaries[id.index()].outliers(&embeddings));
         let mut views = views.into_iter().enumerate();
         for &Arrival { row, sent, is_new, is_logged } in arrivals {
             let (sealed, customer) = (self.sealed(id, row), self.customer(row));
@@ -339,7 +382,9 @@ impl Watch {
                     let (nth, view) = views.next().expect("each embedding has a view");
                     (view, has_record, outliers.binary_search(&nth).is_ok(), embedding)
                 }
-                (Change::Seal, Some((view, ..))) if before.is_some() => (view, member.records.holds(at), false, &[][..]),
+                (Change::Seal, Some((view, ..))) if before.is_some() => {
+                    (view, member.records.holds(at), false, &[][..])
+                }
                 (Change::Seal, _) => continue,
                 (Change::Withheld, _) => {
                     member.withheld.insert(row);
@@ -349,14 +394,19 @@ impl Watch {
                 }
             };
             let (threshold, towers) = (member.threshold.sealed, self.of.towers[id.index()]);
-            let highest = before.map(|it| it.highest).or(sealed.map(|(view, peak, _)| view.max(peak))).unwrap_or(UNSEEN);
+            let highest = before
+                .map(|it| it.highest)
+                .or(sealed.map(|(view, peak, _)| view.max(peak)))
+                .unwrap_or(UNSEEN);
             if highest != UNSEEN {
                 member.threshold.note_rise(view.saturating_sub(highest));
             }
-            let is_as_sealed = sealed.is_some_and(|(sealed, ..)| (0..=threshold).contains(&view.saturating_sub(sealed)));
+            let is_as_sealed =
+                sealed.is_some_and(|(sealed, ..)| (0..=threshold).contains(&view.saturating_sub(sealed)));
             let has_departed = !is_as_sealed || before.is_some_and(|it| it.has_departed);
             let highest = if has_record { highest.max(view) } else { highest };
-            let mut sent = Sent { view, highest, has_record, is_outlying, passes: false, is_new, has_departed };
+            let mut sent =
+                Sent { view, highest, has_record, is_outlying, passes: false, is_new, has_departed };
             if will_judge {
                 let memory = self.remembered(id, customer, Some(row));
                 sent.passes = self.passes(id, memory, embedding);
@@ -369,8 +419,20 @@ impl Watch {
                     last => last.saturating_sub(view).clamp(0, threshold),
                 };
                 // Whether it is the latest is said once it is judged.
-                let seen = Seen { view, has_record, is_update: true, is_latest: false, is_catching_up, towers, drift };
-                self.members[id.index()].arrivals.push(Fact { customer, member: id, event: Event::Seen(seen) });
+                let seen = Seen {
+                    view,
+                    has_record,
+                    is_update: true,
+                    is_latest: false,
+                    is_catching_up,
+                    towers,
+                    drift,
+                };
+                self.members[id.index()].arrivals.push(Fact {
+                    customer,
+                    member: id,
+                    event: Event::Seen(seen),
+                });
             }
             self.members[id.index()].sent.insert(row, sent);
         }
@@ -379,7 +441,8 @@ impl Watch {
     fn passes(&self, id: MemberId, memory: Memory, embedding: &[u8]) -> bool {
         let Some(Kind::Outlying(number)) = memory.anomaly.map(|it| it.kind) else { return false };
         let wanted = (&self.of.members[id.index()], number, self.of.towers[id.index()]);
-        let broken = self.coverage().boundaries.iter().find(|it| (&it.member, it.number, it.towers) == wanted);
+        let broken =
+            self.coverage().boundaries.iter().find(|it| (&it.member, it.number, it.towers) == wanted);
         !embedding.is_empty() && broken.is_some_and(|it| it.boundary.outliers(embedding).is_empty())
     }
 
@@ -440,17 +503,23 @@ impl Watch {
     ) -> (Batch, Vec<Row>) {
         let (version, members) = (self.of.version, self.of.members.clone());
         let mut facts = Vec::from_iter(self.members.iter_mut().flat_map(|it| mem::take(&mut it.arrivals)));
-        let places = HashMap::<_, _>::from_iter(facts.iter().enumerate().map(|(at, it)| ((it.customer, it.member), at)));
+        let places = HashMap::<_, usize>::from_iter(
+            facts.iter().enumerate().map(|(at, it)| ((it.customer, it.member), at)),
+        );
         facts.iter().for_each(|&fact| self.apply(fact, None));
-        let (due, mut boundaries) = (mem::take(&mut self.due), Vec::new());
-        for &row in &due {
-            for fact in self.judged(row) {
+        let (due, mut boundaries) = (Vec::from_iter(mem::take(&mut self.due)), Vec::new());
+        let judged: Vec<_> =
+            due.par_iter().with_min_len(ROWS_IN_A_SHARE).map(|&row| self.judged(row)).collect();
+        for (&row, judged) in due.iter().zip(judged) {
+            for fact in judged {
                 self.apply(fact, Some(row));
                 let member = &mut self.members[fact.member.index()];
                 let arrival = places.get(&(fact.customer, fact.member)).map(|&at| &mut facts[at].event);
                 match (fact.event, arrival) {
                     // One fact can say both that the row has come and that it is the latest.
-                    (Event::Seen(seen), Some(Event::Seen(came))) if came.view == seen.view => came.is_latest = seen.is_latest,
+                    (Event::Seen(seen), Some(Event::Seen(came))) if came.view == seen.view => {
+                        came.is_latest = seen.is_latest
+                    }
                     _ => facts.push(fact),
                 }
                 if let Event::Raised { kind: Kind::Outlying(number), .. } = fact.event
@@ -458,7 +527,13 @@ impl Watch {
                 {
                     let at = fact.member.index();
                     let (member, boundary) = (members[at].clone(), self.of.boundaries[at].clone());
-                    boundaries.push(BrokenBoundary { member, number, towers: self.of.towers[at], boundary, runs: 0 });
+                    boundaries.push(BrokenBoundary {
+                        member,
+                        number,
+                        towers: self.of.towers[at],
+                        boundary,
+                        runs: 0,
+                    });
                 }
             }
             self.finish_with(row);
@@ -466,8 +541,8 @@ impl Watch {
         let batch = Batch { revision, copy_of: None, version, members, logs, boundaries, facts };
         let doubts = self.reading().read(identify(&batch), &batch).filter(|it| it.event == Event::Doubted);
         doubts.for_each(|fact| self.apply(fact, None));
-        let changed = due.into_iter().map(|row| (row, self.findings(row))).filter(|it| it.1 != self.alerts(it.0));
-        let changed = Vec::from_iter(changed);
+        let found = due.into_par_iter().with_min_len(ROWS_IN_A_SHARE).map(|row| (row, self.findings(row)));
+        let changed: Vec<_> = found.filter(|it| it.1 != self.alerts(it.0)).collect();
         self.shown.extend(changed.iter().copied());
         (batch, changed.into_iter().map(|it| it.0).collect())
     }
@@ -496,18 +571,24 @@ impl Watch {
             return Vec::new();
         }
         let ids = || (0..count as u8).map(MemberId);
-        let memories: ArrayVec<_, MAX_MEMBERS> = ids().map(|id| self.remembered(id, customer, Some(row))).collect();
-        let rows: ArrayVec<_, MAX_MEMBERS> = ids().zip(&memories).map(|(id, it)| self.seen(id, row, it)).collect();
-        let is_served = |id: MemberId| !self.behind.contains(id) && !self.members[id.index()].withheld.contains(&row);
-        let is_new = |id: MemberId| is_served(id) && self.members[id.index()].sent.get(&row).is_some_and(|it| it.is_new);
+        let memories: ArrayVec<_, MAX_MEMBERS> =
+            ids().map(|id| self.remembered(id, customer, Some(row))).collect();
+        let rows: ArrayVec<_, MAX_MEMBERS> =
+            ids().zip(&memories).map(|(id, it)| self.seen(id, row, it)).collect();
+        let is_served =
+            |id: MemberId| !self.behind.contains(id) && !self.members[id.index()].withheld.contains(&row);
+        let is_new = |id: MemberId| {
+            is_served(id) && self.members[id.index()].sent.get(&row).is_some_and(|it| it.is_new)
+        };
         // A row that may be older than its peak has seen no improvement, so it excuses nobody.
         let falls = ByMember::from_fn(count, |at| {
-            let latest = rows[at].filter(|it| it.is_latest && is_served(MemberId(at as u8))).map(|it| it.view);
+            let latest =
+                rows[at].filter(|it| it.is_latest && is_served(MemberId(at as u8))).map(|it| it.view);
             let view = latest.unwrap_or(memories[at].view);
             if view == UNSEEN { 0 } else { known_fall(memories[at].peak, view).max(0) }
         });
         let views = ByMember::of_views(count, |at| rows[at].filter(|it| it.has_record).map(|it| it.view));
-        let mut facts = Vec::new();
+        let (has_news, mut facts) = (ids().any(is_new), Vec::new());
         for (id, (&memory, seen)) in ids().zip(memories.iter().zip(&rows)).filter(|it| is_served(it.0)) {
             let (member, at) = (&self.members[id.index()], id.index());
             let (sent, sealed) = (member.sent.get(&row), self.sealed(id, row));
@@ -519,13 +600,16 @@ impl Watch {
                 && !self.of.is_rollback;
             // A seal is newer than the alerts that its own run took in, and no others.
             let is_new = is_new(id)
-                || sent.is_none() && seen.is_latest && self.checkpointed(id, customer, Some(row)).alerts().eq(memory.alerts());
+                || sent.is_none()
+                    && seen.is_latest
+                    && self.checkpointed(id, customer, Some(row)).alerts().eq(memory.alerts());
             let outlying = sent.filter(|it| it.is_outlying).map(|_| Kind::Outlying(self.of.boundary_number));
-            let disputed = sent.filter(|it| member.safest.is_disputed(it.view, others)).map(|_| Kind::Disputed);
+            let disputed =
+                sent.filter(|it| member.safest.is_disputed(it.view, others)).map(|_| Kind::Disputed);
             let evidence = Evidence {
                 seen,
                 is_new,
-                has_news: is_new || ids().any(|it| is_served(it) && self.members[it.index()].sent.get(&row).is_some_and(|it| it.is_new)),
+                has_news: is_new || has_news,
                 borne_out: falls.middle_of_others(at)[1],
                 others,
                 is_excused: is_as_examined && !sealed_alerts.replay.contains(id),
@@ -562,7 +646,8 @@ impl Watch {
             let memory = self.remembered(id, customer, Some(row));
             let (is_sent, is_withheld) = (member.sent.contains_key(&row), member.withheld.contains(&row));
             let is_doubted = memory.is_doubted || self.of.is_blind && is_sent;
-            let add = |named: &mut MemberSet, is_named| *named = if is_named { named.with(id) } else { *named };
+            let add =
+                |named: &mut MemberSet, is_named| *named = if is_named { named.with(id) } else { *named };
             add(&mut alerts.replay, memory.replay.is_some() || is_doubted);
             add(&mut alerts.replay, sealed.replay.contains(id) && !is_sent && !is_withheld);
             add(&mut alerts.anomaly, memory.anomaly.is_some() || sealed.anomaly.contains(id) && !is_withheld);
@@ -574,11 +659,13 @@ impl Watch {
     /// The alerts that stand in the checkpoint, as a batch that can do in its place.
     pub fn copy_of_checkpoint(&self) -> Batch {
         let sealed = (0..).map(MemberId).zip(&self.members).flat_map(|(id, member)| {
-            let alerted = member.notes.iter().filter(|it| it.1.is_alerted()).map(|it| (self.customer(it.0), it.0));
+            let alerted =
+                member.notes.iter().filter(|it| it.1.is_alerted()).map(|it| (self.customer(it.0), it.0));
             alerted.map(move |(customer, row)| (customer, id, self.checkpointed(id, customer, Some(row))))
         });
         let raised = |(customer, member, memory): (_, _, Memory)| {
-            let event = move |it: super::Standing| Event::Raised { kind: it.kind, view: it.name, peak: memory.peak };
+            let event =
+                move |it: super::Standing| Event::Raised { kind: it.kind, view: it.name, peak: memory.peak };
             memory.alerts().map(move |it| Fact { customer, member, event: event(it) })
         };
         let Coverage { run, through, examined, boundaries } = self.checkpoint.clone();

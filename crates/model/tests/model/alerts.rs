@@ -2,27 +2,34 @@
 
 use std::sync::LazyLock;
 
-use charter::{Disclosure, MemberId, MemberSet, Row};
+use charter::{Disclosure, MemberId, MemberSet, Revision, Row, RunId, Version};
 use model::{
     Heads, Layout,
-    alerts::{Alerts, History, Records, Rules, Survey, Switch, Tally, Terms, Warning, Watch, raise},
+    alerts::{
+        Alerts, Arrival, Carried, Change, Coverage, Customer, Fact, History, Journal, Reading, Records,
+        Rules, Survey, Tally, Terms, Warning, Watch, raise,
+    },
     verdict::{PanelRule, Standing},
 };
 use proptest::prelude::*;
 
-use crate::{MODES, charter_of, slices};
+use crate::{
+    MODES, charter_of,
+    served::{self, Sealed},
+    slices,
+};
 
 const ROWS: usize = 10_000;
 const TERMS: Terms = Terms { cutoff: 0.2, lifetime: 30, new_towers: false };
-const MEMBERS: usize = 5;
-const LIAR: MemberId = MemberId(2);
+pub const MEMBERS: usize = 5;
+pub const LIAR: MemberId = MemberId(2);
 const HONEST: MemberId = MemberId(1);
 /// What a member makes of its safest customer, and of one at the tenth percentile.
 const STRONGEST: f32 = -3.0;
 const GOOD: f32 = -1.3;
 
 /// Nearly normal, and a fixed function of its arguments.
-fn noise(a: usize, b: usize, c: usize) -> f32 {
+pub fn noise(a: usize, b: usize, c: usize) -> f32 {
     let hash = blake3::hash(&[a, b, c].map(usize::to_le_bytes).concat());
     hash.as_bytes()[..12].iter().map(|&byte| (f32::from(byte) - 127.5) / 256.0).sum()
 }
@@ -32,7 +39,7 @@ fn risk(row: usize) -> f32 {
 }
 
 /// Heads for each mode of disclosure, fitted to the honest world.
-static HEADS: LazyLock<[Heads; 2]> = LazyLock::new(|| {
+pub static HEADS: LazyLock<[Heads; 2]> = LazyLock::new(|| {
     MODES.map(|disclosure| {
         let layout = Layout::of(&charter_of(MEMBERS, disclosure));
         fit(&layout, &World::new(&Heads::seeded(&layout, 0)).embeddings())
@@ -52,6 +59,10 @@ struct World<'a> {
     /// How risky each member finds each customer, as a standard normal.
     opinions: Vec<Vec<f32>>,
     history: History,
+    /// What the history has taken in, and whether that was for the next run.
+    coverage: Coverage,
+    has_taken_in: bool,
+    towers: u16,
     terms: Terms,
     nights: usize,
     /// Of the latest version.
@@ -66,6 +77,9 @@ impl<'a> World<'a> {
             heads,
             opinions,
             history: History::empty(MEMBERS, ROWS),
+            coverage: Coverage::default(),
+            has_taken_in: false,
+            towers: 1,
             terms: TERMS,
             nights: 0,
             warnings: Vec::new(),
@@ -99,8 +113,13 @@ impl<'a> World<'a> {
 
     fn publish_sealed(&mut self, embeddings: &[Vec<u8>]) -> Vec<Alerts> {
         let rows = self.opinions[0].len();
+        if !std::mem::take(&mut self.has_taken_in) {
+            self.fold(&[]);
+        }
         let examine = |(member, embeddings): (u8, &Vec<u8>)| {
-            self.heads.examine(MemberId(member), embeddings, Records::from_fn(rows, |_| true), 1)
+            let examined =
+                self.heads.examine(MemberId(member), embeddings, Records::from_fn(rows, |_| true), 1);
+            examined.held_to(self.coverage.boundaries_of(&member.to_string(), self.towers), embeddings)
         };
         let raised =
             raise(&(0..).zip(embeddings).map(examine).collect::<Vec<_>>(), self.terms, &mut self.history);
@@ -109,22 +128,56 @@ impl<'a> World<'a> {
     }
 
     /// Publishes a version, and watches the updates to it.
-    fn watch(&mut self) -> Watch {
-        let sealed = self.publish().into_iter().flat_map(|it| it.to_bytes(self.heads.layout())).collect();
-        let examine = |(member, embeddings): (u8, Vec<u8>)| {
-            self.heads.examine(MemberId(member), &embeddings, Records::from_fn(ROWS, |_| true), 2)
-        };
-        let examined = (0..).zip(self.embeddings()).map(examine).collect();
-        Watch::new(self.heads.clone(), examined, sealed, Some(self.history.clone()))
+    fn watch(&mut self) -> Served {
+        let (alerts, version) = (self.publish(), Version(served::next_number()));
+        let (customers, towers) = ((0..ROWS).map(customer).collect(), self.towers);
+        let sealed =
+            Sealed { customers, embeddings: self.embeddings(), alerts, towers, run: version.0 as u16 };
+        let checkpoint = (self.history.clone(), <_>::default(), self.coverage.clone());
+        let mut watch = sealed.watch(self.heads, checkpoint, version, [false; 2]);
+        watch.follow(&Journal::default(), None);
+        Served { watch, journal: Journal::default(), sealed }
+    }
+
+    /// A rollback to what an `earlier` version sealed.
+    fn roll_back(&self, earlier: &Served) -> Served {
+        let checkpoint = (self.history.clone(), <_>::default(), self.coverage.clone());
+        let mut watch =
+            earlier.sealed.watch(self.heads, checkpoint, Version(served::next_number()), [true, false]);
+        watch.follow(&Journal::default(), None);
+        Served { watch, journal: Journal::default(), sealed: earlier.sealed.clone() }
     }
 
     /// Sends a member's present opinions of these rows as an update.
-    fn send(&self, watch: &mut Watch, member: MemberId, rows: &[usize], has_record: bool) {
+    fn send(&self, to: &mut Served, member: MemberId, rows: &[usize], has_record: bool) {
+        to.receive(member, rows, &self.embeddings_of(member, rows), [has_record, true]);
+    }
+
+    /// The `next` version reads the `active` one's facts, and is sent the liar's latest rows again.
+    fn switch(&self, active: &Served, next: &mut Served, rows: &[usize]) {
+        next.follow(active);
+        next.receive(LIAR, rows, &self.embeddings_of(LIAR, rows), [true, false]);
+    }
+
+    fn embeddings_of(&self, member: MemberId, rows: &[usize]) -> Vec<u8> {
         let (all, width) = (&self.embeddings()[member.index()], self.heads.layout().embedding_bytes(member));
-        let embeddings: Vec<_> = rows.iter().flat_map(|&row| &all[row * width..][..width]).copied().collect();
-        watch.update(member, &Vec::from_iter(rows.iter().map(|&row| Row(row as u32))), &embeddings, |_| {
-            has_record
-        });
+        rows.iter().flat_map(|&row| &all[row * width..][..width]).copied().collect()
+    }
+
+    /// Takes in the facts that a version has written, as a run does.
+    fn take_in(&mut self, from: &Served) {
+        let through = Revision(served::next_number());
+        let mut reading = Reading::new(self.coverage.clone(), served::names(MEMBERS), &from.journal);
+        self.fold(&reading.through(&from.journal, through));
+        (self.coverage, self.has_taken_in) =
+            (reading.coverage.for_run(RunId(0), through, self.terms.lifetime), true);
+    }
+
+    fn fold(&mut self, facts: &[Fact]) {
+        let mut carried = Carried::new(MEMBERS, 0, self.history.rows().map(customer).collect(), 0..=u64::MAX);
+        std::mem::swap(&mut carried.history, &mut self.history);
+        carried.take_in(facts);
+        self.history = carried.history;
     }
 
     fn publish_with_new_towers(&mut self) -> Vec<Alerts> {
@@ -154,6 +207,54 @@ impl<'a> World<'a> {
 
     fn set(&mut self, member: MemberId, rows: &[usize], opinion: impl Fn(usize) -> f32) {
         rows.iter().for_each(|&row| self.opinions[member.index()][row] = opinion(row));
+    }
+}
+
+fn customer(row: usize) -> Customer {
+    Customer { stable: row as u64, life: 0 }
+}
+
+/// A version that is being served, and the facts that it knows of.
+struct Served {
+    watch: Watch,
+    journal: Journal,
+    sealed: Sealed,
+}
+
+impl Served {
+    fn add_row(&mut self) {
+        self.watch.add_row(customer(self.watch.rows()));
+    }
+
+    fn alerts(&self, row: Row) -> Alerts {
+        self.watch.alerts(row)
+    }
+
+    fn follow(&mut self, other: &Self) {
+        served::merge(&mut self.journal, &other.journal);
+        self.watch.follow(&self.journal, None);
+    }
+
+    /// Every member has then caught up.
+    fn receive(
+        &mut self,
+        member: MemberId,
+        rows: &[usize],
+        embeddings: &[u8],
+        [has_record, is_new]: [bool; 2],
+    ) {
+        let arrival = |(&row, embedding)| Arrival {
+            row: Row(row as u32),
+            sent: Change::Row { embedding, has_record },
+            is_new,
+            is_logged: true,
+        };
+        let arrivals = Vec::from_iter(
+            rows.iter().zip(embeddings.chunks(embeddings.len().max(1) / rows.len().max(1))).map(arrival),
+        );
+        served::write((&mut self.watch, &mut self.journal), (member, &arrivals), MemberSet::EMPTY, |_| {
+            Vec::new()
+        });
     }
 }
 
@@ -210,8 +311,8 @@ fn honest_members_raise_few_alerts_however_alike_their_customers() {
     }
 }
 
-fn watched(watch: &Watch) -> Vec<Alerts> {
-    (0..watch.rows() as u32).map(|row| watch.alerts(Row(row))).collect()
+fn watched(watch: &Served) -> Vec<Alerts> {
+    (0..watch.watch.rows() as u32).map(|row| watch.alerts(Row(row))).collect()
 }
 
 #[test]
@@ -271,18 +372,18 @@ fn lifting_a_threshold_ends_no_alert_that_an_update_has_raised_even_at_a_switch(
         world.set(LIAR, &decoys, |_| 3.0);
         for watch in [&mut active, &mut next, &mut late] {
             world.send(watch, LIAR, &decoys, true);
-            world.send(watch, LIAR, &victims, true);
         }
-        hand_over(&active, &mut next, &victims, ROLLBACK);
+        [&mut active, &mut late].into_iter().for_each(|watch| world.send(watch, LIAR, &victims, true));
+        world.switch(&active, &mut next, &victims);
         let [active, next, late] = [active, next, late].map(|it| replayed(&watched(&it), &victims));
         assert!(late < before, "the threshold was not lifted");
         assert_eq!([active, next], [before; 2]);
     }
 }
 
-/// A20. No run has seen these alerts, so only the rows that took their peaks over can tell a rollback of them.
+/// A20. No run has seen these alerts.
 #[test]
-fn a_version_remembers_the_alerts_that_ended_as_it_took_them_over() {
+fn a_row_that_is_sent_again_under_other_towers_ends_no_alert() {
     let mut world = World::published().next().unwrap();
     let victims = victims(10);
     let (mut active, mut next) = (world.watch(), world.watch());
@@ -292,10 +393,11 @@ fn a_version_remembers_the_alerts_that_ended_as_it_took_them_over() {
     }
     // Other towers see hardly any fall in the same rows.
     world.set(LIAR, &victims, |_| 2.8);
-    world.send(&mut next, LIAR, &victims, true);
-    hand_over(&active, &mut next, &victims, TRAINING);
-    assert_eq!([&active, &next].map(|it| replayed(&watched(it), &victims)), [1.0, 0.0]);
-    assert_eq!(next.raised_on_updates(LIAR).count(), 10);
+    world.switch(&active, &mut next, &victims);
+    let mut rolled_back = world.roll_back(&active);
+    world.set(LIAR, &victims, |_| GOOD);
+    world.switch(&next, &mut rolled_back, &victims);
+    assert_eq!([&active, &next, &rolled_back].map(|it| replayed(&watched(it), &victims)), [1.0; 3]);
 }
 
 #[test]
@@ -701,25 +803,6 @@ proptest! {
     }
 }
 
-impl World<'_> {
-    fn take_in(&mut self, watch: &Watch) {
-        for member in self.heads.layout().members().iter() {
-            watch.traces(member).for_each(|(row, trace)| self.history.take_in(member, row, trace));
-        }
-    }
-}
-
-const REFRESH: Switch = Switch { is_successor: true, other_towers: false };
-const TRAINING: Switch = Switch { is_successor: true, other_towers: true };
-const ROLLBACK: Switch = Switch { is_successor: false, other_towers: false };
-
-/// The liar's rows, which `next` has just been sent, take their peaks over from `active`.
-fn hand_over(active: &Watch, next: &mut Watch, rows: &[usize], switch: Switch) {
-    for row in rows.iter().map(|&row| Row(row as u32)) {
-        next.inheritance((LIAR, row), (active, LIAR, row), switch).inspect(|&it| next.inherit(LIAR, row, it));
-    }
-}
-
 #[test]
 fn tables_that_lack_riskier_updates_excuse_no_leap() {
     for mut world in World::published() {
@@ -750,8 +833,10 @@ fn a_leap_between_two_updates_is_alerted_in_thirty_versions() {
             world.take_in(&watch);
             std::mem::replace(&mut watch, world.watch())
         });
-        world.send(&mut watch, LIAR, &safe, true);
-        earlier.inspect(|earlier| hand_over(earlier, &mut watch, &safe, REFRESH));
+        match earlier {
+            Some(earlier) => world.switch(&earlier, &mut watch, &safe),
+            None => world.send(&mut watch, LIAR, &safe, true),
+        }
         assert_eq!(replayed(&watched(&watch), &safe), f64::from(version <= 30), "version {version}");
     }
 }
@@ -784,7 +869,7 @@ fn a_new_alert_on_a_customer_who_was_once_cleared_outlasts_a_switch() {
     let safe = Vec::from_iter(
         (0..ROWS).filter(|&row| (-1.5..-1.0).contains(&world.opinions[LIAR.index()][row])).take(5),
     );
-    let leap = |world: &mut World, watch: &mut Watch| {
+    let leap = |world: &mut World, watch: &mut Served| {
         let table = world.opinions.clone();
         world.set(LIAR, &safe, |_| 2.5);
         world.send(watch, LIAR, &safe, true);
@@ -796,24 +881,22 @@ fn a_new_alert_on_a_customer_who_was_once_cleared_outlasts_a_switch() {
     leap(&mut world, &mut first);
     world.take_in(&first);
     world.history.clear_alerts(LIAR, |_| true);
-    let (mut active, mut rolled_back) = (world.clone().watch(), world.watch());
-    world.send(&mut active, LIAR, &safe, true);
-    hand_over(&first, &mut active, &safe, REFRESH);
+    let mut active = world.watch();
+    let mut rolled_back = world.roll_back(&first);
+    world.switch(&first, &mut active, &safe);
     assert_eq!(replayed(&watched(&active), &safe), 0.0);
     let mut waiting = world.clone().watch();
 
     leap(&mut world, &mut active);
-    for (next, switch) in [(&mut waiting, REFRESH), (&mut rolled_back, ROLLBACK)] {
-        world.send(next, LIAR, &safe, true);
-        hand_over(&active, next, &safe, switch);
+    for next in [&mut waiting, &mut rolled_back] {
+        world.switch(&active, next, &safe);
         assert_eq!(replayed(&watched(next), &safe), 1.0, "the switch has ended the new alert");
     }
 
     world.take_in(&active);
     world.history.clear_alerts(LIAR, |_| true);
     let mut cleared = world.watch();
-    world.send(&mut cleared, LIAR, &safe, true);
-    hand_over(&active, &mut cleared, &safe, REFRESH);
+    world.switch(&active, &mut cleared, &safe);
     assert_eq!(replayed(&watched(&cleared), &safe), 0.0, "the switch has undone the second clearing");
 }
 
@@ -821,25 +904,21 @@ fn a_new_alert_on_a_customer_who_was_once_cleared_outlasts_a_switch() {
 #[test]
 fn other_towers_excuse_an_added_customers_small_fall_but_no_leap_and_end_no_alert() {
     let mut world = World::published().next().unwrap();
-    let mut is_alerted = |before: &[f32], after: f32, switch| {
-        let (mut active, mut next) = (world.watch(), world.watch());
-        for (watch, opinions) in [(&mut active, before), (&mut next, &[after])] {
-            watch.add_row();
-            for &opinion in opinions {
-                let mut sender = world.clone();
-                sender.set(LIAR, &[0], |_| opinion);
-                let width = world.heads.layout().embedding_bytes(LIAR);
-                watch
-                    .update(LIAR, &[Row(ROWS as u32)], &sender.embeddings()[LIAR.index()][..width], |_| true);
-            }
-        }
-        hand_over(&active, &mut next, &[ROWS], switch);
+    let mut is_alerted = |before: &[f32], after: f32, has_other_towers: bool| {
+        let mut active = world.watch();
+        world.towers += u16::from(has_other_towers);
+        let (mut next, mut sender) = (world.watch(), world.clone());
+        sender.opinions.iter_mut().for_each(|opinions| opinions.push(0.0));
+        [&mut active, &mut next].into_iter().for_each(Served::add_row);
+        sender.send_each(&mut active, &[ROWS], before);
+        sender.set(LIAR, &[ROWS], |_| after);
+        sender.switch(&active, &mut next, &[ROWS]);
         next.alerts(Row(ROWS as u32)).replay.contains(LIAR)
     };
-    assert!(is_alerted(&[1.0], 0.1, REFRESH));
-    assert!(!is_alerted(&[1.0], 0.1, TRAINING));
-    assert!(is_alerted(&[1.0], -0.5, TRAINING));
-    assert!(is_alerted(&[1.0, 0.1], 0.1, TRAINING));
+    assert!(is_alerted(&[1.0], 0.1, false));
+    assert!(!is_alerted(&[1.0], 0.1, true));
+    assert!(is_alerted(&[1.0], -0.5, true));
+    assert!(is_alerted(&[1.0, 0.1], 0.1, true));
 }
 
 /// The history never hears of these updates, as if they had come after the candidate was examined.
@@ -855,8 +934,7 @@ fn small_steps_between_updates_add_up_across_a_switch() {
         world.send(&mut active, LIAR, &safe, true);
     }
     assert_eq!(replayed(&watched(&active), &safe), 0.0);
-    world.send(&mut next, LIAR, &safe, true);
-    hand_over(&active, &mut next, &safe, REFRESH);
+    world.switch(&active, &mut next, &safe);
     let alerted = [&mut active, &mut next].map(|watch| {
         let steps = (0..30).map(|step| 0.7 - 0.05 * step as f32).filter(|&opinion| {
             world.set(LIAR, &safe, |_| opinion);
@@ -932,11 +1010,13 @@ fn nor_do_updates_to_rows_whose_sealed_fall_the_others_bear_out() {
 #[test]
 fn an_added_customers_peak_is_carried_before_the_row_has_fallen() {
     let mut world = World::published().next().unwrap();
-    let (mut watch, added) = (world.watch(), Row(ROWS as u32));
-    watch.add_row();
-    let width = world.heads.layout().embedding_bytes(LIAR);
-    watch.update(LIAR, &[added], &world.embeddings()[LIAR.index()][..width], |_| true);
-    assert!(watch.leapt_from(LIAR, added).is_some());
+    let (mut active, mut next) = (world.watch(), world.watch());
+    world.opinions.iter_mut().for_each(|opinions| opinions.push(0.0));
+    [&mut active, &mut next].into_iter().for_each(Served::add_row);
+    world.send_each(&mut active, &[ROWS], &[2.5]);
+    world.set(LIAR, &[ROWS], |_| GOOD);
+    world.switch(&active, &mut next, &[ROWS]);
+    assert!(next.alerts(Row(ROWS as u32)).replay.contains(LIAR));
 }
 
 /// New towers move so many of the liar's views both ways that its sealed leaps are just short of an overhaul, or beyond it.
@@ -1038,7 +1118,7 @@ fn members_with_no_record_dispute_nobodys_favourites() {
 }
 
 /// The victims' sealed `replay` is in the third of its five versions.
-fn with_an_old_alert(victims: &[usize]) -> (World<'static>, Watch) {
+fn with_an_old_alert(victims: &[usize]) -> (World<'static>, Served) {
     let mut world = World::published().next().unwrap();
     world.terms.lifetime = 5;
     world.set(LIAR, victims, |_| 2.5);
@@ -1051,14 +1131,14 @@ fn with_an_old_alert(victims: &[usize]) -> (World<'static>, Watch) {
 }
 
 impl World<'_> {
-    fn send_each(&mut self, watch: &mut Watch, rows: &[usize], opinions: &[f32]) {
+    fn send_each(&mut self, watch: &mut Served, rows: &[usize], opinions: &[f32]) {
         for &opinion in opinions {
             self.set(LIAR, rows, |_| opinion);
             self.send(watch, LIAR, rows, true);
         }
     }
 
-    fn more_versions_with_a_replay(&mut self, watch: &Watch, rows: &[usize]) -> usize {
+    fn more_versions_with_a_replay(&mut self, watch: &Served, rows: &[usize]) -> usize {
         self.take_in(watch);
         (0..6).filter(|_| replayed(&self.publish(), rows) == 1.0).count()
     }
@@ -1082,8 +1162,7 @@ fn so_does_one_that_is_made_again_after_the_candidate_was_examined() {
     let (mut world, mut active) = with_an_old_alert(&victims);
     let mut next = world.watch();
     world.send_each(&mut active, &victims, &[2.5, GOOD]);
-    world.send(&mut next, LIAR, &victims, true);
-    hand_over(&active, &mut next, &victims, REFRESH);
+    world.switch(&active, &mut next, &victims);
     let versions = world.more_versions_with_a_replay(&next, &victims);
     assert!(versions >= 3, "no history hears of the new leap");
 }
@@ -1125,13 +1204,12 @@ fn a_switch_starts_the_count_again_only_for_a_leap_that_the_history_has_not_hear
     let (mut world, mut active) = with_an_old_alert(&victims);
     world.send_each(&mut active, &victims, &[2.5, GOOD]);
     world.take_in(&active);
-    let switch = |world: &World, active: &Watch, clears: bool| {
+    let switch = |world: &World, active: &Served, clears: bool| {
         let mut world = world.clone();
         world.history.clear_alerts(LIAR, |_| clears);
         world.history = History::from_bytes(&world.history.into_bytes(), MEMBERS, ROWS).unwrap();
         let mut next = world.watch();
-        world.send(&mut next, LIAR, &victims, true);
-        hand_over(active, &mut next, &victims, REFRESH);
+        world.switch(active, &mut next, &victims);
         world.more_versions_with_a_replay(&next, &victims)
     };
     assert_eq!([false, true].map(|clears| switch(&world, &active, clears)), [3, 0]);
@@ -1166,7 +1244,7 @@ fn an_anomaly_on_an_update_outlasts_a_table_that_lacks_it_until_it_is_cleared() 
         Vec::from_iter((0..ROWS).filter(|&row| table.iter().all(|it| range.contains(&it[row]))).take(count))
     };
     let (forged, safe) = (all_find(1.0..9.0, 5), all_find(-9.0..0.0, 400));
-    let anomalies = |watch: &Watch| share(&watched(watch), &forged, |it| it.anomaly.contains(LIAR));
+    let anomalies = |watch: &Served| share(&watched(watch), &forged, |it| it.anomaly.contains(LIAR));
     world.clone().send_each(&mut active, &forged, &[-2.4]);
     assert_eq!(anomalies(&active), 1.0);
     world.set(LIAR, &safe, |_| STRONGEST);
@@ -1177,8 +1255,8 @@ fn an_anomaly_on_an_update_outlasts_a_table_that_lacks_it_until_it_is_cleared() 
         }
         world.history.clear_alerts(LIAR, |_| is_cleared);
         let mut next = world.watch();
-        world.send_each(&mut next, &forged, &[-2.4]);
-        hand_over(&active, &mut next, &forged, REFRESH);
+        world.set(LIAR, &forged, |_| -2.4);
+        world.switch(&active, &mut next, &forged);
         let share = anomalies(&next);
         world.send_each(&mut next, &forged, &[1.0]);
         assert_eq!(anomalies(&next), 0.0, "the member cannot take it back");
@@ -1196,7 +1274,7 @@ fn anomalies_once_odd_rows_are_the_norm(first: i8, rest: i8) -> f64 {
         Vec::from_iter((0..ROWS).filter(|&row| world.opinions.iter().all(|it| it[row] > 1.0)).take(5));
     let width = world.heads.layout().embedding_bytes(LIAR);
     let odd = Vec::from_iter((0..width).map(|at| if at == 0 { first } else { rest } as u8));
-    forged.iter().for_each(|&row| watch.update(LIAR, &[Row(row as u32)], &odd, |_| true));
+    forged.iter().for_each(|&row| watch.receive(LIAR, &[row], &odd, [true; 2]));
     let anomalies = |alerts: &[Alerts]| share(alerts, &forged, |it| it.anomaly.contains(LIAR));
     assert_eq!(anomalies(&watched(&watch)), 1.0);
     world.take_in(&watch);
@@ -1213,10 +1291,61 @@ fn an_anomaly_for_towers_that_contradict_each_other_stays_while_the_others_dispu
 }
 
 #[test]
-#[should_panic(expected = "open bug A35")]
-fn so_does_one_whose_view_is_not_safe() {
-    assert!(
-        anomalies_once_odd_rows_are_the_norm(-127, 75) == 1.0,
-        "open bug A35: the seal has judged it anew"
-    );
+fn an_anomaly_for_contradicting_towers_outlasts_a_new_norm_although_its_view_is_not_safe() {
+    assert_eq!(anomalies_once_odd_rows_are_the_norm(-127, 75), 1.0, "the seal has judged it anew");
+}
+
+/// A35. The row is corrected by an update, or in the table.
+#[test]
+fn an_anomaly_for_contradicting_towers_ends_with_a_row_that_passes_the_boundary_that_it_broke() {
+    let mut world = World::published().next().unwrap();
+    let (mut watch, forged) = (world.watch(), victims(2));
+    let width = world.heads.layout().embedding_bytes(LIAR);
+    let odd = Vec::from_iter((0..width).map(|at| if at == 0 { -127i8 } else { 75 } as u8));
+    forged.iter().for_each(|&row| watch.receive(LIAR, &[row], &odd, [true; 2]));
+    let anomalies =
+        |alerts: &[Alerts]| Vec::from_iter(forged.iter().map(|&row| alerts[row].anomaly.contains(LIAR)));
+    assert_eq!(anomalies(&watched(&watch)), [true, true]);
+    world.send(&mut watch, LIAR, &forged[..1], true);
+    assert_eq!(anomalies(&watched(&watch)), [false, true]);
+    world.take_in(&watch);
+    let mut next = world.watch();
+    world.switch(&watch, &mut next, &[]);
+    assert_eq!(anomalies(&watched(&next)), [false, false]);
+}
+
+/// J3. Some customers turned risky on an earlier night, and the new towers then find others safer.
+#[test]
+fn rises_from_an_earlier_table_make_no_overhaul_of_new_towers() {
+    for mut world in World::published() {
+        let victims = victims(100);
+        world.set(LIAR, &everyone_but(&victims)[..700], |_| 3.0);
+        world.publish();
+        world.set(LIAR, &victims, |_| STRONGEST);
+        assert_eq!(replayed(&world.publish_with_new_towers(), &victims), 1.0);
+        assert_eq!(world.warnings, []);
+    }
+}
+
+#[test]
+fn a_voided_table_leaves_no_peak_and_any_other_still_does() {
+    let mut world = World::published().next().unwrap();
+    let (table, victims) = (world.opinions.clone(), victims(20));
+    let carried = |world: &World| {
+        let mut carried = Carried::new(MEMBERS, 0, (0..ROWS).map(customer).collect(), 0..=u64::MAX);
+        carried.history = world.history.clone();
+        carried
+    };
+    let before = carried(&world);
+    world.set(LIAR, &everyone_but(&[]), |row| 2.5 + 0.5 * noise(row, 97, 0));
+    world.publish();
+    world.opinions = table;
+    world.set(LIAR, &victims, |_| STRONGEST);
+    assert!(replayed(&world.publish(), &everyone_but(&victims)) > 0.2);
+    let mut after = carried(&world);
+    after.void(LIAR, &before);
+    world.history = after.history;
+    let alerts = world.publish();
+    assert_few(&alerts, &everyone_but(&victims));
+    assert_eq!(replayed(&alerts, &victims), 1.0);
 }

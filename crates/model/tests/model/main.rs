@@ -1,8 +1,10 @@
+mod alert_schedules;
 mod alerts;
 mod anchored;
 mod disclosure;
 mod heads;
 mod offer;
+mod served;
 mod training;
 mod verdict;
 

@@ -92,9 +92,14 @@ impl VoidRun {
             voidable.contains(&run),
             "run {run} cannot be voided, since that takes its version and an earlier run's, and both must still be kept \
              (runs that can: {}); end its alerts with `tribunal repair clear-alerts`",
-            if voidable.is_empty() { "none".into() } else { Vec::from_iter(voidable.iter().map(RunId::to_string)).join(", ") }
+            if voidable.is_empty() {
+                "none".into()
+            } else {
+                Vec::from_iter(voidable.iter().map(RunId::to_string)).join(", ")
+            }
         );
-        let cleared = Some(Clearance { member, customers: Vec::new(), withdrawals: false, voided_run: Some(run) });
+        let cleared =
+            Some(Clearance { member, customers: Vec::new(), withdrawals: false, voided_run: Some(run) });
         let published = follow(&operator, Job::Refresh, Waivers { cleared, ..Waivers::default() }).await?;
         self.target.print(&published, summary(&published))
     }

@@ -133,7 +133,7 @@ async fn an_alert_ends_when_the_bank_clears_it_or_after_so_many_versions() {
 }
 
 #[tokio::test]
-async fn a_lost_history_is_replaced_by_an_older_one_or_by_none_and_the_operator_is_told() {
+async fn a_lost_history_ends_no_alert_and_the_operator_is_told() {
     let plot = Plot::new(&[]).await;
     plot.file(Some(plot.donor));
     plot.assert_caught_after(&["refresh"]).await;
@@ -144,6 +144,6 @@ async fn a_lost_history_is_replaced_by_an_older_one_or_by_none_and_the_operator_
 
     plot.lose_history([1, 3]);
     let (caught, warning) = plot.publish(&["refresh"]).await;
-    assert!(caught == 0 && warning.contains("lost the served version's alert history"), "{warning}");
+    assert!(caught >= 95 && warning.contains("lost the served version's alert history"), "{warning}");
     assert_eq!(plot.publish(&["refresh"]).await.1, "");
 }

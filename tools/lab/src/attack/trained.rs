@@ -211,7 +211,12 @@ impl<'a> Trained<'a> {
             .into_iter()
             .flat_map(|it| it.to_bytes(&self.court.layout));
         let embeddings = Vec::from_iter(self.seals.iter().map(|it| it.sheet.bytes.to_vec()));
-        let mut watch = super::watching::watch(&self.heads, (&embeddings, &self.examined), &Vec::from_iter(sealed), &self.history);
+        let mut watch = super::watching::watch(
+            &self.heads,
+            (&embeddings, &self.examined),
+            &Vec::from_iter(sealed),
+            &self.history,
+        );
         let (mut places, mut senders) = (rows.to_vec(), Vec::from_iter(forged));
         if self.occasion == Occasion::NewCustomer {
             places = (watch.rows() as u32..).take(rows.len()).map(Row).collect();
@@ -226,7 +231,11 @@ impl<'a> Trained<'a> {
                 is_new: true,
                 is_logged: true,
             };
-            watch.receive(*member, &Vec::from_iter(places.iter().zip(sent.chunks(width)).zip(rows).map(arrival)), true);
+            watch.receive(
+                *member,
+                &Vec::from_iter(places.iter().zip(sent.chunks(width)).zip(rows).map(arrival)),
+                true,
+            );
         }
         watch.write(charter::Revision(1), Vec::new(), |batch| batch.id(<_>::default()));
         places.into_iter().map(|row| watch.alerts(row)).collect()

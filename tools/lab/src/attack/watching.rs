@@ -26,7 +26,12 @@ impl Customers for Numbered {
 }
 
 /// Takes each member's seal and its examination, the `sealed` alerts, and the run's history. No update has come yet.
-pub fn watch(heads: &Heads, (embeddings, examined): (&[Vec<u8>], &[Examined]), sealed: &[u8], history: &History) -> Watch {
+pub fn watch(
+    heads: &Heads,
+    (embeddings, examined): (&[Vec<u8>], &[Examined]),
+    sealed: &[u8],
+    history: &History,
+) -> Watch {
     let (members, rows) = (examined.len(), history.rows().len());
     let mut part = WatchPart::new(heads, embeddings, sealed, history.clone(), Some(history));
     let table = std::mem::take(&mut part.table).into();
@@ -40,7 +45,8 @@ pub fn watch(heads: &Heads, (embeddings, examined): (&[Vec<u8>], &[Examined]), s
         is_rollback: false,
         is_blind: false,
     };
-    let mut watch = WatchBuilder::new(members, rows).and(part).finish(heads.clone(), watched, table, <_>::default());
+    let mut watch =
+        WatchBuilder::new(members, rows).and(part).finish(heads.clone(), watched, table, <_>::default());
     watch.follow(&Journal::default(), None);
     watch.note_progress(MemberSet::EMPTY, MemberSet::EMPTY);
     watch

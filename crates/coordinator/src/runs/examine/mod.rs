@@ -32,7 +32,11 @@ use super::{
     member_checks,
     trainers::Client,
 };
-use crate::{alerts::{checkpoint, towers_tags}, attachments, error::RunError};
+use crate::{
+    alerts::{checkpoint, towers_tags},
+    attachments,
+    error::RunError,
+};
 
 /// The kind of attachment that holds a candidate's [`Blanks`].
 const BLANKS: &str = "blanks";

@@ -105,7 +105,7 @@ impl Evidence {
                 let viewed =
                     heads.view(member, &embeddings, Records::from_bytes(records.into(), rows)?, boundary);
                 let Some(broken) = &broken else { return Some(viewed) };
- Some(viewed.with_outliers(&embeddings).held_to(broken[member.index()].clone(), &embeddings))
+                Some(viewed.with_outliers(&embeddings).held_to(broken[member.index()].clone(), &embeddings))
             };
             let members =
                 layout.members().iter().zip(files).zip(self.records.into_iter().zip(self.boundaries));

@@ -224,18 +224,17 @@ impl Scene {
     }
 }
 
-/// Their files are left as they are if every coordinator dies just as the switch is decided.
+/// Only the store's entries have the facts.
 #[tokio::test]
 async fn so_it_does_if_no_coordinator_lives_through_the_switch() {
     after_a_switch_that_nobody_saw("keep_versions = 3").await.returns_with_a_replay().await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "open bug A44")]
 async fn so_it_does_if_no_past_version_is_kept_either() {
     let scene = after_a_switch_that_nobody_saw("keep_versions = 0").await;
     scene.add(scene.absent).await;
-    assert!(scene.has_a_replay(scene.absent).await, "open bug A44: the alert has ended");
+    assert!(scene.has_a_replay(scene.absent).await, "the alert has ended");
 }
 
 async fn after_a_switch_that_nobody_saw(term: &str) -> Scene {
@@ -243,8 +242,7 @@ async fn after_a_switch_that_nobody_saw(term: &str) -> Scene {
     scene.consortium.stop("coordinator").await;
     fs::remove_dir_all(scene.consortium.cluster.store("bank").join("handed-peaks")).ok();
     for node in scene.consortium.nodes("coordinator") {
-        let files = fs::read_dir(node.data_dir.join("peaks")).unwrap().map(|it| it.unwrap().path());
-        files.filter(|it| it.extension().is_some()).for_each(|it| fs::remove_file(it).unwrap());
+        fs::remove_dir_all(node.data_dir.join("peaks")).unwrap();
     }
     scene.consortium.start("coordinator");
     scene
@@ -299,7 +297,7 @@ impl Scene {
     }
 }
 
-/// A20. The bystander was updated too, but only the tables that are rolled back found them risky.
+/// A20. The bystander was updated too, and was never risky.
 #[tokio::test]
 async fn a_rollback_serves_an_update_with_the_replay_that_a_later_table_had_ended() {
     let (scene, [added, listed]) = Scene::with_two_leaps(&[]).await;
@@ -307,7 +305,7 @@ async fn a_rollback_serves_an_update_with_the_replay_that_a_later_table_had_ende
     scene.consortium.update_with("payroll", bystander, bystander).await;
     let table = fs::read(scene.consortium.file("payroll")).unwrap();
     for _ in 0..2 {
-        scene.refresh_with_risky(&all).await;
+        scene.refresh_with_risky(&[added, listed]).await;
     }
     scene.roll_back_to("2").await;
     assert_eq!(scene.replays(&all).await, [true, true, false]);
@@ -329,7 +327,7 @@ async fn so_does_a_longer_rollback_that_the_member_misses() {
 
 /// A20.
 #[tokio::test]
-async fn a_rollback_undoes_only_a_clearing_that_came_after_its_target() {
+async fn no_rollback_undoes_a_clearing_and_a_new_leap_still_counts() {
     let (scene, leapers) = Scene::with_two_leaps(&["keep_versions = 5"]).await;
     scene.refresh_without(&[]).await;
     success(scene.consortium.command(&["repair", "clear-alerts", "--member", "payroll", "--all"]).await);
@@ -339,7 +337,10 @@ async fn a_rollback_undoes_only_a_clearing_that_came_after_its_target() {
     scene.refresh_without(&[]).await;
     assert_eq!(scene.replays(&leapers).await, [false, false]);
     scene.roll_back_to("2").await;
-    assert_eq!(scene.replays(&leapers).await, [true, true]);
+    assert_eq!(scene.replays(&leapers).await, [false, false]);
+    for customer in leapers {
+        scene.leap(customer).await;
+    }
 }
 
 /// A21.

@@ -320,7 +320,7 @@ async fn a_coordinator_that_slept_through_a_clearing_does_not_bring_the_alert_ba
 
 /// N52. Both leaps are in the seals of the version that is rolled back, and an update had a part in only one.
 #[tokio::test]
-async fn a_refresh_before_the_member_has_returned_brings_back_no_alert_that_only_seals_raised() {
+async fn a_refresh_before_the_member_has_returned_keeps_the_alerts_that_only_seals_raised() {
     let mut consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
     consortium.train().await;
     let ([leaper, never_updated, honest], risky) = consortium.safe_and_risky().await;
@@ -339,7 +339,7 @@ async fn a_refresh_before_the_member_has_returned_brings_back_no_alert_that_only
     success(consortium.command(&["rollback", "--to", "1"]).await);
     consortium.refresh_past_the_leap(leaper).await;
     consortium.payroll_returns_to_its_alert([leaper, honest]).await;
-    assert!(!consortium.has_a_replay(never_updated).await, "the rollback has not restored the history");
+    assert!(consortium.has_a_replay(never_updated).await, "the rollback has ended the alert");
 }
 
 /// N50.
@@ -749,12 +749,12 @@ async fn members_whose_peaks_are_all_lost_do_not_excuse_each_other_even_for_an_a
     }
 }
 
-/// The customer's one update changes nothing, and the rollback's table contains it.
+/// J1. The customer's one update changes nothing, and the rollback's table contains it.
 #[tokio::test]
-async fn a_rollback_forgets_what_only_seals_raised_on_a_customer_who_was_once_updated() {
+async fn what_only_seals_raised_outlasts_a_rollback_until_the_risky_tables_run_is_voided() {
     let consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
     consortium.train().await;
-    let ([honest, ..], risky) = consortium.safe_and_risky().await;
+    let ([honest, leaper, _], risky) = consortium.safe_and_risky().await;
     let table = fs::read(consortium.file("payroll")).unwrap();
     consortium.update_with("payroll", honest, honest).await;
     consortium.state_all_updates("payroll").await;
@@ -765,10 +765,49 @@ async fn a_rollback_forgets_what_only_seals_raised_on_a_customer_who_was_once_up
     success(consortium.command(&["refresh"]).await);
     assert!(consortium.has_a_replay(honest).await);
 
-    success(consortium.command(&["rollback", "--to", "2"]).await);
-    assert!(!consortium.has_a_replay(honest).await);
-    success(consortium.command(&["refresh"]).await);
-    assert!(!consortium.has_a_replay(honest).await, "the stray alert is back");
+    let said = consortium.command(&["rollback", "--to", "2"]).await;
+    assert!(String::from_utf8_lossy(&said.stderr).contains("void-run --member MEMBER --run 3"), "{said:?}");
+    assert!(consortium.has_a_replay(honest).await, "the rollback has ended the alert");
+    for donor in [risky, leaper] {
+        consortium.update_with("payroll", leaper, donor).await;
+    }
+    let void = |run| consortium.command(&["repair", "void-run", "--member", "payroll", "--run", run]);
+    assert_fails_naming(void("9").await, &["run 9 cannot be voided", "4, 3"]);
+    success(void("3").await);
+    for _ in 0..2 {
+        assert!(!consortium.has_a_replay(honest).await, "the voided table has left a peak");
+        assert!(consortium.has_a_replay(leaper).await, "another peak was voided too");
+        success(consortium.command(&["refresh"]).await);
+    }
+}
+
+/// J1 and J2. Payroll's second table finds two customers risky, and its third does so only for one. No coordinator's disk
+/// survives.
+#[tokio::test]
+async fn a_lost_shard_of_the_history_ends_no_alert_and_forgets_no_peak() {
+    let mut consortium = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
+    consortium.train().await;
+    let (all @ [leaper, late_leaper, _], risky) = consortium.safe_and_risky().await;
+    let table = fs::read(consortium.file("payroll")).unwrap();
+    for customer in [leaper, late_leaper] {
+        fs::write(consortium.file("payroll"), &table).unwrap();
+        consortium.export("payroll", &[(customer, risky)]);
+        success(consortium.command(&["refresh"]).await);
+    }
+    consortium.stop("coordinator").await;
+    for folder in ["sealed/3/alert-history/shards", "handed-peaks"] {
+        fs::remove_dir_all(consortium.cluster.store("bank").join(folder)).ok();
+    }
+    consortium.nodes("coordinator").iter().for_each(|it| fs::remove_dir_all(&it.data_dir).unwrap());
+    consortium.start("coordinator");
+    for customer in all {
+        consortium.update_with("payroll", customer, customer).await;
+    }
+    for command in ["status", "rollback --to 1", "refresh"] {
+        success(consortium.command(&Vec::from_iter(command.split(' '))).await);
+        let replays = futures::future::join_all(all.map(|it| consortium.has_a_replay(it))).await;
+        assert_eq!(replays, [true, true, false], "after {command}");
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,56 @@
+# One rule for alerts
+
+## The problem
+
+Over 25 fixes had not stopped a replay from becoming a certified approval. A rollback past a risky table did it for 10 of 10 customers (J1), and one lost shard for 6 of 10 (J2). A35 and A44 were open too. A customer's peak could lie in a version's history, an entry, a list beside the history or a file on a coordinator's disk, and each way between those had rules of its own. A version's watch had 24 fields for each member.
+
+## The rule
+
+**An alert stands from its `Raised` fact until an `Ended` fact names it.** Facts go by the member's name and the customer's key and life. `Memory::apply` alone starts or ends an alert, and `judge` alone turns a row into facts.
+
+| part | where | does |
+|---|---|---|
+| facts and their sum | `model/alerts/facts.rs` | `Seen`, `Withheld`, `Raised`, `Ended` |
+| the judge | `judge.rs` | one pure function, for a seal or an update |
+| the journal | `journal.rs` | one batch for each version in an entry, merged by union; finds gaps |
+| the checkpoint | `history.rs`, `carry.rs` | a run's fold, by row for its roster and by key for the absent |
+| the watch | `watch.rs` | judges what one version serves; a switch, a rollback and a restore all just make a new one |
+| storage | `coordinator/alerts/` | entries, disks, what is put back, and earlier releases' formats |
+
+## Choices
+
+**A seal that an update may replace is judged twice.** The bank cannot know whether a table contains an update. If the run recorded its verdict, every honest update towards decline would leave a `replay` on the stale row, which the update, being sent again, could not end. So for an updated row the run only shows its verdict in the bundle, and the watch records one if the member catches up without sending a row. That one step replaced `left_out`, `accepted_update`, `seals_without_a_peak`, `just_ended` and `leaps_heard`.
+
+**A member that is behind is not judged.** Its rows may not be its latest, and it counts as missing anyway. They are recorded as `Seen`, and judged in the entry in which it catches up.
+
+**A switch waits for its alerts.** A rollback may have no rows to wait for, so the sequencer gives it an entry of alerts alone, and allows no switch until that is announced.
+
+**A doubt is worked out by the reader.** Each batch says how much of each log had been served. If the batches before it do not cover that, its rows that were sent again are doubted. A batch that turns up late makes the watch read the journal again, and the doubt is gone. Nothing has to end it.
+
+**The record names the latest run** while a rollback is served, so its checkpoint outlasts `keep_versions`. Folding a new checkpoint in the rollback itself would have needed no new field, but would rewrite every shard in an emergency.
+
+**`void-run` recomputes.** A peak does not say which run set it, and that would cost a byte or two for each member and customer. So the run reads the checkpoint from before the voided one, with the later seals and updates, and takes the lower peak. It works only while those are kept.
+
+**An overhaul needs new peaks** (J3). Rises were measured from troughs, so those of an earlier table counted as the new towers' work. The threshold still follows them, but the overhaul's test now asks for rises above the peaks too. Staying silent about small overhauls was rejected, since a liar could then fake its rises a night early and hide its leaps with no warning.
+
+## Where it departs from the first sketch
+
+- **A lost shard refers nobody more if it can be rebuilt.** An older checkpoint, the facts since and the lost versions' own seals say all that it did, but for its clearings. Each coordinator also copies the standing alerts of the served run. Only with neither is everyone referred, and then not shard by shard. With the copy alone, peaks that had raised no alert and are in no kept version are forgotten.
+- **A run's own facts are not listed one by one.** They go straight into its checkpoint, which counts once published. A `Seen` for every sealed row would be 25 bytes where the checkpoint has 2.
+- **A rollback's untouched rows are not judged again.** They take the standing alerts. Judging them by a broken table's peaks would refer everyone at the moment of the rollback.
+- **Customers go by 64 bits of their key,** as the lists did, since rosters share no more. Two who have the same share their alerts.
+- **The checkpoint and the watch's base are flat and sorted, and the journal's fold is a hash map.** A run judges its shards in parallel, and a watch its rows.
+- **A fourth fact, `Withheld`,** says that a table's empty row is not served.
+- **The wait for lost rows stays,** as `sequencer/gaps.rs`. Without it a run would refer everyone where a few seconds' wait refers a few.
+
+## What changed for users
+
+- A rollback keeps the alerts that later tables raised, and undoes no clearing.
+- `clear-alerts` also reaches customers whom the bank's table lacks.
+- An alert on a customer who leaves the table goes on ageing, where its count began again.
+
+## How it is checked
+
+`model/tests/model/alert_schedules.rs` drives the shipped judge, watch, journal and checkpoint through updates, tables, withdrawals, erasures, waiting candidates, clearings, rollbacks, lost entries, returning disks and lost checkpoints. Its oracle knows only what each customer was served. J1, J2, A35, A44 and K12 are planted as flaws in how those parts are used, and each is found. The store and the coordinator's own code are not in it: the tests on real processes cover those.
+
+The first schedules missed J1, and lost 7 of 150 seeds' alerts. In a roster of 400, one leap is a crowd, and the crowd's excuse hid it. The actors are now customers whom the other members find risky.
