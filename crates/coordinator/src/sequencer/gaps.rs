@@ -20,6 +20,8 @@ pub async fn until_gaps_are_known(leader: &Leader, served: &Publication) {
         if behind.is_empty() {
             return;
         }
+        // Between two entries, the watch has examined just what the head has.
+        let turn = leader.sequencing.turn.lock().await;
         let summary = state.borrow().sequencer.head().summary.clone();
         let track = state.borrow().tracks.iter().find(|it| it.base.origin.version == served.version).cloned();
         let Some(examined) =
@@ -27,8 +29,13 @@ pub async fn until_gaps_are_known(leader: &Leader, served: &Publication) {
         else {
             return;
         };
+        drop(turn);
         let mut doubted = Vec::from_iter(behind.iter().map(|it| &names[it.index()]));
-        doubted.retain(|name| !examined.covers(name, summary.floor(name)));
+        // The run reads the facts only as far as the announced head, so one that has just caught up is still awaited.
+        let origin = commit::overlay::Origin::of(served, &leader.hub.charter().label_holder);
+        let has_caught_up =
+            |name: &str| origin.place(name).is_some_and(|it| !summary.behind(&origin).contains(it));
+        doubted.retain(|name| !examined.covers(name, summary.floor(name)) || has_caught_up(name));
         if doubted.iter().any(|&name| state.borrow().unanswering.contains(name)) {
             answering_since = Instant::now();
         }
