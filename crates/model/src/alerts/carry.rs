@@ -137,7 +137,9 @@ impl Carried {
     /// Takes in the `facts` since the checkpoint, which are in the order of their keys, as a run does before it judges.
     pub fn take_in(&mut self, facts: &[Fact]) {
         // Every member has caught up in the checkpoint's version, so each update that it still serves is among the facts.
-        self.change_all(|memory| memory.is_updated = false);
+        // Its latest view is kept until those are in, since a row that is sent again does not repeat it.
+        let notes = self.history.members.iter_mut().flat_map(|it| it.all.notes.values_mut());
+        notes.chain(self.absent.values_mut()).for_each(|memory| memory.is_updated = false);
         let first = facts.partition_point(|it| it.customer.stable < *self.keys.start());
         let end = facts.partition_point(|it| it.customer.stable <= *self.keys.end());
         facts[first..end]
