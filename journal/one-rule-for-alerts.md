@@ -37,17 +37,38 @@ Over 25 fixes had not stopped a replay from becoming a certified approval. A rol
 
 - **A lost shard refers nobody more if it can be rebuilt.** An older checkpoint, the facts since and the lost versions' own seals say all that it did, but for its clearings. Each coordinator also copies the standing alerts of the served run. Only with neither is everyone referred, and then not shard by shard. With the copy alone, peaks that had raised no alert and are in no kept version are forgotten.
 - **A run's own facts are not listed one by one.** They go straight into its checkpoint, which counts once published. A `Seen` for every sealed row would be 25 bytes where the checkpoint has 2.
-- **A rollback's untouched rows are not judged again.** They take the standing alerts. Judging them by a broken table's peaks would refer everyone at the moment of the rollback.
+- **A rollback's untouched rows get no new alert.** They take the standing ones. Judging them by a broken table's peaks would refer everyone at the moment of the rollback.
 - **Customers go by 64 bits of their key,** as the lists did, since rosters share no more. Two who have the same share their alerts.
 - **The checkpoint and the watch's base are flat and sorted, and the journal's fold is a hash map.** A run judges its shards in parallel, and a watch its rows.
 - **A fourth fact, `Withheld`,** says that a table's empty row is not served.
 - **The wait for lost rows stays,** as `sequencer/gaps.rs`. Without it a run would refer everyone where a few seconds' wait refers a few.
+
+## Measurements
+
+One seed, 20,000 `synth` customers and real clusters. Each night every member renews 30% of the columns of one customer in thirty. The telecom then gives 200 declined customers a donor's row, by update.
+
+| honest customers with a `replay` or an `anomaly` | 6.0.0 | now |
+|---|---|---|
+| two refreshes and a training | 0.63%, 0.66%, 0.68% | the same |
+| two members' updates | 0.70% | 0.70% |
+| a rollback over two runs | 0.83% | 0.77% |
+| the refresh after that | 0.70% | 0.71% |
+| **victims caught, by the strongest donor and by one at the 10th percentile** | | |
+| at once | 92%, 80% | 93%, 82% |
+| after a further rollback | 100%, 90% | 93%, 82% |
+
+The last row is lower because the victims are no longer judged again by the older version's limits.
+
+**The first build gave 1.15% after the rollback.** Each run finds about 0.6% of honest customers, and not the same ones, so the rollback's sealed alerts and the standing ones added up. A sealed `replay` now returns only if its row is a leap by today's peak and threshold.
+
+On one thread of a very busy machine, in a debug build, the watch judged 165,000 changed rows a second, and 79,000 in a rollback's catching up. It has since been given a faster hash and four threads. A history of a million customers and five members takes 13.9 MB, of which 2.6 MB are the troughs. A night's examining was not timed against 6.0.0's.
 
 ## What changed for users
 
 - A rollback keeps the alerts that later tables raised, and undoes no clearing.
 - `clear-alerts` also reaches customers whom the bank's table lacks.
 - An alert on a customer who leaves the table goes on ageing, where its count began again.
+- In each of the upgrade's fixtures, three or four customers with random rows get other alerts after a rollback than their release gave. A returned customer's older row is a leap from the later table's, and the alert then stands, since a row that is sent again ends nothing.
 
 ## How it is checked
 

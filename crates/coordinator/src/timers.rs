@@ -77,6 +77,8 @@ pub const ERASURES_AWAITED_FOR: Duration = Duration::from_secs(2);
 pub const FACTS_ON_DISK_AWAITED_FOR: Duration = Duration::from_secs(20);
 /// How long a run waits for a member that answers, and does not send again the rows whose facts are lost.
 pub const LOST_ROWS_AWAITED_FOR: Duration = Duration::from_secs(300);
+/// How long the alerts of a version from before 5.0.0 wait for the register of erasures, which may be empty.
+pub const FORMER_LIVES_AWAITED_FOR: Duration = Duration::from_secs(10);
 pub const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
 pub const ENTRY_RETRY: Duration = Duration::from_millis(500);
 /// A leader that has waited this long for the bank's store may be the only one that cannot use it.

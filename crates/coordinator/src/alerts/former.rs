@@ -105,14 +105,23 @@ pub async fn batches(
     (publication, checkpoint): (&Publication, RunId),
     head: &Head,
 ) -> Result<Vec<Batch>, StoreError> {
-    let (own, folder, lives) =
-        (publication.clone(), folder.to_owned(), LivesByPosition::new(&sources.erasures));
-    let mut batches = vec![blocking(move || of_files(&folder, &own, &lives)).await];
-    if head.summary.firsts.contains_key(&publication.version) {
+    // Release 4 stored no lives, and the register that tells them comes from the embedders.
+    if publication.manifest.contents.lives.is_none() {
+        tokio::time::timeout(crate::timers::FORMER_LIVES_AWAITED_FOR, sources.erasures.until_more_than(0))
+            .await
+            .ok();
+    }
+    let (first, mut batches) = (head.summary.firsts.get(&publication.version), Vec::new());
+    if first.is_some() {
         batches.extend(
             of_entries(sources, publication, publication.manifest.contents.run == checkpoint, head).await?,
         );
     }
+    // A file adds only what is in no entry that can be read.
+    let before = first.filter(|_| !batches.is_empty()).map_or(u64::MAX, |it| it.0);
+    let (own, folder, lives) =
+        (publication.clone(), folder.to_owned(), LivesByPosition::new(&sources.erasures));
+    batches.push(blocking(move || of_files(&folder, (&own, before), &lives)).await);
     batches.retain(|it| !it.facts.is_empty() || !it.logs.is_empty());
     Ok(batches)
 }
@@ -177,7 +186,7 @@ impl Peaks {
 
 /// Each file is a row of records: a digest of the rest, a revision, a count, and so many peaks. If the count's highest bit is
 /// set, the record has so many bytes of JSON that say how far the logs were examined.
-fn of_files(folder: &Path, publication: &Publication, lives: &LivesByPosition) -> Batch {
+fn of_files(folder: &Path, (publication, before): (&Publication, u64), lives: &LivesByPosition) -> Batch {
     let stem = format!("{}-{}", publication.version, publication.manifest.digest());
     let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
     let mut paths = Vec::from_iter(paths.filter(|it| it.file_stem().is_some_and(|it| *it == *stem)));
@@ -200,7 +209,7 @@ fn of_files(folder: &Path, publication: &Publication, lives: &LivesByPosition) -
                 );
                 continue;
             }
-            for mut rise in record[16..].chunks_exact(19) {
+            for mut rise in record[16..].chunks_exact(19).filter(|_| revision < before) {
                 let (marks, customer) = (rise.get_u8(), owner(lives, rise.get_u64_le(), rise.get_u64_le()));
                 let (member, peak) = (MemberId(marks & 0b11_1111), rise.get_i16_le());
                 match marks >> 6 {

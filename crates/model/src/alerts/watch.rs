@@ -242,7 +242,7 @@ impl WatchBuilder {
             .map(|it| it.0)
             .collect();
         let (added, places, memories, shown) = Default::default();
-        Watch {
+        let mut watch = Watch {
             heads,
             of,
             table,
@@ -259,7 +259,13 @@ impl WatchBuilder {
             due,
             behind: everyone,
             catching_up: everyone,
-        }
+        };
+        let has_a_replay =
+            |row: &Row| watch.sealed(MemberId(0), *row).is_some_and(|it| !it.2.replay.is_empty());
+        let rows = if watch.of.is_rollback { 0..watch.sealed_rows as u32 } else { 0..0 };
+        let sealed_replays: Vec<_> = rows.into_par_iter().map(Row).filter(has_a_replay).collect();
+        watch.due.extend(sealed_replays);
+        watch
     }
 }
 
@@ -629,6 +635,17 @@ impl Watch {
         facts
     }
 
+    /// A rollback's seal may have a `replay` that a later run has ended. It returns with its row, unless that row is no leap by
+    /// today's peak and threshold. Each run finds as many honest leaps as the last, so the two sets would otherwise add up.
+    fn keeps_its_sealed_replay(&self, id: MemberId, row: Row, memory: &Memory) -> bool {
+        let Some((view, _, alerts)) = self.sealed(id, row) else { return false };
+        // A checkpoint from before there were facts has recorded no ending.
+        let has_facts = self.checkpoint.through.is_some() && !self.of.is_blind;
+        let is_known = self.of.is_rollback && has_facts && memory.peak != UNSEEN && memory.accepted == UNSEEN;
+        let is_a_leap = memory.peak.saturating_sub(view) > self.members[id.index()].threshold.sealed;
+        alerts.replay.contains(id) && (is_a_leap || !is_known)
+    }
+
     /// The alerts that the facts call for.
     fn findings(&self, row: Row) -> Alerts {
         let (customer, at) = (self.customer(row), row.0 as usize);
@@ -649,7 +666,10 @@ impl Watch {
             let add =
                 |named: &mut MemberSet, is_named| *named = if is_named { named.with(id) } else { *named };
             add(&mut alerts.replay, memory.replay.is_some() || is_doubted);
-            add(&mut alerts.replay, sealed.replay.contains(id) && !is_sent && !is_withheld);
+            add(
+                &mut alerts.replay,
+                !is_sent && !is_withheld && self.keeps_its_sealed_replay(id, row, &memory),
+            );
             add(&mut alerts.anomaly, memory.anomaly.is_some() || sealed.anomaly.contains(id) && !is_withheld);
             add(&mut alerts.withdrawn, alerts.no_record && memory.has_held && !holds(id.index()));
         }

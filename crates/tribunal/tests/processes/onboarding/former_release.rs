@@ -109,6 +109,7 @@ async fn upgrade_from(release: &str, codes_within_noise: usize) {
     if release == "5.0.0" {
         upgraded.expect_the_alert_that_a_rollback_ended();
     }
+    upgraded.expect_rollbacks_to_go_by_the_latest_run(release);
     let mut differences = upgraded.repeat_steps().await;
     let lost = Vec::from_iter(differences.extract_if(.., |it| it.ends_with(LOST_CODE)));
     assert!(differences.is_empty(), "{}", differences.join("\n"));
@@ -230,6 +231,63 @@ impl Upgraded {
         let both = Value::from(["bank", "payroll"].map(replay));
         assert_eq!(swap("the served version", both.clone()), both);
         assert_eq!(swap("kept version 5", both), Value::from([replay("payroll")]));
+    }
+
+    /// Former releases took the alerts' history back in a rollback. Today its updates are judged by the latest run's peaks and
+    /// records, which changes these answers from the first rollback on. None loses an alert that the served version had.
+    fn expect_rollbacks_to_go_by_the_latest_run(&mut self, release: &str) {
+        const WITHDRAWN: &str = "no_record:payroll no_record:retailer no_record:insurer";
+        const TWICE_WITHDRAWN: &str = "no_record:payroll no_record:telecom no_record:insurer";
+        // The steps are the two rollbacks, the refresh and the last updates.
+        let own: &[(std::ops::Range<usize>, &str, &[&str])] = match release {
+            "4.0.0" => &[
+                (0..1, "middle-updated", &["replay:payroll"]),
+                (0..1, "middle-returned", &["replay:payroll replay:insurer", WITHDRAWN]),
+                (1..2, "middle-returned", &["replay:payroll replay:insurer"]),
+                (0..1, "middle-returned-twice", &["replay:bank replay:payroll", TWICE_WITHDRAWN]),
+                (1..2, "middle-returned-twice", &["replay:bank replay:payroll"]),
+                (2..4, "middle-returned-twice", &["replay:payroll"]),
+            ],
+            "5.0.0" => &[
+                (0..1, "middle-returned", &["replay:payroll", WITHDRAWN]),
+                (1..2, "middle-returned", &["replay:payroll replay:retailer"]),
+                (2..4, "middle-returned", &["replay:retailer"]),
+                (0..1, "middle-returned-twice", &[TWICE_WITHDRAWN]),
+            ],
+            "6.0.0" => &[
+                (0..1, "late-updated", &[]),
+                (0..1, "middle-returned", &["replay:payroll", WITHDRAWN]),
+                (1..2, "middle-returned", &["replay:payroll"]),
+                (0..1, "middle-returned-twice", &[TWICE_WITHDRAWN]),
+            ],
+            _ => return,
+        };
+        let whats = ["kept version 5", "kept version 6", "the same tables", "waiting rows count"];
+        let mut answer = |what: &str, customer: &str, change: &mut dyn FnMut(&mut Value)| {
+            let answers = self.steps.iter_mut().find(|it| it.what.starts_with(what)).unwrap().prints.as_mut();
+            change(answers.unwrap().iter_mut().find(|it| it["customer_id"] == customer).unwrap());
+        };
+        for (steps, customer, alerts) in
+            own.iter().chain([&(0..4, "early-updated", &["replay:payroll replay:insurer"][..])])
+        {
+            let alerts = alerts.iter().flat_map(|it| it.split(' ')).filter_map(|it| it.split_once(':'));
+            let alerts = Vec::from_iter(
+                alerts.map(|(kind, member)| serde_json::json!({"member": member, "kind": kind})),
+            );
+            answer("the served version", customer, &mut |served| {
+                let mut replays =
+                    served["alerts"].as_array().unwrap().iter().filter(|it| it["kind"] == "replay");
+                assert!(replays.all(|it| alerts.contains(it)), "{customer} may not lose an alert");
+            });
+            for what in &whats[steps.clone()] {
+                answer(what, customer, &mut |answer| {
+                    answer["alerts"] = alerts.clone().into();
+                    if !alerts.is_empty() && answer["status"] == "certified" {
+                        (answer["status"], answer["action"]) = ("flagged".into(), "refer".into());
+                    }
+                });
+            }
+        }
     }
 
     fn telecoms_trainers(&self) -> Vec<&LocalNode> {
