@@ -205,6 +205,7 @@ pub struct Recollection {
     checkpoint: Option<Arc<Checkpoint>>,
     /// Those that still have their seals, the latest first.
     passed: Vec<(Arc<Bundle>, Arc<RosterCustomers>)>,
+    counts_sealed_alerts: bool,
 }
 
 impl Recollection {
@@ -215,7 +216,15 @@ impl Recollection {
         line: Vec<Publication>,
         skipped: usize,
     ) -> Result<Self, StoreError> {
-        let mut found = Self { sources, target, line, lost: 0, checkpoint: None, passed: Vec::new() };
+        let mut found = Self {
+            sources,
+            target,
+            line,
+            lost: 0,
+            checkpoint: None,
+            passed: Vec::new(),
+            counts_sealed_alerts: true,
+        };
         while let Some(publication) = found.line.get(found.lost) {
             if found.lost >= skipped {
                 found.checkpoint = Checkpoint::open(&found.sources, &publication.manifest, &found.target)
@@ -240,9 +249,10 @@ impl Recollection {
         Self::open(self.sources, self.target, self.line, self.lost + 1).await
     }
 
-    /// Leaves out the seals of the runs that are chosen.
+    /// Leaves out the seals of the runs that are chosen, and the others' alerts, which may rest on those.
     #[must_use]
     pub fn without(mut self, is_chosen: impl Fn(RunId) -> bool) -> Self {
+        self.counts_sealed_alerts = false;
         self.passed.retain(|(it, _)| !is_chosen(it.publication.manifest.contents.run));
         self
     }
@@ -295,7 +305,7 @@ impl Recollection {
             };
             carried = laid;
         }
-        let passed = self.passed.clone();
+        let (passed, counts_alerts) = (self.passed.clone(), self.counts_sealed_alerts);
         let take_in_seals = move || {
             for (nth, (bundle, customers)) in passed.iter().enumerate().rev() {
                 let rows = customers.rows_within(&carried.keys());
@@ -305,7 +315,8 @@ impl Recollection {
                     let views = bundle.heads.views(was, &bundle.members[was.index()].values(rows.clone()));
                     for ((row, view), alerts) in rows.clone().zip(views).zip(alerts.chunks(width)) {
                         // A later run has ended any alert that it did not seal again.
-                        let has_a_replay = nth == 0 && Alerts::from_bytes(alerts).replay.contains(was);
+                        let has_a_replay =
+                            counts_alerts && nth == 0 && Alerts::from_bytes(alerts).replay.contains(was);
                         carried.take_in_seal(
                             customers.at(charter::Row(row as u32)),
                             member,

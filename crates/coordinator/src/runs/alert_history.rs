@@ -168,10 +168,14 @@ impl Attempt<'_> {
             return Ok(None);
         }
         let (Past(before, facts), ..) = self.read_on(before.without(is_voided), at).await?;
-        // An alert repeats the peak that it broke, which may be one of those.
+        // Only updates count. An alert repeats the peak that it broke, and a seal's fact may be of a voided table.
         Ok(Some(Past(
             before,
-            facts.iter().filter(|it| matches!(it.event, Event::Seen(_))).copied().collect(),
+            facts
+                .iter()
+                .filter(|it| matches!(it.event, Event::Seen(seen) if seen.is_update))
+                .copied()
+                .collect(),
         )))
     }
 

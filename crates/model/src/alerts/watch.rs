@@ -76,7 +76,7 @@ struct Member {
     records: Records,
     held: Records,
     /// The checkpoint's, in the order of the rows.
-    notes: Vec<(Row, Memory)>,
+    notes: Notes,
     sent: HashMap<Row, Sent>,
     withheld: BTreeSet<Row>,
     /// The rows that are due once it is no longer behind. Until then they may not be its latest, and it counts as missing.
@@ -135,9 +135,12 @@ pub struct WatchPart {
     views: Vec<Counts<Steps>>,
 }
 
+type Notes = Vec<(Row, Memory)>;
+
 /// Makes a [`Watch`] from a version's shards, in order.
 pub struct WatchBuilder {
-    members: Vec<(Records, Records, Vec<(Row, Memory)>)>,
+    /// As in a [`Member`]: its records, all that it has held, and its notes.
+    members: Vec<(Records, Records, Notes)>,
     views: Vec<Counts<Steps>>,
     thresholds: Vec<Steps>,
     rows: usize,
@@ -415,6 +418,9 @@ impl Watch {
                 Sent { view, highest, has_record, is_outlying, passes: false, is_new, has_departed };
             if will_judge {
                 let memory = self.remembered(id, customer, Some(row));
+                // Release 1's entries cannot be read, so nothing has recorded the rows that it served.
+                sent.is_new |=
+                    self.checkpoint.through.is_none() && !memory.is_updated && !self.of.is_rollback;
                 sent.passes = self.passes(id, memory, embedding);
                 // Other towers see an unchanged row differently, and no seal shows that of an added customer. The bank
                 // cannot tell whether the row is unchanged, so the peak follows the view only as far as honest views move.

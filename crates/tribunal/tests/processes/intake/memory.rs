@@ -800,6 +800,7 @@ async fn a_lost_shard_of_the_history_ends_no_alert_and_forgets_no_peak() {
     }
     consortium.nodes("coordinator").iter().for_each(|it| fs::remove_dir_all(&it.data_dir).unwrap());
     consortium.start("coordinator");
+    fs::write(consortium.file("payroll"), &table).unwrap();
     for customer in all {
         consortium.update_with("payroll", customer, customer).await;
     }
