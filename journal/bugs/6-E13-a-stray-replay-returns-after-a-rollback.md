@@ -11,3 +11,5 @@
 **Test.** `a_rollback_forgets_what_only_seals_raised_on_a_customer_who_was_once_updated`, seen to fail without the fix.
 
 **Cost.** None. A stored history has the wider mark until the next run.
+
+**Heirs.** Since 7.0.0 such an alert outlasts a rollback, by design: `what_only_seals_raised_outlasts_a_rollback_until_the_risky_tables_run_is_voided`.

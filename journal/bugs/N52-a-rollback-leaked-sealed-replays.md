@@ -23,3 +23,5 @@ An embedder on an old disk is behind for a moment, which was enough. The same co
 
 **Cost.** One more bit for each member and customer, in a run and in each coordinator. It is stored only once the member has sent an update.
 A history of 4.0.0 lacks the bit, so there it is set for the rows whose peaks an update had raised.
+
+**Heirs.** Since 7.0.0 such an alert outlasts a rollback, by design: `a_refresh_before_the_member_has_returned_keeps_the_alerts_that_only_seals_raised`.

@@ -236,7 +236,8 @@ impl Bank {
         };
         (0..ACTORS).for_each(|it| _ = table.entry(self.actor(it)).or_insert(Said::Safe));
         let seal = |member| {
-            let odd = |it: &Customer| (self.odd_is_the_norm && it.stable % 3 == 0).then_some(Said::Odd);
+            let odd =
+                |it: &Customer| (self.odd_is_the_norm && it.stable.is_multiple_of(3)).then_some(Said::Odd);
             let said = |it| table.get(it).copied().or(odd(it)).filter(|_| member == LIAR);
             Vec::from_iter(customers.iter().flat_map(|it| embedding(self.heads, member, *it, said(it))))
         };
@@ -289,7 +290,7 @@ impl Bank {
         self.serve(self.runs.len() - 1, Version(served::next_number()));
         let Run { sealed, table, contains, .. } = self.runs[self.served].clone();
         let is_served =
-            |it: &Customer| sealed.customers.contains(it) && self.sent_since(contains).get(it).is_none();
+            |it: &Customer| sealed.customers.contains(it) && !self.sent_since(contains).contains_key(it);
         for (customer, said) in Vec::from_iter(table.into_iter().filter(|it| is_served(&it.0))) {
             self.note(customer, said, false);
         }
@@ -453,7 +454,7 @@ impl Bank {
             {
                 return Err(format!("{customer:?} has lost an `anomaly`"));
             }
-            let is_untouched = customer.stable >= ACTORS && customer.stable % 3 != 0;
+            let is_untouched = customer.stable >= ACTORS && !customer.stable.is_multiple_of(3);
             let was_only_safe = customer.stable < ACTORS
                 && self.log.iter().all(|it| it.0 != customer || it.1 == Said::Safe)
                 && self.runs.iter().all(|it| it.table.get(&customer).is_none_or(|&it| it == Said::Safe));

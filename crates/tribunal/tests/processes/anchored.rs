@@ -360,9 +360,23 @@ async fn a_consortium_changes_its_layer_rolls_back_and_expels_a_member() {
     consortium.cluster.amend(&change, Lifetime::Tethered).await.unwrap();
     assert_fails_naming(consortium.command(&["refresh"]).await, &["top_layer", "train afresh"]);
     consortium.train().await;
-    consortium.answers().await.iter().for_each(assert_follows_the_formula);
+    let anchored = consortium.answers().await;
+    anchored.iter().for_each(assert_follows_the_formula);
     success(consortium.command(&["rollback"]).await);
-    assert!(outcomes(consortium.answers().await) == under_panels);
+    // The alerts that stand outlast the rollback, and change nothing else.
+    for ((now, then), standing) in
+        outcomes(consortium.answers().await).into_iter().zip(under_panels).zip(anchored)
+    {
+        let mut standing = standing.alerts;
+        standing.retain(|it| it.kind != AlertKind::NoRecord);
+        assert!(standing.iter().all(|it| now.alerts.contains(it)), "{now:?}");
+        assert!(now.alerts.iter().all(|it| standing.contains(it) || then.alerts.contains(it)), "{now:?}");
+        assert_eq!(
+            (now.risk, now.prediction, &now.could_flip),
+            (then.risk, then.prediction, &then.could_flip)
+        );
+        assert!(now == then || !standing.is_empty() && now.action == Action::Refer, "{now:?}");
+    }
 
     let change = Change { terms: Vec::new(), expel: Some("insurer".into()), admit: None };
     consortium.cluster.amend(&change, Lifetime::Tethered).await.unwrap();

@@ -81,9 +81,14 @@ async fn a_replay_before_sealing_is_flagged_under_its_member_and_tallied() {
     let dissenter = members.iter().max_by_key(|(_, its)| its["marks"]["dissent"].as_u64()).unwrap().0;
     assert_eq!(dissenter, "telecom", "{tally}");
 
+    // A rollback ends no alert, and raises none that neither version had.
+    let standing = consortium.answers().await;
     success(consortium.command(&["rollback"]).await);
-    let alerts = |answers: Vec<Answer>| answers.into_iter().map(|answer| answer.alerts).collect::<Vec<_>>();
-    assert_eq!(alerts(consortium.answers().await), alerts(honest));
+    for ((now, standing), honest) in consortium.answers().await.into_iter().zip(standing).zip(honest) {
+        let expected = Vec::from_iter(standing.alerts.iter().chain(&honest.alerts));
+        assert!(expected.iter().all(|it| now.alerts.contains(it)), "{now:?}");
+        assert!(now.alerts.iter().all(|it| expected.contains(&it)), "{now:?}");
+    }
 }
 
 #[tokio::test]
