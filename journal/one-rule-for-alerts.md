@@ -63,6 +63,8 @@ The last row is lower because the victims are no longer judged again by the olde
 
 On one thread of a very busy machine, in a debug build, the watch judged 165,000 changed rows a second, and 79,000 in a rollback's catching up. It has since been given a faster hash and four threads. A history of a million customers and five members takes 13.9 MB, of which 2.6 MB are the troughs. A night's examining was not timed against 6.0.0's.
 
+The alerts' code, with the sequencer and the entries, went from 9,256 lines to 8,883. The aim was 1,000 fewer. Reading the former formats takes about 400 of the new ones, and `void-run` and rebuilding a lost checkpoint are new work.
+
 ## What changed for users
 
 - A rollback keeps the alerts that later tables raised, and undoes no clearing.

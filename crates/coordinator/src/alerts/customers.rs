@@ -88,11 +88,13 @@ impl Customers for RosterCustomers {
     }
 }
 
+type Erased = BTreeMap<u64, (CustomerKey, Life)>;
+
 /// Tells the life that a customer had when the bank's log had come to some position.
 pub(super) struct LivesByPosition {
     erasures: Arc<Erasures>,
     /// The size of the register, and its customers by their stable keys.
-    erased: Mutex<(usize, BTreeMap<u64, (CustomerKey, Life)>)>,
+    erased: Mutex<(usize, Erased)>,
 }
 
 impl LivesByPosition {

@@ -298,9 +298,9 @@ async fn of_entries(
         facts.splice(..0, peaks.facts(towers));
         for (&row, alerts) in &shown {
             let (at, customer) = (row.0 as usize, of(&added, row));
-            let was = (at < sealed.roster.len())
-                .then(|| Alerts::from_bytes(&bundle.alerts.values(at..at + 1)))
-                .unwrap_or_default();
+            let sealed_alerts =
+                if at < sealed.roster.len() { bundle.alerts.values(at..at + 1) } else { Vec::new() };
+            let was = Alerts::from_bytes(&sealed_alerts);
             for member in bundle.charter.everyone().iter() {
                 let view = views.get(&(row, member)).copied();
                 for (kind, is, was) in
