@@ -26,8 +26,10 @@ nav:
       - docs/decision-log.md
   - Supply a member's data:
       - docs/tables.md
+      - docs/broken-data.md
       - docs/disclosure.md
       - docs/updates.md
+      - docs/change-feeds.md
   - Call it from a loan system:
       - docs/interfaces.md
       - docs/application-fields.md

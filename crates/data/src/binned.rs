@@ -1,14 +1,12 @@
 //! A file as it streams past, for tools that work on a member's own machine and need no roster.
 
-use std::collections::HashMap;
-
 use arrow_array::ArrayRef;
 use charter::CustomerKey;
 
 use crate::{
-    DataError, Doubt, MISSING, Preprocessing, RowBinner, SHARD_ROWS, Source,
+    DataError, Doubt, Far, Preprocessing, RowBinner, SHARD_ROWS, Source,
     preprocessing::{Binner, Extent},
-    source::Ids,
+    source::{Doubted, Ids},
     transpose::transpose,
 };
 
@@ -17,6 +15,8 @@ pub struct Binned {
     ids: Ids,
     /// Row after row, with a byte for each of [`Preprocessing::columns`].
     pub cells: Vec<u8>,
+    /// For each column, in these rows and all before them. It is empty for what only an update can be.
+    pub far: Vec<Far>,
 }
 
 impl Binned {
@@ -41,18 +41,21 @@ impl Source {
         mut visit: impl FnMut(Binned) -> Result<(), DataError> + Send,
     ) -> Result<Vec<Doubt>, DataError> {
         let features = self.features(true);
+        let has_outdated_rows = || self.latest_rows().map(|(latest, rows)| (latest.len() as u64) < rows);
         if self.feed().is_none()
-            && (self.deletion_marks().next().is_none() || preprocessing.reads_only(&features))
+            && (self.change_marks().next().is_none() || preprocessing.reads_only(&features))
+            && !(self.has_kinds_of_change() && has_outdated_rows()?)
         {
-            let binned = self.bin_each(preprocessing, Extent::Unknown, visit);
-            let mut doubts = binned.map_err(|error| self.unless_only_a_header(error, preprocessing))?;
-            doubts.extend(Doubt::merge(preprocessing.unread_marks(&features)));
-            return Ok(doubts);
+            let checked = self.refuse_undeclared_marks(preprocessing, Doubted::Update);
+            let source =
+                if preprocessing.has_whole_ids == Some(true) { &self.with_whole_ids() } else { self };
+            let binned = checked.and_then(|()| source.bin_each(preprocessing, Extent::Unknown, visit));
+            return binned.map_err(|error| self.unless_only_a_header(error, preprocessing));
         }
         let binner = RowBinner::new(preprocessing.clone());
         let pieces = self.whole_rows(true, &binner, SHARD_ROWS)?;
         for rows in &pieces {
-            visit(Binned { ids: Ids::of(rows.customers()), cells: binner.bin(rows) })?;
+            visit(Binned { ids: Ids::of(rows.customers()), cells: binner.bin(rows), far: Vec::new() })?;
         }
         Ok(binner.doubts(&pieces))
     }
@@ -63,28 +66,8 @@ impl Source {
         preprocessing: &Preprocessing,
         visit: impl FnMut(Binned) -> Result<(), DataError> + Send,
     ) -> Result<Vec<Doubt>, DataError> {
+        self.refuse_log_of_changes(preprocessing)?;
         self.bin_each(preprocessing, Extent::WholeTable, visit)
-    }
-
-    /// These customers' rows in a whole table. One that is absent or deleted is a row of nulls.
-    pub fn cells_of(
-        &self,
-        preprocessing: &Preprocessing,
-        customers: impl Iterator<Item = CustomerKey>,
-    ) -> Result<HashMap<CustomerKey, Vec<u8>>, DataError> {
-        let columns = preprocessing.columns().len();
-        let mut rows: HashMap<_, _> = customers.map(|it| (it, vec![MISSING; columns])).collect();
-        self.for_each_of_table(preprocessing, |binned| {
-            for (at, customer) in binned.keys().iter().enumerate() {
-                let cells = &binned.cells[at * columns..][..columns];
-                // A customer who was deleted and made again has a row of nulls too.
-                if let Some(row) = rows.get_mut(customer).filter(|_| crate::has_record(cells)) {
-                    row.copy_from_slice(cells);
-                }
-            }
-            Ok(())
-        })?;
-        Ok(rows)
     }
 
     fn bin_each(
@@ -101,12 +84,13 @@ impl Source {
             }
             if extent == Extent::Unknown {
                 batch
-                    .refuse_other_decimals(preprocessing.id_decimals)
+                    .refuse_other_decimals(preprocessing.decimals_of_ids())
                     .map_err(|problem| self.error(problem))?;
                 binner.refuse_placeholders(&batch).map_err(|problem| self.error(problem))?;
             }
             let columns = binner.bin(&batch).map_err(|problem| self.error(problem))?;
-            visit(Binned { cells: transpose(&columns, batch.ids.keys.len()), ids: batch.ids })
+            let far = binner.columns.iter().map(|column| column.far).collect();
+            visit(Binned { cells: transpose(&columns, batch.ids.keys.len()), ids: batch.ids, far })
         })?;
         binner.finish(&self.id_column()).map_err(|problem| self.error(problem))
     }

@@ -86,12 +86,14 @@ impl Binning {
         let preprocessing = &bins.preprocessing;
         let doubts = Binner::resume(bins, None, self.learnt).finish(&source.id_column());
         let mut doubts = doubts.map_err(|problem| source.error(problem))?;
+        source.refuse_log_of_changes(preprocessing)?;
         let unread = preprocessing.unread(&source.features(true));
         doubts.extend(Doubt::merge(unread.into_iter().map(|name| Concern::NewColumn.about(name))));
         doubts.extend(source.doubt_of_default(false));
         doubts.extend(source.doubts_of_unnamed()?);
         let rows = KeyRange::whole(self.runs, preprocessing.columns().len());
-        Ok(UncheckedFile(SortedFile { rows, profile: Profile::of(preprocessing, &self.counts), doubts }))
+        let profile = Profile::of(preprocessing, &self.counts, source.tolerance());
+        Ok(UncheckedFile(SortedFile { rows, profile, doubts }))
     }
 }
 
@@ -158,6 +160,7 @@ impl BinStretch {
         if !entries.is_empty() {
             write(&mut entries, &mut binner.columns)?;
         }
+        counts.add_far(binner.columns.iter().map(|column| column.far));
         Ok(Binning {
             runs,
             leaves,

@@ -16,7 +16,7 @@ use super::{
     tally::{IdTally, Tally},
 };
 use crate::{
-    Doubt, ID_COLUMN, Problem, Rows, Source,
+    Doubt, Far, ID_COLUMN, Problem, Rows, Source,
     source::{Batch, Cells, Coded, Stored, first_error, first_placeholder},
     transpose::transpose,
 };
@@ -48,6 +48,10 @@ pub(crate) struct ColumnBinner<'a> {
     extent: Extent,
     /// The values that it last met, and their bytes.
     dictionary: Option<(Weak<dyn Array>, Vec<u8>)>,
+    /// Their [marks](Column::far_marks).
+    far_marks: Option<Vec<u8>>,
+    /// Among all the numbers that it has binned.
+    pub far: Far,
     /// What it has made since this was last emptied.
     pub bytes: Vec<u8>,
 }
@@ -97,6 +101,8 @@ impl<'a> Binner<'a> {
             tally: Tally::default(),
             extent,
             dictionary: None,
+            far_marks: None,
+            far: Far::default(),
             bytes: Vec::new(),
         };
         Self { columns: preprocessing.columns.iter().map(start).collect(), ids: IdTally::default(), extent }
@@ -153,7 +159,7 @@ fn refuse_placeholder(column: &Column, cells: &Cells, first_row: u64) -> Result<
 
 impl ColumnBinner<'_> {
     pub fn add(&mut self, stored: Stored, first_row: u64) -> Result<(), Problem> {
-        let start = self.bytes.len();
+        let (start, far) = (self.bytes.len(), self.far);
         if let Stored::Coded(pieces) = stored
             && (!self.is_tallied() || self.tally.needs_only_bytes(self.column))
         {
@@ -165,12 +171,14 @@ impl ColumnBinner<'_> {
             }
             // Only the rows can show whether a refused value is in use, and where.
             self.bytes.truncate(start);
+            self.far = far;
         }
         let cells = stored.cells();
         let (bytes, numbers) = self.shown.read((self.column, &self.index), (&cells, first_row), self.file)?;
         if self.is_tallied() {
             self.tally.add(self.column, &cells, (&bytes, numbers.as_ref()), first_row);
         }
+        self.far.add(&self.column.far_marks(numbers.as_ref()).unwrap_or_default());
         self.bytes.extend(bytes);
         Ok(())
     }
@@ -186,7 +194,14 @@ impl ColumnBinner<'_> {
             // What text means as numbers can depend on the order of its rows.
             let values = Some(Cells::Typed(piece.values.clone()))
                 .filter(|it| !self.column.is_scored() || it.text().is_none())?;
-            self.dictionary = Some((identity, self.column.read(&values, &self.index, false, None).ok()?.0));
+            let (bytes, numbers) = self.column.read(&values, &self.index, false, None).ok()?;
+            (self.dictionary, self.far_marks) =
+                (Some((identity, bytes)), self.column.far_marks(numbers.as_ref()));
+        }
+        if let Some(of_values) = &self.far_marks {
+            let mut of_rows = Vec::new();
+            piece.look_up(of_values, &mut of_rows);
+            self.far.add(&of_rows);
         }
         piece.look_up(&self.dictionary.as_ref()?.1, &mut self.bytes);
         Some(())
@@ -270,9 +285,7 @@ impl RowBinner {
             }
             rows.customers().for_each(|customer| ids.add(customer.as_str()));
         }
-        let marks =
-            pieces.first().map(|rows| self.preprocessing.unread_marks(&rows.names())).unwrap_or_default();
-        doubts_from(&ids, self.preprocessing.columns.iter().zip(tallies), &marks)
+        doubts_from(&ids, self.preprocessing.columns.iter().zip(tallies))
     }
 
     /// The same, if each row had been sent alone.
@@ -285,14 +298,14 @@ impl RowBinner {
         let columns = self.columns(rows).filter_map(|(column, index, cells)| Some((column, index, cells?)));
         let suspects =
             columns.filter(|(column, index, cells)| tally_of(*column, *index, cells).has_unknown());
-        let (suspects, marks) = (Vec::from_iter(suspects), self.preprocessing.unread_marks(&rows.names()));
+        let suspects = Vec::from_iter(suspects);
         let doubts = |line| {
             let mut ids = IdTally::default();
             ids.add(rows.customer(line).as_str());
             let tallies = suspects
                 .iter()
                 .map(|(column, index, cells)| (*column, tally_of(column, index, &cells.slice(line, 1))));
-            doubts_from(&ids, tallies, &marks)
+            doubts_from(&ids, tallies)
         };
         (0..rows.len()).map(doubts).collect()
     }
@@ -316,14 +329,9 @@ fn count(tally: &mut Tally, column: &Column, index: &OnceLock<NumberIndex>, cell
     }
 }
 
-fn doubts_from<'a>(
-    ids: &IdTally,
-    tallies: impl Iterator<Item = (&'a Column, Tally)>,
-    unread_marks: &[Doubt],
-) -> Vec<Doubt> {
+fn doubts_from<'a>(ids: &IdTally, tallies: impl Iterator<Item = (&'a Column, Tally)>) -> Vec<Doubt> {
     let novel = tallies.filter_map(|(column, tally)| Some(tally.novelty(column)?.about(&column.name)));
-    let marks = unread_marks.iter().cloned();
-    Doubt::merge(ids.concerns().map(|concern| concern.about(ID_COLUMN)).chain(novel).chain(marks))
+    Doubt::merge(ids.concerns().map(|concern| concern.about(ID_COLUMN)).chain(novel))
 }
 
 /// Bins a column of `len` cells whole if it can, and otherwise each cell alone. `misfit` is told of those that fail.

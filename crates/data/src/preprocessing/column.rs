@@ -15,7 +15,8 @@ use super::{
 };
 use crate::{
     Problem,
-    source::{Cells, DecimalMark, Misfit, Notation, Numbers, Points, Value},
+    checks::Limits,
+    source::{Cells, DecimalMark, Misfit, Notation, NullCode, Numbers, Points, Value},
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -61,6 +62,12 @@ pub(crate) struct Column {
     /// The least and the greatest of its sampled numbers, dates aside. Bins from before release 5.0.0 do not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     range: Option<[f64; 2]>,
+    /// The bytes of its [codes](super::codes). Each has an input of its own, and the score of a null.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    codes: Vec<i8>,
+    /// What its table's description listed under `missing`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) null_codes: Vec<NullCode>,
 }
 
 /// The position of the first cell that a column cannot take, and why not.
@@ -109,12 +116,18 @@ impl Column {
             has_rare_thousandths: false,
             only: sample.numbers.as_ref().and_then(only),
             range: has_numbers.then_some(sample.range),
-            bins: match sample.numbers {
-                _ if present == 0 => Bins::Nothing,
-                Some(numbers) => Bins::Numbers(NumberBins::fit(numbers)),
-                None => Bins::Categories(CategoryBins::fit(sample.names, sampled_rows)),
-            },
+            codes: Vec::new(),
+            null_codes: Vec::new(),
+            bins: Bins::Nothing,
         };
+        match sample.numbers {
+            _ if present == 0 => {}
+            Some(numbers) => {
+                let (bins, codes) = NumberBins::fit(numbers);
+                (column.bins, column.codes) = (Bins::Numbers(bins), codes);
+            }
+            None => column.bins = Bins::Categories(CategoryBins::fit(sample.names, sampled_rows)),
+        }
         column.pads_decimals &= column.may_have_thousands();
         column.has_rare_thousandths = has_thousandths && column.may_have_thousands();
         // A flag that is "Y" or empty has no other way to reach the model.
@@ -122,6 +135,10 @@ impl Column {
         column.marks_missing |=
             !column.has_inputs() && (rarer_side >= MIN_TO_LEARN || is_common(rarer_side, sampled_rows));
         column
+    }
+
+    pub fn code_bytes(&self) -> impl ExactSizeIterator<Item = u8> {
+        self.codes.iter().map(|&steps| steps as u8)
     }
 
     pub(super) fn is_scored(&self) -> bool {
@@ -192,6 +209,9 @@ impl Column {
         is_from_2_0: bool,
         shown: Option<Notation>,
     ) -> Result<(Vec<u8>, Option<Numbers>), Refusal> {
+        let known = shown.unwrap_or_else(|| self.notation_for(cells));
+        let blanked = cells.without_codes(&self.null_codes, known);
+        let cells = blanked.as_ref().unwrap_or(cells);
         let bins = match &self.bins {
             Bins::Numbers(bins) => bins,
             Bins::Categories(bins) => {
@@ -203,7 +223,7 @@ impl Column {
             Value::Word => Refusal::Kind(at),
             _ => Refusal::Notation(at),
         };
-        let mut numbers = cells.parse(shown.unwrap_or_else(|| self.notation_for(cells))).map_err(misfit)?;
+        let mut numbers = cells.parse(known).map_err(misfit)?;
         if let Some(&at) = numbers.ambiguous.first() {
             return Err(Refusal::Ambiguous(at));
         }
@@ -318,14 +338,14 @@ impl Column {
     /// Which numbers lie so far outside the table's that they are likely to mean something else: -1 for true, a year
     /// for a date, or `1.250` for 1250.
     pub(super) fn far_out(&self, numbers: &Numbers) -> impl Iterator<Item = bool> + Clone {
-        let is_far = |number: f64| {
-            self.range.is_some_and(|[low, high]| {
-                let span = high - low;
-                !(low..=high).contains(&number.clamp(f64::MIN, f64::MAX))
-                    && (number <= low - span || number >= high + span || 0.0 < number && number < low / 10.0)
-            })
-        };
+        let limits = self.range.map(Limits::around);
+        let is_far = move |number: f64| limits.is_some_and(|it| it.is_far(number));
         numbers.values.iter().enumerate().map(move |(at, &number)| !numbers.is_time(at) && is_far(number))
+    }
+
+    /// See [`Limits::marks`]. Only amounts that reach the model are judged.
+    pub(super) fn far_marks(&self, numbers: Option<&Numbers>) -> Option<Vec<u8>> {
+        Limits::around(self.range.filter(|_| self.is_scored() && self.has_amounts())?).marks(numbers?)
     }
 
     /// `first_row` is the number of the row at position 0.

@@ -1,5 +1,6 @@
 //! Whole rows as their owner handed them in. They stay raw, since each version bins them in its own way.
 
+mod likeness;
 mod lone;
 
 use std::sync::Arc;
@@ -16,9 +17,9 @@ use charter::CustomerId;
 
 pub use self::lone::LoneRow;
 use crate::{
-    DataError, GRADE_COLUMN, ID_COLUMN, Preprocessing, Problem, RowBinner, Source,
+    DataError, ID_COLUMN, Preprocessing, Problem, RowBinner, Source,
     preprocessing::{Recorded, Shown},
-    source::{Batch, Cells, DecimalMark, Deletions, Notation, find_columns},
+    source::{Batch, Cells, DecimalMark, Deletions, Doubted, Notation, find_columns, is_first_mark},
 };
 
 /// The key, among a column's metadata, that says that its cells are text, and gives their [`Notation`] as JSON.
@@ -36,8 +37,6 @@ pub(crate) const WITHDRAWN: &str = "\0withdrawn";
 const RECORDED: &str = "units";
 const UNITS: &str = "typed";
 const DATES: &str = "dated";
-/// As [`DATES`], and the submission [has every line](Rows::has_every_line).
-const EVERY_LINE: &str = "every";
 /// A small Parquet file can hold a vast table.
 const MAX_MEGABYTES: usize = 1024;
 
@@ -55,7 +54,7 @@ enum Reading {
 
 impl Source {
     /// Every row, in pieces of at most `piece_rows`. It fails unless `binner` can read them all, and each
-    /// customer has only one, except in NDJSON. Columns that `binner` does not know are kept for later versions.
+    /// customer has only one, except in a change feed. Columns that `binner` does not know are kept for later versions.
     pub fn whole_rows(
         &self,
         is_label_holder: bool,
@@ -84,19 +83,21 @@ impl Source {
         piece_rows: usize,
     ) -> Result<Vec<Rows>, DataError> {
         let mut names = self.features(is_label_holder);
-        // Bins from before release 5.0.0 may have taken it for a feature.
-        names.extend(self.deletion_marks());
+        // The bins may have been fitted before a mark was known for one, and have taken it for a feature.
+        names.extend(self.unignored_marks());
         let source =
             if binner.preprocessing.has_whole_ids == Some(true) { &self.with_whole_ids() } else { self };
         let mut shown = vec![Shown::default(); binner.preprocessing.columns().len()];
         // A batch of wide rows ends early, so each piece is gathered from as many batches as it takes to fill it.
         let (mut pieces, mut room, mut bytes) = (Vec::<Vec<RecordBatch>>::new(), 0, 0);
         self.refuse_ambiguous_strings(&names, &binner.preprocessing)?;
+        let doubted = if reading == Reading::Apart { Doubted::EachRow } else { Doubted::Update };
+        self.refuse_undeclared_marks(&binner.preprocessing, doubted)?;
         let last_rows = match self.feed().map(|feed| &feed.partial) {
             // One line's keys must not decide which of another's count.
             Some(gaps) if reading == Reading::Apart => {
-                if self.deletion_marks().count() > 1
-                    || gaps.keys().any(|column| self.deletion_marks().all(|mark| mark != column))
+                if self.change_marks().filter(|mark| is_first_mark(mark)).count() > 1
+                    || gaps.keys().any(|column| !is_first_mark(column))
                 {
                     return Ok(Vec::new());
                 }
@@ -107,17 +108,20 @@ impl Source {
                 if let Some((column, &row)) = gaps.iter().find(|it| !unread.contains(&it.0.as_str())) {
                     return Err(self.error(Problem::PartialRow { column: column.clone(), row }));
                 }
-                Some(source.last_rows()?)
+                Some(source.latest_rows()?.0)
             }
+            None if reading == Reading::Whole && self.has_kinds_of_change() => Some(source.latest_rows()?.0),
             None => None,
         };
-        // A grader keeps only each customer's last line too, and its output does not say whether there were others.
-        let mut has_every_line = names != [GRADE_COLUMN];
         let mut take = |batch: &Batch| {
+            // An old image that comes alone is refused, and it is then for its own reading to say so.
+            if reading == Reading::Apart && batch.has_old_image() {
+                return Err(Problem::LoneOldImage { row: batch.row_number(0) });
+            }
             if binner.preprocessing.has_dotted_ids != Some(true) {
                 batch.refuse_dotted_ids()?;
             }
-            batch.refuse_other_decimals(binner.preprocessing.id_decimals)?;
+            batch.refuse_other_decimals(binner.preprocessing.decimals_of_ids())?;
             let withdrawn = batch.deleted.clone().map(|it| Cells::Typed(Arc::new(BooleanArray::from(it))));
             let customers = Cells::Typed(Arc::new(batch.ids.text.clone()));
             let ours = withdrawn.iter().map(|cells| (WITHDRAWN, cells)).chain([(ID_COLUMN, &customers)]);
@@ -137,7 +141,6 @@ impl Source {
                 }
                 None => rows,
             };
-            has_every_line &= rows.len() == batch.ids.keys.len();
             bytes += rows.0.get_array_memory_size() + rows.len() * size_of::<charter::CustomerKey>();
             if bytes > MAX_MEGABYTES << 20 {
                 return Err(Problem::TooMany { what: "megabytes of cells", limit: MAX_MEGABYTES });
@@ -165,8 +168,7 @@ impl Source {
             Reading::Whole => binner.finish_check(&shown).map_err(|problem| self.error(problem))?,
         }
         let join = |parts: Vec<RecordBatch>| {
-            concat_batches(parts[0].schema_ref(), &parts)
-                .and_then(|it| Rows(it).settled(binner, &shown, has_every_line))
+            concat_batches(parts[0].schema_ref(), &parts).and_then(|it| Rows(it).settled(binner, &shown))
         };
         pieces.into_iter().map(join).collect::<Result<_, _>>().map_err(|_| self.error(Problem::Corrupt))
     }
@@ -209,7 +211,7 @@ fn stored(name: &str, cells: &Cells) -> (Field, ArrayRef) {
 impl Rows {
     /// Writes down how each of the binner's columns was read, so that a later version, whose table may write its dates
     /// the other way round, reads the same values.
-    fn settled(self, binner: &RowBinner, shown: &[Shown], has_every_line: bool) -> Result<Self, ArrowError> {
+    fn settled(self, binner: &RowBinner, shown: &[Shown]) -> Result<Self, ArrowError> {
         let (mut fields, mut columns) = (self.0.schema_ref().fields().to_vec(), self.0.columns().to_vec());
         let places = find_columns(&Vec::from_iter(binner.preprocessing.columns()), &self.names());
         for (column, (at, shown)) in places.into_iter().zip(shown).enumerate() {
@@ -223,8 +225,7 @@ impl Rows {
                 (fields[at], columns[at]) = (field.into(), cells);
             }
         }
-        let schema =
-            Schema::new(fields).with_metadata([(RECORDED, if has_every_line { EVERY_LINE } else { DATES })]);
+        let schema = Schema::new(fields).with_metadata([(RECORDED, DATES)]);
         RecordBatch::try_new(schema.into(), columns).map(Self)
     }
 
@@ -257,15 +258,11 @@ impl Rows {
         ids.value(line).parse().expect("every ID was checked")
     }
 
-    /// Whether it is sure that no line of their submission gave way to a later one. Releases before 6.0.0 did not say.
-    pub fn has_every_line(&self) -> bool {
-        self.0.schema_ref().metadata().get(RECORDED).is_some_and(|it| it == EVERY_LINE)
-    }
-
     pub(crate) fn recorded(&self) -> Recorded {
         match self.0.schema_ref().metadata().get(RECORDED) {
             None => Recorded::Nothing,
             Some(value) if value == UNITS => Recorded::Units,
+            // Release 6.0.0 also wrote `every` for this.
             Some(_) => Recorded::Dates,
         }
     }

@@ -1,4 +1,7 @@
 mod bad_input;
+mod change_feeds;
+mod checks;
+mod codes;
 mod decoding;
 mod descriptions;
 mod exports;
