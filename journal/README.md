@@ -56,6 +56,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Quotas](quotas.md): what a flooding member could do, and what it costs now.
 - [Handshake probes](handshake-probes.md): how `doctor` questions a node that will not let it in.
 - [Safe defaults](safe-defaults.md): consent, what counts as a training, and the drafted charter.
+- [One rule for alerts](one-rule-for-alerts.md): one record of facts, in place of the earlier ways of carrying peaks between versions.
 
 ## Data
 - [One reading of a cell](one-reading.md), by every route, and `1.250` between commas.

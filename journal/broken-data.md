@@ -4,7 +4,7 @@
 of numbers into a category with no inputs, and `doctor` said that all was well. The gates would have caught the first, but they are off by default, and they cannot say whose data is at fault.
 
 **What is compared.** Each member counts its binned cells during ingest, and files the counts when it signs. We could have compared the two files, but the old file is gone by then, or
-the two tables, but the old one takes as long to load as the new. The rules are in [the documents](../docs/tables.md#broken-data). A third and a tenth are judgements, and were not fitted to anything.
+the two tables, but the old one takes as long to load as the new. The rules are in [the documents](../docs/broken-data.md). A third and a tenth are judgements, and were not fitted to anything.
 
 A count has fallen only if it is lower both as a number and as a share. By the share alone, a bank that added many customers would halt every member that had not yet heard of them.
 By the number alone, an accepted cut in the roster would halt all the others too.

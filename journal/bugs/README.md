@@ -16,7 +16,6 @@ These leads were read from the code, or seen only in passing:
 
 - A row of the bank's that is acknowledged just while a repair makes that customer's erasure again may be ended by it. The two overlap in time, so either order is allowed.
 - After the ledger and the bank's store are both restored, a run that cannot catch up may go by the old floors, and doubt nobody (K12). Nor is a customer doubted whose row a repair has left out.
-- An update's `anomaly` may not survive a rollback to a version that lacks its customer, and seems not to age while no table has the row. A member that returns from a missed rollback during a roll-out may give the next version a leap first (A60).
 - The bank's additions of customers still list past every deleted claim of room (J10).
 - Recovery once took 79 s after a loss of power in a join of the decision log's files.
 - After a backup is killed, the log of updates is not tidied until its hold has run out, and acknowledgements on S3 slow down meanwhile.
@@ -65,10 +64,15 @@ Each entry shows why, and [the limits](../../docs/limits.md) state what happens.
 
 Testers (models) found most of these in 6.0.0, on real processes.
 
+- [A35](7-A35-a-new-norm-ended-an-anomaly.md). A new norm ended an update's `anomaly`.
+- [A44](7-A44-facts-went-with-their-version.md). A withdrawn customer's `replay` went with its version.
 - [B50](7-B50-a-snapshot-that-lacks-updates.md). `restore` picked a snapshot that lacked updates.
 - [E3b](7-E3b-no-row-moves-on.md). A stale export could pass for one that had moved on.
 - [E80](7-E80-a-retry-with-no-word-of-the-loss.md). A retry that was stored before any word of the loss counted as new.
 - [E91b](7-E91b-a-file-that-was-saved-again.md). A repair took a file that had been saved again for a lost one.
+- [J1](7-J1-a-rollback-forgot-a-risky-table.md). A rollback past a risky table ended the replays that followed.
+- [J2](7-J2-a-lost-shard-ended-replays.md). A lost shard of the alert history ended replays.
+- [J3](7-J3-an-honest-training-was-told-to-roll-back.md). An honest training was told to roll back.
 - [J4](7-J4-last-nights-bytes-under-tonights-position.md). Last night's bytes under tonight's position discarded the day's updates.
 - [J5](7-J5-erase-ignored-the-id-form.md). `erase` ignored the bank's `id_form`.
 - [J6 and E92](7-J6-a-served-row-was-then-withheld.md). A row was reported as served, and then withheld.

@@ -515,7 +515,8 @@ async fn new_towers_give_no_added_customer_a_replay() {
     let rows = MEMBERS.map(|member| consortium.lend(member, added));
     let train_on = async |customers: &[(CustomerId, CustomerId)]| {
         table.borrowed(customers.iter().copied()).unwrap().write(&consortium.file("bank")).unwrap();
-        consortium.state_position("bank", 0);
+        let description = "source = 'bank.parquet'\ncontains_updates = 0\nmax_loss = 0.33";
+        std::fs::write(consortium.settings.data.join("bank.toml"), description).unwrap();
         consortium.train().await;
     };
     train_on(sealed).await;
