@@ -104,5 +104,8 @@ async fn a_charter_that_requires_a_history_halts_a_run_without_one_before_any_la
     let found = consortium.command(&["doctor"]).await;
     assert!(String::from_utf8_lossy(&found.stdout).contains("requires a history"), "{found:?}");
     consortium.world.write(&consortium.settings.data.join("history"), |_| ()).unwrap();
+    // This history is a copy of today's tables, which must be accepted once.
+    let accepted = MEMBERS.iter().flat_map(|member| ["--accept-data-change", member]);
+    success(consortium.command(&Vec::from_iter(["train"].into_iter().chain(accepted))).await);
     consortium.train().await;
 }

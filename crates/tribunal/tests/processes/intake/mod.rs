@@ -54,6 +54,20 @@ fn world() -> synth::Settings {
 }
 
 impl Consortium {
+    /// The gateways serve a row before it is reported as served, if an earlier erasure may have yet to reach its member.
+    async fn until_every_gateway_has(&self, member: &str, position: u64) {
+        use control::ledger::keys;
+
+        let ledger = self.ledger();
+        eventually("every gateway has the row", async || {
+            let heads = tokio::try_join!(keys::overlay(&ledger), keys::served(&ledger));
+            heads.is_ok_and(|((head, _), (served, _))| {
+                head.summary.floor(member).position() >= position && served.head.revision == head.revision
+            })
+        })
+        .await;
+    }
+
     fn intake(&self, member: &str) -> Intake {
         local::intake_in(&self.cluster.dir, member).unwrap()
     }

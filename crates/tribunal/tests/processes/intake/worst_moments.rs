@@ -96,8 +96,9 @@ async fn a_row_whose_member_had_not_heard_of_an_earlier_erasure_is_withheld_unti
     // The row is served before the coordinator can hear of the erasure.
     consortium.signal("bank-embedder", Signal::STOP);
     consortium.start("coordinator");
-    payroll.served(position).await.unwrap();
+    consortium.until_every_gateway_has("payroll", position).await;
     consortium.signal("bank-embedder", Signal::CONT);
+    payroll.served(position).await.unwrap();
     consortium.update_with("bank", returning, donor).await;
     assert!(consortium.is_withheld_by("payroll", returning).await, "only the clocks say which came first");
     consortium.update_with("payroll", returning, donor).await;

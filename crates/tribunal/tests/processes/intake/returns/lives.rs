@@ -1,7 +1,5 @@
 //! What is known of a customer goes by their key and life, whether or not a roster has them.
 
-use control::ledger::keys;
-
 use super::*;
 
 impl Consortium {
@@ -187,17 +185,10 @@ async fn an_update_fails_if_it_crosses_an_erasure_that_no_coordinator_has_yet_re
     let added = bank.update("return", consortium.lent("bank", &[(returned, returned)])).await.unwrap();
     consortium.kill("bank-embedder").await;
     consortium.start("coordinator");
-    let (payroll, ledger) = (consortium.intake("payroll"), consortium.ledger());
+    let payroll = consortium.intake("payroll");
     let rows = consortium.lent("payroll", &[(returned, donor)]);
     let position = payroll.update("crossing", rows).await.unwrap().position;
-    eventually("every gateway has the row", async || {
-        tokio::try_join!(keys::overlay(&ledger), keys::served(&ledger)).is_ok_and(
-            |((head, _), (served, _))| {
-                head.summary.floor("payroll").position() >= position && served.head.revision == head.revision
-            },
-        )
-    })
-    .await;
+    consortium.until_every_gateway_has("payroll", position).await;
     let early = tokio::time::timeout(PRESENCE, payroll.served(position)).await;
     assert!(early.is_err(), "the sender was told that the row is served");
 
