@@ -68,6 +68,7 @@ The alerts' code, with the sequencer and the entries, went from 9,256 lines to 8
 ## What changed for users
 
 - A rollback keeps the alerts that later tables raised, and undoes no clearing.
+- A rollback past a later run judges the updates that it serves again by that run's threshold, and not by what other updates had lifted it to. In `intake::thresholds`, where the later table disowns both the leaps and the lift, all 40 leaps get a `replay`, and 6.0.0 gave back just the 23 that had had one. Telling those apart would need every ended alert kept by name, which is the kind of side list that this design removes. Counting the rises again would give none of the 40 one.
 - `clear-alerts` also reaches customers whom the bank's table lacks.
 - An alert on a customer who leaves the table goes on ageing, where its count began again.
 - In each of the upgrade's fixtures, three or four customers with random rows get other alerts after a rollback than their release gave. A returned customer's older row is a leap from the later table's, and the alert then stands, since a row that is sent again ends nothing.

@@ -149,7 +149,8 @@ impl Operator {
 
     /// Waits out an outage of the ledger. It fails only if the leader refuses to work.
     pub(super) async fn look_patiently(&self, report: impl Fn(Progress)) -> anyhow::Result<(Status, Seen)> {
-        let look = async || self.look().await.inspect_err(|error| report(Err(error)));
+        // A look holds several records, and each caller's future would otherwise carry them on its stack.
+        let look = async || Box::pin(self.look()).await.inspect_err(|error| report(Err(error)));
         match cluster::retry::until_ok(POLL, look).await {
             (_, Seen { refusal: Some(refusal), .. }) => bail!(refusal),
             looked => Ok(looked),

@@ -109,6 +109,7 @@ impl Campaign {
             }
             Ok(())
         };
+        let (faults, jobs) = (Box::pin(faults), Box::pin(jobs));
         let (load, ..) = tokio::select! {
             ended = async { tokio::try_join!(blocking(|| load.run()), faults, jobs) } => ended?,
             Err(fell) = orders::watch(&operator) => return Err(fell),

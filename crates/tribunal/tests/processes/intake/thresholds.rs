@@ -1,4 +1,5 @@
 //! A60. Updates that are sent again all at once keep the alerts that they got one by one, although some lifted the threshold.
+//! Once a later run has ended those alerts, a rollback judges the updates by that run's threshold instead.
 
 use super::{disputes::value, *};
 
@@ -50,10 +51,21 @@ impl Scene {
         }
         found
     }
+
+    /// The `earlier` replays are all back, every other fall as large has one too, and no customer who has not moved does.
+    async fn assert_that_only_the_fallen_have_replays(&self, earlier: &[usize]) {
+        let replays = self.replays().await;
+        assert!(earlier.iter().all(|it| replays.contains(it)), "{replays:?}");
+        assert_eq!(replays, self.fallen);
+        let unmoved = (0..3000).filter(|it| value("payroll", *it) >= -1.0 && !self.fallen.contains(it));
+        for number in unmoved.take(100) {
+            assert!(!self.consortium.has_a_replay(format!("c{number}").parse().unwrap()).await, "{number}");
+        }
+    }
 }
 
 #[tokio::test]
-async fn a_rollback_brings_back_the_replays_from_before_a_lift_and_no_others() {
+async fn a_rollback_past_a_table_that_disowns_a_lift_gives_every_leap_a_replay() {
     let (scene, replays) = Scene::new().await;
     scene.export_again();
     let description = format!("source = 'payroll.csv'\ncontains_updates = {}", scene.position);
@@ -61,11 +73,11 @@ async fn a_rollback_brings_back_the_replays_from_before_a_lift_and_no_others() {
     success(scene.consortium.command(&["refresh", "--accept-data-change", "payroll"]).await);
     assert!(scene.replays().await.is_empty(), "the table has the true rows");
     success(scene.consortium.command(&["rollback"]).await);
-    assert_eq!(scene.replays().await, replays);
+    scene.assert_that_only_the_fallen_have_replays(&replays).await;
 }
 
 #[tokio::test]
-async fn so_does_a_rollback_that_the_member_misses() {
+async fn a_rollback_that_the_member_misses_keeps_the_replays_from_before_a_lift_and_adds_none() {
     let (mut scene, replays) = Scene::new().await;
     scene.consortium.kill("payroll-embedder").await;
     success(scene.consortium.command(&["rollback"]).await);
@@ -74,7 +86,7 @@ async fn so_does_a_rollback_that_the_member_misses() {
 }
 
 #[tokio::test]
-async fn so_does_a_second_rollback_after_a_run_that_began_while_the_member_was_away() {
+async fn a_second_rollback_after_a_run_that_began_while_the_member_was_away_gives_every_leap_a_replay() {
     let (mut scene, replays) = Scene::new().await;
     scene.export_again();
     let description = format!("source = 'payroll.csv'\ncontains_updates = {}", scene.position);
@@ -90,11 +102,11 @@ async fn so_does_a_second_rollback_after_a_run_that_began_while_the_member_was_a
     consortium.start("payroll-embedder");
     success(refresh.await.unwrap());
     success(consortium.command(&["rollback", "--to", "1"]).await);
-    assert_eq!(scene.replays().await, replays);
+    scene.assert_that_only_the_fallen_have_replays(&replays).await;
 }
 
 #[tokio::test]
-async fn so_does_a_loss_of_the_entries() {
+async fn a_loss_of_the_entries_keeps_the_replays_from_before_a_lift_and_adds_none() {
     let (mut scene, replays) = Scene::new().await;
     scene.consortium.lose_the_entries().await;
     scene.consortium.send_value("payroll", "listed", 0.0).await;
