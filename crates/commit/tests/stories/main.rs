@@ -4,6 +4,7 @@ mod additions;
 mod approval;
 mod cursors;
 mod floors;
+mod lagging;
 mod presence;
 mod rollout;
 mod stage;
