@@ -19,6 +19,9 @@ These leads were read from the code, or seen only in passing:
 - The bank's additions of customers still list past every deleted claim of room (J10).
 - Recovery once took 79 s after a loss of power in a join of the decision log's files.
 - After a backup is killed, the log of updates is not tidied until its hold has run out, and acknowledgements on S3 slow down meanwhile.
+- An alert that an update raises between a switch's decision and its activation may reach the next version only in the entry after (A70).
+- J4's halt counts rows that the log has let go of as lacking, so a table that truly returns to a signed version's very bytes can halt.
+- The check for broken data passed four shuffles of 70% of the rows, and two columns out of order, that 6.0.0 halted. A shuffle that passes also lowers the resemblance that later nights must reach.
 
 These have no test, or have not been tried:
 
@@ -66,6 +69,7 @@ Testers (models) found most of these in 6.0.0, on real processes.
 
 - [A35](7-A35-a-new-norm-ended-an-anomaly.md). A new norm ended an update's `anomaly`.
 - [A44](7-A44-facts-went-with-their-version.md). A withdrawn customer's `replay` went with its version.
+- [A70](7-A70-a-lagging-gateway-at-a-rollback.md). A lagging gateway was thought to serve a rollback without its alerts.
 - [B50](7-B50-a-snapshot-that-lacks-updates.md). `restore` picked a snapshot that lacked updates.
 - [E3b](7-E3b-no-row-moves-on.md). A stale export could pass for one that had moved on.
 - [E80](7-E80-a-retry-with-no-word-of-the-loss.md). A retry that was stored before any word of the loss counted as new.
@@ -79,6 +83,7 @@ Testers (models) found most of these in 6.0.0, on real processes.
 - [J7](7-J7-a-true-position-beyond-the-loss.md). A repair refused a true position beyond the noticed loss.
 - [J8](7-J8-a-pipe-that-brought-nothing.md). The manual's pipeline succeeded after its grader had failed to start.
 - [J9](7-J9-garage-acknowledged-puts-to-full-disks.md). Garage acknowledged puts to full disks, and scoring stopped.
+- [J10](7-J10-a-backup-missed-the-logs-own-bucket.md). A backup missed the decision log's own bucket.
 - [J10](7-J10-a-versioned-bucket-kept-erased-data.md). The write-once bucket that we advised kept erased data, and slowed every update.
 - [J11](7-J11-a-unit-that-changes-in-some-rows.md). A unit that changed in some rows was published.
 - [J12](7-J12-an-export-that-is-cut-short.md). An export that was cut short was published.

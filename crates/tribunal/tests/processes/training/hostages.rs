@@ -22,9 +22,13 @@ async fn a_rollback_does_without_a_member_that_is_frozen_refuses_stalls_or_is_go
         let answers = client.score_all(customers, false).await.unwrap();
         (answers[0].version, answers.iter().map(|it| (it.status, it.risk)).collect::<Vec<_>>())
     };
-    let (_, first) = answers().await;
+    let (_, mut first) = answers().await;
     success(consortium.command(&["train", "--epochs", "1"]).await);
     assert_ne!(answers().await.1, first);
+    // The second version's alerts outlast every rollback.
+    for (second, (status, _)) in client.score_all(customers, false).await.unwrap().iter().zip(&mut first) {
+        *status = if second.alerts.is_empty() { *status } else { Status::Flagged };
+    }
     let rolls_back = async |to: &str, without: &str| {
         let published: Published = consortium.json(&["rollback", "--to", to]).await;
         assert!(published.warning.unwrap().starts_with(&format!("{without}: it has not signed")));
