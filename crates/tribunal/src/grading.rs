@@ -81,7 +81,7 @@ pub struct Apply {
     // This lets an intended change through, which has no gain to measure. It is off by default, since a broken export
     // looks the same, and nobody else can see behind a grader. Give it once you have checked the table. See
     // `journal/bugs/D14-empty-column-unnoticed.md`.
-    /// Grade the rows even if a column has lost over a third of its values since the grader was fitted
+    /// Grade the rows even if a column has changed since the grader was fitted, as by losing over `max_loss` of its values (a tenth by default)
     #[arg(long)]
     accept_data_change: bool,
 }

@@ -16,12 +16,13 @@ const REMOTE_FACTOR: f64 = 32.0;
 
 /// Where a column's numbers are likely to mean something else: -1 for true, a year for a date, or cents for euros.
 #[derive(Clone, Copy)]
-pub(crate) struct Limits {
+pub(crate) struct Limits<'a> {
     below: f64,
     above: f64,
     /// A positive number under this is far out too.
     tiny: f64,
     remote: f64,
+    codes: &'a [f64],
 }
 
 /// How many of a column's numbers are beyond its [`Limits`].
@@ -32,9 +33,9 @@ pub struct Far {
     remote: u64,
 }
 
-impl Limits {
-    /// Takes the least and the greatest number that the bins were fitted to.
-    pub fn around([low, high]: [f64; 2]) -> Self {
+impl<'a> Limits<'a> {
+    /// Takes the least and the greatest number that the bins were fitted to, apart from `codes`, which are never far out.
+    pub fn around([low, high]: [f64; 2], codes: &'a [f64]) -> Self {
         let span = high - low;
         // Bins that were fitted to an infinity have it as the greatest finite number.
         let beyond = |limit: f64, end: f64| if end.abs() < f64::MAX { limit } else { f64::NAN };
@@ -43,27 +44,34 @@ impl Limits {
             above: beyond((high + span).max(high.next_up()), high),
             tiny: low / 10.0,
             remote: REMOTE_FACTOR * low.abs().max(high.abs()),
+            codes,
         }
     }
 
     #[inline]
     pub fn is_far(&self, number: f64) -> bool {
+        // Another export may keep a code such as 999.9 in an `f32`.
+        self.is_beyond(number) && !self.codes.iter().any(|&code| code as f32 == number as f32)
+    }
+
+    #[inline]
+    fn is_beyond(&self, number: f64) -> bool {
         (number <= self.below) | (number >= self.above) | (0.0 < number) & (number < self.tiny)
     }
 
-    /// For each number, 0 unless it is far out. It gives `None` if all are 0, which is usual and quick to see.
+    /// For each number, 0 unless it is far out. It gives `None` if none is far out or a code, which is usual and quick to see.
     pub fn marks(&self, numbers: &Numbers) -> Option<Vec<u8>> {
         let mark = |(at, &number): (usize, &f64)| match self.is_far(number) && !numbers.is_time(at) {
             true => 1 + u8::from(number.abs() > self.remote),
             false => 0,
         };
-        has_far(self, &numbers.values).then(|| numbers.values.iter().enumerate().map(mark).collect())
+        has_any_beyond(self, &numbers.values).then(|| numbers.values.iter().enumerate().map(mark).collect())
     }
 }
 
 #[multiversion::multiversion(targets("x86_64+avx2"))]
-fn has_far(limits: &Limits, numbers: &[f64]) -> bool {
-    numbers.iter().fold(0, |far, &number| far | u64::from(limits.is_far(number))) != 0
+fn has_any_beyond(limits: &Limits, numbers: &[f64]) -> bool {
+    numbers.iter().fold(0, |far, &number| far | u64::from(limits.is_beyond(number))) != 0
 }
 
 impl Far {

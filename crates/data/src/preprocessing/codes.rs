@@ -5,6 +5,8 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 use super::MIN_TO_LEARN;
 
 /// On each side of the other numbers.
@@ -13,6 +15,27 @@ const MAX_CODES: usize = 8;
 const MIN_ORDINARY: usize = 8;
 /// The rows that the codes on one side have, on average.
 const MIN_TIE: usize = 3;
+
+/// A column's numbers, parted from its codes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Ordinary {
+    /// The least and the greatest that are no codes.
+    pub range: [f64; 2],
+    pub codes: Vec<f64>,
+}
+
+impl Ordinary {
+    /// `None` if no number is a code. `sorted` may have stray dates, which `[low, high]` leaves out.
+    pub fn among(sorted: &[f64], [low, high]: [f64; 2]) -> Option<Self> {
+        let Range { start, end } = ordinary_among(sorted);
+        let outer = sorted[..start].iter().chain(&sorted[end..]).copied();
+        let mut codes = Vec::from_iter(outer.filter(|code| (low..=high).contains(code)));
+        codes.dedup();
+        let range = [sorted.get(start)?.max(low), sorted[end - 1].min(high)];
+        (!codes.is_empty() && range[0] <= range[1]).then_some(Self { range, codes })
+    }
+}
 
 /// The positions of the numbers that are no codes, among sorted ones.
 pub(crate) fn ordinary_among(sorted: &[f64]) -> Range<usize> {

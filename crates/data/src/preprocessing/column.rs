@@ -9,7 +9,9 @@ use std::{cell::LazyCell, sync::OnceLock};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Bins, CategoryBins, MIN_TO_LEARN, MISSING, is_common,
+    Bins, CategoryBins, MIN_TO_LEARN, MISSING,
+    codes::Ordinary,
+    is_common,
     numbers::{NumberBins, NumberIndex},
     sample::ColumnSample,
 };
@@ -65,6 +67,9 @@ pub(crate) struct Column {
     /// The bytes of its [codes](super::codes). Each has an input of its own, and the score of a null.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     codes: Vec<i8>,
+    /// If it has amounts with codes among them. `range` takes in the codes, so it says little of how large an amount can be.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    ordinary: Option<Ordinary>,
     /// What its table's description listed under `missing`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) null_codes: Vec<NullCode>,
@@ -117,13 +122,17 @@ impl Column {
             only: sample.numbers.as_ref().and_then(only),
             range: has_numbers.then_some(sample.range),
             codes: Vec::new(),
+            ordinary: None,
             null_codes: Vec::new(),
             bins: Bins::Nothing,
         };
         match sample.numbers {
             _ if present == 0 => {}
-            Some(numbers) => {
-                let (bins, codes) = NumberBins::fit(numbers);
+            Some(mut numbers) => {
+                let (bins, codes) = NumberBins::fit(&mut numbers);
+                if column.has_amounts() && !codes.is_empty() {
+                    column.ordinary = Ordinary::among(&numbers, sample.range);
+                }
                 (column.bins, column.codes) = (Bins::Numbers(bins), codes);
             }
             None => column.bins = Bins::Categories(CategoryBins::fit(sample.names, sampled_rows)),
@@ -335,17 +344,24 @@ impl Column {
         !self.has_rare_thousandths && self.landmarks().all(|(_, sum)| is_multiple(sum, step))
     }
 
+    fn limits(&self) -> Option<Limits<'_>> {
+        match &self.ordinary {
+            Some(Ordinary { range, codes }) => Some(Limits::around(*range, codes)),
+            None => self.range.map(|range| Limits::around(range, &[])),
+        }
+    }
+
     /// Which numbers lie so far outside the table's that they are likely to mean something else: -1 for true, a year
     /// for a date, or `1.250` for 1250.
     pub(super) fn far_out(&self, numbers: &Numbers) -> impl Iterator<Item = bool> + Clone {
-        let limits = self.range.map(Limits::around);
+        let limits = self.limits();
         let is_far = move |number: f64| limits.is_some_and(|it| it.is_far(number));
         numbers.values.iter().enumerate().map(move |(at, &number)| !numbers.is_time(at) && is_far(number))
     }
 
     /// See [`Limits::marks`]. Only amounts that reach the model are judged.
     pub(super) fn far_marks(&self, numbers: Option<&Numbers>) -> Option<Vec<u8>> {
-        Limits::around(self.range.filter(|_| self.is_scored() && self.has_amounts())?).marks(numbers?)
+        self.limits().filter(|_| self.is_scored() && self.has_amounts())?.marks(numbers?)
     }
 
     /// `first_row` is the number of the row at position 0.

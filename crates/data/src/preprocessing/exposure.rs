@@ -121,7 +121,7 @@ impl<'a> Reading<'a> {
         let present = self.cells.iter().filter(|&&it| it != MISSING).count();
         let as_numbers = (self.numbers.len() > ENOUGH_NUMBERS.min(present / 2)).then(|| {
             let numbers = Vec::from_iter(self.numbers.iter().map(|it| it.1));
-            let bytes = NumberBins::fit(numbers.clone()).0.index().bin(&numbers);
+            let bytes = NumberBins::fit(&mut numbers.clone()).0.index().bin(&numbers);
             let mut reading = Self::of(self.column, self.cells.len());
             self.numbers
                 .iter()

@@ -17,12 +17,12 @@ pub(crate) struct NumberBins(Vec<(f64, i8)>);
 
 impl NumberBins {
     /// Also gives the bytes of the sample's [codes](super::codes). Each has a bin of its own, just beyond the others', and
-    /// takes no part in their ranks. The sample must hold no NaN.
-    pub fn fit(mut sample: Vec<f64>) -> (Self, Vec<i8>) {
+    /// takes no part in their ranks. The sample must hold no NaN, and is left sorted and finite.
+    pub fn fit(sample: &mut [f64]) -> (Self, Vec<i8>) {
         // JSON has no infinities, and adding zero turns -0 into 0.
         sample.iter_mut().for_each(|number| *number = number.clamp(f64::MIN, f64::MAX) + 0.0);
         sample.sort_unstable_by(f64::total_cmp);
-        let ordinary = ordinary_among(&sample);
+        let ordinary = ordinary_among(sample);
         let [low, rest, high] = [0..ordinary.start, ordinary.clone(), ordinary.end..sample.len()]
             .map(|part| Vec::from_iter(sample[part].chunk_by(|a, b| a == b)));
         let [below, above] = [&low, &high].map(|codes| codes.len() as i8);
@@ -183,7 +183,7 @@ mod tests {
             [|x| x, f64::exp, f64::round, |x| 1.7e9 + x, |x| 1e300 * x, |x| 1e-60 * x.max(0.0), |_| 3.0];
         for shape in shapes {
             let sample: Vec<_> = (-5000..5000).map(|step| shape(f64::from(step) / 999.0)).collect();
-            let bins = NumberBins::fit(sample.clone()).0;
+            let bins = NumberBins::fit(&mut sample.clone()).0;
             let edges = bins.0.iter().flat_map(|&(edge, _)| [edge.next_down(), edge, edge.next_up()]);
             let numbers: Vec<_> = edges.chain(sample).chain([0.0, -0.0, f64::NEG_INFINITY]).collect();
             let search =

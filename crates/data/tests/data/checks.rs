@@ -120,6 +120,30 @@ fn far_values_halt_a_refresh_unless_they_are_few_or_were_accepted() {
 }
 
 #[test]
+fn a_code_hides_no_far_values_and_is_none_itself() {
+    let night = |code: f64, coded: f64, in_cents: f64| {
+        whole(|id| {
+            let [pay, spent, used] = row(id, 0);
+            let pay = if chance(id, 7) < in_cents { 100.0 * pay } else { pay };
+            [if chance(id, 8) < coded { code } else { pay }, spent, used]
+        })
+    };
+    for code in [9_999_999.9, -9_999_999.0] {
+        let mut member = Member::trained_on(&night(code, 0.15, 0.0));
+        member.publish(&night(code, 0.15, 0.0));
+        assert_eq!(member.halts_refresh(&night(code, 0.15, 0.03)), [Change::FarOut("pay".into())]);
+        for coded in [0.12, 0.18] {
+            assert_eq!(member.halts_refresh(&night(code, coded, 0.0)), []);
+        }
+        assert_eq!(member.halts_refresh(&night(f64::from(code as f32), 0.15, 0.0)), []);
+    }
+    // Rare codes may treble, which far values may not.
+    let member = Member::trained_on(&night(9_999_999.0, 0.02, 0.0));
+    assert_eq!(member.halts_refresh(&night(9_999_999.0, 0.06, 0.0)), []);
+    assert!(!serde_json::to_string(&Member::new().served.preprocessing).unwrap().contains("ordinary"));
+}
+
+#[test]
 fn amounts_that_grow_by_a_quarter_each_night_halt_within_a_week() {
     let night = |night: i32| {
         let minutes = |id: u64| (5.0 + (id * 13 % 997) as f64 / 330.0).exp() * 1.25f64.powi(night);
