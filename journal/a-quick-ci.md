@@ -32,7 +32,7 @@ We had guessed that a cluster mostly waits, on a fifth of a core. But 12 process
 | A cluster on four cores in place of 32 | the same | 497 | 831, 805 | 115 to 150 |
 | The fault-free run beside the test of step 91,200 | seconds before that test can begin | about 36, at 2,500 steps a second | 0 | 430, at a raised priority |
 | The lints beside the build | not timed | 2.5 minutes | what they add to the build | |
-| All programs at once, 39 tests at a time, longest first | not timed | 16 clusters, and one program at a time | | |
+| All programs at once, longest first | not timed | 16 clusters, and one program at a time | | |
 
 Twelve tests that ran both before and after all of these fell from 174 processor seconds to 123.
 
@@ -44,9 +44,19 @@ Twelve tests that ran both before and after all of these fell from 174 processor
 
 **The tutorial's test** has the default timers, by which a gateway that is held up [refuses for overload](bugs/6-K46-five-tests-on-starved-cores.md) rather than blame a member. That is right, so the test now runs first and alone. `one_missing_member_degrades_answers_and_two_refuse_them` can meet the same refusal, but only if its gateway is held up for a second. It is unchanged.
 
-**How many at once.** It is five for every four cores, less one: 39 on 32 cores, and one on two, as before. Each also needs 1.5 GB free. 18 clusters took about 14 GB and 4,000 threads. `NEXTEST_TEST_THREADS` sets another number.
+**How many at once.** It is seven for every eight cores: 28 on 32 cores, and one on two, as before. Each also needs 1.5 GB free. 18 clusters took about 14 GB and 4,000 threads. `NEXTEST_TEST_THREADS` sets another number.
 
 **nextest** gives each test a process, which lets it order them across programs. The cost is that about 66 tests of training each work out their fault-free digest again, for about 5 processor seconds. `cargo test --workspace` still runs everything, one program at a time.
+
+## Whole runs
+
+| run | at once | beside it | tests | all | failures |
+|---|---|---|---|---|---|
+| `.ci/test` | 28 | other builds and clusters | about 8.5 minutes, but for a test that hung | | 5, from new rules or documents |
+| `.ci/test` | 28 | the same, at a load of up to 640 | 11.1 minutes | | 4: three from the alerts' new rule, and a stack that overflowed |
+| `.ci/run`, from a clean clone | 39 | two small clusters | 9.6 minutes | 13.8 minutes | none |
+
+In the last, the build with the lints beside it took 4.1 minutes, where the two had taken 5.5 in turn. Its 39 tests drove the load to 460. `between_runs_a_standby_takes_over…` then passed only as the others ended, after 564 s of its 600, where it had taken 35 s and 120 s. The likely cause is its relay, which looks each caller up among all the machine's sockets. So it now runs alone, and 28 tests run at once.
 
 ## What we did not keep
 

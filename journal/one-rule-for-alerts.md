@@ -72,6 +72,7 @@ The alerts' code, with the sequencer and the entries, went from 9,256 lines to 8
 - `clear-alerts` also reaches customers whom the bank's table lacks.
 - An alert on a customer who leaves the table goes on ageing, where its count began again.
 - In each of the upgrade's fixtures, three or four customers with random rows get other alerts after a rollback than their release gave. A returned customer's older row is a leap from the later table's, and the alert then stands, since a row that is sent again ends nothing.
+  Two alerts that a former release raised only in a rollback to version 5 are not raised now: the bank's `replay` on 4.0.0's `middle-updated`, and the retailer's on 6.0.0's `late-updated`. Neither stood at the upgrade, and both customers are still referred.
 
 ## How it is checked
 

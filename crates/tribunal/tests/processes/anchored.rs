@@ -369,13 +369,14 @@ async fn a_consortium_changes_its_layer_rolls_back_and_expels_a_member() {
     {
         let mut standing = standing.alerts;
         standing.retain(|it| it.kind != AlertKind::NoRecord);
-        assert!(standing.iter().all(|it| now.alerts.contains(it)), "{now:?}");
+        assert!(standing.iter().chain(&then.alerts).all(|it| now.alerts.contains(it)), "{now:?}");
         assert!(now.alerts.iter().all(|it| standing.contains(it) || then.alerts.contains(it)), "{now:?}");
         assert_eq!(
             (now.risk, now.prediction, &now.could_flip),
             (then.risk, then.prediction, &then.could_flip)
         );
-        assert!(now == then || !standing.is_empty() && now.action == Action::Refer, "{now:?}");
+        let is_demoted = (now.status, now.action) == (Status::Flagged, Action::Refer);
+        assert!(if standing.is_empty() { now == then } else { is_demoted }, "{now:?}");
     }
 
     let change = Change { terms: Vec::new(), expel: Some("insurer".into()), admit: None };
