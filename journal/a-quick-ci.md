@@ -55,8 +55,9 @@ Twelve tests that ran both before and after all of these fell from 174 processor
 | `.ci/test` | 28 | other builds and clusters | about 8.5 minutes, but for a test that hung | | 5, from new rules or documents |
 | `.ci/test` | 28 | the same, at a load of up to 640 | 11.1 minutes | | 4: three from the alerts' new rule, and a stack that overflowed |
 | `.ci/run`, from a clean clone | 39 | two small clusters | 9.6 minutes | 13.8 minutes | none |
+| `.ci/run`, already built | 28 | a demo, at its start | 8.8 minutes | 9.1 minutes | none |
 
-In the last, the build with the lints beside it took 4.1 minutes, where the two had taken 5.5 in turn. Its 39 tests drove the load to 460. `between_runs_a_standby_takes_over…` then passed only as the others ended, after 564 s of its 600, where it had taken 35 s and 120 s. The likely cause is its relay, which looks each caller up among all the machine's sockets. So it now runs alone, and 28 tests run at once.
+In the clean clone, the build with the lints beside it took 4.1 minutes, where the two had taken 5.5 in turn. Its 39 tests drove the load to 460. `between_runs_a_standby_takes_over…` then passed only as the others ended, after 564 s of its 600, where it had taken 35 s and 120 s. The likely cause is its relay, which looks each caller up among all the machine's sockets. So it now runs alone, in 8 s, and 28 tests run at once.
 
 ## What we did not keep
 
