@@ -27,6 +27,7 @@ mod signed_cursor;
 mod signing;
 mod slopes;
 mod top_layer;
+mod trainings;
 
 pub use amendment::Amendment;
 pub use application::{MAX_FIELD_NAME_BYTES, MAX_FIELDS};
@@ -58,3 +59,4 @@ pub use signed_cursor::{CursorSet, SignedCursor};
 pub use signing::{PublicKey, Signature};
 pub use slopes::{Addition, ExplainedRows, FormerPositions, Slopes};
 pub use top_layer::{Anchor, TopLayer};
+pub use trainings::{KEPT_TRAININGS, latest_trainings};

@@ -20,6 +20,9 @@ pub struct Order {
     /// The members whose data may differ from the served version's in any way, for this run alone.
     pub accepted_changes: MemberSet,
     pub cleared: Option<Clearance>,
+    /// For a refresh: the version whose weights it takes, in place of the served ones.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub weights_of: Option<Version>,
     /// The charter whose places `accepted_changes` and `cleared` use, if they name anyone. The run halts under another.
     pub charter: Option<Digest>,
     pub cancelled: bool,
@@ -53,6 +56,7 @@ impl Order {
             job,
             accepted_changes: MemberSet::EMPTY,
             cleared: None,
+            weights_of: None,
             charter: None,
             cancelled: false,
             approval: None,
@@ -88,6 +92,9 @@ pub struct Run {
     pub job: Job,
     pub accepted_changes: MemberSet,
     pub cleared: Option<Clearance>,
+    /// See [`Order::weights_of`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub weights_of: Option<Version>,
     pub charter: Digest,
     /// Random, and kept from the members. It blinds the digest of the run's heads.
     pub nonce: Digest,
@@ -234,6 +241,7 @@ impl Run {
             job: order.job,
             accepted_changes: order.accepted_changes,
             cleared: order.cleared.clone(),
+            weights_of: order.weights_of,
             charter: order.charter.unwrap_or(charter),
             nonce: Digest::default(),
             inputs: None,

@@ -25,7 +25,7 @@ struct Entry {
 }
 
 /// By digest, so that a night which changes neither adds nothing here.
-const OBJECTS: &str = "models/objects";
+pub const OBJECTS: &str = "models/objects";
 const VERSIONS: &str = "models/versions";
 /// A coordinator's disk has copies of the latest so many, which outlast the decisions that nodes can send again.
 const COPIED_VERSIONS: usize = 64;

@@ -41,6 +41,8 @@ pub enum RunError {
     Impasse(#[from] Impasse),
     #[error("there is no such version to start from")]
     NoSuchVersion,
+    #[error("{0:#}")]
+    EarlierWeights(anyhow::Error),
     #[error("{0}; restore it, or train afresh")]
     Irreplaceable(StoreError),
     #[error(
@@ -153,7 +155,7 @@ impl RunError {
     /// The member to blame, if this error halts the run and is that member's doing alone.
     pub fn vetoer(&self, charter: &Charter) -> Option<MemberId> {
         match self {
-            Self::CharterChanged(_) | Self::Impasse(_) => None,
+            Self::CharterChanged(_) | Self::Impasse(_) | Self::EarlierWeights(_) => None,
             Self::Diverged { suspects, .. } => match &suspects[..] {
                 [only] => charter.member(only),
                 _ => None,
@@ -169,6 +171,7 @@ impl RunError {
             Self::Data(error) => !error.is_bad_input(),
             Self::Bundle(error) => matches!(error, BundleError::Store(_)),
             Self::Erasures(error) => error.is::<StoreError>() || error.is::<updates::former::Unconverted>(),
+            Self::EarlierWeights(error) => error.downcast_ref().is_some_and(|it: &StoreError| !it.is_lost()),
             Self::Call(status) => wire::is_retryable(status),
             Self::OtherStore(_) | Self::StoreInDoubt(_) => true,
             Self::Store(_) | Self::Ledger(_) | Self::Task(_) | Self::TrainerGone(_) => true,

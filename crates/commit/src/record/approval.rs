@@ -4,7 +4,7 @@
 //! nights refresh the served weights. Its data is then older than the served version's, so it is never published. Its
 //! approval instead starts a refresh that *adopts* its weights, and is a run like any other.
 
-use charter::{Candidate, Publication, RunId};
+use charter::{Digest, RunId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Job, Outcome, Record, Rejection, Run};
@@ -36,17 +36,15 @@ impl Record {
         self.set_aside.as_ref().filter(|run| run.id == approval.run)
     }
 
-    /// Where a refresh or a refit takes its weights from.
-    pub fn weights(&self) -> Option<Candidate> {
-        match self.adopted() {
-            Some(adopted) => adopted.candidate.clone(),
-            None => self.serving.active.as_ref().map(Publication::candidate),
-        }
-    }
-
     /// Whether the active run is to publish towers that were trained after the served ones.
     pub fn brings_new_towers(&self) -> bool {
         self.adopted().or(self.active_run()).is_some_and(|run| matches!(run.job, Job::Train { .. }))
+    }
+
+    /// Whether the active run, which seals under these towers, has new ones or goes back to earlier ones.
+    pub fn changes_towers_to(&self, towers: &[Digest]) -> bool {
+        self.brings_new_towers()
+            || self.serving.active.as_ref().is_some_and(|it| it.manifest.contents.towers != towers)
     }
 
     /// Ends the run that is held, and keeps its candidate waiting.

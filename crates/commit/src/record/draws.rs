@@ -184,6 +184,15 @@ impl Record {
             // A rollback could bring any of these back after the draw that shows their fault is gone.
             self.suspect_towers =
                 self.serving.active.iter().chain(&self.serving.past).map(towers_of).collect();
+            self.suspect_through = self.serving.version();
+        }
+    }
+
+    /// Suspects the towers that have just come to be served, if they are back from before a draw was found reversed.
+    pub(super) fn suspect_returned_towers(&mut self) {
+        let from = self.adopted().or(self.active_run()).and_then(|run| run.weights_of);
+        if from.is_some() && from <= self.suspect_through && !self.serves_reversed_towers() {
+            self.suspect_towers.extend(self.served_towers());
         }
     }
 

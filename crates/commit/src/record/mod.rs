@@ -51,6 +51,9 @@ pub struct Record {
     /// the true labels.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub suspect_towers: Vec<Digest>,
+    /// The version that was served then. Towers that a refresh brings back from it, or from before it, are suspect too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub suspect_through: Option<Version>,
     /// The highest number ever offered for signing. None is offered twice.
     pub numbered: Version,
     pub serving: Serving,
@@ -318,6 +321,7 @@ impl Record {
             let trained = self.served_towers();
             self.suspect_towers.retain(|&towers| Some(towers) != trained);
         }
+        self.suspect_returned_towers();
         self.end(Outcome::Served);
     }
 

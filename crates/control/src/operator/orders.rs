@@ -53,6 +53,8 @@ pub struct Waivers {
     /// The run does not stop at changes in these members' data.
     pub accepted_changes: MemberSet,
     pub cleared: Option<Clearance>,
+    /// A refresh goes back to this version's weights.
+    pub weights_of: Option<Version>,
 }
 
 impl Operator {
@@ -72,7 +74,8 @@ impl Operator {
     ) -> anyhow::Result<Published> {
         let run = self.follow(job, &waivers, report).await?;
         ensure!(
-            waivers.cleared.is_none() || run.cleared == waivers.cleared,
+            (waivers.cleared.is_none() || run.cleared == waivers.cleared)
+                && run.weights_of == waivers.weights_of,
             "another order came first; try again"
         );
         self.served(&run).await
@@ -179,10 +182,13 @@ impl Operator {
             }
         }
         serving.permits(job, &self.charter, &self.earlier_charters(serving.active.as_ref()).await?)?;
-        let Waivers { accepted_changes, cleared } = waivers;
+        let Waivers { accepted_changes, cleared, weights_of } = waivers;
+        if let Some(version) = weights_of {
+            crate::weights::require_usable(&self.store, serving, &self.charter, version).await?;
+        }
         let charter = (!accepted_changes.is_empty() || cleared.is_some()).then(|| self.charter.digest());
         let order =
-            Order { accepted_changes, cleared, charter, ..Order::new(seen.record.last_run().next(), job) };
+            Order { accepted_changes, cleared, weights_of, charter, ..Order::new(seen.record.last_run().next(), job) };
         // Whether this was written shows in the next look.
         self.ledger.put(ORDER, wire::json(&order), &[(ORDER, seen.order_revision)]).await.ok();
         Ok(order.run)

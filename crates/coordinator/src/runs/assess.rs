@@ -20,7 +20,7 @@ use super::{
     held_out::{HoldOutHash, Sample},
     labels::Pinned,
 };
-use crate::{attachments, error::RunError, hub::Risks};
+use crate::{attachments, error::RunError, hub::{Hub, Risks}};
 
 /// A row for each held-out customer: 32 bytes of key, four of risk, and whether it is certified.
 const ANSWERS: Tensor = Tensor { name: "answers", dtype: Dtype::U8 };
@@ -93,21 +93,14 @@ impl Attempt<'_> {
         let (hub, (_, customers)) = (&self.leader.hub, pinned.training());
         let (today, past) =
             (self.served_answers(ANSWERS.name).await?, self.served_answers(HISTORY_ANSWERS).await?);
-        let mut adopted = None;
-        if let Some(Candidate { manifest, .. }) =
-            self.leader.record().adopted().and_then(|it| it.candidate.as_ref())
-        {
-            adopted = self
-                .answers(HISTORY_ANSWERS, manifest)
-                .await?
-                .or(self.answers(ANSWERS.name, manifest).await?);
-        }
-        let held_out = match adopted.as_ref().or(past.as_ref().or(today.as_ref()).map(|(_, answers)| answers))
-        {
+        let hash = HoldOutHash::new(&hub.secret);
+        let highest = match super::origins::borrowed(hub, &self.leader.record()).await? {
+            Some(borrowed) => Some(borrowed.held_out_through),
+            None => past.as_ref().or(today.as_ref()).map(|(_, answers)| highest_lot(&hash, answers)),
+        };
+        let held_out = match highest {
             // The towers are old, and may have been trained when fewer customers were held out.
-            Some(answers) if matches!(self.pinned(|run| run.job), Job::Refit | Job::Refresh) => {
-                let hash = HoldOutHash::new(&hub.secret);
-                let highest = answers.iter().map(|answer| hash.of(answer.customer)).max();
+            Some(highest) if matches!(self.pinned(|run| run.job), Job::Refit | Job::Refresh) => {
                 pinned.held_out.filter(|row| Some(hash.of(customers.key(row))) <= highest)
             }
             _ => pinned.held_out.clone(),
@@ -244,6 +237,21 @@ impl Attempt<'_> {
             swap_set,
         })
     }
+}
+
+/// The highest lot among the customers on whom a kept version was measured, and so has not learned from.
+pub async fn highest_held_out_lot(hub: &Hub, manifest: &Manifest) -> Result<Option<u64>, RunError> {
+    for kind in [HISTORY_ANSWERS, ANSWERS.name] {
+        if let Some(file) = attachments::load(hub.store(), kind, manifest).await? {
+            return Ok(highest_lot(&HoldOutHash::new(&hub.secret), &read(&file)?));
+        }
+    }
+    // Its answers are lost, so today's held-out customers must do.
+    Ok(Some(u64::MAX))
+}
+
+fn highest_lot(hash: &HoldOutHash, answers: &[Answer]) -> Option<u64> {
+    answers.iter().map(|answer| hash.of(answer.customer)).max()
 }
 
 fn write(answers: &[Answer]) -> Result<Bytes, RunError> {

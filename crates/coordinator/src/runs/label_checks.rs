@@ -71,6 +71,15 @@ impl Counts {
     }
 }
 
+/// By name, the application fields as some heads have learned them.
+pub type Fields = BTreeMap<String, FieldProfile>;
+
+/// Those of a version whose run is still kept. There are none if its counts are lost.
+pub async fn fields_of(hub: &Hub, contents: &Contents) -> Result<Fields, StoreError> {
+    let counts = hub.store().get_json::<Counts>(&Counts::name(contents.run, contents.roster)).await?;
+    Ok(counts.map(|it| it.fields).unwrap_or_default())
+}
+
 /// What a table is compared with. Without it a broken one would pass, so damage halts a run that does not accept changes.
 pub fn baseline<T>(
     read: Result<Option<T>, StoreError>,
@@ -108,6 +117,8 @@ pub async fn check(
         served.as_mut().zip(record.adopted().and_then(|it| it.candidate.as_ref()))
     {
         served.fields = counts_of(&adopted.manifest.contents).await?.map(|it| it.fields).unwrap_or_default();
+    } else if let Some((served, earlier)) = served.as_mut().zip(super::origins::borrowed(hub, record).await?) {
+        served.fields = earlier.fields;
     }
     // A refresh keeps the heads, so it also keeps the fields that the next heads are held to.
     if let Some(served) = served.as_ref().filter(|it| run.job == Job::Refresh && !it.fields.is_empty()) {

@@ -16,6 +16,7 @@ mod lesson;
 mod member_checks;
 mod mounted;
 mod opening;
+mod origins;
 mod pace;
 mod schedule;
 mod steps;
@@ -471,6 +472,9 @@ async fn retire(hub: Arc<Hub>, record: Arc<Record>) -> Retired {
         if copies.iter().any(|copy| copy.serving.version() > record.serving.version()) {
             tracing::warn!("the bank's store has a record of a later version, so nothing is deleted from it");
             return Ok(Retired::Done);
+        }
+        if let Err(error) = origins::keep(&hub, &record).await {
+            tracing::warn!(%error, "cannot file the served weights yet");
         }
         hub.crew.retire(retirement.through);
         let (own, draws, reports) = tokio::join!(

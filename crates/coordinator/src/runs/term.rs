@@ -31,7 +31,7 @@ use super::{
     labels::{self, Pinned},
     last_served,
     opening::{self, Reading},
-    steps,
+    origins, steps,
     trainers::{TrainerQueues, Trainers},
 };
 use crate::{error::RunError, hub::probes, leader::Leader, timers};
@@ -211,9 +211,18 @@ struct Served {
 
 /// Fails if the heads are lost or no longer fit the charter, before any member has read a file for them.
 async fn served(leader: &Leader, record: &Record) -> Result<Served, RunError> {
-    let Candidate { manifest, heads } = record.weights().ok_or(RunError::NoSuchVersion)?;
-    let unblinded = heads.towers;
-    let heads = leader.hub.store().load(&bundle::folder(manifest.contents.run), heads.digest).await;
+    let (hub, weights_of) = (&leader.hub, record.active_run().and_then(|run| run.weights_of));
+    if let Some(version) = weights_of {
+        origins::require_usable(hub, record, version).await?;
+    }
+    let borrowed = origins::borrowed(hub, record).await?.map(|it| it.candidate);
+    let active = record.serving.active.as_ref().map(Publication::candidate);
+    let Candidate { manifest, heads } = borrowed.or(active).ok_or(RunError::NoSuchVersion)?;
+    let folder = match weights_of {
+        Some(_) => control::models::OBJECTS.into(),
+        None => bundle::folder(manifest.contents.run),
+    };
+    let (unblinded, heads) = (heads.towers, hub.store().load(&folder, heads.digest).await);
     let heads =
         Heads::from_bytes(&Layout::of(leader.hub.charter()), &heads.map_err(RunError::irreplaceable)?)?;
     Ok(Served { contents: manifest.contents, heads, unblinded })

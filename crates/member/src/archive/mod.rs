@@ -26,7 +26,7 @@ pub use self::{
     snapshot::{Sample, Snapshot},
     whole::TableId,
 };
-use crate::{signed, strangers::given};
+use crate::{signed, strangers::given, weights};
 
 /// For each version that the bank no longer keeps, the time at which this member first heard so.
 const RETIRED: &str = "retired";
@@ -57,6 +57,8 @@ pub struct Archive {
 
 impl Archive {
     pub async fn tidy(&self, kept: &Kept, now: SystemTime) -> Result<()> {
+        // A full store has no room for copies, and must still lose what has expired.
+        let copied = weights::keep(&self.store, &self.member).await;
         self.expire(kept, now).await?;
         let mut tables = BTreeSet::new();
         for manifest in signed::manifests(&self.store).await? {
@@ -74,7 +76,7 @@ impl Archive {
         for &table in &tables {
             given::tidy(&self.store, table).await?;
         }
-        self.sweep(kept, tables).await.map(drop)
+        self.sweep(kept, tables).await.and(copied)
     }
 
     /// Forgets the versions that the bank retired more than [`Self::days`] ago. A version is stamped by the later of the

@@ -110,8 +110,8 @@ impl Home {
 
     async fn read_afresh(self: Arc<Self>, wanted: Wanted) -> Result<Files, TrainerError> {
         let earlier: Option<Preprocessing> = match wanted.preprocessing {
-            Some((run, digest)) => {
-                let json = self.cache.store().load(&folders::sealed(run, "preprocessing"), digest).await;
+            Some(earlier) => {
+                let json = crate::weights::earlier(self.cache.store(), "preprocessing", earlier).await;
                 Some(wire::document(&json.map_err(TrainerError::irreplaceable)?)?)
             }
             None => None,

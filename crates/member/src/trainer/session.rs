@@ -278,8 +278,8 @@ impl Session {
         .await)
     }
 
-    pub async fn earlier_towers(&self, (run, digest): (RunId, Digest)) -> Result<Towers, TrainerError> {
-        let bytes = self.store().load(&folders::sealed(run, "towers"), digest).await;
+    pub async fn earlier_towers(&self, earlier: (RunId, Digest)) -> Result<Towers, TrainerError> {
+        let bytes = crate::weights::earlier(self.store(), "towers", earlier).await;
         Ok(Towers::from_bytes(&self.layout, self.member(), &bytes.map_err(TrainerError::irreplaceable)?)?)
     }
 

@@ -39,6 +39,9 @@ pub enum Command {
         /// Also fit the heads again, to the current labels. The members' towers stay as they are
         #[arg(long)]
         refit: bool,
+        /// Go back to this version's weights. Those of the last twelve trainings are kept
+        #[arg(long, value_name = "VERSION", conflicts_with = "refit")]
+        weights_of: Option<Version>,
         #[command(flatten)]
         accepted: Accepted,
     },
@@ -106,10 +109,10 @@ impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Train { target, epochs, accepted } => {
-                publish(&target, Job::Train { epochs }, accepted).await
+                publish(&target, Job::Train { epochs }, None, accepted).await
             }
-            Self::Refresh { target, refit, accepted } => {
-                publish(&target, if refit { Job::Refit } else { Job::Refresh }, accepted).await
+            Self::Refresh { target, refit, weights_of, accepted } => {
+                publish(&target, if refit { Job::Refit } else { Job::Refresh }, weights_of, accepted).await
             }
             Self::Rollback { target, to } => roll_back(&target, to).await,
             Self::Approve { target, run, by, accepted } => approve(&target, run, by, accepted).await,
@@ -122,9 +125,9 @@ impl Command {
     }
 }
 
-async fn publish(target: &Reporting, job: Job, accepted: Accepted) -> anyhow::Result<()> {
+async fn publish(target: &Reporting, job: Job, weights_of: Option<Version>, accepted: Accepted) -> anyhow::Result<()> {
     let operator = target.cluster.operator()?;
-    let waivers = Waivers { accepted_changes: accepted.among(&operator.charter)?, cleared: None };
+    let waivers = Waivers { accepted_changes: accepted.among(&operator.charter)?, cleared: None, weights_of };
     let published = follow(&operator, job, waivers).await?;
     target.print(&published, summary(&published))
 }
@@ -141,7 +144,7 @@ async fn roll_back(target: &Reporting, to: Option<Version>) -> anyhow::Result<()
             status.past_versions.pop().context("there is no earlier version to return to")?
         }
     };
-    publish(target, Job::Rollback { to }, Accepted::default()).await
+    publish(target, Job::Rollback { to }, None, Accepted::default()).await
 }
 
 async fn approve(

@@ -46,7 +46,7 @@ impl Graded {
     pub async fn adopt(&self, rig: &Rig) -> Result<()> {
         self.grader.apply(&Source::at(&self.raw)?, fs::File::create(rig.file(self.member))?)?;
         let train = Job::Train { epochs: None };
-        let waivers = Waivers { accepted_changes: MemberSet::only(self.member), cleared: None };
+        let waivers = Waivers { accepted_changes: MemberSet::only(self.member), ..Waivers::default() };
         rig.operator.run_waiving(train, waivers, |_| ()).await.map(drop)
     }
 

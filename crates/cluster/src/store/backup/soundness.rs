@@ -128,6 +128,7 @@ fn is_named_by_digest(name: &str) -> bool {
             ..,
         ]
         | ["draw-notes" | "reports", ..]
+        | ["sealed", "weights", _, _]
         | ["models", "objects", _] => true,
         ["sealed", _, "patch", leaf] => !leaf.starts_with("of-"),
         ["sealed", _, kind, ..] => [

@@ -7,6 +7,7 @@ mod crashes;
 mod damage;
 mod disks;
 mod drift;
+mod earlier_weights;
 mod gates;
 mod hangs;
 mod hostages;

@@ -1,0 +1,62 @@
+//! Where a refresh's weights come from, when that is not the served version.
+
+use charter::{Candidate, Publication, Version};
+use commit::Record;
+use control::weights::{self, Origin};
+
+use super::{assess, label_checks};
+use crate::{error::RunError, hub::Hub};
+
+/// Files what a later refresh would need of each served version, while its run's objects are still there.
+pub async fn keep(hub: &Hub, record: &Record) -> Result<(), RunError> {
+    let filed = weights::filed(hub.store()).await?;
+    for publication in record.serving.past.iter().chain(&record.serving.active) {
+        if filed.iter().all(|it| it.0 != publication.version) {
+            of(hub, publication.candidate()).await?.under(publication.clone()).file(hub.store()).await?;
+        }
+    }
+    Ok(weights::prune(hub.store(), &record.serving).await?)
+}
+
+/// Fails unless the active run may go back to this version's weights.
+pub async fn require_usable(hub: &Hub, record: &Record, version: Version) -> Result<(), RunError> {
+    let checked = weights::require_usable(hub.store(), &record.serving, hub.charter(), version).await;
+    checked.map_err(RunError::EarlierWeights)
+}
+
+/// Some weights, and what they have learned from. See [`Origin`].
+pub struct Borrowed {
+    pub candidate: Candidate,
+    pub held_out_through: Option<u64>,
+    pub fields: label_checks::Fields,
+}
+
+impl Borrowed {
+    fn under(self, publication: Publication) -> Origin {
+        Origin { publication, held_out_through: self.held_out_through, fields: self.fields }
+    }
+}
+
+/// The weights that the active run takes in place of the served ones: an approved candidate's, or an earlier version's.
+pub async fn borrowed(hub: &Hub, record: &Record) -> Result<Option<Borrowed>, RunError> {
+    let Some(version) = record.active_run().and_then(|run| run.weights_of) else {
+        return match record.adopted().and_then(|run| run.candidate.clone()) {
+            Some(candidate) => of(hub, candidate).await.map(Some),
+            None => Ok(None),
+        };
+    };
+    if let Some(kept) = record.serving.kept().find(|it| it.version == version) {
+        return of(hub, kept.candidate()).await.map(Some);
+    }
+    let origin = Origin::load(hub.store(), version).await.map_err(RunError::irreplaceable)?;
+    let Origin { publication, held_out_through, fields } = origin.ok_or(RunError::NoSuchVersion)?;
+    Ok(Some(Borrowed { candidate: publication.candidate(), held_out_through, fields }))
+}
+
+async fn of(hub: &Hub, candidate: Candidate) -> Result<Borrowed, RunError> {
+    Ok(Borrowed {
+        held_out_through: assess::highest_held_out_lot(hub, &candidate.manifest).await?,
+        fields: label_checks::fields_of(hub, &candidate.manifest.contents).await?,
+        candidate,
+    })
+}
