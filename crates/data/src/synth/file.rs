@@ -10,22 +10,23 @@ use parquet::{
     basic::Compression,
     errors::Result,
     file::{
-        metadata::ParquetMetaDataReader,
+        metadata::{KeyValue, ParquetMetaData, ParquetMetaDataReader},
         properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder},
     },
 };
 use rayon::prelude::*;
 
 use super::{
-    Purpose, World,
+    MAX_MONTHS, Purpose, World,
     columns::{self, Column, Habit},
+    risk::Factors,
     rng::SeededRng,
 };
 use crate::{ID_COLUMN, LABEL_COLUMN};
 
-const GROUP_ROWS: u64 = 131_072;
+pub(super) const GROUP_ROWS: u64 = 131_072;
 /// They follow the bank's label, in the order of [`World::loan`].
-const LOAN_COLUMNS: [&str; 2] = ["amount", "term"];
+pub(super) const LOAN_COLUMNS: [&str; 2] = ["amount", "term"];
 /// A prime above any number of customers, so that stepping by a power of it visits each exactly once.
 const STRIDE_PRIME: u128 = (1 << 61) - 1;
 
@@ -51,7 +52,7 @@ impl<'a> MemberFile<'a> {
     pub fn write(&self, file: File, mut advance: impl FnMut(u64)) -> Result<()> {
         let schema = Arc::new(Schema::new(self.fields()));
         let (mut writer, factory) =
-            ArrowWriter::try_new(BufWriter::new(file), schema.clone(), Some(properties(&schema)))?
+            ArrowWriter::try_new(BufWriter::new(file), schema.clone(), Some(properties(&schema).build()))?
                 .into_serialized_writer()?;
         for group in 0..self.groups() {
             let encoders = factory.create_column_writers(group as usize)?.into_par_iter();
@@ -75,9 +76,27 @@ impl<'a> MemberFile<'a> {
 
     pub fn changed(&self, indices: &[u64], noise: u64) -> Result<Vec<u8>> {
         let schema = Arc::new(Schema::new(self.fields()));
-        let mut writer = ArrowWriter::try_new(Vec::new(), schema.clone(), Some(properties(&schema)))?;
+        let mut writer = ArrowWriter::try_new(Vec::new(), schema.clone(), Some(properties(&schema).build()))?;
         writer.write(&RecordBatch::try_new(schema, self.whole(noise, indices))?)?;
         writer.into_inner()
+    }
+
+    /// The IDs and features of a dated world's people, each as of some snapshot.
+    pub(super) fn dated_rows(&self, rows: &[(u64, u32)]) -> Vec<(String, ArrayRef)> {
+        let habits = self.habits_of(
+            rows.par_iter().map(|&(index, snapshot)| (index, self.world.factors_shown(index, snapshot))),
+        );
+        let noise =
+            |&(index, snapshot): &(u64, u32)| index as usize * (MAX_MONTHS as usize + 1) + snapshot as usize;
+        let noise = Vec::from_iter(rows.iter().map(noise));
+        let features = self.columns.par_iter().enumerate().map(|(at, column)| {
+            (
+                column.field().name().clone(),
+                column.cells(&noise, &habits[column.habit], self.rng.fork(at as u64)),
+            )
+        });
+        let ids = UInt64Array::from_iter_values(rows.iter().map(|row| self.world.customer_number(row.0)));
+        rayon::iter::once((ID_COLUMN.into(), Arc::new(ids) as ArrayRef)).chain(features).collect()
     }
 
     pub fn groups(&self) -> u64 {
@@ -103,7 +122,8 @@ impl<'a> MemberFile<'a> {
         let (indices, rng): (Vec<_>, _) =
             (rows.iter().map(|&row| customers[row]).collect(), self.rng.fork(group));
         let has_features = positions.iter().any(|position| (1..=self.columns.len()).contains(position));
-        let habits = if has_features { self.habits_of(&indices) } else { Vec::new() };
+        let customers = indices.par_iter().map(|&index| (index, self.world.factors_today(index)));
+        let habits = if has_features { self.habits_of(customers) } else { Vec::new() };
         positions
             .par_iter()
             .map(|&at| self.cells(at, (rows, &indices), &habits, rng.fork(at as u64)))
@@ -162,11 +182,9 @@ impl<'a> MemberFile<'a> {
     }
 
     /// For each habit, every customer's.
-    fn habits_of(&self, indices: &[u64]) -> Vec<Vec<f32>> {
-        let customer = |&index: &u64| {
-            (self.world.factors_today(index), self.world.rng(Purpose::Quirks, index).fork(self.member as u64))
-        };
-        let customers: Vec<_> = indices.par_iter().map(customer).collect();
+    fn habits_of(&self, customers: impl ParallelIterator<Item = (u64, Factors)>) -> Vec<Vec<f32>> {
+        let quirks = |index| self.world.rng(Purpose::Quirks, index).fork(self.member as u64);
+        let customers: Vec<_> = customers.map(|(index, factors)| (factors, quirks(index))).collect();
         let habit = |(key, habit): (usize, &Habit)| {
             customers
                 .iter()
@@ -199,22 +217,35 @@ fn marked() -> WriterPropertiesBuilder {
     WriterProperties::builder().set_created_by(CREATED_BY.into())
 }
 
-pub(super) fn is_synthetic(path: &Path) -> bool {
-    let footer =
-        File::open(path).ok().and_then(|file| ParquetMetaDataReader::new().parse_and_finish(&file).ok());
-    footer.is_some_and(|footer| footer.file_metadata().created_by() == Some(CREATED_BY))
+fn footer(path: &Path) -> Option<ParquetMetaData> {
+    ParquetMetaDataReader::new().parse_and_finish(&File::open(path).ok()?).ok()
 }
 
-fn properties(schema: &Schema) -> WriterProperties {
+pub(super) fn is_synthetic(path: &Path) -> bool {
+    footer(path).is_some_and(|footer| footer.file_metadata().created_by() == Some(CREATED_BY))
+}
+
+/// The key under which a file's footer says which world it is of.
+const ORIGIN: &str = "tribunal.world";
+
+pub(super) fn of_origin(schema: &Schema, origin: &str) -> WriterProperties {
+    properties(schema)
+        .set_key_value_metadata(Some(vec![KeyValue::new(ORIGIN.into(), origin.to_owned())]))
+        .build()
+}
+
+pub(super) fn origin(path: &Path) -> Option<String> {
+    footer(path)?.file_metadata().key_value_metadata()?.iter().find(|it| it.key == ORIGIN)?.value.clone()
+}
+
+fn properties(schema: &Schema) -> WriterPropertiesBuilder {
     // Statistics and page indexes would be held in memory until the footer, and nothing here reads them.
     let properties = marked()
         .set_compression(Compression::SNAPPY)
         .set_statistics_enabled(EnabledStatistics::None)
         .set_offset_index_disabled(true);
     let distinct = |field: &&Arc<Field>| matches!(field.data_type(), DataType::Float32 | DataType::UInt64);
-    (schema.fields().iter().filter(distinct))
-        .fold(properties, |properties, field| {
-            properties.set_column_dictionary_enabled(field.name().as_str().into(), false)
-        })
-        .build()
+    (schema.fields().iter().filter(distinct)).fold(properties, |properties, field| {
+        properties.set_column_dictionary_enabled(field.name().as_str().into(), false)
+    })
 }

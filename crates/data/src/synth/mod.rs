@@ -5,7 +5,9 @@
 
 mod catalogue;
 mod columns;
+mod dated;
 mod file;
+mod lives;
 mod risk;
 mod rng;
 
@@ -14,19 +16,25 @@ use std::{
     fs, io,
     ops::Range,
     path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering},
 };
 
 use charter::{CustomerId, MAX_MEMBERS, MIN_MEMBERS};
 
 pub(crate) use self::file::MemberFile;
+pub use self::lives::Application;
 use self::{
     catalogue::BUSINESSES,
+    dated::Book,
     risk::{Factors, Risk},
     rng::SeededRng,
 };
 use crate::{DataError, HISTORY, Roster};
 
 const MAX_FEATURES: usize = 8_000;
+const MAX_MONTHS: u32 = 240;
+/// The share of a dated world's customers who take a loan each month, unless the settings say.
+const APPLYING: f64 = 1.0 / 30.0;
 /// Since a world's history, one customer in this many has left, and as many have joined.
 const TURNOVER: u64 = 10;
 /// Below a world's folder: how the customers with no label will turn out.
@@ -95,6 +103,7 @@ pub struct Settings {
     #[arg(long, default_value_t = Settings::default().default_rate)]
     pub default_rate: f64,
     /// How far a default that has happened shows in today's rows, in standard deviations of the customer's habits.
+    /// In a dated book it shows in every later snapshot, and 0 stands for 1.5.
     #[arg(long, default_value_t = Settings::default().arrears)]
     #[serde(default)]
     pub arrears: f64,
@@ -103,6 +112,15 @@ pub struct Settings {
     #[arg(long)]
     #[serde(default)]
     pub history: bool,
+    /// Write a dated book: `history/` has this many months of loans from January 2024, and each member's rows at every
+    /// month's end. A larger number gives the same world that much later.
+    #[arg(long, value_name = "N", conflicts_with = "history")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub months: Option<u32>,
+    /// The share of a dated book's customers who take a loan each month. It is a thirtieth unless given.
+    #[arg(long, value_name = "SHARE", requires = "months")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub applying: Option<f64>,
     /// The same settings and seed give the same files.
     #[arg(long, default_value_t = Settings::default().seed)]
     pub seed: u64,
@@ -130,6 +148,8 @@ impl Default for Settings {
             default_rate: 0.08,
             arrears: 0.0,
             history: false,
+            months: None,
+            applying: None,
             seed: 0,
         }
     }
@@ -156,6 +176,8 @@ impl Settings {
             ("unlabelled", self.unlabelled, 0.0, 1.0),
             ("default_rate", self.default_rate, 0.001, 0.999),
             ("arrears", self.arrears, 0.0, 5.0),
+            ("months", self.months.unwrap_or(1).into(), 1.0, MAX_MONTHS.into()),
+            ("applying", self.applying.unwrap_or_default(), 0.0, 1.0),
         ];
         match bounds.into_iter().find(|&(_, value, low, high)| !(low..=high).contains(&value)) {
             Some((name, value, low, high)) => {
@@ -198,6 +220,11 @@ enum Purpose {
     Order,
     Quirks,
     Cells,
+    Applications,
+    Years,
+    Terms,
+    Rewrites,
+    Days,
 }
 
 /// Customers are numbered from 0, and those who joined after the history come last. Then come the strangers. The
@@ -231,14 +258,24 @@ impl World {
         self.settings.history.then(|| Self { settings, ..self.clone() })
     }
 
+    fn book(&self) -> Option<Book<'_>> {
+        self.settings.months.map(|months| Book { world: self, months })
+    }
+
     /// Today's customers.
     pub fn roster(&self) -> Range<u64> {
+        if let Some(months) = self.settings.months {
+            return self.people_in(0, months);
+        }
         let left = if self.settings.history { self.settings.customers / TURNOVER } else { 0 };
         left..self.settings.customers + left
     }
 
     /// The rows of all files, counting those that a member lacks.
     pub fn rows(&self) -> u64 {
+        if let Some(book) = self.book() {
+            return book.rows();
+        }
         let today: u64 = (0..self.settings.members).map(|member| self.settings.people_at(member)).sum();
         today + self.past().map_or(0, |past| past.rows())
     }
@@ -246,18 +283,18 @@ impl World {
     /// Writes `<member>.parquet` for each member; a file appears only once it is whole. `progress` is told
     /// the running total of [`Self::rows`]. With a history or arrears, the outcomes still to come are written too.
     pub fn write(&self, folder: &Path, progress: impl Fn(u64) + Sync) -> Result<(), DataError> {
-        let mut rows = 0;
-        let mut advance = |more| {
-            rows += more;
-            progress(rows);
-        };
+        let rows = AtomicU64::new(0);
+        let advance = |more| progress(rows.fetch_add(more, Ordering::Relaxed) + more);
+        if let Some(book) = self.book() {
+            return book.write(folder, advance);
+        }
         let past = self.past();
         for (world, folder) in
             past.iter().map(|past| (past, folder.join(HISTORY))).chain([(self, folder.into())])
         {
             for (member, name) in world.members().enumerate() {
                 let path = folder.join(format!("{name}.parquet"));
-                write_whole(&path, |file| MemberFile::new(world, member).write(file, &mut advance))?;
+                write_whole(&path, |file| MemberFile::new(world, member).write(file, advance))?;
             }
         }
         if self.has_outcomes() {
@@ -268,6 +305,9 @@ impl World {
 
     /// A file that [`Self::write`] would replace, and that no world wrote. It may be a member's real table.
     pub fn foreign_file_in(&self, folder: &Path) -> Option<PathBuf> {
+        if let Some(book) = self.book() {
+            return book.foreign_file_in(folder);
+        }
         let folders = self.settings.history.then(|| folder.join(HISTORY)).into_iter().chain([folder.into()]);
         let tables =
             folders.flat_map(|it| self.members().map(move |name| it.join(format!("{name}.parquet"))));
@@ -281,6 +321,9 @@ impl World {
 
     /// Writes `<member>.world` for each member, which ingests as its Parquet file would and takes no room.
     pub fn write_streamed(&self, folder: &Path) -> Result<(), DataError> {
+        if self.book().is_some() {
+            return Err(DataError::Settings("a book with `months` cannot be streamed".into()));
+        }
         self.past().map_or(Ok(()), |past| past.write_streamed(&folder.join(HISTORY)))?;
         let write =
             |name| fs::write(folder.join(format!("{name}.world")), serde_json::to_vec(&self.settings)?);

@@ -47,6 +47,20 @@ impl Factors {
         }
     }
 
+    /// Each factor takes these shares of its variance from the parts. The loan is a new one.
+    pub fn mix(parts: [Self; 3], shares: [f32; 3], mut loan: SeededRng) -> Self {
+        let weights = shares.map(f32::sqrt);
+        let mix =
+            |of: &dyn Fn(&Self) -> f32| parts.iter().zip(weights).map(|(it, weight)| weight * of(it)).sum();
+        Self {
+            common: std::array::from_fn(|at| mix(&|it| it.common[at])),
+            private: std::array::from_fn(|member| {
+                std::array::from_fn(|at| mix(&|it| it.private[member][at]))
+            }),
+            loan: Loan::draw(&mut loan),
+        }
+    }
+
     /// A default shows afterwards, as strain and as poor conduct at every member.
     pub fn in_arrears(mut self, shift: f32) -> Self {
         self.common[0] += shift;

@@ -1,11 +1,15 @@
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
-    path::Path,
+    path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering},
 };
 
-use arrow_array::{RecordBatch, cast::AsArray, types::UInt64Type};
+use arrow_array::{
+    RecordBatch,
+    cast::AsArray,
+    types::{Int8Type, UInt64Type},
+};
 use arrow_schema::DataType;
 use data::{
     Preprocessing, Roster, Source, Table, members_in,
@@ -171,4 +175,49 @@ fn members_may_hold_uneven_shares_of_the_safer_customers_and_of_strangers() {
             ),
         }
     }
+}
+
+fn dated(months: u32) -> World {
+    let months = Some(months);
+    World::new(Settings { customers: 3000, features: 15, months, ..Settings::default() }).unwrap()
+}
+
+fn files_below(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let below = |path: PathBuf| {
+        let name = PathBuf::from(path.file_name().unwrap());
+        match path.is_dir() {
+            true => files_below(&path).into_iter().map(|(it, bytes)| (name.join(it), bytes)).collect(),
+            false => vec![(name, fs::read(&path).unwrap())],
+        }
+    };
+    fs::read_dir(folder).unwrap().flat_map(|entry| below(entry.unwrap().path())).collect()
+}
+
+#[test]
+fn a_dated_book_with_more_months_is_the_same_book_later() {
+    let written = |months: &[u32]| {
+        let folder = TempDir::new().unwrap();
+        for &months in months {
+            assert_eq!(dated(months).foreign_file_in(folder.path()), None);
+            dated(months).write(folder.path(), drop).unwrap();
+        }
+        folder
+    };
+    let (now, later) = (written(&[5]), written(&[17]));
+    let (files, later_files) = (files_below(now.path()), files_below(later.path()));
+    let snapshots = files.iter().filter(|(path, _)| path.to_string_lossy().contains("202"));
+    assert_eq!(snapshots.filter(|&(path, bytes)| later_files[path] == *bytes).count(), 4 * 6);
+    assert!(files_below(written(&[5, 17]).path()) == later_files);
+    assert!(files_below(written(&[17, 5]).path()) == files);
+
+    let labels = |loans: RecordBatch| {
+        let (ids, labels) = (loans.column(0).as_string::<i32>(), loans.column(3).as_primitive::<Int8Type>());
+        BTreeMap::from_iter(ids.iter().flatten().map(String::from).zip(labels.iter().flatten()))
+    };
+    let [known, coming, final_labels] =
+        [(&now, "history/loans"), (&now, "future/outcomes"), (&later, "history/loans")]
+            .map(|(folder, file)| labels(contents(folder.path(), file)));
+    assert!(coming.len() > 50 && coming.iter().all(|(id, label)| final_labels[id] == *label));
+    assert!(known.iter().all(|(id, label)| final_labels[id] >= *label));
+    assert!(known.iter().any(|(id, label)| final_labels[id] > *label), "young loans hide defaults");
 }
