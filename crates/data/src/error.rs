@@ -272,6 +272,17 @@ pub enum Problem {
         "column `{column}`, row {row}: duplicate of the ID in row {first}; keep one row for each customer"
     )]
     DuplicateRow { column: String, row: u64, first: u64 },
+    #[error("has no column `{0}`, which its description names for its dates; correct the name")]
+    NoDates(String),
+    #[error("column `{column}`, row {row}: the date is missing; fill it in, or remove the row")]
+    NoDate { column: String, row: u64 },
+    #[error(
+        "column `{column}`, row {row}: the cell is not a date; write it as 2026-01-31, or give its pattern as `csv.dates` \
+         in the table's TOML file"
+    )]
+    BadDate { column: String, row: u64 },
+    #[error("column `{column}`, row {row}: the period ends before it begins; correct it, or remove the row")]
+    EndsFirst { column: String, row: u64 },
     #[error(
         "column `default`, row {row}: the label is not 0 or 1; correct it, make it null, or list the \
          column's words in the table's TOML file, with `label = {{ bad = [...], good = [...] }}`"
@@ -352,6 +363,9 @@ impl Problem {
             | Self::BadId { row, .. }
             | Self::DuplicateId { row, .. }
             | Self::BadLabel { row }
+            | Self::NoDate { row, .. }
+            | Self::BadDate { row, .. }
+            | Self::EndsFirst { row, .. }
             | Self::NotUtf8 { row: row @ 1.. }
             | Self::Totals { row }
             | Self::OtherDecimals { row }

@@ -16,6 +16,7 @@ mod error;
 mod ingest;
 mod labelled;
 mod loan_terms;
+mod month;
 mod packing;
 mod prefetch;
 mod preprocessing;
@@ -43,6 +44,7 @@ pub use error::{DataError, Problem};
 pub use ingest::{KeyedRows, MAX_RANGES_AT_ONCE, Merge, SortedFile};
 pub use labelled::Labelled;
 pub use loan_terms::{FieldProfile, LoanTerms};
+pub use month::{Moment, Month, Months};
 pub use packing::Packing;
 pub use prefetch::prefetch;
 pub use preprocessing::{Gauges, Kind, MISSING, OTHER, Preprocessing, RowBinner, Search, Sifted, has_record};
@@ -53,8 +55,8 @@ pub use roster_slice::RosterSlice;
 pub use rows::{LoneRow, Rows};
 pub use scratch::Scratch;
 pub use source::{
-    Comparison, Description, Entry, Helpers, IdRewriter, MAX_COLUMNS, Overlap, Question, S3Access, Shape,
-    Source, Storage, Stretch, Survey, UnclearId, digest_of_both, history_in, members_in,
+    Comparison, Description, Entry, Helpers, IdRewriter, Loans, MAX_COLUMNS, Overlap, Period, Question,
+    S3Access, Shape, Source, Storage, Stretch, Survey, UnclearId, digest_of_both, history_in, members_in,
 };
 pub use spill::{KeyRange, Shelf, Spill};
 pub use table::{Shard, Table};

@@ -1,4 +1,4 @@
-use std::{fmt, ops::Range, sync::Arc};
+use std::{cmp::Ordering, fmt, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use charter::{CustomerId, CustomerKey, Digest, Fingerprint, RosterSalt, Row, Secret, Sharding};
@@ -42,10 +42,26 @@ impl Roster {
 
     /// The same, for a list that is stored under this digest.
     pub fn of_stored(list: &CustomerList, digest: Digest, bank_secret: &Secret) -> Result<Self, DataError> {
+        Self::in_order(list, digest, bank_secret, Ordering::is_lt)
+    }
+
+    /// The roster of a dated history, which has a row for each loan. So its stored list may name a customer in several
+    /// consecutive rows, of which a look-up gives the first. [`Months`](crate::Months) tell them apart.
+    pub fn of_loans(list: &CustomerList, digest: Digest, bank_secret: &Secret) -> Result<Self, DataError> {
+        Self::in_order(list, digest, bank_secret, Ordering::is_le)
+    }
+
+    /// `may_follow` is asked how each key compares with the next.
+    fn in_order(
+        list: &CustomerList,
+        digest: Digest,
+        bank_secret: &Secret,
+        may_follow: fn(Ordering) -> bool,
+    ) -> Result<Self, DataError> {
         let key = |row: usize| list.key(Row(row as u32));
         let roster = Self::of_keys(list.len(), key, RosterSalt::derive(bank_secret, digest), digest)?;
         let rises = |(row, pair): (usize, &[Fingerprint])| {
-            pair[0].stable().cmp(&pair[1].stable()).then_with(|| key(row).cmp(&key(row + 1))).is_lt()
+            may_follow(pair[0].stable().cmp(&pair[1].stable()).then_with(|| key(row).cmp(&key(row + 1))))
         };
         let is_sorted = roster.fingerprints().par_windows(2).enumerate().all(rises);
         if is_sorted { Ok(roster) } else { Err(ROSTER.damaged("its keys do not rise")) }
@@ -78,8 +94,13 @@ impl Roster {
         let fingerprints: &mut [Fingerprint] = bytemuck::cast_slice_mut(&mut file[start..]);
         fingerprints.par_iter_mut().enumerate().for_each(|(row, it)| *it = key(row).fingerprint(&salt));
         // Even two IDs that were made to share a prefix have only one chance in 2^64 of this.
-        let repeats = |run: &[Fingerprint]| (1..run.len()).any(|at| run[..at].contains(&run[at]));
-        if fingerprints.par_chunk_by(|a, b| a.stable() == b.stable()).any(repeats) {
+        let is_anothers = |row: usize| {
+            let (own, before) = (fingerprints[row], fingerprints[..row].iter().rev());
+            let mut alike = before.take_while(|it| it.stable() == own.stable());
+            // A customer's further loans repeat the first one's.
+            (fingerprints[row - 1] != own || key(row - 1) != key(row)) && alike.any(|it| *it == own)
+        };
+        if (1..rows).into_par_iter().any(is_anothers) {
             return Err(ROSTER.damaged("its keys do not rise, or two of its customers have one fingerprint"));
         }
         Self::from_bytes(file.into())

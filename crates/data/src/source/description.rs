@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Cells, Misfit, Source,
     changes::is_first_mark,
+    dated::{Loans, Valid},
     dates::DateOrder,
     declared::{ByColumn, DatePattern, NullCode},
     id_form::IdForm,
@@ -51,6 +52,11 @@ pub struct Description {
     pub volatile: Vec<String>,
     /// The share of the table's customers, or of a column's values, that may go in one night.
     pub max_loss: Option<f64>,
+    /// In a history of whole snapshots, the column that has each one's date.
+    pub(super) as_of: Option<String>,
+    pub(super) valid: Option<Valid>,
+    /// Only in the bank's history.
+    pub loans: Option<Loans>,
 }
 
 /// Which of a member's updates its table already contains.
@@ -119,7 +125,9 @@ pub fn members_in(folder: &Path) -> Result<Vec<String>, DataError> {
         fs::read_dir(folder).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
     let mut paths = paths.map_err(|cause| Problem::from(cause).at(folder))?;
     let described = paths.iter().filter(|path| is_toml(path)).flat_map(|path| Description::at(path));
-    let referred: Vec<_> = described.flat_map(|it| [Some(it.source), it.s3.credentials]).flatten().collect();
+    let referred =
+        described.flat_map(|it| [Some(it.source), it.s3.credentials, it.loans.map(|it| it.source)]);
+    let referred = Vec::from_iter(referred.flatten());
     paths.retain(|path| !referred.iter().any(|other| is_same_file(path, other)));
     let member = |path: &PathBuf| {
         let (stem, extension) = (path.file_stem()?.to_str()?, path.extension()?.to_str()?);
@@ -158,7 +166,10 @@ impl Description {
         let text = fs::read_to_string(path).map_err(|cause| Problem::from(cause).at(path))?;
         let mut description = Self::parse(&text).map_err(|problem| problem.at(path))?;
         let source = description.bucket().is_none().then_some(&mut description.source);
-        for relative in [source, description.s3.credentials.as_mut(), description.s3.authority.as_mut()] {
+        let loans = description.loans.as_mut().map(|it| &mut it.source).filter(|it| bucket_of(it).is_none());
+        for relative in
+            [source, loans, description.s3.credentials.as_mut(), description.s3.authority.as_mut()]
+        {
             relative.into_iter().for_each(|relative| *relative = path.with_file_name("").join(&relative));
         }
         Ok(description)
@@ -200,6 +211,8 @@ impl Description {
             "`max_loss` must be a share from 0 to 1, such as 0.1"
         } else if in_use[0] == in_use[1] || in_use.iter().flatten().any(|&it| description.ignores(it)) {
             "`id`, `label` and `ignore` must name different columns"
+        } else if let Some(fault) = description.fault_of_dates() {
+            fault
         } else {
             return Ok(description.clone());
         };
@@ -208,8 +221,7 @@ impl Description {
 
     /// `bucket/prefix`, if the source is in S3.
     pub fn bucket(&self) -> Option<&str> {
-        let source = self.source.to_str()?;
-        source.strip_prefix("s3://").or(source.strip_prefix("s3a://"))
+        bucket_of(&self.source)
     }
 
     /// Opens a table on this machine. This crate has no network code, so one in S3 needs [`Self::open_in`].
@@ -249,6 +261,8 @@ impl Description {
         // Stores hold these digests, so a description that has none of the following must keep the one above.
         let more = (self.id_form.clone(), self.csv.encoding().map(Encoding::name), self.csv.dates.as_ref());
         let digest = if more == Default::default() { digest } else { digest.then(Digest::of_json(&more)) };
+        let dates = (&self.as_of, &self.valid);
+        let digest = if self.is_dated() { digest.then(Digest::of_json(&dates)) } else { digest };
         if self.missing.is_none() && self.change_marks.is_empty() {
             return digest;
         }
@@ -386,6 +400,11 @@ fn without_empty_fraction(code: &str) -> &str {
         whole.parse::<i128>().is_ok() && fraction.bytes().all(|digit| digit == b'0')
     };
     code.split_once('.').filter(is_whole).map_or(code, |(whole, _)| whole)
+}
+
+fn bucket_of(source: &Path) -> Option<&str> {
+    let source = source.to_str()?;
+    source.strip_prefix("s3://").or(source.strip_prefix("s3a://"))
 }
 
 pub(super) fn is_toml(path: &Path) -> bool {

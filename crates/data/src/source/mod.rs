@@ -5,6 +5,7 @@ mod changes;
 mod coded;
 mod comparison;
 mod csv;
+pub(crate) mod dated;
 mod dates;
 mod declared;
 mod description;
@@ -73,6 +74,7 @@ use self::{
 };
 pub use self::{
     comparison::Comparison,
+    dated::{Loans, Period},
     description::{Description, S3Access, members_in},
     helpers::{Helpers, Question},
     lone_id::{IdRewriter, UnclearId},
@@ -143,6 +145,8 @@ pub(crate) struct Batch {
     /// Which rows a change feed has marked as deleted or as old images, if the table has such marks. Their cells are null.
     pub deleted: Option<Vec<bool>>,
     changes: Option<Changes>,
+    /// When each row held. It is empty unless the table is dated.
+    pub periods: Vec<Period>,
 }
 
 impl Batch {
@@ -250,6 +254,9 @@ impl Source {
                 name => name,
             };
             source.columns.insert(ours.into(), name);
+        }
+        if let Some(lacking) = source.date_columns().find(|&it| !source.columns.contains_key(it)) {
+            return Err(source.error(Problem::NoDates(lacking.into())));
         }
         Ok(source)
     }
@@ -544,7 +551,8 @@ impl Source {
         let has_label = is_label_holder || self.description.label.is_some();
         let reserved =
             |name: &str| name == ID_COLUMN || (has_label && name == LABEL_COLUMN) || self.is_mark(name);
-        self.columns.keys().map(String::as_str).filter(|name| !reserved(name)).collect()
+        let is_feature = |name: &&str| !reserved(name) && self.date_columns().all(|it| it != *name);
+        self.columns.keys().map(String::as_str).filter(is_feature).collect()
     }
 
     /// Visits every row in the file's order, reading each batch while the one before is being visited.
@@ -569,7 +577,7 @@ impl Source {
         visit: &mut (impl FnMut(Batch) -> Result<(), DataError> + Send),
     ) -> Result<u64, DataError> {
         let (mut names, part, mut next_row) = (self.names_in_files(names)?, self.part(file)?, first_row);
-        names.extend(self.change_marks().chain([self.description.id()]));
+        names.extend(self.keying_columns());
         let blame = |problem| self.error_in(file, part.file.blame(problem));
         let mut reader = match text.clone() {
             None => part.reader(&names, None).map_err(blame)?,
@@ -591,7 +599,12 @@ impl Source {
         Ok(next_row)
     }
 
-    /// `names` are the files' own, and end with any marks of changes, and then that of the IDs.
+    /// Those that every batch is read with: any dates, any marks of changes, and the IDs.
+    fn keying_columns(&self) -> impl Iterator<Item = &str> {
+        self.date_columns().chain(self.change_marks()).chain([self.description.id()])
+    }
+
+    /// `names` are the files' own, and end with the [`Self::keying_columns`].
     fn batch_of(
         &self,
         part: &Part,
@@ -609,10 +622,12 @@ impl Source {
         let changes =
             (!marks.is_empty()).then(|| Changes::read(&self.marks, marks, first_row)).transpose()?;
         let deleted = changes.as_ref().map(Changes::are_past);
+        let dates = columns.len().checked_sub(self.date_columns().count()).ok_or(Problem::Changed)?;
+        let periods = self.periods(part, columns.split_off(dates), deleted.as_deref(), first_row)?;
         for (cells, name) in columns.iter_mut().zip(names) {
             self.interpret((part, name), cells, deleted.as_deref(), first_row)?;
         }
-        Ok(Batch { first_row, ids, columns, deleted, changes })
+        Ok(Batch { first_row, ids, columns, deleted, changes, periods })
     }
 
     /// Gives one column the stated notation, blanks its deleted rows, and turns a label's words into booleans.

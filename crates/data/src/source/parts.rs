@@ -329,7 +329,7 @@ fn as_described<'a>(table: &Description, names: impl Iterator<Item = &'a String>
     let mut names: Vec<String> = names.map(|name| name.nfc().collect()).collect();
     let described =
         [table.id(), table.label_column()].into_iter().chain(table.ignore.iter().map(String::as_str));
-    let described = Vec::from_iter(BTreeSet::from_iter(described));
+    let described = Vec::from_iter(BTreeSet::from_iter(described.chain(table.date_columns())));
     let found = find_columns(&described, &Vec::from_iter(names.iter().map(String::as_str)));
     for (at, name) in found.into_iter().zip(described) {
         at.into_iter().for_each(|at| names[at] = name.into());

@@ -154,7 +154,7 @@ impl Source {
             });
         }
         let names = self.names_in_files(names)?;
-        let id_names = Vec::from_iter(self.change_marks().chain([self.description.id()]));
+        let id_names = Vec::from_iter(self.keying_columns());
         for Piece { file, groups, rows, .. } in &stretch.pieces {
             let part = self.part(*file)?;
             let blame = |problem| self.error_in(*file, part.file.blame(problem));

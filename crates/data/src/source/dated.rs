@@ -1,0 +1,182 @@
+//! The columns that say when each of a history's rows held.
+
+use std::path::PathBuf;
+
+use charter::CustomerKey;
+use chrono::NaiveDate;
+use serde::{Deserialize, Serialize};
+
+use super::{Batch, Cells, Description, Source, Value, YEARS, parts::Part};
+use crate::{Moment, Problem};
+
+/// The columns of a table whose rows each held for a while.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Valid {
+    pub from: String,
+    pub to: String,
+}
+
+/// Where the bank lists its loans.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Loans {
+    /// As a description's `source`.
+    pub source: PathBuf,
+    /// The column of the loans' own IDs.
+    pub id: String,
+    /// The column of the days on which they began.
+    pub date: String,
+    /// A loan counts once it is so many months old.
+    pub matures_months: u16,
+}
+
+/// When a row held, as its table writes that. A snapshot's row has the start of its day twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Period {
+    pub from: Moment,
+    /// `Moment(i64::MAX)` for a row that still holds.
+    pub to: Moment,
+}
+
+impl Period {
+    pub const NO_END: Moment = Moment(i64::MAX);
+}
+
+impl Description {
+    /// Whether a customer may have many rows, each for another time.
+    pub fn is_dated(&self) -> bool {
+        self.as_of.is_some() || self.valid.is_some()
+    }
+
+    /// None, that of snapshots, or the two of periods.
+    pub(super) fn date_columns(&self) -> impl Iterator<Item = &str> {
+        self.as_of.iter().chain(self.valid.iter().flat_map(|it| [&it.from, &it.to])).map(String::as_str)
+    }
+
+    /// What is wrong with its lines about dates, if anything.
+    pub(super) fn fault_of_dates(&self) -> Option<&'static str> {
+        let has_other_role = |column| column == self.id() || self.ignores(column);
+        if self.as_of.is_some() && self.valid.is_some() {
+            Some("a table has `as_of` for snapshots or `valid` for periods, and not both")
+        } else if self.loans.is_some() && !self.is_dated() {
+            Some("`loans` needs `as_of` or `valid` too, so that each loan finds the row of its month")
+        } else if self.date_columns().any(has_other_role) || self.valid.iter().any(|it| it.from == it.to) {
+            Some("`id`, `ignore` and the dates under `as_of` or `valid` must name different columns")
+        } else {
+            None
+        }
+    }
+}
+
+impl Source {
+    pub fn is_dated(&self) -> bool {
+        self.description.is_dated()
+    }
+
+    /// The names of the column that `as_of` names, or of the two that `valid` does.
+    pub fn date_columns(&self) -> impl Iterator<Item = &str> {
+        self.description.date_columns()
+    }
+
+    /// Takes the cells of the [`Self::date_columns`]. The dates of a `deleted` row are not read.
+    pub(super) fn periods(
+        &self,
+        part: &Part,
+        columns: Vec<Cells>,
+        deleted: Option<&[bool]>,
+        first_row: u64,
+    ) -> Result<Vec<Period>, Problem> {
+        let read = |(name, mut cells): (&str, Cells)| {
+            self.interpret((part, name), &mut cells, deleted, first_row)?;
+            moments(&cells, name, first_row)
+        };
+        let columns: Vec<_> = self.date_columns().zip(columns).map(read).collect::<Result<_, _>>()?;
+        let name = |column: usize| self.date_columns().nth(column).unwrap_or_default().into();
+        let period = |(at, &from): (usize, &Option<Moment>)| {
+            let row = first_row + at as u64;
+            let from = from.or(deleted.is_some_and(|marks| marks[at]).then_some(Moment(0)));
+            let from = from.ok_or_else(|| Problem::NoDate { column: name(0), row })?;
+            match columns.get(1).map(|ends| ends[at].unwrap_or(Period::NO_END)) {
+                None => Ok(Period { from: from.midnight(), to: from.midnight() }),
+                // Where `to` is a row's last day, one that was replaced on its first ends the day before.
+                Some(to) if to.0 < from.0.saturating_sub(Moment::MICROS_PER_DAY) => {
+                    Err(Problem::EndsFirst { column: name(1), row })
+                }
+                Some(to) => Ok(Period { from, to }),
+            }
+        };
+        columns.first().into_iter().flatten().enumerate().map(period).collect()
+    }
+}
+
+impl Batch {
+    /// What tells a row from the table's others: its customer's key, mixed with any date. Samples go by it, and so take
+    /// in other customers at each date.
+    #[inline]
+    pub fn row_key(&self, at: usize) -> CustomerKey {
+        let mut key = self.ids.keys[at];
+        if let Some(period) = self.periods.get(at) {
+            let mixed = key.prefix() ^ xxhash_rust::xxh3::xxh3_64(&period.from.0.to_le_bytes());
+            key.0[..8].copy_from_slice(&mixed.to_be_bytes());
+        }
+        key
+    }
+
+    pub fn row_keys(&self) -> impl ExactSizeIterator<Item = CustomerKey> {
+        (0..self.ids.keys.len()).map(|at| self.row_key(at))
+    }
+}
+
+/// Reads a column that holds nothing but dates, so that `20260131` and `202601` are dates too. A month stands for its
+/// first day. Each cell is read by itself, so that no other row decides which is the day in `01/02/2026`.
+pub(crate) fn moments(cells: &Cells, column: &str, first_row: u64) -> Result<Vec<Option<Moment>>, Problem> {
+    let moment = |at: usize, value| {
+        let (column, row) = (|| column.into(), first_row + at as u64);
+        let read = match value {
+            Value::Null => return Ok(None),
+            Value::Ambiguous => return Err(Problem::Ambiguous { column: column(), row }),
+            Value::Time(seconds) => Some(Moment((seconds * 1e6).round() as i64)),
+            Value::Number(digits) => date_of_digits(digits).map(Moment::from),
+            Value::Word => None,
+        };
+        read.map(Some).ok_or_else(|| Problem::BadDate { column: column(), row })
+    };
+    if let Some(text) = cells.text() {
+        let read = |at, cell| moment(at, cells.notation().read(cell));
+        return in_runs(text.iter().map(Option::unwrap_or_default), read);
+    }
+    let has_dates = cells.typed().is_some_and(|it| {
+        use arrow_schema::DataType::{Date32, Date64, Timestamp};
+        matches!(it.data_type(), Date32 | Date64 | Timestamp(..))
+    });
+    let value = |number: f64| match number {
+        _ if number.is_nan() => Value::Null,
+        _ if has_dates => Value::Time(number),
+        _ if cells.are_temporal() => Value::Word,
+        _ => Value::Number(number),
+    };
+    let numbers = cells.numbers(cells.notation());
+    let numbers = numbers.map_err(|_| Problem::BadDate { column: column.into(), row: first_row })?;
+    in_runs(numbers.into_iter(), |at, number| moment(at, value(number)))
+}
+
+/// Reads a cell only if it differs from the one before, as few of a snapshot's do.
+fn in_runs<T: PartialEq + Copy>(
+    cells: impl Iterator<Item = T>,
+    read: impl Fn(usize, T) -> Result<Option<Moment>, Problem>,
+) -> Result<Vec<Option<Moment>>, Problem> {
+    let (mut all, mut last) = (Vec::with_capacity(cells.size_hint().0), None);
+    for (at, cell) in cells.enumerate() {
+        all.push(if last.replace(cell) == Some(cell) { all[at - 1] } else { read(at, cell)? });
+    }
+    Ok(all)
+}
+
+fn date_of_digits(number: f64) -> Option<NaiveDate> {
+    let day = if YEARS.contains(&(number / 100.0)) { 100.0 * number + 1.0 } else { number };
+    let is_date = number.fract() == 0.0 && (1e7..1e8).contains(&day);
+    let day =
+        is_date.then_some(day as u32).filter(|day| super::dates::is_likely_year(*day as i32 / 10_000))?;
+    NaiveDate::from_ymd_opt(day as i32 / 10_000, day / 100 % 100, day % 100)
+}
