@@ -39,6 +39,9 @@ pub struct Charter {
     /// The share of customers that is never trained on, so that each candidate can be measured on them.
     #[serde(default = "default_held_out")]
     pub held_out: f64,
+    /// With a dated history, the loans of this many of the latest matured months are never trained on either, so that each
+    /// candidate is also measured out of time. A draft has 2. A charter that does not mention it has none.
+    pub held_out_months: Option<u16>,
     /// The columns of the bank's that a request supplies and every head reads. They must be only the
     /// terms that bind the loan, such as its amount, since no panel is free of them.
     ///
@@ -217,6 +220,7 @@ impl Charter {
             explain_days: default_explain_days(),
             stage_deadline_seconds: default_stage_deadline_seconds(),
             held_out: default_held_out(),
+            held_out_months: None,
             application: Vec::new(),
             risk_rises_with: Vec::new(),
             risk_may_fall_with: None,
@@ -240,6 +244,7 @@ impl Charter {
         Self {
             risk_may_fall_with: Some(Vec::new()),
             require_history: Some(true),
+            held_out_months: Some(2),
             gates: Some(Gates::usual()),
             ..Self::new(members, label_holder, seed)
         }
@@ -352,6 +357,7 @@ impl Charter {
         require(self.stage_deadline_seconds > 0, "stage_deadline_seconds", "must be at least 1")?;
         require(self.privacy.redraw_days != Some(0), "privacy.redraw_days", "must be at least 1")?;
         require_within("held_out", self.held_out, 0.0..=0.5)?;
+        require_within("held_out_months", self.held_out_months.unwrap_or_default(), 0..=36)?;
         self.schedule.iter().try_for_each(Schedule::validate)?;
         self.gates.iter().try_for_each(|gates| gates.validate(self.held_out))?;
         crate::application::validate(

@@ -19,5 +19,7 @@ pub use record::{
     Approval, Draw, DrawNote, Impasse, NOT_APPROVED, Next, Nights, Phase, Record, Rejection, ReportEntry,
     Serving, Spent, Tonight,
 };
-pub use run::{Clearance, Commit, Ingested, Inputs, Job, Order, Outcome, Reply, Run, Stage, StoredReport};
+pub use run::{
+    Clearance, Commit, Ingested, Inputs, Job, LoanInputs, Order, Outcome, Reply, Run, Stage, StoredReport,
+};
 pub use time::{Moment, UnchangedTimer};

@@ -159,6 +159,19 @@ pub struct Inputs {
     /// A digest of the files that all this was read from, which the bank's trainer must read too.
     #[serde(default)]
     pub sources: Option<Digest>,
+    /// If the history is dated. Its rows are then loans, and `labelled` has at most one of each customer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub loans: Option<LoanInputs>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LoanInputs {
+    /// Each loan's month, which members may know.
+    pub months: Digest,
+    /// The training loans that the bank's own weights are fitted to, with their labels.
+    pub fitted: Digest,
+    /// The loans of the held-out months, with their labels.
+    pub out_of_time: Digest,
 }
 
 /// What one member's file held when the run read it.

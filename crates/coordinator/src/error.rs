@@ -57,6 +57,21 @@ pub enum RunError {
     )]
     NoHistory { bank: String },
     #[error(
+        "{bank}'s history is dated, and its TOML file does not say where the loans are; add a line such as `loans = {{ source = \
+         \"loans.parquet\", id = \"application_id\", date = \"applied_on\", matures_months = 12 }}`"
+    )]
+    NoLoans { bank: String },
+    #[error(
+        "every matured loan of {bank}'s that has a label is held out, so there is nothing to learn; list older loans too, or \
+         amend the charter's `held_out_months`"
+    )]
+    AllHeldOut { bank: String },
+    #[error(
+        "none of the loans that the noisy labels were drawn for is left to learn from; list them again, or run `tribunal \
+         repair redraw-labels`, which spends more label privacy"
+    )]
+    DrawnLoansGone,
+    #[error(
         "every `default` that training would use in {bank}'s file is {}, so every customer would get the same answer; \
          export the loans with the other outcome too", u8::from(*.outcome)
     )]

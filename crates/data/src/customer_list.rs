@@ -7,7 +7,7 @@ use parquet::arrow::ArrowWriter;
 use rayon::prelude::*;
 use safetensors::Dtype;
 
-use crate::{DataError, ID_COLUMN, LABEL_COLUMN, SHARD_ROWS, Tensor, source::ROWS_PER_TASK};
+use crate::{DataError, ID_COLUMN, LABEL_COLUMN, Months, SHARD_ROWS, Tensor, source::ROWS_PER_TASK};
 
 /// Each ID after a byte that gives its length.
 const IDS: Tensor = Tensor { name: "customer list's IDs", dtype: Dtype::U8 };
@@ -212,9 +212,11 @@ impl CustomerList {
             .expect("each part's room was measured")
     }
 
-    /// Makes a Parquet file with `customer_id` and `default`, and hands it out piece by piece.
+    /// Makes a Parquet file with `customer_id` and `default`, and hands it out piece by piece. For a list of loans it also
+    /// has each one's `month`.
     pub fn write_labels(
         &self,
+        months: Option<&Months>,
         batches: impl Iterator<Item = (Vec<Row>, Vec<bool>)>,
         mut emit: impl FnMut(&[u8]),
     ) {
@@ -222,7 +224,11 @@ impl CustomerList {
             let ids: ArrayRef =
                 Arc::new(StringArray::from_iter_values(rows.iter().map(|&row| self.text(row))));
             let labels: ArrayRef = Arc::new(Int8Array::from_iter_values(labels.iter().map(|&it| it.into())));
-            RecordBatch::try_from_iter([(ID_COLUMN, ids), (LABEL_COLUMN, labels)])
+            let months = months.map(|months| -> ArrayRef {
+                Arc::new(StringArray::from_iter_values(rows.iter().map(|&row| months.of(row).to_string())))
+            });
+            let months = months.map(|months| ("month", months));
+            RecordBatch::try_from_iter([(ID_COLUMN, ids), (LABEL_COLUMN, labels)].into_iter().chain(months))
         };
         let write = || {
             let mut writer = ArrowWriter::try_new(Vec::new(), batch(&[], &[])?.schema(), None)?;

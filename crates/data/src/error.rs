@@ -293,6 +293,19 @@ pub enum Problem {
          to one of those lists under `label`, or to `unknown` to score such customers without training on them"
     )]
     UnlistedLabel { column: String, row: u64 },
+    #[error("has no column `{0}`, which the bank's history names under `loans`; correct the name")]
+    NoLoanColumn(String),
+    #[error("column `{column}`, row {row}: the loan has no ID; fill it in, or remove the row")]
+    NoLoanId { column: String, row: u64 },
+    #[error(
+        "column `{column}`, row {row}: duplicate of the loan's ID in row {first}; keep one row for each loan"
+    )]
+    RepeatedLoan { column: String, row: u64, first: u64 },
+    #[error(
+        "has no month of loans that was {months} months old on {latest}, which is its latest date; list the older loans \
+         too or, if it lists only matured ones, set `matures_months = 0`"
+    )]
+    NoneMatured { latest: String, months: u16 },
     #[error("has no column `{0}`; an update replaces whole rows, so give every column of the table")]
     NotWhole(String),
     #[error(
@@ -354,7 +367,7 @@ impl Problem {
     /// The rows that it names.
     pub(crate) fn rows(&self) -> Vec<u64> {
         match *self {
-            Self::DuplicateRow { row, first, .. } => vec![row, first],
+            Self::DuplicateRow { row, first, .. } | Self::RepeatedLoan { row, first, .. } => vec![row, first],
             Self::CorruptColumn { row, .. }
             | Self::Ragged { row, .. }
             | Self::Endless { row }
@@ -383,6 +396,7 @@ impl Problem {
             | Self::OtherNotation { row, .. }
             | Self::OtherScale { row, .. }
             | Self::UnlistedLabel { row, .. }
+            | Self::NoLoanId { row, .. }
             | Self::KindChanged { row, .. } => vec![row],
             _ => Vec::new(),
         }

@@ -54,6 +54,7 @@ pub use roster::Roster;
 pub use roster_slice::RosterSlice;
 pub use rows::{LoneRow, Rows};
 pub use scratch::Scratch;
+pub use source::LoanBook;
 pub use source::{
     Comparison, Description, Entry, Helpers, IdRewriter, Loans, MAX_COLUMNS, Overlap, Period, Question,
     S3Access, Shape, Source, Storage, Stretch, Survey, UnclearId, digest_of_both, history_in, members_in,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     DataError, Fall, Problem, Roster, Source, Tensor,
-    source::{Misfit, Notation, Points},
+    source::{Batch, Misfit, Notation, Points},
 };
 
 const LOAN_TERMS: Tensor = Tensor { name: "loan_terms", dtype: Dtype::F32 };
@@ -25,13 +25,23 @@ pub struct LoanTerms {
 impl LoanTerms {
     /// With no fields, the file is not read.
     pub fn read(source: &Source, fields: &[String], roster: &Roster) -> Result<Self, DataError> {
+        Self::read_rows(source, fields, roster.len(), |batch| batch.rows_in(roster))
+    }
+
+    /// `rows_of` says which of `count` rows each line of a batch is, if any.
+    pub(crate) fn read_rows(
+        source: &Source,
+        fields: &[String],
+        count: usize,
+        rows_of: impl Fn(&Batch) -> Vec<Option<Row>> + Sync,
+    ) -> Result<Self, DataError> {
         if fields.is_empty() {
             return Ok(Self::default());
         }
         source.require_fields(fields)?;
         let names: Vec<_> = fields.iter().map(String::as_str).collect();
         // The rows come in no order, and a file that is written at random keeps the disk busy.
-        let (mut file, start) = LOAN_TERMS.zeros_in_memory(&[roster.len(), fields.len()])?;
+        let (mut file, start) = LOAN_TERMS.zeros_in_memory(&[count, fields.len()])?;
         let values = file[start..].as_chunks_mut().0;
         values.fill(f32::NAN.to_le_bytes());
         let mut notations = vec![Notation::default(); fields.len()];
@@ -39,7 +49,7 @@ impl LoanTerms {
         let ambiguous =
             |field: usize, row| source.error(Problem::Ambiguous { column: names[field].into(), row });
         source.scan(&names, |batch| {
-            let rows = batch.rows_in(roster);
+            let rows = rows_of(&batch);
             for (field, cells) in batch.columns.iter().enumerate() {
                 let mut numbers = cells.parse(notations[field]);
                 if numbers.as_ref().is_ok_and(|it| !it.ambiguous.is_empty()) {

@@ -9,6 +9,8 @@ use crate::{Baseline, Ranking, share, stability};
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Answer {
     pub customer: CustomerKey,
+    /// Which of their loans it is for, in a dated history. Otherwise it is 0.
+    pub loan: u32,
     pub risk: f32,
     pub certified: bool,
 }
@@ -43,7 +45,7 @@ pub struct Comparison {
 }
 
 impl Comparison {
-    /// Answers come in rising order of customer, and `defaulted` in the candidate's. There is no
+    /// Answers come in rising order of customer and loan, and `defaulted` in the candidate's. There is no
     /// comparison if either held nobody out.
     pub fn new(
         (served_version, served): (Version, &[Answer]),
@@ -53,7 +55,9 @@ impl Comparison {
         let risk = |answer: &Answer| f64::from(answer.risk);
         let baseline = Baseline::of(served.iter().map(risk))?;
         let found = baseline.shares_of(candidate.iter().map(risk))?;
-        let earlier = |answer: &Answer| served.binary_search_by_key(&answer.customer, |it| it.customer).ok();
+        let earlier = |answer: &Answer| {
+            served.binary_search_by_key(&(answer.customer, answer.loan), |it| (it.customer, it.loan)).ok()
+        };
         let both: Vec<_> = (candidate.iter().zip(defaulted))
             .filter_map(|(answer, &defaulted)| Some(([served[earlier(answer)?], *answer], defaulted)))
             .collect();
@@ -83,6 +87,7 @@ mod tests {
     fn answers(customers: std::ops::Range<u64>, risk: fn(f32) -> f32) -> Vec<Answer> {
         let answer = |id| Answer {
             customer: CustomerKey([id as u8; 32]),
+            loan: 0,
             risk: risk(id as f32 / 256.0),
             certified: id < 75,
         };
@@ -98,6 +103,18 @@ mod tests {
         assert_eq!(comparison.auc, Some(Pair { served: 1.0, candidate: 0.0 }));
         assert_eq!(comparison.certified, Some(Pair { served: 0.5, candidate: 0.5 }));
         assert_eq!(Comparison::new((Version(1), &[]), &candidate, &defaulted), None);
+    }
+
+    #[test]
+    fn a_customers_loans_are_each_compared_with_the_same_loan() {
+        let loans = |numbers: &[u32]| {
+            let loan = |&loan: &u32| Answer { loan, risk: loan as f32 / 10.0, ..answers(0..1, |_| 0.0)[0] };
+            Vec::from_iter(numbers.iter().map(loan))
+        };
+        let defaulted = [false, true, false].map(Some);
+        let comparison =
+            Comparison::new((Version(1), &loans(&[1, 2, 3])), &loans(&[2, 3, 4]), &defaulted).unwrap();
+        assert_eq!((comparison.customers, comparison.auc), (2, Some(Pair { served: 1.0, candidate: 1.0 })));
     }
 
     fn drift(served: &[Answer], candidate: &[Answer]) -> f64 {

@@ -36,7 +36,7 @@ impl Evidence<'_> {
         let verdicts = self.verdicts(&self.outputs(None));
         let answer = |((&customer, alerts), verdict): ((_, &Alerts), &Verdict)| {
             let certified = alerts.is_empty() && verdict.standing.is_firm();
-            Answer { customer, risk: verdict.risk as f32, certified }
+            Answer { customer, loan: 0, risk: verdict.risk as f32, certified }
         };
         self.customers.iter().zip(self.alerts).zip(&verdicts).map(answer).collect()
     }

@@ -260,8 +260,12 @@ mod tests {
     fn no_held_out_label_moves_the_odds_of_a_verdict_by_more_than_epsilon() {
         const DRAWS: u32 = 4000;
         let answers = |risk: &dyn Fn(u8) -> u8| {
-            let answer =
-                |id| Answer { customer: CustomerKey([id; 32]), risk: risk(id).into(), certified: true };
+            let answer = |id| Answer {
+                customer: CustomerKey([id; 32]),
+                loan: 0,
+                risk: risk(id).into(),
+                certified: true,
+            };
             Vec::from_iter((0..200).map(answer))
         };
         // A member gives the safest customer the highest risk.

@@ -12,6 +12,7 @@ mod gates;
 mod holders;
 mod lending;
 mod monitor;
+mod out_of_time;
 mod page;
 pub mod plot;
 mod ranking;
@@ -33,6 +34,7 @@ pub use gates::{Check, Finding, Gate, Standard, check};
 pub use holders::{ByHolders, Holding};
 pub use lending::{Book, Discounted, Economics, Lending, UnderPolicy, WorstLie};
 pub use monitor::{Monitoring, Month, Outcomes, Served, Tallies};
+pub use out_of_time::OutOfTime;
 pub use page::Assumptions;
 pub use ranking::{Ranking, auc};
 pub use scored::AtCutoff;
@@ -58,6 +60,12 @@ pub struct Report {
     pub label_privacy: Option<LabelPrivacy>,
     /// Whether the figures come from the members' histories, and not from today's rows.
     pub history: bool,
+    /// Whether that history is dated, so that the figures count loans, and not customers.
+    #[serde(default)]
+    pub dated: bool,
+    /// There is none unless the history is dated and the weights were learned under a charter with `held_out_months`.
+    #[serde(default)]
+    pub out_of_time: Option<OutOfTime>,
     /// There are none if nobody was held out.
     pub figures: Option<Figures>,
     /// With the version that was served at the time.

@@ -29,12 +29,20 @@ const PIECES: u32 = 10;
 
 /// Like [`super::find`].
 pub fn find(folder: &Path, member: &str) -> Result<Source, DataError> {
+    open(describe(folder, member)?)
+}
+
+/// Like [`Description::find`].
+pub fn describe(folder: &Path, member: &str) -> Result<Description, DataError> {
     let (within, member) = (folder.to_owned(), member.to_owned());
-    let open = move || {
-        let table = Description::find(&within, &member)?;
-        super::storage(&table).map(|storage| (table, storage))
-    };
-    let (table, storage) = WATCHDOG.call(open).map_err(|problem| problem.at(folder))??;
+    WATCHDOG.call(move || Description::find(&within, &member)).map_err(|problem| problem.at(folder))?
+}
+
+/// Like [`super::open`].
+pub fn open(table: Description) -> Result<Source, DataError> {
+    let asked = table.clone();
+    let storage =
+        WATCHDOG.call(move || super::storage(&asked)).map_err(|problem| problem.at(&table.source))??;
     table.open_in(Arc::new(Watched { storage, watchdog: &WATCHDOG, hung_for: OnceLock::new() }))
 }
 

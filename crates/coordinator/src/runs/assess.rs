@@ -1,18 +1,19 @@
 //! Measuring a candidate on the held-out customers, beside the served version and against the gates.
 //!
 //! With a history, the held-out customers are the history's, and so are the figures. But it is today's rows
-//! that are served, so drift and certified answers are watched on a sample of those.
+//! that are served, so drift and certified answers are watched on a sample of those. A dated history's rows are loans, and the
+//! candidate is also measured on those of the held-out months.
 
 use std::iter;
 
 use bytes::Bytes;
 use charter::{Candidate, Charter, CustomerKey, Digest, Manifest, Row, Version};
-use cluster::blocking;
+use cluster::{blocking, wire};
 use commit::{Job, Record, Reply};
 use control::clock;
-use data::Tensor;
+use data::{Month, Tensor};
 use model::{Heads, alerts::Alerts};
-use report::{Answer, Comparison, Evidence, Gate, Holding, Report, Standard};
+use report::{Answer, Comparison, Evidence, Gate, Holding, OutOfTime, Report, Standard};
 use safetensors::Dtype;
 
 use super::{
@@ -22,10 +23,13 @@ use super::{
 };
 use crate::{attachments, error::RunError, hub::Risks};
 
-/// A row for each held-out customer: 32 bytes of key, four of risk, and whether it is certified.
+/// A row for each held-out customer: 32 bytes of key, four of risk, and whether it is certified. A loan has four
+/// bytes more, for its number.
 const ANSWERS: Tensor = Tensor { name: "answers", dtype: Dtype::U8 };
 /// Answers from a history are kept apart. Today's rows give a far higher AUC, which no honest candidate could match.
 const HISTORY_ANSWERS: &str = "history-answers";
+/// A month from which on a version's weights have learned no loan.
+const UNLEARNED_FROM: &str = "unlearned-from";
 
 /// What the assessment needs of all that was examined.
 pub struct SampledEmbeddings {
@@ -44,11 +48,44 @@ pub struct Assessment {
     /// Today's row of each customer whom the figures are for. Some of a history's have left.
     pub measured: Vec<Option<Row>>,
     customers: Vec<CustomerKey>,
+    /// Each row's [number](super::loans::Loans::number) in a dated history.
+    loans: Option<Vec<u32>>,
     applications: Vec<f64>,
     /// It is filled in last, so that sealing need not wait for it.
     bank_alone: Vec<f32>,
     served: Option<(Version, Vec<Answer>)>,
     history: Option<Box<(Self, SampledEmbeddings)>>,
+    latest_months: Option<LatestMonths>,
+}
+
+/// The loans of the held-out months.
+struct LatestMonths {
+    /// The first and the last.
+    months: [Month; 2],
+    customers: Vec<CustomerKey>,
+    defaulted: Vec<Option<bool>>,
+    applications: Vec<f64>,
+    /// By member.
+    embeddings: Vec<Vec<u8>>,
+}
+
+impl LatestMonths {
+    fn figures(&self, charter: &Charter, heads: &Heads) -> Option<OutOfTime> {
+        let evidence = Evidence {
+            charter,
+            heads,
+            customers: self.customers.clone(),
+            defaulted: &self.defaulted,
+            alerts: &vec![Alerts::default(); self.customers.len()],
+            holders: &[],
+            embeddings: &self.embeddings,
+            applications: self.applications.clone(),
+            bank_alone: &[],
+        };
+        let risks = evidence.answers().into_iter().map(|answer| f64::from(answer.risk));
+        let loans = Vec::from_iter(risks.zip(self.defaulted.iter().flatten().copied()));
+        OutOfTime::of(self.months.map(|month| month.to_string()), &loans)
+    }
 }
 
 impl Assessment {
@@ -114,6 +151,7 @@ impl Attempt<'_> {
         };
         let (customers, roster, loan_terms) =
             (customers.clone(), pinned.roster.clone(), pinned.loan_terms.clone());
+        let dated = pinned.loans.clone().map(|loans| (loans, pinned.training().0.clone()));
         // Beside a history, today's rows were scored at the median loan. Without one, they are at the recorded loans.
         let is_of_other_loans = past.is_some() && !hub.charter().application.is_empty();
         // These rows are spread over files that are mapped from the disk.
@@ -123,10 +161,13 @@ impl Attempt<'_> {
                 applications: loan_terms.pick(&held_out.rows),
                 bank_alone: Vec::new(),
                 measured: roster.rows_of_keys(&customers),
+                loans: dated
+                    .map(|(loans, of)| held_out.rows.iter().map(|&row| loans.number(row, &of)).collect()),
                 customers,
                 held_out,
                 served: past,
                 history: None,
+                latest_months: None,
             }
         })
         .await;
@@ -134,7 +175,18 @@ impl Attempt<'_> {
             return Ok(Assessment { served: today.filter(|_| !is_of_other_loans), ..labelled });
         }
 
-        let embeddings = self.embed_history(&labelled.held_out.rows).await?;
+        let late = self.unlearned_loans(pinned).await?;
+        let [held_out, of_late] = self.embed_history([&labelled.held_out.rows, &late.rows]).await?;
+        let embeddings =
+            SampledEmbeddings { held_out, alerts: Vec::new(), holders: Vec::new(), own_alerts: Vec::new() };
+        let months = pinned.loans.iter().flat_map(|loans| late.rows.iter().map(|&row| loans.months.of(row)));
+        let latest_months = months.clone().min().zip(months.max()).map(|months| LatestMonths {
+            months: months.into(),
+            customers: late.rows.iter().map(|&row| pinned.training().1.key(row)).collect(),
+            applications: pinned.loan_terms.pick(&late.rows),
+            defaulted: late.labels,
+            embeddings: of_late,
+        });
         let (secret, everyone) = (hub.secret.clone(), pinned.customers.clone());
         let watched = blocking(move || Sample::for_drift(&secret, &everyone)).await;
         Ok(Assessment {
@@ -144,17 +196,39 @@ impl Attempt<'_> {
             held_out: watched,
             measured: labelled.measured.clone(),
             served: today,
+            loans: None,
             history: Some(Box::new((labelled, embeddings))),
+            latest_months,
         })
     }
 
-    /// Nothing is sealed from a history, so the members are asked for the rows that are needed.
-    async fn embed_history(&self, rows: &[Row]) -> Result<SampledEmbeddings, RunError> {
-        let held_out = match rows.len() {
-            0 => vec![Vec::new(); self.charter().members.len()],
-            count => self.embeddings(Reply::HeldOutEmbeddings, rows, count).await?,
+    /// The loans of the held-out months, less any that older weights may have learned from, as when fewer months were held out.
+    async fn unlearned_loans(&self, pinned: &Pinned) -> Result<Sample, RunError> {
+        let Some(loans) = &pinned.loans else { return Ok(Sample::default()) };
+        let is_training = matches!(self.pinned(|run| run.job), Job::Train { .. });
+        let Some(Candidate { manifest, .. }) = self.leader.record().weights().filter(|_| !is_training) else {
+            return Ok(Sample::clone(&loans.out_of_time));
         };
-        Ok(SampledEmbeddings { held_out, alerts: Vec::new(), holders: Vec::new(), own_alerts: Vec::new() })
+        let file = attachments::load(self.store(), UNLEARNED_FROM, &manifest).await?;
+        let first: Option<Month> = file.and_then(|file| wire::document(&file).ok());
+        Ok(loans.out_of_time.filter(|row| first.is_some_and(|first| loans.months.of(row) >= first)))
+    }
+
+    /// Nothing is sealed from a history, so the members are asked for the rows that are needed.
+    async fn embed_history(&self, lists: [&[Row]; 2]) -> Result<[Vec<Vec<u8>>; 2], RunError> {
+        let mut rows = lists.concat();
+        rows.sort_unstable();
+        rows.dedup();
+        let sent = match rows.len() {
+            0 => vec![Vec::new(); self.charter().members.len()],
+            count => self.embeddings(Reply::HeldOutEmbeddings, &rows, count).await?,
+        };
+        let pick = |list: &[Row], sent: &[u8]| {
+            let width = sent.len() / rows.len().max(1);
+            let of_row = |row: &Row| &sent[rows.partition_point(|it| it < row) * width..][..width];
+            list.iter().flat_map(of_row).copied().collect()
+        };
+        Ok(lists.map(|list| sent.iter().map(|sent| pick(list, sent)).collect()))
     }
 
     /// The served version's held-out answers. `None` if they are lost.
@@ -176,6 +250,19 @@ impl Attempt<'_> {
     ) -> Result<Report, RunError> {
         let (hub, charter) = (&self.leader.hub, self.leader.hub.node.charter.clone());
         let history = assessment.history.is_some();
+        let dated = assessment.history.as_ref().is_some_and(|past| past.0.loans.is_some());
+        let mut out_of_time = None;
+        if let Some(latest) = assessment.latest_months.take() {
+            attachments::save(
+                hub.store(),
+                UNLEARNED_FROM,
+                &candidate.manifest,
+                wire::json(&latest.months[0]),
+            )
+            .await?;
+            let (charter, heads) = (charter.clone(), heads.clone());
+            out_of_time = blocking(move || latest.figures(&charter, &heads)).await;
+        }
         assessment.take_in(&hub.bank_alone().await);
         let (answers, figures, comparison) = blocking(move || {
             let today = assessment.evidence(&charter, &heads, &sampled);
@@ -194,7 +281,11 @@ impl Attempt<'_> {
                 holders: &sampled.holders,
                 ..past.evidence(&charter, &heads, embeddings)
             };
-            let past_answers = evidence.answers();
+            let mut past_answers = evidence.answers();
+            past_answers
+                .iter_mut()
+                .zip(past.loans.iter().flatten())
+                .for_each(|(answer, &loan)| answer.loan = loan);
             let (auc, outcomes) =
                 past.compare(&past_answers).map(|it| (it.auc, it.outcomes)).unwrap_or_default();
             (
@@ -239,6 +330,8 @@ impl Attempt<'_> {
             matched: self.pinned(|run| run.matched()),
             checks,
             history,
+            dated,
+            out_of_time,
             figures,
             comparison,
             swap_set,
@@ -247,17 +340,24 @@ impl Attempt<'_> {
 }
 
 fn write(answers: &[Answer]) -> Result<Bytes, RunError> {
+    let width = if answers.iter().any(|answer| answer.loan > 0) { 41 } else { 37 };
     let entry = |answer: &Answer| {
-        answer.customer.0.into_iter().chain(answer.risk.to_le_bytes()).chain([answer.certified.into()])
+        let bytes = answer.customer.0.into_iter().chain(answer.risk.to_le_bytes());
+        bytes.chain([answer.certified.into()]).chain(answer.loan.to_le_bytes()).take(width)
     };
-    Ok(ANSWERS.write(&[answers.len(), 37], &answers.iter().flat_map(entry).collect::<Vec<_>>())?)
+    Ok(ANSWERS.write(&[answers.len(), width], &answers.iter().flat_map(entry).collect::<Vec<_>>())?)
 }
 
 fn read(file: &Bytes) -> Result<Vec<Answer>, RunError> {
-    let answer = |&[key @ .., a, b, c, d, certified]: &[u8; 37]| Answer {
-        customer: CustomerKey(key),
-        risk: f32::from_le_bytes([a, b, c, d]),
-        certified: certified == 1,
+    let answer = |row: &[u8]| {
+        let (&[key @ .., a, b, c, d, certified], loan) = row.split_first_chunk::<37>()?;
+        Some(Answer {
+            customer: CustomerKey(key),
+            loan: loan.try_into().map_or(0, u32::from_le_bytes),
+            risk: f32::from_le_bytes([a, b, c, d]),
+            certified: certified == 1,
+        })
     };
-    Ok(ANSWERS.read::<2>(file)?.1.as_chunks().0.iter().map(answer).collect())
+    let ([_, width], rows) = ANSWERS.read(file)?;
+    Ok(rows.chunks_exact(width.max(1)).filter_map(answer).collect())
 }

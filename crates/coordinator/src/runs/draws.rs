@@ -5,6 +5,9 @@
 //! It is in the store, and pinned in the ledger, before any member hears of it. A coordinator that
 //! crashes or is deposed before that has spent nothing.
 //!
+//! In a dated history a customer may have many loans, and still has one noisy label. It is of one loan, whose month is kept
+//! with it. If that loan is no longer listed, the towers do without the customer.
+//!
 //! A kept label goes out of date when the true one changes. Drawing again for just those customers, or leaving them
 //! out, would show the members who has defaulted. So [`review`] only notices, and a new draw has to be asked for.
 //!
@@ -28,11 +31,12 @@ use cluster::{
 };
 use commit::{Draw, DrawNote, Job, Record, Run};
 use control::{clock, ledger::keys};
-use data::{CustomerList, Tensor};
+use data::{CustomerList, DataError, Months, Tensor};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use model::{Agreement, randomised_response};
 use safetensors::Dtype;
 
+use super::loans::month_number;
 use crate::{error::RunError, hub::Hub, leader::Leader};
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
@@ -42,21 +46,126 @@ pub const IS_STALE: &str = "its noisy labels are stale, since many true labels h
 const LOOKS_STALE: &str = "its noisy labels agree poorly with its true ones, so the towers learn less than they \
     could. Run `tribunal repair redraw-labels`, which spends more label privacy, and then `tribunal train`";
 
-/// A row for each customer ever drawn for, in order: the 32 bytes of their key, then the noisy label.
+/// A row for each customer ever drawn for, in order: the 32 bytes of their key, then the noisy label. If any of a file's
+/// labels is of a loan, its rows have two bytes more, for the month.
 const DRAW: Tensor = Tensor { name: "draw", dtype: Dtype::U8 };
+const UNDATED_BYTES: usize = 33;
+const DATED_BYTES: usize = 35;
+/// In place of both labels of a loan that is not the one whose label was drawn.
+const PASSED_OVER: [u8; 2] = [2; 2];
+
+/// A true label or a noisy one.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Entry {
+    customer: CustomerKey,
+    /// The [`month_number`] of its loan, or 0 if it has no date.
+    month: u16,
+    label: bool,
+}
+
+impl Entry {
+    /// Which of its customer's loans this noisy label is of, if that is among them. With no month, it is of the one that
+    /// would be drawn for.
+    fn loan_among(self, loans: &[Self]) -> Option<usize> {
+        match self.month == 0 || loans[0].month == 0 {
+            true => Some(choice(loans)),
+            false => loans.iter().position(|loan| loan.month == self.month),
+        }
+    }
+}
+
+/// Which of a customer's loans a label is drawn for. Members see it, so it goes by the key and the months alone.
+fn choice(loans: &[Entry]) -> usize {
+    let [.., high, low] = loans[0].customer.0;
+    let month = loans[usize::from(u16::from_be_bytes([high, low])) % loans.len()].month;
+    loans.partition_point(|loan| loan.month < month)
+}
+
+fn by_customer(known: &[Entry]) -> impl Iterator<Item = &[Entry]> {
+    known.chunk_by(|one, next| one.customer == next.customer)
+}
+
+/// The rows of one of a draw's files.
+#[derive(Clone, Default)]
+struct DrawFile {
+    is_dated: bool,
+    rows: Bytes,
+}
+
+impl DrawFile {
+    fn read(file: &Bytes) -> Result<Self, DataError> {
+        DRAW.read(file).map(|([_, width], rows)| Self { is_dated: width == DATED_BYTES, rows })
+    }
+
+    fn write(entries: &[Entry]) -> Result<Bytes, DataError> {
+        let width = if entries.iter().any(|it| it.month > 0) { DATED_BYTES } else { UNDATED_BYTES };
+        let mut rows = vec![0; entries.len() * width];
+        for (row, entry) in rows.chunks_exact_mut(width).zip(entries) {
+            let ([low, high], (key, rest)) = (entry.month.to_le_bytes(), row.split_at_mut(32));
+            key.copy_from_slice(&entry.customer.0);
+            rest.copy_from_slice(&[entry.label.into(), low, high][..width - 32]);
+        }
+        DRAW.write(&[entries.len(), width], &rows)
+    }
+
+    /// Those that fall in one shard.
+    fn entries(&self, sharding: Sharding, shard: usize) -> Vec<Entry> {
+        fn of_width<const BYTES: usize>(rows: &[u8], sharding: Sharding, shard: usize) -> Vec<Entry> {
+            let entry = |row: &[u8; BYTES]| Entry {
+                customer: CustomerKey(*row.first_chunk().expect("a row begins with a key")),
+                month: row[UNDATED_BYTES..].try_into().map_or(0, u16::from_le_bytes),
+                label: row[32] == 1,
+            };
+            let rows = rows.as_chunks().0;
+            rows[sharding.rows(rows, |it| entry(it).customer.prefix()).swap_remove(shard)]
+                .iter()
+                .map(entry)
+                .collect()
+        }
+        let read = if self.is_dated { of_width::<DATED_BYTES> } else { of_width::<UNDATED_BYTES> };
+        read(&self.rows, sharding, shard)
+    }
+}
 
 /// Today's labels for training.
 pub struct Known {
     pub customers: CustomerList,
     /// By row.
     pub labels: Vec<Option<bool>>,
-    /// How many there are.
+    /// If the rows are loans.
+    pub months: Option<Months>,
+    /// How many customers have any.
     pub count: usize,
 }
 
 impl Known {
-    pub fn new(customers: CustomerList, labels: Vec<Option<bool>>) -> Self {
-        Self { count: labels.iter().flatten().count(), customers, labels }
+    pub fn new(customers: CustomerList, labels: Vec<Option<bool>>, months: Option<Months>) -> Self {
+        let mut known = Self { count: labels.iter().flatten().count(), customers, labels, months };
+        if known.months.is_some() {
+            known.count = by_customer(&known.among(0..known.labels.len())).count();
+        }
+        known
+    }
+
+    /// Keeps only the loan of each customer that the towers learn from, here and in what [`add_noise`] has `drawn`.
+    pub fn one_of_each(self: Arc<Self>, drawn: Option<Vec<u8>>) -> (Arc<Self>, Option<Vec<u8>>) {
+        if self.months.is_none() {
+            return (self, drawn);
+        }
+        let chosen: Vec<_> = match &drawn {
+            Some(both) => both.as_chunks().0.iter().map(|&both| both != PASSED_OVER).collect(),
+            None => {
+                let mark =
+                    |loans: &[Entry]| (0..loans.len()).map(|at| at == choice(loans)).collect::<Vec<_>>();
+                by_customer(&self.among(0..self.labels.len())).flat_map(mark).collect()
+            }
+        };
+        let mut labels = self.labels.clone();
+        labels.iter_mut().filter(|it| it.is_some()).zip(chosen).for_each(|(it, is)| *it = it.filter(|_| is));
+        let drawn = drawn.map(|both| {
+            both.as_chunks().0.iter().copied().filter(|&it| it != PASSED_OVER).flatten().collect()
+        });
+        (Self::new(self.customers.clone(), labels, self.months.clone()).into(), drawn)
     }
 
     /// The rows that have one.
@@ -74,9 +183,13 @@ impl Known {
         shards.iter().scan(0, next).collect()
     }
 
-    fn among(&self, rows: Range<usize>) -> Vec<(CustomerKey, bool)> {
-        let keyed = |row: usize| self.labels[row].map(|label| (self.customers.key(Row(row as u32)), label));
-        rows.filter_map(keyed).collect()
+    fn among(&self, rows: Range<usize>) -> Vec<Entry> {
+        let entry = |row: Row| {
+            let label = self.labels[row.0 as usize]?;
+            let month = self.months.as_ref().map_or(0, |months| month_number(months.of(row)));
+            Some(Entry { customer: self.customers.key(row), month, label })
+        };
+        rows.filter_map(|row| entry(Row(row as u32))).collect()
     }
 }
 
@@ -110,25 +223,22 @@ impl Files {
     }
 
     /// Each file's rows.
-    fn read<'a>(&'a self, store: &'a Store) -> impl Stream<Item = Result<Bytes, RunError>> + Send + 'a {
-        let read = async |digest| Ok(DRAW.read::<2>(&store.load(&self.folder, digest).await?)?.1);
+    fn read<'a>(&'a self, store: &'a Store) -> impl Stream<Item = Result<DrawFile, RunError>> + Send + 'a {
+        let read = async |digest| Ok(DrawFile::read(&store.load(&self.folder, digest).await?)?);
         stream::iter(Vec::from_iter(self.shards.iter().copied().map(read))).buffered(shards::AT_ONCE)
     }
 
-    /// How many customers have each true label, and then each noisy one.
-    async fn compare(&self, store: &Store, known: &Arc<Known>) -> Result<[[u64; 2]; 2], RunError> {
-        let count = |(file, rows): (Result<Bytes, RunError>, _)| {
+    async fn compare(&self, store: &Store, known: &Arc<Known>) -> Result<Compared, RunError> {
+        let count = |(file, rows): (Result<DrawFile, RunError>, _)| {
             let known = known.clone();
-            blocking(move || {
-                let mut counts = [[0; 2]; 2];
-                pairs(file?.as_chunks().0, &known.among(rows))
-                    .for_each(|(truth, noisy)| counts[usize::from(truth)][usize::from(noisy)] += 1);
-                Ok(counts)
-            })
+            blocking(move || Ok(compare(&file?.entries(Sharding::with_count(1), 0), &known.among(rows))))
         };
         let shards = self.read(store).zip(stream::iter(known.customers.shards(self.sharding)));
         let counts = shards.map(count).buffered(shards::AT_ONCE).boxed();
-        counts.try_fold([[0; 2]; 2], |sum, more| ready(Ok(add(sum, more)))).await
+        let sum = |sum: Compared, more: Compared| {
+            ready(Ok(Compared { counts: add(sum.counts, more.counts), settled: sum.settled + more.settled }))
+        };
+        counts.try_fold(Compared::default(), sum).await
     }
 }
 
@@ -150,11 +260,11 @@ pub async fn review(
         let files = Files::open(hub.store(), &draw).await?;
         Ok((files.compare(hub.store(), known).await?, files))
     };
-    let (counts, files) = match read.await {
+    let (compared, files) = match read.await {
         Err(RunError::Store(error)) if error.is_lost() => (None, None),
         read => read.map(Some)?.unzip(),
     };
-    let has_everyone = counts.is_some_and(|it| it.as_flattened().iter().sum::<u64>() == known.count as u64);
+    let has_everyone = compared.is_some_and(|it| it.settled == known.count);
     // A run that reads the bank's file a second time has been through this already.
     if run.inputs.is_some() {
         return Ok((Some(Stored { draw, files, has_everyone }), None));
@@ -165,7 +275,7 @@ pub async fn review(
         draw.is_stale = true;
     }
     let mut looks_stale = false;
-    if let Some(counts) = counts {
+    if let Some(Compared { counts, .. }) = compared {
         let (labelled, agreement) = (known.count, Agreement::of_counts(epsilon, counts));
         let coins = coins(leader, run.id, draw.privacy).derive(&format!("verdict of run {}", run.id));
         // Only one noisy yes is paid for, so the graver question comes first, and a stale draw is asked no more.
@@ -198,21 +308,30 @@ pub async fn review(
     Ok((Some(Stored { draw, files, has_everyone }), warning))
 }
 
-/// The true and the noisy label of each customer who has both. Both lists are in the order of their keys.
-fn pairs(stored: &[[u8; 33]], known: &[(CustomerKey, bool)]) -> impl Iterator<Item = (bool, bool)> {
-    let mut stored = stored.iter().peekable();
-    known.iter().filter_map(move |&(customer, label)| {
-        while stored.next_if(|entry| customer_of(entry) < customer).is_some() {}
-        stored.next_if(|entry| customer_of(entry) == customer).map(|entry| (label, entry[32] == 1))
-    })
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Compared {
+    /// How many customers have each true label, and then each noisy one.
+    counts: [[u64; 2]; 2],
+    /// How many of today's customers the draw need not change for.
+    settled: usize,
 }
 
-fn customer_of(&[key @ .., _]: &[u8; 33]) -> CustomerKey {
-    CustomerKey(key)
+/// Both lists are in the order of their keys.
+fn compare(stored: &[Entry], known: &[Entry]) -> Compared {
+    let (mut stored, mut compared) = (stored.iter().peekable(), Compared::default());
+    for loans in by_customer(known) {
+        while stored.next_if(|it| it.customer < loans[0].customer).is_some() {}
+        let Some(noisy) = stored.next_if(|it| it.customer == loans[0].customer) else { continue };
+        compared.settled += usize::from(noisy.month > 0 || loans[0].month == 0);
+        if let Some(at) = noisy.loan_among(loans) {
+            compared.counts[usize::from(loans[at].label)][usize::from(noisy.label)] += 1;
+        }
+    }
+    compared
 }
 
 /// Gives each customer the noisy label that they already have, or their first. Returns the stored
-/// draw, and each customer's true label followed by the noisy one.
+/// draw, and each known row's true label followed by the noisy one.
 pub async fn add_noise(
     leader: &Leader,
     run: &Run,
@@ -302,7 +421,7 @@ fn coins(leader: &Leader, run: RunId, privacy: LabelPrivacy) -> Secret {
 
 struct Extended {
     digest: Digest,
-    /// Each known customer's true label, followed by the noisy one.
+    /// Each known row's true label followed by the noisy one, or [`PASSED_OVER`].
     labels: Vec<u8>,
     as_drawn: [[u64; 2]; 2],
 }
@@ -322,14 +441,13 @@ async fn extend_all(
     let shards_a_file = sharding.count() / files.map_or(1, |files| files.shards.len());
     let files = stream::iter(files.map(|files| files.read(store))).flatten();
     let files = files.map_ok(|file| stream::repeat(file).take(shards_a_file).map(Ok)).try_flatten();
-    let files = files.chain(stream::repeat(Bytes::new()).map(Ok::<_, RunError>));
-    let merge = async |(file, (shard, rows)): (Result<Bytes, RunError>, (usize, Range<usize>))| {
+    let files = files.chain(stream::repeat(DrawFile::default()).map(Ok::<_, RunError>));
+    let merge = async |(file, (shard, rows)): (Result<DrawFile, RunError>, (usize, Range<usize>))| {
         let (file, known, coins) = (file?, known.clone(), coins.clone());
         let merge = move || {
-            let (stored, mut counts) = (file.as_chunks().0, [[0; 2]; 2]);
-            let stored = &stored[sharding.rows(stored, |it| customer_of(it).prefix()).swap_remove(shard)];
-            let (drawn, labels) = extend(stored, &known.among(rows), &coins, epsilon, &mut counts);
-            let file = DRAW.write(&[drawn.len(), 33], drawn.as_flattened());
+            let (stored, mut counts) = (file.entries(sharding, shard), [[0; 2]; 2]);
+            let (drawn, labels) = extend(&stored, &known.among(rows), &coins, epsilon, &mut counts);
+            let file = DrawFile::write(&drawn);
             file.map(|file| (Shard::of(&file, drawn.len()), file, labels, counts))
         };
         let (shard, file, labels, counts) = blocking(merge).await?;
@@ -357,26 +475,33 @@ async fn extend_all(
 
 /// Merges newcomers into part of a draw, and counts them in `as_drawn`.
 fn extend(
-    stored: &[[u8; 33]],
-    known: &[(CustomerKey, bool)],
+    stored: &[Entry],
+    known: &[Entry],
     coins: &Secret,
     epsilon: Epsilon,
     as_drawn: &mut [[u64; 2]; 2],
-) -> (Vec<[u8; 33]>, Vec<u8>) {
+) -> (Vec<Entry>, Vec<u8>) {
     let mut stored = stored.iter().copied().peekable();
     let (mut drawn, mut labels) = (Vec::with_capacity(known.len()), Vec::with_capacity(2 * known.len()));
-    for &(customer, label) in known {
+    for loans in by_customer(known) {
+        let chosen @ Entry { customer, label, .. } = loans[choice(loans)];
         // Those who have left keep their draw, in case they come back.
-        drawn.extend(std::iter::from_fn(|| stored.next_if(|entry| customer_of(entry) < customer)));
-        let entry = stored.next_if(|entry| customer_of(entry) == customer).unwrap_or_else(|| {
+        drawn.extend(std::iter::from_fn(|| stored.next_if(|it| it.customer < customer)));
+        let mut noisy = stored.next_if(|it| it.customer == customer).unwrap_or_else(|| {
             let tossed = randomised_response(coins, epsilon, customer, label);
             as_drawn[usize::from(label)][usize::from(tossed)] += 1;
-            let mut entry = [tossed.into(); 33];
-            entry[..32].copy_from_slice(&customer.0);
-            entry
+            Entry { label: tossed, ..chosen }
         });
-        drawn.push(entry);
-        labels.extend([label.into(), entry[32]]);
+        if noisy.month == 0 {
+            noisy.month = chosen.month;
+        }
+        drawn.push(noisy);
+        let own = noisy.loan_among(loans);
+        let both = |(at, loan): (usize, &Entry)| match Some(at) == own {
+            true => [loan.label.into(), noisy.label.into()],
+            false => PASSED_OVER,
+        };
+        labels.extend(loans.iter().enumerate().flat_map(both));
     }
     drawn.extend(stored);
     (drawn, labels)
@@ -442,36 +567,81 @@ mod tests {
 
     use super::*;
 
+    /// Each customer has a loan in each of the months.
+    fn known(customers: Range<u64>, months: &[u16], label: impl Fn(u16) -> bool) -> Vec<Entry> {
+        let mut keys = Vec::from_iter(customers.map(|id| CustomerId::from(id).key()));
+        keys.sort();
+        let loans = keys.into_iter().flat_map(|customer| months.iter().map(move |&month| (customer, month)));
+        loans.map(|(customer, month)| Entry { customer, month, label: label(month) }).collect()
+    }
+
+    /// Returns the draw as it is read back, and the month and both labels of each row that the towers learn from.
+    fn night(stored: &[Entry], known: &[Entry]) -> (Vec<Entry>, Vec<(u16, [u8; 2])>) {
+        let coins = random_coin_key().unwrap();
+        let (drawn, labels) = extend(stored, known, &coins, Epsilon::Of(1.0), &mut <_>::default());
+        let file = DrawFile::read(&DrawFile::write(&drawn).unwrap()).unwrap();
+        let rows = known.iter().map(|it| it.month).zip(labels.as_chunks().0.iter().copied());
+        (file.entries(Sharding::with_count(1), 0), rows.filter(|it| it.1 != PASSED_OVER).collect())
+    }
+
+    fn noisy(taught: &[(u16, [u8; 2])]) -> Vec<u8> {
+        taught.iter().map(|(_, [_, noisy])| *noisy).collect()
+    }
+
     #[test]
     fn a_noisy_label_outlasts_a_changed_outcome_and_an_absence() {
-        let night = |stored: &[[u8; 33]], customers: std::ops::Range<u64>, label| {
-            let mut known: Vec<_> = customers.map(|id| (CustomerId::from(id).key(), label)).collect();
-            known.sort();
-            let (drawn, labels) =
-                extend(stored, &known, &Secret::new([1; 32]), Epsilon::Of(1.0), &mut <_>::default());
-            let pairs = labels.as_chunks().0.iter().map(|&[truth, noisy]| (truth == 1, noisy == 1));
-            let (truth, noisy): (Vec<_>, Vec<_>) = pairs.unzip();
-            assert_eq!(truth, vec![label; known.len()]);
-            (drawn, noisy)
-        };
-        let (drawn, first) = night(&[], 100..300, false);
-        let (drawn, _) = night(&drawn, 0..200, true);
-        let (drawn, third) = night(&drawn, 100..300, true);
-        assert!(first.contains(&true) && first.contains(&false));
-        assert_eq!(third, first);
+        let (drawn, first) = night(&[], &known(100..300, &[0], |_| false));
+        let (drawn, _) = night(&drawn, &known(0..200, &[0], |_| true));
+        let (drawn, third) = night(&drawn, &known(100..300, &[0], |_| true));
+        assert!(noisy(&first).contains(&1) && noisy(&first).contains(&0));
+        assert!(first.iter().all(|it| it.1[0] == 0) && third.iter().all(|it| it.1[0] == 1));
+        assert_eq!(noisy(&third), noisy(&first));
         assert_eq!(drawn.len(), 300);
+        assert_eq!(DRAW.read(&DrawFile::write(&drawn).unwrap()).unwrap().0, [300, 33]);
+    }
+
+    #[test]
+    fn a_customer_has_one_noisy_label_which_stays_with_its_loan() {
+        let (drawn, first) = night(&[], &known(0..300, &[5, 7, 7, 9], |month| month == 7));
+        assert_eq!(first.len(), 300);
+        assert!([5, 7, 9].iter().all(|month| first.iter().any(|it| it.0 == *month)));
+        assert!(first.iter().all(|&(month, [truth, _])| truth == u8::from(month == 7)));
+
+        let more = known(0..300, &[2, 5, 7, 7, 9, 11, 12], |month| month == 7);
+        assert_eq!(night(&drawn, &more), (drawn.clone(), first.clone()));
+        let undated = night(&drawn, &known(0..300, &[0], |_| false));
+        assert_eq!((undated.0, noisy(&undated.1)), (drawn.clone(), noisy(&first)));
+
+        // Those whose loan is no longer listed get no second label for another.
+        let fewer = known(0..300, &[7, 7, 9, 11], |month| month == 7);
+        let kept = Vec::from_iter(first.iter().copied().filter(|it| it.0 != 5));
+        let compared = compare(&drawn, &fewer);
+        assert_eq!((compared.counts.as_flattened().iter().sum(), compared.settled), (kept.len() as u64, 300));
+        assert_eq!(night(&drawn, &fewer), (drawn, kept));
+    }
+
+    #[test]
+    fn the_loan_that_is_drawn_for_does_not_depend_on_the_labels() {
+        let months = |bad| {
+            Vec::from_iter(night(&[], &known(0..300, &[5, 7, 9], |it| it == bad)).1.iter().map(|it| it.0))
+        };
+        assert_eq!(months(5), months(9));
+    }
+
+    #[test]
+    fn a_label_that_was_drawn_with_no_date_is_kept_for_one_loan() {
+        let (undated, before) = night(&[], &known(0..300, &[0], |_| false));
+        let loans = known(0..300, &[5, 7], |_| false);
+        assert_eq!(compare(&undated, &loans).settled, 0);
+        let (dated, after) = night(&undated, &loans);
+        assert_eq!((noisy(&after), compare(&dated, &loans).settled), (noisy(&before), 300));
+        assert_eq!(night(&dated, &known(0..300, &[5, 7, 9], |_| false)).1, after);
     }
 
     #[test]
     fn only_those_who_are_both_drawn_and_labelled_are_compared() {
-        let known = |customers: std::ops::Range<u64>, label| {
-            let mut known: Vec<_> = customers.map(|id| (CustomerId::from(id).key(), label)).collect();
-            known.sort();
-            known
-        };
-        let (drawn, _) =
-            extend(&[], &known(0..200, false), &Secret::new([1; 32]), Epsilon::Off, &mut <_>::default());
-        assert_eq!(Vec::from_iter(pairs(&drawn, &known(150..400, true))), [(true, false); 50]);
+        let (drawn, today) = (known(0..200, &[0], |_| false), known(150..400, &[0], |_| true));
+        assert_eq!(compare(&drawn, &today), Compared { counts: [[0, 0], [50, 0]], settled: 50 });
     }
 
     #[test]

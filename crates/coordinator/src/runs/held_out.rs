@@ -34,6 +34,8 @@ pub struct Split {
     pub held_out: Sample,
     /// Some training customers, from whom to learn what the bank could do alone.
     pub trained: Sample,
+    /// The loans of the held-out months, or as many of them as are assessed.
+    pub out_of_time: Sample,
 }
 
 impl HoldOutHash {
@@ -46,7 +48,15 @@ impl HoldOutHash {
         u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
     }
 
-    pub fn split(&self, share: f64, customers: &CustomerList, mut labels: Vec<Option<bool>>) -> Split {
+    /// A list of loans may name a customer many times, and all of those rows are on one side. The `latest` rows, which must
+    /// rise, are kept from training too, whoever's they are.
+    pub fn split(
+        &self,
+        share: f64,
+        customers: &CustomerList,
+        mut labels: Vec<Option<bool>>,
+        latest: &[Row],
+    ) -> Split {
         let limit = (share * u64::MAX as f64) as u64;
         let hash = customers.par_keys().map(|(row, key)| (self.of(key), row));
         let mut held: Vec<_> = hash.filter(|&(lot, _)| lot < limit).collect();
@@ -60,12 +70,15 @@ impl HoldOutHash {
         let mut assessed: Vec<_> = held.iter().take(MAX_SAMPLE_ROWS).map(|&(_, row)| row).collect();
         assessed.sort_unstable();
         let held_out = Sample::new(assessed, &labels);
+        // Rows are in the order of a hash, so the first are a fair sample.
+        let out_of_time = Sample::new(latest.iter().copied().take(MAX_SAMPLE_ROWS).collect(), &labels);
         held.iter().for_each(|(_, row)| labels[row.0 as usize] = None);
+        let hidden = hidden + latest.iter().filter_map(|row| labels[row.0 as usize].take()).count();
 
         let trained = || (0..).map(Row).zip(&labels).filter_map(|(row, label)| label.map(|_| row));
         let stride = trained().count().div_ceil(MAX_SAMPLE_ROWS).max(1);
         let trained = Sample::new(trained().step_by(stride).collect(), &labels);
-        Split { training: labels, hidden, held_out, trained }
+        Split { training: labels, hidden, held_out, trained, out_of_time }
     }
 }
 
@@ -80,7 +93,7 @@ impl Sample {
         Self { labels: vec![None; rows.len()], rows }
     }
 
-    fn new(rows: Vec<Row>, everyone: &[Option<bool>]) -> Self {
+    pub fn new(rows: Vec<Row>, everyone: &[Option<bool>]) -> Self {
         Self { labels: rows.iter().map(|row| everyone[row.0 as usize]).collect(), rows }
     }
 
@@ -123,7 +136,7 @@ mod tests {
     fn split(secret: u8, share: f64, customers: Range<u64>) -> (Split, BTreeSet<u64>) {
         let list = customers.clone().map(CustomerId::from).collect();
         let labels = customers.clone().map(|id| (id % 4 > 0).then_some(id % 4 == 1)).collect();
-        let split = HoldOutHash::new(&Secret::new([secret; 32])).split(share, &list, labels);
+        let split = HoldOutHash::new(&Secret::new([secret; 32])).split(share, &list, labels, &[]);
         let assessed = split.held_out.rows.iter().map(|row| customers.start + u64::from(row.0)).collect();
         (split, assessed)
     }

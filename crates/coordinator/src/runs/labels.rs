@@ -1,5 +1,5 @@
 //! The bank's file: its roster, its labels, and the noisy labels that stand in for them in training. If the
-//! bank has a history, the labels are there, under a roster of its own.
+//! bank has a history, the labels are there, under a roster of its own. A dated one's has a row for each loan.
 
 use std::{ops::Range, sync::Arc};
 
@@ -13,17 +13,18 @@ use cluster::{
     tables::watched,
 };
 use commit::{Draw, Inputs, Job, Record, Run};
-use data::{CustomerList, DataError, Labelled, LoanTerms, Roster, SHARD_ROWS, Tensor};
+use data::{CustomerList, DataError, Labelled, LoanBook, LoanTerms, Months, Roster, SHARD_ROWS, Tensor};
 use futures::future::try_join_all;
 use model::Plan;
 use safetensors::Dtype;
 use tokio::runtime::Handle;
-use updates::tables::{self, MembersLog};
+use updates::tables::{self, Erased, MembersLog};
 
 use super::{
     draws::{self, Known},
     held_out::{HoldOutHash, Sample, Split},
     label_checks,
+    loans::{self, Loans},
 };
 use crate::{error::RunError, leader::Leader};
 
@@ -69,6 +70,8 @@ pub struct Pinned {
     pub held_out: Sample,
     pub trained: Sample,
     pub loan_terms: LoanTerms,
+    /// If the history is dated.
+    pub loans: Option<Loans>,
     /// What the members are supplied with.
     pub for_members: Vec<Cut>,
     /// The roster and its list, which are stored with the version from the start.
@@ -81,6 +84,21 @@ impl Pinned {
         self.history
             .as_ref()
             .map_or((&self.roster, &self.customers), |(roster, customers)| (roster, customers))
+    }
+
+    /// The rows to which the bank fits its own weights, and their true labels.
+    pub fn refit_rows(&self, plan: &Plan) -> (Vec<Row>, Vec<bool>) {
+        match &self.loans {
+            Some(Loans { fitted, .. }) => {
+                (fitted.rows.clone(), fitted.labels.iter().flatten().copied().collect())
+            }
+            None => (self.labelled.rows(&plan.refit_positions()), self.labels.truth(&plan.refit_positions())),
+        }
+    }
+
+    /// Those rows if they are loans, and otherwise none, since members then work them out.
+    pub fn fitted_loans(&self) -> &[Row] {
+        self.loans.as_ref().map_or(&[], |loans| &loans.fitted.rows)
     }
 }
 
@@ -139,7 +157,8 @@ pub async fn export(leader: &Arc<Leader>, run: &Run) -> Result<Digest, RunError>
             (labelled.rows(&positions), labels.noisy(&positions))
         };
         let batches = (0..labelled.count() as u32).step_by(SHARD_ROWS).map(batch);
-        customers.write_labels(batches, |piece| runtime.block_on(spool.push(piece)));
+        let months = pinned.loans.as_ref().map(|loans| &loans.months);
+        customers.write_labels(months, batches, |piece| runtime.block_on(spool.push(piece)));
         runtime.block_on(spool.finish()).map(Cut::anywhere)
     });
     Ok(file.await?.save(leader.hub.store(), &folders::exported_labels(run.id)).await?)
@@ -177,6 +196,12 @@ async fn load(cache: &Cache, run: RunId, inputs: &Inputs) -> Result<Pinned, RunE
         for_members.push(file);
     }
     let training = history.as_ref().map_or(&roster, |(roster, _)| roster).clone();
+    let mut loans = None;
+    if let Some(inputs) = &inputs.loans {
+        let (loaded, months) = Loans::load(cache, &folder, inputs, &training).await?;
+        loans = Some(loaded);
+        for_members.push(months);
+    }
     Ok(Pinned {
         inputs: inputs.clone(),
         labelled: blocking(move || Labelled::from_bytes(labelled.file, &training)).await?,
@@ -187,6 +212,7 @@ async fn load(cache: &Cache, run: RunId, inputs: &Inputs) -> Result<Pinned, RunE
             Some(digest) => LoanTerms::from_bytes(&load(digest).await?.file)?,
             None => LoanTerms::default(),
         },
+        loans,
         lives,
         roster,
         customers,
@@ -205,10 +231,14 @@ struct Book {
 
 impl Book {
     /// It blocks.
-    fn of(customers: CustomerList, bank_secret: &Secret) -> Result<Self, RunError> {
+    fn of(
+        customers: CustomerList,
+        bank_secret: &Secret,
+        roster_of: fn(&CustomerList, Digest, &Secret) -> Result<Roster, DataError>,
+    ) -> Result<Self, RunError> {
         let shards = customers.shards(Sharding::of(customers.len()));
         let list = Cut::new(customers.to_bytes(), &shards, |rows| customers.bytes_of(rows));
-        let roster = Roster::of_stored(&customers, list.digest, bank_secret)?;
+        let roster = roster_of(&customers, list.digest, bank_secret)?;
         let files = [Cut::even(roster.to_bytes(), &shards, Fingerprint::BYTES), list];
         Ok(Self { roster, customers, files })
     }
@@ -218,16 +248,60 @@ impl Book {
     }
 }
 
+/// The rows that a run learns from and is measured on, less those of erased customers.
+struct LabelledBook {
+    book: Book,
+    /// By row.
+    outcomes: Vec<Option<bool>>,
+    loan_terms: LoanTerms,
+    /// If the rows are loans.
+    months: Option<Months>,
+    warnings: Vec<String>,
+}
+
+/// These block.
+impl LabelledBook {
+    fn of_customers(
+        source: &data::Source,
+        charter: &Charter,
+        erased: &Erased,
+        secret: &Secret,
+    ) -> Result<Self, RunError> {
+        let (customers, mut outcomes) = source.labels()?;
+        let book = Book::of(customers.without(&erased.gone, &mut outcomes), secret, Roster::of_stored)?;
+        let loan_terms = LoanTerms::read(source, &charter.application, &book.roster)?;
+        let copies = source.label_copies(true, &book.roster, &outcomes)?;
+        let warnings = copies.iter().map(ToString::to_string).collect();
+        Ok(Self { book, outcomes, loan_terms, months: None, warnings })
+    }
+
+    fn of_loans(
+        mut loans: LoanBook,
+        charter: &Charter,
+        erased: &Erased,
+        secret: &Secret,
+    ) -> Result<Self, RunError> {
+        // An erasure has no date, so nothing tells a returned customer's new loans from those that it took.
+        loans.leave_out(|customer| erased.gone.contains(customer) || erased.returned.contains_key(customer));
+        let outcomes = loans.labels();
+        if outcomes.is_empty() {
+            return Err(RunError::NoLabels { bank: charter.label_holder.clone() });
+        }
+        let book = Book::of(loans.customers(), secret, Roster::of_loans)?;
+        let months = Months::new(&Vec::from_iter(loans.matured().map(|(_, month)| month)));
+        let loan_terms = loans.terms(&charter.application)?;
+        let warnings = Vec::new();
+        Ok(Self { book, outcomes, loan_terms, months: Some(months), warnings })
+    }
+}
+
 /// What a run takes from the bank's file of labels.
 struct BankFile {
     /// Today's customers, if that file is a history.
     current: Option<Book>,
-    book: Book,
+    labels: LabelledBook,
     /// Of the roster that is scored.
     lives: Lives,
-    /// By row.
-    outcomes: Vec<Option<bool>>,
-    loan_terms: LoanTerms,
     sources: Digest,
     /// Of the table that is scored.
     max_loss: f64,
@@ -235,7 +309,7 @@ struct BankFile {
 
 impl BankFile {
     fn books(&self) -> impl Iterator<Item = &Book> {
-        self.current.iter().chain([&self.book])
+        self.current.iter().chain([&self.labels.book])
     }
 }
 
@@ -243,7 +317,7 @@ impl BankFile {
 async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>), RunError> {
     let (hub, record) = (&leader.hub, &*leader.record());
     let (data, bank, secret) = (hub.data.clone(), hub.charter().label_holder.clone(), hub.secret.clone());
-    let fields = hub.charter().application.clone();
+    let charter = hub.node.charter.clone();
     // The bank's files may still hold a customer whom it has erased. No new version may.
     let served = hub.announced().await.summary.floor(&bank).clone();
     let log = MembersLog::once_refilled(hub.store(), &bank, hub.node.own_key(), &served)
@@ -256,21 +330,34 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
         let (digest, max_loss) = (table.digest()?, table.tolerance().max_loss());
         let contains = runtime.block_on(tables::expect(&log, table.stated_position()?, digest));
         let erased = contains.and_then(|contains| Ok(log.erased(&contains)?)).map_err(RunError::Erasures)?;
-        let current = history
-            .as_ref()
-            .map(|_| Book::of(table.customers()?.without(&erased.gone, &mut Vec::<()>::new()), &secret));
+        let current = history.as_ref().map(|_| {
+            Book::of(
+                table.customers()?.without(&erased.gone, &mut Vec::<()>::new()),
+                &secret,
+                Roster::of_stored,
+            )
+        });
         let current = current.transpose()?;
-        let history = history.map(|folder| watched::find(&folder, &bank)).transpose()?;
-        let past = history.as_ref().map(|it| it.digest().map(|bytes| (it, bytes))).transpose()?;
-        let sources = data::digest_of_both((&table, digest), past);
-        let source = history.unwrap_or(table);
-        let (customers, mut outcomes) = source.labels()?;
-        let book = Book::of(customers.without(&erased.gone, &mut outcomes), &secret)?;
-        let loan_terms = LoanTerms::read(&source, &fields, &book.roster)?;
-        let profiles = fields.into_iter().zip(loan_terms.profiles(&outcomes)).collect();
-        let copies = source.label_copies(true, &book.roster, &outcomes)?;
-        let lives = erased.lives();
-        Ok((BankFile { current, book, lives, outcomes, loan_terms, sources, max_loss }, profiles, copies))
+        let history = history.map(|folder| watched::describe(&folder, &bank)).transpose()?;
+        let (labels, sources) = match history {
+            // Its snapshots are for the bank's trainer alone to read.
+            Some(history) if history.is_dated() => {
+                let loans = LoanBook::read(&history, watched::open)?.ok_or(RunError::NoLoans { bank })?;
+                (
+                    LabelledBook::of_loans(loans, &charter, &erased, &secret)?,
+                    data::digest_of_both((&table, digest), None),
+                )
+            }
+            history => {
+                let history = history.map(watched::open).transpose()?;
+                let past = history.as_ref().map(|it| it.digest().map(|bytes| (it, bytes))).transpose()?;
+                let sources = data::digest_of_both((&table, digest), past);
+                (LabelledBook::of_customers(&history.unwrap_or(table), &charter, &erased, &secret)?, sources)
+            }
+        };
+        let profiles =
+            charter.application.iter().cloned().zip(labels.loan_terms.profiles(&labels.outcomes)).collect();
+        Ok((BankFile { current, labels, lives: erased.lives(), sources, max_loss }, profiles))
     };
     // The pause goes on through the next try, so that a standby has the time to take over.
     let pause = hub.table.is_failing(run.id).then(|| {
@@ -282,14 +369,15 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
         matches!(&read, Err(RunError::Data(it)) if !it.is_bad_input() || it.is_of_this_machine());
     hub.table.note(run.id, has_failed);
     drop(pause);
-    let (file, profiles, copies) = read?;
+    let (file, profiles) = read?;
     if file.current.is_none() && run.job != Job::Refresh && hub.charter().require_history == Some(true) {
         return Err(RunError::NoHistory { bank: hub.charter().label_holder.clone() });
     }
-    let scored = file.current.as_ref().unwrap_or(&file.book);
+    let scored = file.current.as_ref().unwrap_or(&file.labels.book);
     let scored = (scored.digest(), scored.roster.len(), file.max_loss);
-    let mut warnings = label_checks::check(hub, (record, run), scored, &file.outcomes, profiles).await?;
-    warnings.extend(copies.iter().map(ToString::to_string));
+    let mut warnings =
+        label_checks::check(hub, (record, run), scored, &file.labels.outcomes, profiles).await?;
+    warnings.extend(file.labels.warnings.clone());
     Ok((file, warnings))
 }
 
@@ -297,7 +385,11 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
 fn require_lesson(charter: &Charter, known: &Known, loan_terms: &LoanTerms) -> Result<(), RunError> {
     let bank = charter.label_holder.clone();
     let Some(&outcome) = known.labels.iter().flatten().next() else {
-        return Err(RunError::NoLabels { bank });
+        return Err(if known.months.is_some() {
+            RunError::AllHeldOut { bank }
+        } else {
+            RunError::NoLabels { bank }
+        });
     };
     if !known.labels.contains(&Some(!outcome)) {
         return Err(RunError::OneOutcome { bank, outcome });
@@ -311,26 +403,35 @@ fn require_lesson(charter: &Charter, known: &Known, loan_terms: &LoanTerms) -> R
 async fn read(
     leader: &Arc<Leader>,
     run: &Run,
-    BankFile { current, book, lives, outcomes, loan_terms, sources, .. }: BankFile,
+    BankFile { current, labels, lives, sources, .. }: BankFile,
 ) -> Result<(Inputs, Option<Draw>, Option<&'static str>), RunError> {
+    let LabelledBook { book, outcomes, loan_terms, months, .. } = labels;
     let (hub, charter) = (&leader.hub, leader.hub.charter());
     let (hash, share, everyone) = (HoldOutHash::new(&hub.secret), charter.held_out, book.customers.clone());
-    let split = blocking(move || hash.split(share, &everyone, outcomes)).await;
-    let Split { training, hidden, held_out, trained } = split;
+    let (dates, count) = (months.clone(), charter.held_out_months.unwrap_or_default());
+    let split = blocking(move || {
+        let latest = dates.map(|months| loans::in_latest_months(&months, everyone.len(), count));
+        hash.split(share, &everyone, outcomes, &latest.unwrap_or_default())
+    });
+    let Split { training, hidden, held_out, trained, out_of_time } = split.await;
     // A refresh learns from nobody.
     let (everyone, training) =
         (book.customers.clone(), if run.job == Job::Refresh { Vec::new() } else { training });
-    let known = Arc::new(blocking(move || Known::new(everyone, training)).await);
-    let (mut plan, mut draw, mut doubt) = (None, None, None);
+    let of_node = hub.node.charter.clone();
+    let (known, taught, loans) = blocking(move || {
+        let known = Known::new(everyone, training, months.clone());
+        let (taught, loans) =
+            (known.rows().count(), months.map(|it| Loans::new(&of_node, it, &known, out_of_time)));
+        (Arc::new(known), taught, loans)
+    })
+    .await;
+    let (mut draw, mut doubt) = (None, None);
     let draw_labels = async {
         if run.job == Job::Refresh {
             return Ok(None);
         }
         let (checked, terms, of_node) = (known.clone(), loan_terms.clone(), hub.node.charter.clone());
         blocking(move || require_lesson(&of_node, &checked, &terms)).await?;
-        if let Job::Train { epochs } = run.job {
-            plan = Some(Plan::new(charter, known.count, epochs));
-        }
         let (last, warning) = draws::review(leader, run, &known).await?;
         doubt = warning;
         // A refit sends no gradient, so nobody needs a noisy label.
@@ -353,12 +454,18 @@ async fn read(
     let (drawn, _) = (drawn?, rosters?);
 
     let (scored, shards) = (current.as_ref().unwrap_or(&book), book.roster.shards());
-    let (count, of_shards) = (known.count, shards.clone());
-    let (positions, (labelled, labels)) = blocking(move || {
-        let labelled = || Labelled::file_of(count, known.rows());
-        (known.positions(&of_shards), rayon::join(labelled, || Labels::file_of(&known, drawn)))
+    let of_shards = shards.clone();
+    let (count, positions, (labelled, labels)) = blocking(move || {
+        let (known, drawn) = known.one_of_each(drawn);
+        let labelled = || Labelled::file_of(known.count, known.rows());
+        (known.count, known.positions(&of_shards), rayon::join(labelled, || Labels::file_of(&known, drawn)))
     })
     .await;
+    let plan = match run.job {
+        Job::Train { .. } | Job::ExportLabels if count == 0 => return Err(RunError::DrawnLoansGone),
+        Job::Train { epochs } => Some(Plan::new(charter, count, epochs)),
+        _ => None,
+    };
     let save = async |file, shards: &[Range<usize>], width| {
         let shards = shards.to_vec();
         blocking(move || Cut::even(file, &shards, width)).await.cache(&hub.cache, &folder).await
@@ -379,11 +486,15 @@ async fn read(
             None => None,
         },
         customers: scored.roster.len() as u64,
-        labelled_rows: (count + hidden) as u64,
+        labelled_rows: (taught + hidden) as u64,
         held_out_rows: hidden as u64,
         steps: plan.as_ref().map_or(0, |plan| plan.steps),
         warning: plan.and_then(|plan| plan.warning(charter.privacy.label_epsilon)),
         sources: Some(sources),
+        loans: match loans {
+            Some(loans) => Some(loans.save(&hub.cache, &folder, &book.roster).await?),
+            None => None,
+        },
     };
     Ok((inputs, draw, doubt))
 }
@@ -432,6 +543,7 @@ mod tests {
             steps: 1,
             warning: None,
             sources: None,
+            loans: None,
         };
 
         let pinned = load(&cache, run, &inputs).await.unwrap();

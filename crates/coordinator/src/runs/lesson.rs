@@ -3,7 +3,7 @@
 //! Like the refit, this comes after every member's embeddings are pinned, sends nothing to any other member, and is
 //! simply done again by a later term, which arrives at the same bits.
 
-use charter::{Digest, UnblindedTowers};
+use charter::{Digest, Row, UnblindedTowers};
 use cluster::{
     blocking, folders,
     wire::{self, freeze_request},
@@ -21,17 +21,19 @@ pub struct Retrained {
 }
 
 impl Attempt<'_> {
-    /// The lesson comes back with the embeddings of the bank's new towers.
+    /// The lesson is on these `loans`, or else on the refit's rows. It comes back with the embeddings of the bank's new towers.
     pub async fn retrain_bank(
         &self,
         lesson: Lesson,
+        loans: &[Row],
         default_rate: f64,
     ) -> Result<(Retrained, Lesson), RunError> {
         let (file, mut lesson) = blocking(|| (lesson.to_bytes(), lesson)).await;
         let folder = folders::lesson(self.run);
         let digest = wire::bytes(self.leader.promptly(self.store().save(&folder, file.into())).await?);
         let nonce = wire::bytes(self.pinned(|run| run.nonce));
-        let from = Some(freeze_request::From::Lesson(wire::Lesson { digest, nonce }));
+        let rows = loans.iter().map(|row| row.0).collect();
+        let from = Some(freeze_request::From::Lesson(wire::Lesson { digest, nonce, rows }));
         let (member, rows) = (self.charter().bank(), lesson.defaulted.len());
         let retrain = self.trainers.bank_alone(async |mut trainer| {
             let reply = trainer
@@ -40,7 +42,7 @@ impl Attempt<'_> {
                 .into_inner();
             let unblinded = UnblindedTowers { member, digest: wire::digest(&reply.unblinded)? };
             let retrained = Retrained { blinded: wire::digest(&reply.towers)?, unblinded };
-            Ok((retrained, self.embed(member, trainer, &[], rows).await?))
+            Ok((retrained, self.embed(member, trainer, loans, rows).await?))
         });
         let (retrained, embeddings) = retrain.await?;
         lesson.embeddings[member.index()] = embeddings;

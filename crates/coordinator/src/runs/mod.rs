@@ -13,6 +13,7 @@ mod label_checks;
 mod labels;
 mod last_served;
 mod lesson;
+mod loans;
 mod member_checks;
 mod mounted;
 mod opening;

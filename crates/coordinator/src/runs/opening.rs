@@ -118,7 +118,7 @@ impl Attempt<'_> {
             term: self.term.0,
             roster: wire::bytes(inputs.roster),
             history: inputs.history.map(wire::bytes).unwrap_or_default(),
-            months: Default::default(),
+            months: inputs.loans.as_ref().map(|loans| wire::bytes(loans.months)).unwrap_or_default(),
             labelled: wire::bytes(inputs.labelled),
             epochs,
             preprocessing: served.map(|served| wire::Earlier::new(served.run, served.preprocessing[at])),

@@ -315,7 +315,7 @@ impl Attempt<'_> {
         let (mut lesson, mut unblinded) = (self.lesson(pinned, &plan).await?, None);
         if Lesson::is_due(&self.layout, &plan) {
             let retrained;
-            (retrained, lesson) = self.retrain_bank(lesson, rate).await?;
+            (retrained, lesson) = self.retrain_bank(lesson, pinned.fitted_loans(), rate).await?;
             towers[self.charter().bank().index()] = retrained.blinded;
             unblinded = Some(retrained.unblinded);
         }
@@ -361,9 +361,11 @@ impl Attempt<'_> {
 
     /// The refit's rows: every member's pinned embeddings, and the true labels.
     async fn lesson(&self, pinned: &Pinned, plan: &Plan) -> Result<Lesson, RunError> {
-        let defaulted = pinned.labels.truth(&plan.refit_positions());
+        let defaulted = pinned.refit_rows(plan).1;
         Ok(Lesson {
-            embeddings: self.embeddings(Reply::RefitEmbeddings, &[], defaulted.len()).await?,
+            embeddings: self
+                .embeddings(Reply::RefitEmbeddings, pinned.fitted_loans(), defaulted.len())
+                .await?,
             defaulted,
         })
     }
@@ -371,8 +373,7 @@ impl Attempt<'_> {
     /// The towers are frozen and nothing goes back to the members, so this may use the true labels.
     async fn refit(&self, heads: Heads, pinned: &Pinned, plan: &Plan, lesson: Lesson) -> Heads {
         let Lesson { embeddings, defaulted: labels } = lesson;
-        let (positions, fields) = (plan.refit_positions(), self.charter().application.clone());
-        let rows = pinned.labelled.rows(&positions);
+        let (rows, fields) = (pinned.refit_rows(plan).0, self.charter().application.clone());
         let (customers, values) = (pinned.training().0.stable_keys(&rows), pinned.loan_terms.pick(&rows));
         let seed = self.charter().seed;
         let (heads, suspects) = blocking(move || {

@@ -1,6 +1,6 @@
 //! Training the bank's own towers again on the true labels. No other member's trainer takes part.
 
-use charter::{Digest, Epsilon};
+use charter::{Digest, Epsilon, Row};
 use cluster::{blocking, folders, wire};
 use model::{Lesson, Retraining};
 use tonic::Status;
@@ -18,7 +18,7 @@ impl Session {
             return Err(Status::invalid_argument("only the bank's own towers learn from true labels").into());
         }
         let (material, nonce) = (self.material()?, wire::digest(&lesson.nonce)?);
-        let rows = material.labelled.rows(&material.plan(self.charter())?.refit_positions());
+        let rows = self.rows_meant(lesson.rows.iter().copied().map(Row).collect())?;
         let labels = rows.len();
         let table = self.training_table(rows.iter().max().map_or(0, |last| last.0 as usize + 1)).await?;
         let file = self.store().load(&folders::lesson(self.run), wire::digest(&lesson.digest)?).await?;

@@ -339,14 +339,19 @@ impl Session {
     }
 
     /// The frozen embeddings of these rows of the history, or else of the refit's rows.
-    pub async fn embeddings(&self, mut rows: Vec<Row>) -> Result<Bytes, TrainerError> {
-        let (material, towers) = (self.material()?, self.frozen()?);
+    pub async fn embeddings(&self, rows: Vec<Row>) -> Result<Bytes, TrainerError> {
+        Ok(self.embed(Some(self.frozen()?), self.rows_meant(rows)?).await?.values.0)
+    }
+
+    /// The rows of the history that a request names, or the refit's if it names none.
+    pub fn rows_meant(&self, mut rows: Vec<Row>) -> Result<Vec<Row>, TrainerError> {
+        let material = self.material()?;
         let history_rows = material.history.as_ref().map_or(0, |history| history.roster.len());
         if rows.is_empty() {
             rows = material.labelled.rows(&material.plan(self.charter())?.refit_positions());
         } else if !rows.is_sorted_by(|a, b| a < b) || rows.iter().any(|row| row.0 as usize >= history_rows) {
             return Err(Status::invalid_argument("the rows must be the history's, in rising order").into());
         }
-        Ok(self.embed(Some(towers), rows).await?.values.0)
+        Ok(rows)
     }
 }

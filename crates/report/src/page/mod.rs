@@ -44,6 +44,7 @@ impl Report {
             @if let Some(figures) = &self.figures {
                 (summary(figures))
                 (self.basis())
+                (self.latest_months())
                 @if let Some(warning) = self.warning() { p.warning { "Note that " (warning) "." } }
                 (self.gates())
                 (self.swaps())
@@ -57,6 +58,7 @@ impl Report {
                 (members(figures))
             } @else {
                 p.warning { "Nobody was held out, so nothing was measured. Label more customers, or raise the charter's " code { "held_out" } "." }
+                (self.latest_months())
                 (self.gates())
                 (self.swaps())
             }
@@ -104,8 +106,21 @@ impl Report {
     fn basis(&self) -> Markup {
         html! {
             @if self.history {
+                @if !self.dated {
+                    p.warning {
+                        b { "The history has no dates, so every labelled loan must have begun after its rows were taken. " }
+                        "A row from later on may show the default, and these figures are then far too good. For loans that began "
+                        "on different days, give each member's history " code { "as_of" } " or " code { "valid" } "."
+                    }
+                }
                 p.note {
-                    "These figures come from the members' histories: the rows as they stood before the outcomes. The drift, the "
+                    @if self.dated {
+                        "These figures come from the members' histories: each matured loan with the rows as they stood before its "
+                        "month. A held-out customer counts once for each of their loans. "
+                    } @else {
+                        "These figures come from the members' histories: the rows as they stood before the outcomes. "
+                    }
+                    "The drift, the "
                     "change in the certified share and each member's alerts come from today's rows. A history has no alerts, "
                     "so as many of its customers are taken to be referred for one as are today."
                 }
@@ -117,6 +132,22 @@ impl Report {
                     code { "history/" } " to its data, with the rows as they stood before the outcomes."
                 }
             }
+        }
+    }
+
+    fn latest_months(&self) -> Markup {
+        let Some(it) = &self.out_of_time else { return html! {} };
+        html! {
+            h2 { "Out of time" }
+            table {
+                tr { th { "months" } th { "loans" } th { "AUC" } th { "standard error" } th { "predicted defaults" } th { "realised" } }
+                tr {
+                    td { (it.months[0]) " to " (it.months[1]) } td { (it.loans) }
+                    td { (number(it.auc)) } td { (number(it.auc_standard_error)) }
+                    td { (percent(it.predicted)) } td { (percent(it.realised)) }
+                }
+            }
+            p.note { "These are the latest months that have matured. The model has learned from no loan of theirs, nor any later one." }
         }
     }
 
