@@ -11,7 +11,7 @@ use cluster::{
     wire,
 };
 use commit::Serving;
-use data::FieldProfile;
+use data::{FieldProfile, Month};
 use serde::{Deserialize, Serialize};
 
 use crate::models;
@@ -24,6 +24,8 @@ pub struct Origin {
     pub publication: Publication,
     /// The weights have learned from no customer whose lot is this or lower. `None` if nobody was held out.
     pub held_out_through: Option<u64>,
+    /// Nor from any loan of this month or a later one. `None` if no months were held out.
+    pub unlearned_from: Option<Month>,
     /// The application fields as the heads learned them.
     pub fields: BTreeMap<String, FieldProfile>,
 }

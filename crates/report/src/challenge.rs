@@ -53,7 +53,6 @@ impl Made {
 /// Takes each application once, in any order.
 pub struct Challenges {
     made: Made,
-    defaulted: Vec<Option<bool>>,
     /// By place among the outcomes, or `None` if several applications share the ID.
     known: BTreeMap<usize, Option<Pair>>,
     actions: [[u64; Action::ALL.len()]; Action::ALL.len()],
@@ -65,8 +64,8 @@ pub struct Challenges {
 type Pair = [(f64, Action); 2];
 
 impl Challenges {
-    pub fn new(made: Made, defaulted: Vec<Option<bool>>) -> Self {
-        Self { made, defaulted, known: BTreeMap::new(), actions: Default::default(), unscored: 0, earlier: 0 }
+    pub fn new(made: Made) -> Self {
+        Self { made, known: BTreeMap::new(), actions: Default::default(), unscored: 0, earlier: 0 }
     }
 
     pub fn add(&mut self, served: Served, challenger: Option<(f64, Action)>) {
@@ -84,8 +83,8 @@ impl Challenges {
         }
     }
 
-    pub fn finish(self, challenger: String) -> Challenge {
-        let known = Vec::from_iter(self.known.iter().filter_map(|(&at, pair)| pair.zip(self.defaulted[at])));
+    pub(crate) fn finish(self, challenger: String, defaulted: &[Option<bool>]) -> Challenge {
+        let known = Vec::from_iter(self.known.iter().filter_map(|(&at, pair)| pair.zip(defaulted[at])));
         let outcomes = |side: usize, counts: &dyn Fn(Pair) -> bool| {
             let counted = known.iter().filter(|&&(pair, _)| counts(pair));
             Outcomes::of(&Vec::from_iter(counted.map(|&(pair, defaulted)| (pair[side].0, defaulted))))
@@ -117,7 +116,7 @@ fn alone_lends(action: Action, other: Action) -> bool {
 fn both_are_judged_on_the_same_outcomes_and_new_approvals_without_one_are_counted_apart() {
     use Action::{Approve, ApproveLimited, Decline, Refer};
     let made = Made { unix_ms: None, version: Some(Version(1)) };
-    let mut challenges = Challenges::new(made, vec![Some(true), Some(false), Some(true), Some(true), None]);
+    let mut challenges = Challenges::new(made);
     for (outcome, (risk, action), challenger) in [
         (Some(0), (0.1, Approve), Some((0.5, Decline))),
         (Some(1), (0.2, Refer), Some((0.1, Approve))),
@@ -131,7 +130,8 @@ fn both_are_judged_on_the_same_outcomes_and_new_approvals_without_one_are_counte
         let (version, outcome) = (Version(1), outcome.map(|at| (at, 0)));
         challenges.add(Served { unix_us: 0, version, action, risk: Some(risk), outcome }, challenger);
     }
-    let challenge = challenges.finish("version 2".into());
+    let challenge =
+        challenges.finish("version 2".into(), &[Some(true), Some(false), Some(true), Some(true), None]);
     let judged = [challenge.served_outcomes, challenge.challenger_outcomes, challenge.swapped_out];
     assert_eq!(
         judged.map(|it| it.map(|it| (it.applications, it.auc)).unwrap()),
@@ -146,14 +146,14 @@ fn both_are_judged_on_the_same_outcomes_and_new_approvals_without_one_are_counte
 #[test]
 fn only_applications_from_after_the_challengers_rows_are_compared() {
     let made = Made { unix_ms: Some(5), version: Some(Version(2)) };
-    let mut challenges = Challenges::new(made, vec![Some(true); 3]);
+    let mut challenges = Challenges::new(made);
     // The last came from a gateway whose clock is slow.
     for (at, (unix_us, version)) in [(4_000, 1), (6_000, 1), (4_000, 2)].into_iter().enumerate() {
         let (version, action) = (Version(version), Action::Approve);
         let served = Served { unix_us, version, action, risk: Some(0.1), outcome: Some((at, 0)) };
         challenges.add(served, Some((0.9, Action::Decline)));
     }
-    let challenge = challenges.finish("version 2".into());
+    let challenge = challenges.finish("version 2".into(), &[Some(true); 3]);
     assert_eq!([challenge.earlier, challenge.compared(), challenge.unscored], [1, 2, 0]);
     assert_eq!(challenge.challenger_outcomes.unwrap().applications, 2);
 }

@@ -19,6 +19,7 @@ mod ranking;
 mod scored;
 mod stability;
 mod swap_set;
+mod vintages;
 
 use std::collections::BTreeMap;
 
@@ -33,7 +34,7 @@ pub use figures::{Figures, MemberFigures};
 pub use gates::{Check, Finding, Gate, Standard, check};
 pub use holders::{ByHolders, Holding};
 pub use lending::{Book, Discounted, Economics, Lending, UnderPolicy, WorstLie};
-pub use monitor::{Monitoring, Month, Outcomes, Served, Tallies};
+pub use monitor::{Known, Monitoring, Month, Outcomes, Served, Tallies};
 pub use out_of_time::OutOfTime;
 pub use page::Assumptions;
 pub use ranking::{Ranking, auc};
@@ -41,6 +42,7 @@ pub use scored::AtCutoff;
 use serde::{Deserialize, Serialize};
 pub use stability::Baseline;
 pub use swap_set::{Swap, SwapSet, TokenChanges};
+pub use vintages::{DatedOutcomes, LoanDates, Vintage, Vintages};
 
 const FEW_APPROVALS: f64 = 0.05;
 

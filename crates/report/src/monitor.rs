@@ -11,7 +11,7 @@ use model::offer::Action;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Baseline, Calibration, Challenge, Ranking,
+    Baseline, Calibration, Challenge, Challenges, DatedOutcomes, Ranking, Vintages,
     stability::{self, Shares},
 };
 
@@ -42,6 +42,16 @@ pub struct Monitoring {
     pub gaps: Vec<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub challenge: Option<Challenge>,
+    /// They are there if the outcomes have dates. Every outcome above is then a loan's at their horizon.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vintages: Option<Vintages>,
+}
+
+/// What the lender knows of how its loans have done.
+pub enum Known {
+    /// Whether each has defaulted, or `None` while that is not known.
+    Final(Vec<Option<bool>>),
+    Dated(DatedOutcomes),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -73,7 +83,7 @@ pub struct Outcomes {
 
 pub struct Tallies {
     baselines: BTreeMap<Version, Baseline>,
-    defaulted: Vec<Option<bool>>,
+    known: Known,
     /// One for each outcome.
     predictions: Vec<Prediction>,
     months: BTreeMap<(i32, u32), Sums>,
@@ -104,14 +114,12 @@ struct Sums {
 }
 
 impl Tallies {
-    /// An outcome that is not known yet is `None`.
-    pub fn new(baselines: BTreeMap<Version, Baseline>, defaulted: Vec<Option<bool>>) -> Self {
-        Self {
-            baselines,
-            predictions: vec![Prediction::Absent; defaulted.len()],
-            defaulted,
-            months: BTreeMap::new(),
-        }
+    pub fn new(baselines: BTreeMap<Version, Baseline>, known: Known) -> Self {
+        let outcomes = match &known {
+            Known::Final(defaulted) => defaulted.len(),
+            Known::Dated(dated) => dated.loans.len(),
+        };
+        Self { baselines, predictions: vec![Prediction::Absent; outcomes], known, months: BTreeMap::new() }
     }
 
     pub fn add(&mut self, served: Served) {
@@ -135,17 +143,34 @@ impl Tallies {
         };
     }
 
-    pub fn finish(self, gaps: Vec<String>) -> Monitoring {
+    /// A challenger, which has its name in words, is judged on the same outcomes.
+    pub fn finish(self, gaps: Vec<String>, challenger: Option<(Challenges, String)>) -> Monitoring {
+        let answered = self.predictions.iter().map(|prediction| match prediction {
+            Prediction::Last { unix_us, .. } => {
+                DateTime::from_timestamp_micros(*unix_us).map(|it| it.date_naive())
+            }
+            _ => None,
+        });
+        let (vintages, defaulted) = match self.known {
+            Known::Final(defaulted) => (None, defaulted),
+            Known::Dated(dated) => {
+                let (vintages, at_horizon) = dated.judge(answered);
+                (Some(vintages), at_horizon)
+            }
+        };
+        let challenge = challenger.map(|(challenges, name)| challenges.finish(name, &defaulted));
         let (mut known, mut unmatched_outcomes, mut ambiguous_outcomes) =
             (BTreeMap::<_, Vec<_>>::new(), 0, 0);
-        for pair in self.predictions.into_iter().zip(self.defaulted) {
+        for pair in self.predictions.into_iter().zip(defaulted) {
             match pair {
                 (Prediction::Last { unix_us, risk, .. }, Some(defaulted)) => {
                     known.entry(month_of(unix_us)).or_default().push((risk, defaulted))
                 }
-                (Prediction::Absent, Some(_)) => unmatched_outcomes += 1,
-                (Prediction::Ambiguous, Some(_)) => ambiguous_outcomes += 1,
-                (_, None) => {}
+                // With dates, a loan that is still running has an outcome too.
+                (_, None) if vintages.is_none() => {}
+                (Prediction::Last { .. }, None) => {}
+                (Prediction::Absent, _) => unmatched_outcomes += 1,
+                (Prediction::Ambiguous, _) => ambiguous_outcomes += 1,
             }
         }
         let month = |((year, month), sums): (_, Sums)| {
@@ -161,7 +186,8 @@ impl Tallies {
             unmatched_outcomes,
             ambiguous_outcomes,
             gaps,
-            challenge: None,
+            challenge,
+            vintages,
         }
     }
 }
@@ -220,7 +246,7 @@ mod tests {
     fn each_applicant_is_compared_with_the_baseline_of_their_own_version() {
         let baselines =
             [(1, 1.0), (2, 2.0)].map(|(at, factor)| (Version(at), Baseline::of(risks(factor)).unwrap()));
-        let mut tallies = Tallies::new(baselines.into(), Vec::new());
+        let mut tallies = Tallies::new(baselines.into(), Known::Final(Vec::new()));
         for (unix_us, version, factor) in
             [(0, 1, 1.0), (0, 2, 2.0), (0, 3, 3.0), (FEBRUARY_US, 1, 2.0), (FEBRUARY_US, 2, 3.9)]
         {
@@ -234,7 +260,7 @@ mod tests {
                 });
             }
         }
-        let monitoring = tallies.finish(Vec::new());
+        let monitoring = tallies.finish(Vec::new(), None);
         let [january, february] = ["1970-01", "1970-02"].map(|name| &monitoring.months[name]);
         assert!(january.drift.unwrap() < 1e-9 && february.drift.unwrap() > 0.25, "{monitoring:?}");
         assert_eq!((january.answers, january.without_baseline), (300, 100));
@@ -244,8 +270,10 @@ mod tests {
 
     #[test]
     fn an_outcome_counts_once_against_the_last_prediction_for_its_application() {
-        let mut tallies =
-            Tallies::new(BTreeMap::new(), vec![Some(true), Some(false), None, Some(true), Some(true)]);
+        let mut tallies = Tallies::new(
+            BTreeMap::new(),
+            Known::Final(vec![Some(true), Some(false), None, Some(true), Some(true)]),
+        );
         let answers = [
             (FEBRUARY_US, Some(0.3), 0),
             (FEBRUARY_US - 1, Some(0.9), 0),
@@ -267,7 +295,7 @@ mod tests {
             tallies.add(Served { unix_us: 0, version, action: Action::Refer, risk: Some(0.5), outcome });
         }
         let Monitoring { months, outcomes, unmatched_outcomes, ambiguous_outcomes, .. } =
-            tallies.finish(Vec::new());
+            tallies.finish(Vec::new(), None);
         let Outcomes { applications, default_rate, predicted_rate, auc, .. } = outcomes.unwrap();
         assert_eq!((applications, default_rate, predicted_rate, auc), (2, 0.5, 0.2, Some(1.0)));
         assert_eq!((months["1970-01"].outcomes, months["1970-02"].outcomes), (None, outcomes));

@@ -21,7 +21,11 @@ use super::{
     held_out::{HoldOutHash, Sample},
     labels::Pinned,
 };
-use crate::{attachments, error::RunError, hub::{Hub, Risks}};
+use crate::{
+    attachments,
+    error::RunError,
+    hub::{Hub, Risks},
+};
 
 /// A row for each held-out customer: 32 bytes of key, four of risk, and whether it is certified. A loan has four
 /// bytes more, for its number.
@@ -199,11 +203,14 @@ impl Attempt<'_> {
     async fn unlearned_loans(&self, pinned: &Pinned) -> Result<Sample, RunError> {
         let Some(loans) = &pinned.loans else { return Ok(Sample::default()) };
         let is_training = matches!(self.pinned(|run| run.job), Job::Train { .. });
-        let Some(Candidate { manifest, .. }) = self.leader.record().weights().filter(|_| !is_training) else {
+        let (hub, record) = (&self.leader.hub, self.leader.record());
+        let Some(served) = record.serving.active.as_ref().filter(|_| !is_training) else {
             return Ok(Sample::clone(&loans.out_of_time));
         };
-        let file = attachments::load(self.store(), UNLEARNED_FROM, &manifest).await?;
-        let first: Option<Month> = file.and_then(|file| wire::document(&file).ok());
+        let first = match super::origins::borrowed(hub, &record).await? {
+            Some(borrowed) => borrowed.unlearned_from,
+            None => unlearned_from(hub, &served.manifest).await?,
+        };
         Ok(loans.out_of_time.filter(|row| first.is_some_and(|first| loans.months.of(row) >= first)))
     }
 
@@ -341,6 +348,12 @@ pub async fn highest_held_out_lot(hub: &Hub, manifest: &Manifest) -> Result<Opti
     }
     // Its answers are lost, so today's held-out customers must do.
     Ok(Some(u64::MAX))
+}
+
+/// See [`UNLEARNED_FROM`].
+pub async fn unlearned_from(hub: &Hub, manifest: &Manifest) -> Result<Option<Month>, RunError> {
+    let file = attachments::load(hub.store(), UNLEARNED_FROM, manifest).await?;
+    Ok(file.and_then(|file| wire::document(&file).ok()))
 }
 
 fn highest_lot(hash: &HoldOutHash, answers: &[Answer]) -> Option<u64> {

@@ -3,6 +3,7 @@
 use charter::{Candidate, Publication, Version};
 use commit::Record;
 use control::weights::{self, Origin};
+use data::Month;
 
 use super::{assess, label_checks};
 use crate::{error::RunError, hub::Hub};
@@ -28,12 +29,14 @@ pub async fn require_usable(hub: &Hub, record: &Record, version: Version) -> Res
 pub struct Borrowed {
     pub candidate: Candidate,
     pub held_out_through: Option<u64>,
+    pub unlearned_from: Option<Month>,
     pub fields: label_checks::Fields,
 }
 
 impl Borrowed {
     fn under(self, publication: Publication) -> Origin {
-        Origin { publication, held_out_through: self.held_out_through, fields: self.fields }
+        let Self { held_out_through, unlearned_from, fields, .. } = self;
+        Origin { publication, held_out_through, unlearned_from, fields }
     }
 }
 
@@ -49,13 +52,15 @@ pub async fn borrowed(hub: &Hub, record: &Record) -> Result<Option<Borrowed>, Ru
         return of(hub, kept.candidate()).await.map(Some);
     }
     let origin = Origin::load(hub.store(), version).await.map_err(RunError::irreplaceable)?;
-    let Origin { publication, held_out_through, fields } = origin.ok_or(RunError::NoSuchVersion)?;
-    Ok(Some(Borrowed { candidate: publication.candidate(), held_out_through, fields }))
+    let Origin { publication, held_out_through, unlearned_from, fields } =
+        origin.ok_or(RunError::NoSuchVersion)?;
+    Ok(Some(Borrowed { candidate: publication.candidate(), held_out_through, unlearned_from, fields }))
 }
 
 async fn of(hub: &Hub, candidate: Candidate) -> Result<Borrowed, RunError> {
     Ok(Borrowed {
         held_out_through: assess::highest_held_out_lot(hub, &candidate.manifest).await?,
+        unlearned_from: assess::unlearned_from(hub, &candidate.manifest).await?,
         fields: label_checks::fields_of(hub, &candidate.manifest.contents).await?,
         candidate,
     })

@@ -26,6 +26,7 @@ mod lookup;
 mod lowest;
 mod names;
 mod notation;
+mod outcomes;
 mod pages;
 mod parquet;
 mod parts;

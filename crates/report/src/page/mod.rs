@@ -5,6 +5,7 @@ mod lending;
 mod members;
 mod monitor;
 mod plots;
+mod vintages;
 
 use anyhow::{Context, Result};
 use charter::TopLayer;

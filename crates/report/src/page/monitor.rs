@@ -5,7 +5,7 @@ use maud::{Markup, PreEscaped, html};
 use model::offer::Action;
 
 use super::{document, number, percent, plots};
-use crate::{Challenge, Monitoring, Month, Outcomes};
+use crate::{Challenge, Monitoring, Month, Outcomes, Vintages};
 
 /// By custom, a population stability index above this is a shift.
 const SHIFT: f64 = 0.25;
@@ -17,9 +17,9 @@ impl Monitoring {
         let body = html! {
             p.note { "These are the applications in the decision log, by the month in which they were answered, in UTC." }
             @for warning in self.warnings() { p.warning { (warning) } }
-            (self.actions()?)
-            (self.defaults()?)
-            (self.drift()?)
+            @if !self.months.is_empty() { (self.actions()?) (self.defaults()?) }
+            @if let Some(vintages) = &self.vintages { (vintages.section()?) }
+            @if !self.months.is_empty() { (self.drift()?) }
             @if let Some(challenge) = &self.challenge { (challenge.section()) }
         };
         Ok(document("Monitoring", body))
@@ -59,6 +59,7 @@ impl Monitoring {
                 self.gaps.len()
             ));
         }
+        warnings.extend(self.vintages.iter().flat_map(Vintages::warnings));
         warnings.extend(self.challenge.iter().flat_map(Challenge::warnings));
         warnings
     }
@@ -109,9 +110,12 @@ impl Monitoring {
                     }
                 }
                 p.note {
-                    "Both rates are over the applications whose outcome is known, each with the last risk that it was given. A young \
-                     month misleads until its loans have had the time to default. Only loans that were made have outcomes, so the \
-                     AUC is lower than over all applicants."
+                    "Both rates are over the applications whose outcome is known, each with the last risk that it was given. \
+                     Only loans that were made have outcomes, so the AUC is lower than over all applicants."
+                    @if self.vintages.is_none() {
+                        " A young month misleads until its loans have had the time to default, so give each default's "
+                        code { "default_date" } "."
+                    }
                 }
             } @else {
                 p { "No outcome is known yet." }

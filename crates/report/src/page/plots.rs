@@ -156,6 +156,28 @@ pub fn over_time(
     })
 }
 
+/// Each curve has a share for 1, 2, 3... months on book.
+pub fn vintages(curves: &[(&str, &[f64])]) -> Result<String> {
+    let longest = curves.iter().map(|(_, shares)| shares.len()).max().unwrap_or(0) as f64;
+    let most = curves.iter().flat_map(|(_, shares)| *shares).fold(0.01, |most, share| share.max(most));
+    svg(SIZE, "Defaults by months on book", |canvas| {
+        let mut chart =
+            frame(canvas, 66).build_cartesian_2d(0.0..longest.max(6.0) * 1.03, 0.0..most * 1.1)?;
+        let mut mesh = chart.configure_mesh();
+        mesh.x_labels(7)
+            .y_labels(7)
+            .x_label_formatter(&|age| format!("{age:.0}"))
+            .y_label_formatter(&percent);
+        mesh.max_light_lines(0).label_style(TEXT).x_desc("months on book").y_desc("defaulted").draw()?;
+        for ((name, shares), &colour) in curves.iter().zip(COLOURS.iter().rev().chain(&MORE_COLOURS)) {
+            let points = (0..).map(f64::from).zip([0.0].into_iter().chain(shares.iter().copied()));
+            let line = LineSeries::new(points, colour.stroke_width(2));
+            chart.draw_series(line)?.label(*name).legend(move |at| Circle::new(at, 5, colour.filled()));
+        }
+        legend(&mut chart, SeriesLabelPosition::LowerRight)
+    })
+}
+
 fn by_cutoff(figures: &Figures, name: &str, of: fn(&AtCutoff) -> Option<f64>) -> Line {
     (name.into(), figures.cutoffs.iter().filter_map(|at| Some((at.cutoff, of(at)?))).collect())
 }

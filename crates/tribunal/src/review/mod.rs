@@ -4,6 +4,7 @@ mod disclosure;
 mod fairness;
 mod members;
 mod monitor;
+mod outcomes;
 pub mod own;
 mod report;
 mod verify;

@@ -2,21 +2,21 @@
 
 use std::{
     hash::{BuildHasher, RandomState},
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::Arc,
 };
 
-use anyhow::{anyhow, ensure};
+use anyhow::ensure;
 use charter::FieldValues;
 use clap::Args;
 use control::{
     operator::{Book, Choice},
     reports::Which,
 };
-use data::{Description, Roster};
 use decisions::{Challenger, Day, Logged, Search, recent::Application};
-use report::{Challenges, Made, Served, Tallies};
+use report::{Challenges, Known, Made, Served, Tallies};
 
+use super::outcomes::{self, Ageing};
 use crate::{
     answers::decisions::{NO_APPLICATIONS, action_named, witnessed_up_to_now},
     common::{Reporting, keep_inputs},
@@ -30,9 +30,11 @@ pub struct Monitor {
     #[command(flatten)]
     target: Reporting,
     /// A Parquet or CSV file with `application_id`, and `default` as 0 or 1, or null while the outcome is
-    /// unknown. Without it, the page has only actions and drift
+    /// unknown. With a `default_date` too, the page shows vintages. Without the file, it has only actions and drift
     #[arg(long, value_name = "FILE")]
     outcomes: Option<PathBuf>,
+    #[command(flatten)]
+    ageing: Ageing,
     /// Leave out the decisions before this day, in UTC
     #[arg(long, value_name = "YYYY-MM-DD")]
     since: Option<Day>,
@@ -51,7 +53,8 @@ impl Monitor {
     pub async fn run(self) -> anyhow::Result<()> {
         let page = self.out.as_deref().or((!self.target.json).then_some(USUAL_PAGE.as_ref()));
         page.map_or(Ok(()), |page| keep_inputs(page, &self.outcomes))?;
-        let (applications, defaulted) = self.outcomes.as_deref().map(read_outcomes).transpose()?.unzip();
+        let read = self.outcomes.as_deref().map(|file| outcomes::read(file, &self.ageing));
+        let (applications, known) = read.transpose()?.unzip();
         let store = self.target.cluster.store()?;
         let operator = self.target.cluster.operator()?;
         let baselines = operator.reports().baselines().await?;
@@ -63,10 +66,9 @@ impl Monitor {
                 unix_ms: operator.reports().get(Which::Run(run)).await?.map(|it| it.assessed_unix_ms),
                 version: if let Choice::Version(version) = choice { Some(version) } else { None },
             };
-            (book, challenges) =
-                (Some(loaded), Some(Challenges::new(made, defaulted.clone().unwrap_or_default())));
+            (book, challenges) = (Some(loaded), Some(Challenges::new(made)));
         }
-        let mut tallies = Tallies::new(baselines, defaulted.unwrap_or_default());
+        let mut tallies = Tallies::new(baselines, known.unwrap_or(Known::Final(Vec::new())));
         let hasher = RandomState::new();
         let witnessed = witnessed_up_to_now(&self.target.cluster).await;
         let reading = spinner("reading the log");
@@ -93,10 +95,10 @@ impl Monitor {
         let coverage = search.for_each_application(&store, add).await?;
         drop(reading);
 
-        let mut monitoring = tallies.finish(coverage.gaps.iter().map(ToString::to_string).collect());
-        monitoring.challenge =
-            challenges.zip(self.challenger).map(|(it, choice)| it.finish(choice.to_string()));
-        ensure!(!monitoring.months.is_empty(), NO_APPLICATIONS);
+        let gaps = coverage.gaps.iter().map(ToString::to_string).collect();
+        let monitoring = tallies.finish(gaps, challenges.zip(self.challenger.map(|it| it.to_string())));
+        let has_vintages = monitoring.vintages.as_ref().is_some_and(|it| !it.months.is_empty());
+        ensure!(!monitoring.months.is_empty() || has_vintages, NO_APPLICATIONS);
         if let Some(challenge) = &monitoring.challenge {
             ensure!(
                 challenge.compared() > 0,
@@ -123,15 +125,4 @@ fn challenger(book: Book) -> Challenger {
             book.rule(book.row(customer)?, &fields, cutoff.filter(|&it| charter.policy.allows_cutoff(it)))?;
         Some((ruling.verdict.risk, ruling.advice.action.name()))
     })
-}
-
-/// The file is read as a table of labels, with applications in the place of customers. Its errors are reworded to match.
-fn read_outcomes(file: &Path) -> anyhow::Result<(Roster, Vec<Option<bool>>)> {
-    let read = Description::at(file).and_then(|mut table| {
-        table.id.get_or_insert("application_id".into());
-        cluster::tables::open(table)?.labels()
-    });
-    let reword = |text: String| text.replace("each customer", "each application");
-    let (applications, defaulted) = read.map_err(|error| anyhow!(reword(error.to_string())))?;
-    Ok((Roster::for_inspection(&applications)?, defaulted))
 }

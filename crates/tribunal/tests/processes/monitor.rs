@@ -126,6 +126,58 @@ async fn no_application_is_mistaken_for_another_with_the_same_id() {
     }
 }
 
+#[tokio::test]
+async fn with_dates_a_loan_meets_its_prediction_only_at_the_horizon() {
+    let consortium = Consortium::without_standbys().await;
+    consortium.train().await;
+    let [file, page] = ["outcomes.csv", "page.html"].map(|name| consortium.cluster.dir.join(name));
+    let command = ["monitor", "--outcomes", text(&file), "--out", text(&page)];
+    let monitor = async |more: &[&str]| consortium.json::<Monitoring>(&[&command, more].concat()).await;
+
+    // A book from before the log has vintages by its own dates.
+    let earlier = "A,1,2020-01-13,20200320\nB,0,2020-01-13,\nC,1,20 Feb 2020,2021-06-30\n";
+    fs::write(&file, format!("application_id,default,applied_on,default_date\n{earlier}")).unwrap();
+    let vintages = monitor(&[]).await.vintages.unwrap();
+    assert_eq!(vintages.months["2020-01"].defaulted[..4], [0.0, 0.0, 0.5, 0.5]);
+    assert_eq!((vintages.as_of.as_str(), vintages.months["2020-02"].defaulted.len()), ("2021-06-30", 16));
+
+    let ids = Vec::from_iter((0..400).map(|at| format!("A-{at}")));
+    let apply =
+        |(customer, id)| Application { application_id: Some(id), ..Application::new(customer, false) };
+    let applications = consortium.customers().into_iter().zip(ids.iter().map(String::as_str)).map(apply);
+    consortium.client().decide_all(&Vec::from_iter(applications)).await.unwrap();
+    // One loan in ten defaults in its third month, and as many in their ninth. The rest are running.
+    let day = |days| chrono::Utc::now().date_naive() + chrono::Days::new(days);
+    let row = |at: usize| match at % 10 {
+        0 => format!("A-{at},1,{}\n", day(75)),
+        1 => format!("A-{at},1,{}\n", day(260)),
+        _ => format!("A-{at},,\n"),
+    };
+    let rows = format!("application_id,default,default_date\n{}", String::from_iter((0..400).map(row)));
+    fs::write(&file, &rows).unwrap();
+    let young = monitor(&[]).await;
+    assert_eq!((young.outcomes, young.vintages.unwrap().young), (None, 400));
+    let at_six = monitor(&["--horizon", "6"]).await.outcomes.unwrap();
+    assert_eq!((at_six.applications, at_six.default_rate), (400, 0.1));
+    let at_twelve = monitor(&["--as-of", &day(370).to_string(), "--challenger", "1"]).await;
+    assert_eq!(at_twelve.outcomes.unwrap().default_rate, 0.2);
+    assert_eq!(at_twelve.challenge.unwrap().challenger_outcomes.unwrap().default_rate, 0.2);
+    assert!(fs::read_to_string(&page).unwrap().contains("Defaults by months on book"));
+
+    for (line, words) in [
+        ("X,1,\n", ["\"X\"", "no `default_date`"]),
+        ("X,0,2020-01-01\n", ["\"X\"", "`default` is 0"]),
+        ("X,1,soon\n", ["row 401", "`default_date`"]),
+        ("X,1,9999-12-31\n", ["\"X\"", "--as-of"]),
+    ] {
+        fs::write(&file, format!("{rows}{line}")).unwrap();
+        assert_fails_naming(consortium.command(&command).await, &words);
+    }
+    fs::write(&file, "application_id,default\nA-1,0\n").unwrap();
+    let undated = consortium.command(&[&command[..], &["--horizon", "6"]].concat()).await;
+    assert_fails_naming(undated, &["--horizon", "`default_date`"]);
+}
+
 /// The answers of all months, or only those with one action.
 fn count(monitoring: &Monitoring, action: Option<&str>) -> u64 {
     monitoring.months.values().map(|month| action.map_or(month.answers, |action| month.actions[action])).sum()

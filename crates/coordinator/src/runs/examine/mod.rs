@@ -203,7 +203,12 @@ impl Attempt<'_> {
         Ok(Ok(sent))
     }
 
-    async fn learn_rules(&self, shards: &[Evidence], rows: usize, towers: &[Digest]) -> Result<Rules, RunError> {
+    async fn learn_rules(
+        &self,
+        shards: &[Evidence],
+        rows: usize,
+        towers: &[Digest],
+    ) -> Result<Rules, RunError> {
         let new_towers = self.leader.record().changes_towers_to(towers);
         let mut rules = Rules::new(Terms::new(self.charter(), new_towers), rows);
         while let Some(end) = rules.rows_to_survey() {

@@ -1,0 +1,141 @@
+//! Defaults by months on book. A young loan has shown only its early defaults, so each is judged at one age.
+
+use std::collections::BTreeMap;
+
+use chrono::{Datelike, Months, NaiveDate};
+use serde::{Deserialize, Serialize};
+
+/// No curve is longer, whatever a mistyped year says.
+const LONGEST_MONTHS: u32 = 600;
+
+/// What the file of outcomes says of one loan.
+#[derive(Clone, Copy)]
+pub struct LoanDates {
+    /// If it has none, the loan began when its application was last answered.
+    pub began: Option<NaiveDate>,
+    pub defaulted: Option<NaiveDate>,
+}
+
+/// The file's loans, and when to judge them.
+pub struct DatedOutcomes {
+    pub loans: Vec<LoanDates>,
+    /// The last day whose defaults are all in the file.
+    pub as_of: NaiveDate,
+    pub horizon_months: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Vintages {
+    /// As `YYYY-MM-DD`.
+    pub as_of: String,
+    pub horizon_months: u32,
+    /// By the month in which the loans began, as `YYYY-MM`.
+    pub months: BTreeMap<String, Vintage>,
+    /// The loans that are younger than the horizon, and so are not compared with their predictions.
+    pub young: usize,
+    /// The loans that are left out, since they defaulted before their application was last answered.
+    pub defaulted_before_answer: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Vintage {
+    pub loans: usize,
+    /// The share that had defaulted after 1, 2, 3... months on book, for as many as all of the loans have had.
+    pub defaulted: Vec<f64>,
+}
+
+impl DatedOutcomes {
+    /// Takes the day of each loan's last answer. Also returns whether each had defaulted by the horizon, if it is that old
+    /// and its answer came before its default.
+    pub(crate) fn judge(
+        &self,
+        answered: impl Iterator<Item = Option<NaiveDate>>,
+    ) -> (Vintages, Vec<Option<bool>>) {
+        let (mut months, mut young, mut defaulted_before_answer) = (BTreeMap::<_, Vec<_>>::new(), 0, 0);
+        let judge = |(loan, answered): (&LoanDates, Option<NaiveDate>)| {
+            let is_late =
+                loan.defaulted.zip(answered).is_some_and(|(defaulted, answered)| defaulted < answered);
+            defaulted_before_answer += usize::from(is_late);
+            let began = loan.began.or(answered.filter(|_| !is_late))?;
+            months.entry((began.year(), began.month())).or_default().push((began, loan.defaulted));
+            let horizon = after(began, self.horizon_months);
+            young += usize::from(horizon > self.as_of);
+            (horizon <= self.as_of && !is_late).then(|| loan.defaulted.is_some_and(|day| day <= horizon))
+        };
+        let at_horizon = self.loans.iter().zip(answered).map(judge).collect();
+        let vintage =
+            |((year, month), loans): (_, Vec<_>)| (format!("{year}-{month:02}"), self.vintage(&loans));
+        let vintages = Vintages {
+            as_of: self.as_of.to_string(),
+            horizon_months: self.horizon_months,
+            months: months.into_iter().map(vintage).collect(),
+            young,
+            defaulted_before_answer,
+        };
+        (vintages, at_horizon)
+    }
+
+    fn vintage(&self, loans: &[(NaiveDate, Option<NaiveDate>)]) -> Vintage {
+        let youngest = loans.iter().map(|&(began, _)| began).max().unwrap_or(NaiveDate::MAX);
+        let defaults =
+            Vec::from_iter(loans.iter().filter_map(|&(began, defaulted)| Some((began, defaulted?))));
+        let share = |age| {
+            let by_then = defaults.iter().filter(|&&(began, defaulted)| defaulted <= after(began, age));
+            by_then.count() as f64 / loans.len() as f64
+        };
+        let ages = (1..=LONGEST_MONTHS).take_while(|&age| after(youngest, age) <= self.as_of);
+        Vintage { loans: loans.len(), defaulted: ages.map(share).collect() }
+    }
+}
+
+fn after(day: NaiveDate, months: u32) -> NaiveDate {
+    day.checked_add_months(Months::new(months)).unwrap_or(NaiveDate::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each loan's start in the file, its last answer and its default, on a horizon of three months.
+    fn judged(as_of: &str, loans: &[[&str; 3]]) -> (Vintages, Vec<Option<bool>>) {
+        let dates = |[began, _, defaulted]: &[&str; 3]| LoanDates {
+            began: began.parse().ok(),
+            defaulted: defaulted.parse().ok(),
+        };
+        let (as_of, horizon_months) = (as_of.parse().unwrap(), 3);
+        let outcomes = DatedOutcomes { loans: loans.iter().map(dates).collect(), as_of, horizon_months };
+        outcomes.judge(loans.iter().map(|[_, answered, _]| answered.parse().ok()))
+    }
+
+    #[test]
+    fn a_loan_counts_once_it_is_old_enough_however_early_it_defaults() {
+        let loans = [
+            ["", "2026-01-10", "2026-02-01"],
+            ["", "2026-01-10", "2026-04-10"],
+            ["", "2026-01-10", "2026-04-11"],
+            ["", "2026-01-31", ""],
+            ["", "2026-04-02", "2026-04-20"],
+            ["", "2026-04-02", ""],
+        ];
+        let (vintages, at_horizon) = judged("2026-05-30", &loans);
+        assert_eq!(at_horizon, [Some(true), Some(true), Some(false), Some(false), None, None]);
+        assert_eq!(vintages.months["2026-01"], Vintage { loans: 4, defaulted: vec![0.25, 0.25, 0.5] });
+        assert_eq!(vintages.months["2026-04"], Vintage { loans: 2, defaulted: vec![0.5] });
+        assert_eq!(vintages.young, 2);
+        assert_eq!(judged("2026-05-31", &loans).0.months["2026-01"].defaulted, [0.25, 0.25, 0.5, 0.75]);
+    }
+
+    #[test]
+    fn the_files_own_start_counts_and_no_answer_is_judged_on_a_default_that_came_before_it() {
+        let loans = [
+            ["2025-01-05", "", "2025-02-01"],
+            ["2025-01-05", "2026-01-10", "2025-02-01"],
+            ["", "2026-01-10", "2025-02-01"],
+            ["", "", ""],
+        ];
+        let (vintages, at_horizon) = judged("2026-05-30", &loans);
+        assert_eq!(at_horizon, [Some(true), None, None, None]);
+        assert_eq!((vintages.months.len(), vintages.months["2025-01"].loans), (1, 2));
+        assert_eq!(vintages.defaulted_before_answer, 2);
+    }
+}

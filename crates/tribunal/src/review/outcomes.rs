@@ -1,0 +1,96 @@
+//! Reading the file of outcomes that `tribunal monitor` is given.
+
+use std::path::Path;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use charter::Row;
+use chrono::{Months, NaiveDate, Utc};
+use clap::Args;
+use data::{CustomerList, Description, Moment, Roster};
+use report::{DatedOutcomes, Known, LoanDates};
+
+const DEFAULT_DATE: &str = "default_date";
+const APPLIED_ON: &str = "applied_on";
+const USUAL_HORIZON_MONTHS: u32 = 12;
+/// A latest default that lies so long after every other date is more likely a typing error, or a code for "never".
+const STRAY_AFTER: Months = Months::new(12);
+
+#[derive(Args)]
+pub struct Ageing {
+    /// With a `default_date`, compare each prediction with the defaults of its loan's first months [default: 12]
+    #[arg(long, value_name = "MONTHS", requires = "outcomes", value_parser = clap::value_parser!(u32).range(1..=600))]
+    horizon: Option<u32>,
+    /// The last day whose defaults are all among the outcomes [default: their latest `default_date`]
+    #[arg(long, value_name = "YYYY-MM-DD", requires = "outcomes")]
+    as_of: Option<NaiveDate>,
+}
+
+/// The file is read as a table of labels, with applications in the place of customers. Its errors are reworded to match.
+pub fn read(file: &Path, ageing: &Ageing) -> anyhow::Result<(Roster, Known)> {
+    let read = || {
+        let mut table = Description::at(file)?;
+        table.id.get_or_insert("application_id".into());
+        let source = cluster::tables::open(table)?;
+        let (applications, labels) = source.labels()?;
+        let roster = Roster::for_inspection(&applications)?;
+        let Some(defaulted) = source.dates(DEFAULT_DATE, &roster)? else {
+            ensure!(
+                ageing.horizon.is_none() && ageing.as_of.is_none(),
+                "{}: `--horizon` and `--as-of` need a column `{DEFAULT_DATE}`",
+                file.display()
+            );
+            return Ok((roster, Known::Final(labels)));
+        };
+        let began = source.dates(APPLIED_ON, &roster)?.unwrap_or_else(|| vec![None; labels.len()]);
+        let dates = |(began, defaulted): (Option<Moment>, Option<Moment>)| LoanDates {
+            began: began.map(Moment::date),
+            defaulted: defaulted.map(Moment::date),
+        };
+        let loans = began.into_iter().zip(defaulted).map(dates).collect();
+        let dated = dated(&applications, &labels, loans, ageing);
+        Ok((roster, Known::Dated(dated.map_err(|error| anyhow!("{}: {error}", file.display()))?)))
+    };
+    read().map_err(|error| anyhow!(error.to_string().replace("each customer", "each application")))
+}
+
+fn dated(
+    applications: &CustomerList,
+    labels: &[Option<bool>],
+    loans: Vec<LoanDates>,
+    ageing: &Ageing,
+) -> anyhow::Result<DatedOutcomes> {
+    let id = |at: usize| applications.customer(Row(at as u32));
+    for (at, (label, loan)) in labels.iter().zip(&loans).enumerate() {
+        match (label, loan.defaulted) {
+            (Some(true), None) => {
+                bail!("application {:?} has defaulted, and has no `{DEFAULT_DATE}`", id(at).as_str())
+            }
+            (Some(false), Some(day)) => bail!(
+                "application {:?} has the `{DEFAULT_DATE}` {day}, and its `default` is 0; leave the date empty unless the \
+                 loan has defaulted",
+                id(at).as_str()
+            ),
+            (_, Some(day)) if loan.began > Some(day) => {
+                bail!("application {:?} has a `{DEFAULT_DATE}` before its `{APPLIED_ON}`", id(at).as_str())
+            }
+            _ => {}
+        }
+    }
+    let as_of = match ageing.as_of {
+        Some(day) => day,
+        None => {
+            let days = || loans.iter().enumerate().filter_map(|(at, loan)| Some((loan.defaulted?, at)));
+            let (latest, at) = days().max().context("no loan has a `default_date`, so give `--as-of`")?;
+            let others = days().map(|(day, _)| day).filter(|&day| day < latest);
+            let before = others.fold(Utc::now().date_naive(), NaiveDate::max);
+            ensure!(
+                latest <= before + STRAY_AFTER,
+                "application {:?} has the `{DEFAULT_DATE}` {latest}, which is over a year after any other, and after today; \
+                 mend it, or give `--as-of`",
+                id(at).as_str()
+            );
+            latest
+        }
+    };
+    Ok(DatedOutcomes { loans, as_of, horizon_months: ageing.horizon.unwrap_or(USUAL_HORIZON_MONTHS) })
+}
