@@ -28,8 +28,8 @@ export const session = () => ask("api/session");
 export const overview = () => ask("api/overview");
 
 /** As a batch of one, because there a refusal is an answer like any other. */
-export async function score(customer, applicationId, fields, explain) {
-  const application = { customer_id: customer, application_id: applicationId || null, application: fields, explain };
+export async function score(customer, applicationId, { fields, product }, explain) {
+  const application = { customer_id: customer, application_id: applicationId || null, application: fields, product, explain };
   const { answers } = await ask("../v1/score/batch", { applications: [application] });
   return answers[0];
 }

@@ -20,7 +20,7 @@ const ALERTS = {
 const NAMELESS_ALERTS = {
   no_record: "Too few members hold a record of this customer, so the identity may be invented",
   incomplete: "The application leaves out one of the loan's terms",
-  anomaly: "One of the loan's terms is outside the range of all the loans that the model learned from",
+  anomaly: "One of the loan's terms, or its product, is unlike all the loans that the model learned from",
 };
 const REFUSALS = {
   "unknown customer":
@@ -33,7 +33,7 @@ const REFUSALS = {
 
 let mayExplain = false;
 let lookUps = 0;
-let fieldNames = [];
+let shownTerms = "";
 /** The customer of the last look-up, and the other boxes that went with it and have not been edited since. */
 let sent = { customer: null, boxes: new Set() };
 
@@ -74,13 +74,18 @@ function withdrawAnswer() {
   );
 }
 
-/** Gives each of the served version's application fields a box. What is typed stays while they are the same. */
+/** Gives each of the served version's application fields a box, and lists its products. What is typed stays while they are the same. */
 export function showFields({ served }) {
-  if (!served || String(served.application) === String(fieldNames)) return;
-  fieldNames = served.application;
+  if (!served) return;
+  const products = Object.keys(served.products);
+  const terms = JSON.stringify([served.application, products]);
+  if (terms === shownTerms) return;
+  shownTerms = terms;
   const box = (name) => html("input", { name, placeholder: name, "aria-label": name, inputmode: "decimal" });
   // New boxes, since an old one would keep what was typed in it under another field's name.
-  byId("fields").replaceChildren(...fieldNames.map(box));
+  byId("fields").replaceChildren(...served.application.map(box));
+  const options = products.map((name) => html("option", {}, name));
+  if (options.length > 0) byId("fields").prepend(html("select", { id: "product", "aria-label": "Product" }, options));
 }
 
 /** What is not a number is sent as text, so that the gateway's error names the field. */
@@ -107,7 +112,7 @@ async function answerFor(customer) {
     return notice("warn", "That is not a customer ID.", `An ID has from 1 to ${MAX_ID_BYTES} bytes.`);
   }
   const [answer, { served }] = await Promise.all([
-    api.score(customer, byId("application").value.trim(), typedFields(), mayExplain),
+    api.score(customer, byId("application").value.trim(), { fields: typedFields(), product: byId("product")?.value }, mayExplain),
     // The decision is logged whether or not this fails, so it is shown either way.
     api.overview().catch(() => ({})),
   ]);
@@ -126,6 +131,8 @@ async function answerFor(customer) {
       fact("Version", answer.version ?? NOTHING),
       fact("Revision", answer.revision ?? NOTHING, { id: "revision" }),
       answer.application_id && fact("Application", answer.application_id, { id: "application-id" }),
+      answer.product && fact("Product", answer.product, { id: "answer-product" }),
+      answer.cutoff && fact("Cut-off", roundPercent(answer.cutoff), { id: "cutoff" }),
       Object.entries(answer.application ?? {}).map(([name, value]) => fact(name, termOf(answer, name, value))),
     ),
     answer.alerts.map(({ member, kind }) =>
@@ -153,7 +160,7 @@ function explanation(answer, served) {
   // The cut-off belongs to a version, and another's could put a panel on the wrong side.
   if (served?.version !== answer.version)
     return empty("The version may have just changed. Score again to see the panels.");
-  return [drawPanels(answer, served.members, served.cutoff), drawMembers(answer, served.members)];
+  return [drawPanels(answer, served.members, answer.cutoff ?? served.cutoff), drawMembers(answer, served.members)];
 }
 
 /** The action comes first, since it is what a lender may rely on. Only a firm prediction is mentioned. */

@@ -78,7 +78,7 @@ function showOverview(overview, permissions) {
   const { served, gateway } = overview;
   const serving = served && [
     html("strong", {}, `Version ${served.version}`),
-    ` · cut-off ${roundPercent(served.cutoff)}`,
+    ` · cut-off ${cutoffs(served)}`,
   ];
   show("serving", serving);
   show("source", `Seen from ${gateway}`);
@@ -102,3 +102,8 @@ const link = takeFragment();
 if (link.has("token")) askForToken(TOKEN_IN_LINK);
 else if (api.token.get()) signIn();
 else askForToken();
+
+function cutoffs({ cutoff, products }) {
+  const own = Object.entries(products).map(([name, product]) => `${roundPercent(product.cutoff)} for ${name}`);
+  return own.join(", ") || roundPercent(cutoff);
+}

@@ -20,6 +20,8 @@ It reads one plain Parquet file for each member, and gives the risk of an applic
 - The heads' file also has the scalar `base_log_odds`, from which `drivers` are measured, and 33
   `application.<place>.<name>.quantiles` for each application field. A field's input is its value's rank
   among them, interpolated, from -1 to 1, and is 0 if it is left out.
+  With products, each `product.<name>` then gives an input, in the order of the names: 1 for that product and 0
+  for another, less the first number in the tensor.
 - `preprocessing.json` lists the columns in the order of their inputs. `numbers` are pairs of a bin's
   highest value and its score in 32nds, where null is 0. `categories` are XXH3-64 hashes of the frequent
   names, which are one-hot. `codes` are the scores of numbers such as 9999, each of which has a mark of its
@@ -143,8 +145,8 @@ def embed(file, weights, customers, levels):
 
 def head(heads: dict[str, np.ndarray], number: int, towers: list[np.ndarray]) -> np.ndarray:
     """One head's log-odds."""
-    # A field that an application leaves out is read as the median loan's, whose input is 0.
-    fields = np.zeros((len(towers[0]), sum(name.startswith("application.") for name in heads)))
+    # A field that an application leaves out is read as the median loan, and no product as their mix: all 0.
+    fields = np.zeros((len(towers[0]), sum(name.startswith(("application.", "product.")) for name in heads)))
     return network(heads, f"head.{number:02}", np.hstack([*towers, fields]) / 127).ravel()
 
 

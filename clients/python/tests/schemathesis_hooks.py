@@ -4,7 +4,8 @@ So the document admits some IDs that its own description rules out, and schemath
 accepted. It is kept from sending those, and `test_an_id_is_limited_in_bytes` sends them instead.
 
 Nor can the document know which application fields a charter names. This cluster's names none, so numbers
-under any name are rejected, as `test_a_field_that_the_charter_lacks_is_rejected` shows. It allows no `cutoff` either.
+under any name are rejected, as `test_a_field_that_the_charter_lacks_is_rejected` shows. It allows no `cutoff` either,
+and has no products.
 """
 
 import schemathesis
@@ -27,6 +28,8 @@ def only_bytes_are_too_many(value, is_id=False):
 def gives_numbers_as_fields(body):
     match body:
         case {"cutoff": cutoff} if type(cutoff) in (int, float) and 0 <= cutoff <= 1:
+            return True
+        case {"product": str(product)} if 1 <= len(product) <= 40:
             return True
         case {"applications": list(bodies)}:
             return any(map(gives_numbers_as_fields, bodies))

@@ -128,6 +128,10 @@ impl Charter {
         let mut terms: toml::Table = Self { seed: 0, ..self.clone() }.to_toml().parse()?;
         for amendment in amendments {
             let changes = amendment.parse().map_err(|_| CharterError::Amendment(amendment.clone()))?;
+            // A list of products that is given whole replaces the last, or none could ever be retired.
+            if amendment.split('=').next().is_some_and(|key| key.trim() == "products") {
+                terms.remove("products");
+            }
             merge(&mut terms, changes);
         }
         let amended: Self = terms.try_into()?;

@@ -1,10 +1,10 @@
-use std::{fmt, str::FromStr, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, fmt, str::FromStr, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Anchor, CharterError, Digest, Gates, MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, Policy, PublicKey,
-    Schedule, ServingTerms, TopLayer,
+    Anchor, CharterError, Digest, Gates, MAX_MEMBERS, MIN_MEMBERS, MemberId, MemberSet, PRODUCT, Policy,
+    Product, PublicKey, Schedule, ServingTerms, TopLayer,
     error::{require, require_plain, require_within},
 };
 
@@ -67,6 +67,12 @@ pub struct Charter {
     /// training. It has no journal entry but `journal/bugs/D13-a-ban-stops-updates.md`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub banned_columns: Vec<String>,
+    /// The kinds of loan, by name, each with a cut-off in place of the charter's. Every request must then name one.
+    ///
+    /// One model then ranks each product as well as a model of its own would. There are none by default, since only
+    /// the bank knows them. Name them if its loans differ in their risk or in what they earn. See `journal/products.md`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub products: BTreeMap<String, Product>,
     #[serde(default, skip_serializing_if = "TopLayer::is_default")]
     pub top_layer: TopLayer,
     /// Only the anchored layer reads it.
@@ -222,6 +228,7 @@ impl Charter {
             risk_may_fall_with: None,
             require_history: None,
             banned_columns: Vec::new(),
+            products: BTreeMap::new(),
             top_layer: TopLayer::default(),
             anchor: None,
             policy: Policy::default(),
@@ -296,23 +303,19 @@ impl Charter {
         is_listed && !self.needed_columns().any(|needed| needed == column)
     }
 
-    /// Whether a column of the bank's holds an application field, under any spelling of its name.
+    /// Whether a column of the bank's holds an application field or the product, under any spelling of its name.
     pub fn has_field(&self, column: &str) -> bool {
-        self.application.iter().any(|field| crate::column_key(field) == crate::column_key(column))
+        self.loan_terms().iter().any(|field| crate::column_key(field) == crate::column_key(column))
     }
 
     fn needed_columns(&self) -> impl Iterator<Item = &str> {
-        self.application.iter().map(String::as_str).chain(["customer_id", "default"])
+        let product = (!self.products.is_empty()).then_some(PRODUCT);
+        self.application.iter().map(String::as_str).chain(["customer_id", "default"]).chain(product)
     }
 
     /// A version that has been served for longer has missed a night, and the operators are alerted.
     pub fn max_version_age(&self) -> Duration {
         Duration::from_secs(self.schedule.clone().unwrap_or_default().every_seconds.into()) * 3 / 2
-    }
-
-    /// The lowest cut-off that any answer can be for.
-    pub fn lowest_cutoff(&self) -> f64 {
-        self.policy.cutoff_range.map_or(self.cutoff, |[low, _]| low.min(self.cutoff))
     }
 
     /// The label holder, whatever its name.
@@ -359,6 +362,7 @@ impl Charter {
             &self.risk_rises_with,
             self.risk_may_fall_with.as_deref(),
         )?;
+        self.validate_products()?;
         for needed in self.needed_columns() {
             require(
                 !self.banned_columns.iter().any(|banned| banned.to_lowercase() == needed.to_lowercase()),

@@ -1,28 +1,31 @@
-//! What one application says of the charter's application fields.
+//! What one application says of the charter's application fields, and of its product.
 
 use serde::{Serialize, Serializer};
 
 use crate::{Charter, MAX_FIELDS};
 
-/// What one application says, in the order of the charter's fields. NaN stands for a field that it leaves out.
+/// What one application says, in the order of [`Charter::loan_terms`]. NaN stands for one that it leaves out.
 #[derive(Clone, Copy, Debug)]
-pub struct FieldValues([f64; MAX_FIELDS]);
+pub struct FieldValues([f64; MAX_FIELDS + 1]);
 
 impl FieldValues {
-    pub const NONE: Self = Self([f64::NAN; MAX_FIELDS]);
+    pub const NONE: Self = Self([f64::NAN; MAX_FIELDS + 1]);
 
-    /// `value_of` is asked for each of the charter's fields by name.
-    pub fn new(charter: &Charter, value_of: impl Fn(&str) -> Option<f64>) -> Self {
+    /// `value_of` is asked for each of the charter's fields by name. A product that the charter lacks counts as none.
+    pub fn new(charter: &Charter, product: Option<&str>, value_of: impl Fn(&str) -> Option<f64>) -> Self {
         let mut values = Self::NONE;
         for (value, name) in values.0.iter_mut().zip(&charter.application) {
             *value = value_of(name).unwrap_or(f64::NAN);
         }
+        if let Some(place) = product.and_then(|name| charter.product_place(name)) {
+            values.0[charter.application.len()] = place as f64;
+        }
         values
     }
 
-    /// One value for each of the charter's fields.
+    /// One value for each of [`Charter::loan_terms`].
     pub fn of(&self, charter: &Charter) -> &[f64] {
-        &self.0[..charter.application.len()]
+        &self.0[..charter.loan_term_count()]
     }
 
     /// The fields that were given, with their names.

@@ -132,7 +132,11 @@ fn lacks_only(answer: &Answer, member: &str) -> bool {
 }
 
 fn has_allowed_cutoff(answer: &Answer, reference: &Reference) -> Kept {
-    let is_allowed = answer.cutoff.is_none_or(|cutoff| reference.charter().policy.allows_cutoff(cutoff));
+    let (charter, product) = (reference.charter(), answer.product.as_deref());
+    let is_offered =
+        charter.products.is_empty() || product.is_some_and(|it| charter.products.contains_key(it));
+    require!(is_offered, "it names none of the charter's products: {answer:?}")?;
+    let is_allowed = answer.cutoff.map_or(product.is_none(), |cutoff| charter.may_answer_at(product, cutoff));
     require!(is_allowed, "the charter does not allow its cut-off: {answer:?}")
 }
 
@@ -164,9 +168,11 @@ fn recomputed(
     has_http_status(line, 200)
 }
 
-/// What the request said of this version's application fields.
+/// What the request said of this version's application fields and products.
 fn asked(line: &Line, reference: &Reference) -> FieldValues {
-    FieldValues::new(reference.charter(), |name| line.application.as_ref()?.get(name)?.as_f64())
+    FieldValues::new(reference.charter(), line.product.as_deref(), |name| {
+        line.application.as_ref()?.get(name)?.as_f64()
+    })
 }
 
 fn has_http_status(line: &Line, expected: u16) -> Kept {
@@ -178,6 +184,7 @@ struct Scored<'a> {
     reference: &'a Reference<'a>,
     customer: CustomerId,
     application: FieldValues,
+    product: Option<String>,
     due: Due,
 }
 
@@ -185,7 +192,8 @@ impl<'a> Scored<'a> {
     fn of(line: &Line, recorded: &Answer, customer: CustomerId, reference: &'a Reference) -> Option<Self> {
         let application = asked(line, reference);
         let due = Due::of(reference, &reference.outputs(customer, application)?, customer, recorded);
-        Some(Self { reference, customer, application, due })
+        let product = line.product.clone().filter(|_| !reference.charter().products.is_empty());
+        Some(Self { reference, customer, application, product, due })
     }
 
     /// The answer that should have been given. Every field is spelt out, so that a new one cannot pass
@@ -228,6 +236,7 @@ impl<'a> Scored<'a> {
             decision_id: recorded.decision_id.clone(),
             customer_id: recorded.customer_id.clone(),
             application: repeated.ok().filter(|_| has_fields),
+            product: self.product.clone(),
             cutoff: recorded.cutoff,
             field_drivers,
             discounted: discounted.filter(|_| explain).map(|member| charter.name(member).into()),

@@ -17,7 +17,10 @@ pub struct Answer {
     /// The terms that the answer holds for. `None` unless the version has application fields.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub application: Option<Fields>,
-    /// The cut-off that the answer is for, if the request named one.
+    /// The product that the answer is for. `None` unless the version has products.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub product: Option<String>,
+    /// The cut-off that the answer is for: the request's own, or else its product's. `None` if it is the charter's.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cutoff: Option<f64>,
     pub version: Option<u64>,

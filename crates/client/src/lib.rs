@@ -100,6 +100,9 @@ pub struct Application<'a> {
     /// The terms of the loan, if the charter names application fields.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub application: Option<&'a Fields>,
+    /// One of the charter's `products`, which is required if it has any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub product: Option<&'a str>,
     /// In place of the charter's, and within its `policy.cutoff_range`. The token needs the `cutoff` permission.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cutoff: Option<f64>,
@@ -108,7 +111,7 @@ pub struct Application<'a> {
 
 impl Application<'_> {
     pub fn new(customer_id: CustomerId, explain: bool) -> Self {
-        Self { customer_id, application_id: None, application: None, cutoff: None, explain }
+        Self { customer_id, application_id: None, application: None, product: None, cutoff: None, explain }
     }
 
     pub fn to_json(&self) -> Bytes {

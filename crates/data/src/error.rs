@@ -255,6 +255,12 @@ pub enum Problem {
     NoLabels(String),
     #[error("has no column `{0}`, which the charter lists under `application`; add it, or amend the charter")]
     NoField(String),
+    #[error("has no column `product`, which a charter with `products` needs; add it, or amend the charter")]
+    NoProductColumn,
+    #[error(
+        "has no labelled loan whose `product` is among the charter's, {0:?}; correct the one or the other"
+    )]
+    NoListedProduct(Vec<String>),
     #[error(
         "column `{column}`, row {row}: an application field must be a number; correct it, or make it null"
     )]

@@ -1,20 +1,20 @@
-//! What the bank's file records under the charter's application fields.
+//! What the bank's file records under the charter's application fields, and as each loan's product.
 
 use bytes::Bytes;
-use charter::Row;
+use charter::{OTHER_PRODUCT, PRODUCT, Row};
 use rayon::slice::ParallelSliceMut;
 use safetensors::Dtype;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     DataError, Fall, Problem, Roster, Source, Tensor,
-    source::{Misfit, Notation, Points},
+    source::{Batch, Cells, Misfit, Notation, Points},
 };
 
 const LOAN_TERMS: Tensor = Tensor { name: "loan_terms", dtype: Dtype::F32 };
 const QUANTILES: usize = 256;
 
-/// A value of each field for each row of the roster, or NaN. It has no wire encoding.
+/// A value of each field for each row of the roster, or NaN, and then any product's place. It has no wire encoding.
 #[derive(Clone, Default)]
 pub struct LoanTerms {
     fields: usize,
@@ -23,15 +23,34 @@ pub struct LoanTerms {
 }
 
 impl LoanTerms {
-    /// With no fields, the file is not read.
-    pub fn read(source: &Source, fields: &[String], roster: &Roster) -> Result<Self, DataError> {
-        if fields.is_empty() {
+    /// With no fields and no products, the file is not read.
+    pub fn read(
+        source: &Source,
+        fields: &[String],
+        products: &[String],
+        roster: &Roster,
+    ) -> Result<Self, DataError> {
+        Self::read_rows(source, (fields, products), roster.len(), |batch| batch.rows_in(roster))
+    }
+
+    /// `rows_of` says which of `count` rows each line of a batch is, if any.
+    pub(crate) fn read_rows(
+        source: &Source,
+        (fields, products): (&[String], &[String]),
+        count: usize,
+        rows_of: impl Fn(&Batch) -> Vec<Option<Row>> + Sync,
+    ) -> Result<Self, DataError> {
+        if fields.is_empty() && products.is_empty() {
             return Ok(Self::default());
         }
         source.require_fields(fields)?;
-        let names: Vec<_> = fields.iter().map(String::as_str).collect();
+        let mut names: Vec<_> = fields.iter().map(String::as_str).collect();
+        if !products.is_empty() {
+            Self::require_product(source)?;
+            names.push(PRODUCT);
+        }
         // The rows come in no order, and a file that is written at random keeps the disk busy.
-        let (mut file, start) = LOAN_TERMS.zeros_in_memory(&[roster.len(), fields.len()])?;
+        let (mut file, start) = LOAN_TERMS.zeros_in_memory(&[count, names.len()])?;
         let values = file[start..].as_chunks_mut().0;
         values.fill(f32::NAN.to_le_bytes());
         let mut notations = vec![Notation::default(); fields.len()];
@@ -39,8 +58,15 @@ impl LoanTerms {
         let ambiguous =
             |field: usize, row| source.error(Problem::Ambiguous { column: names[field].into(), row });
         source.scan(&names, |batch| {
-            let rows = batch.rows_in(roster);
-            for (field, cells) in batch.columns.iter().enumerate() {
+            let rows = rows_of(&batch);
+            if let Some(cells) = batch.columns.get(fields.len()) {
+                for (row, place) in rows.iter().zip(places_among(products, cells)) {
+                    row.inspect(|row| {
+                        values[row.0 as usize * names.len() + fields.len()] = place.to_le_bytes()
+                    });
+                }
+            }
+            for (field, cells) in batch.columns.iter().enumerate().take(fields.len()) {
                 let mut numbers = cells.parse(notations[field]);
                 if numbers.as_ref().is_ok_and(|it| !it.ambiguous.is_empty()) {
                     let shown = source.look_ahead(names[field], cells, notations[field]);
@@ -59,7 +85,7 @@ impl LoanTerms {
                 notations[field] = numbers.notation;
                 for (row, number) in rows.iter().zip(numbers.values) {
                     if let Some(row) = row.filter(|_| (number as f32).is_finite()) {
-                        values[row.0 as usize * fields.len() + field] = (number as f32).to_le_bytes();
+                        values[row.0 as usize * names.len() + field] = (number as f32).to_le_bytes();
                     }
                 }
             }
@@ -69,6 +95,44 @@ impl LoanTerms {
             points.ambiguous_row(|| true).map_or(Ok(()), |row| Err(ambiguous(field, row)))?;
         }
         Self::from_bytes(&file.into())
+    }
+
+    /// Fails unless the table says which product each loan was.
+    pub fn require_product(source: &Source) -> Result<(), DataError> {
+        source.require_fields(&[PRODUCT.into()]).map_err(|_| source.error(Problem::NoProductColumn))
+    }
+
+    /// Warns of labelled loans of no listed product, and of products with no labelled loan. Either can be sound, as when a
+    /// product is retired or launched. It fails if no loan has a listed one, since the table then has other names for them.
+    pub fn check_products(
+        &self,
+        source: &Source,
+        products: &[String],
+        labels: &[Option<bool>],
+    ) -> Result<Vec<String>, DataError> {
+        if products.is_empty() || labels.iter().all(Option::is_none) {
+            return Ok(Vec::new());
+        }
+        let (mut loans, mut others) = (vec![0_u64; products.len()], 0_u64);
+        let places = self.values.as_chunks().0.iter().skip(self.fields - 1).step_by(self.fields);
+        for (&place, _) in places.zip(labels).filter(|(_, label)| label.is_some()) {
+            match f32::from_le_bytes(place) {
+                place @ 0.0.. => loans[place as usize] += 1,
+                _ => others += 1,
+            }
+        }
+        if loans.iter().all(|&count| count == 0) {
+            return Err(source.error(Problem::NoListedProduct(products.into())));
+        }
+        let unlearned = products.iter().zip(loans).filter(|&(_, count)| count == 0).map(|(name, _)| {
+            format!(
+                "no labelled loan has the product `{name}`, so its applications are referred until some do"
+            )
+        });
+        let unlisted = format!(
+            "{others} labelled loans have no `product` that the charter lists, and count as one other"
+        );
+        Ok(unlearned.chain((others > 0).then_some(unlisted)).collect())
     }
 
     /// The values of these rows, row by row.
@@ -113,6 +177,18 @@ impl LoanTerms {
 
     pub fn from_bytes(file: &Bytes) -> Result<Self, DataError> {
         LOAN_TERMS.read(file).map(|([_, fields], values)| Self { fields, file: file.clone(), values })
+    }
+}
+
+/// Each cell's place among the products, whatever its capitals and padding.
+fn places_among(products: &[String], cells: &Cells) -> Vec<f32> {
+    let place = |name: &[u8]| {
+        let place = products.iter().position(|it| it.as_bytes().eq_ignore_ascii_case(name.trim_ascii()));
+        place.map_or(OTHER_PRODUCT as f32, |place| place as f32)
+    };
+    match cells.text() {
+        Some(names) => names.iter().map(|name| place(name.unwrap_or_default())).collect(),
+        None => (0..cells.len()).map(|at| place(cells.value(at).as_bytes())).collect(),
     }
 }
 

@@ -12,7 +12,7 @@ use arrow_array::{
 };
 use arrow_schema::{ArrowError, DataType, Field, FieldRef, Schema, SchemaBuilder, SchemaRef, TimeUnit};
 use arrow_select::filter::filter_record_batch;
-use charter::Version;
+use charter::{PRODUCT, Version};
 use cluster::config::OPERATOR_TOKEN;
 use parquet::{
     arrow::{ArrowWriter, arrow_writer::ArrowRowGroupWriterFactory},
@@ -30,6 +30,7 @@ use crate::{DecisionId, opened::Opened};
 pub const CUSTOMER_ID: &str = "customer_id";
 pub const APPLICATION: &str = "application";
 pub const APPLICATION_ID: &str = "application_id";
+pub const IS_PRODUCTS_CUTOFF: &str = "is_products_cutoff";
 const DECISION_ID: &str = "decision_id";
 const CONTRIBUTIONS: &str = "contributions";
 const POSITIONS_ARE_CURSORS: &str = "positions_are_cursors";
@@ -70,6 +71,8 @@ pub fn schema() -> SchemaRef {
             nullable("holds_against", UInt8),
             nullable("unknown_to", list(Utf8)),
             nullable("cutoff", Float64),
+            nullable(PRODUCT, Utf8),
+            nullable(IS_PRODUCTS_CUTOFF, Boolean),
         ]))
     });
     SCHEMA.clone()

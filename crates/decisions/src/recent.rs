@@ -6,7 +6,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, iter};
 
 use arrow_array::{Array, RecordBatch, cast::AsArray, types::Float64Type};
-use charter::{CustomerId, CustomerKey};
+use charter::{Charter, CustomerId, CustomerKey, FieldValues, PRODUCT};
 use chrono::{DateTime, NaiveDate};
 use cluster::{
     blocking,
@@ -16,7 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
     Witnessed,
-    columns::{self, APPLICATION, CUSTOMER_ID},
+    columns::{self, APPLICATION, CUSTOMER_ID, IS_PRODUCTS_CUTOFF},
     file::{self, Name},
     joined::Shelf,
     opened::Opened,
@@ -30,12 +30,13 @@ const MAX_ROWS: usize = 4 << 20;
 const PARALLEL_FILES: usize = 8;
 const CUTOFF: &str = "cutoff";
 /// The columns that an [`Application`] needs beside its customer.
-pub(crate) const TERMS: [&str; 2] = [APPLICATION, CUTOFF];
+pub(crate) const TERMS: [&str; 4] = [APPLICATION, CUTOFF, PRODUCT, IS_PRODUCTS_CUTOFF];
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Application {
     pub customer: CustomerId,
     pub fields: Vec<(String, f64)>,
+    pub product: Option<String>,
     /// If the request named its own.
     pub cutoff: Option<f64>,
 }
@@ -90,6 +91,19 @@ pub async fn sample(
 }
 
 impl Application {
+    /// What it says under a charter, and its own cut-off if that charter allows it.
+    pub fn under(&self, charter: &Charter) -> (FieldValues, Option<f64>) {
+        let value_of = |name: &str| Some(self.fields.iter().find(|(given, _)| given == name)?.1);
+        let cutoff = self.cutoff.filter(|&it| charter.policy.allows_cutoff(it));
+        (FieldValues::new(charter, self.product.as_deref(), value_of), cutoff)
+    }
+
+    /// Whether a gateway would take it under a charter, which it does not if that lacks its product.
+    pub fn is_offered_by(&self, charter: &Charter) -> bool {
+        charter.products.is_empty()
+            || self.product.as_ref().is_some_and(|it| charter.products.contains_key(it))
+    }
+
     /// `None` if a column is absent.
     pub(crate) fn at(table: &RecordBatch, row: usize) -> Option<Self> {
         let given = table.column_by_name(APPLICATION)?.as_map_opt()?;
@@ -97,10 +111,14 @@ impl Application {
             (given.keys().as_string_opt::<i32>()?, given.values().as_primitive_opt::<Float64Type>()?);
         let places = given.value_offsets()[row] as usize..given.value_offsets()[row + 1] as usize;
         let cutoffs = table.column_by_name(CUTOFF)?.as_primitive_opt::<Float64Type>()?;
+        let products = table.column_by_name(PRODUCT)?.as_string_opt::<i32>()?;
+        let is_products = table.column_by_name(IS_PRODUCTS_CUTOFF)?.as_boolean_opt()?;
+        let is_products = is_products.is_valid(row) && is_products.value(row);
         Some(Self {
             customer: table.column_by_name(CUSTOMER_ID)?.as_string_opt::<i32>()?.value(row).parse().ok()?,
             fields: places.map(|at| (names.value(at).to_owned(), values.value(at))).collect(),
-            cutoff: cutoffs.is_valid(row).then(|| cutoffs.value(row)),
+            product: products.is_valid(row).then(|| products.value(row).into()),
+            cutoff: (cutoffs.is_valid(row) && !is_products).then(|| cutoffs.value(row)),
         })
     }
 }

@@ -28,8 +28,12 @@ pub struct Decision<'a> {
     pub token: &'a str,
     /// The application fields that the request gave, by name.
     pub application: ArrayVec<(&'a str, f64), MAX_FIELDS>,
-    /// The cut-off that the request named, if it did not take the charter's.
+    /// The product that the request named.
+    pub product: Option<&'a str>,
+    /// The cut-off that the request named, or else its product's. There is none if it took the charter's.
     pub cutoff: Option<f64>,
+    /// That cut-off is the product's, so under another version the same request might get another.
+    pub is_products_cutoff: bool,
     pub version: Version,
     pub revision: Revision,
     /// The names of the version's members, if an amendment has made them differ from the stream's.
@@ -108,6 +112,7 @@ impl<'a> Decision<'a> {
             incomplete,
             out_of_range,
             self.positions_are_cursors,
+            self.product.is_some(),
         ]);
         out.extend_from_slice(&[FIRST_BYTE, 0, 0, 0, flags]);
         put_bytes(out, self.customer_id);
@@ -126,6 +131,10 @@ impl<'a> Decision<'a> {
         self.members.iter().for_each(|name| put_bytes(out, name));
         self.positions.iter().flatten().for_each(|&position| put_number(out, position));
         self.cutoff.inspect(|cutoff| out.extend_from_slice(&cutoff.to_le_bytes()));
+        if let Some(product) = self.product {
+            put_bytes(out, product);
+            out.push(pack([self.is_products_cutoff]));
+        }
         match &self.outcome {
             Ok(outcome) => outcome.encode(out),
             Err(reason) => put_bytes(out, reason),
@@ -212,8 +221,16 @@ impl<'a> Reader<'a> {
     }
 
     fn decision(mut self, take: impl FnOnce(&Decision<'a>)) -> Option<()> {
-        let [has_id, has_cutoff, has_outcome, no_record, incomplete, out_of_range, positions_are_cursors, _] =
-            self.flags()?;
+        let [
+            has_id,
+            has_cutoff,
+            has_outcome,
+            no_record,
+            incomplete,
+            out_of_range,
+            positions_are_cursors,
+            has_product,
+        ] = self.flags()?;
         let (customer_id, application_id, token) = (self.text()?, self.text()?, self.text()?);
         let (version, revision) = (Version(self.number()?), Revision(self.number()?));
         let [missing, replay, anomaly, withdrawn, unknown_to] = self.array()?.map(MemberSet::from_bits);
@@ -223,7 +240,9 @@ impl<'a> Reader<'a> {
             application_id: has_id.then_some(application_id),
             token,
             application: ArrayVec::new(),
+            product: None,
             cutoff: None,
+            is_products_cutoff: false,
             version,
             revision,
             members: ArrayVec::new(),
@@ -244,6 +263,9 @@ impl<'a> Reader<'a> {
             decision.positions.try_push(if is_scored { Some(self.number()?) } else { None }).ok()?;
         }
         decision.cutoff = if has_cutoff { Some(self.float()?) } else { None };
+        if has_product {
+            (decision.product, decision.is_products_cutoff) = (Some(self.text()?), self.flags()?[0]);
+        }
         decision.outcome = if has_outcome { Ok(self.outcome()?) } else { Err(self.text()?) };
         decision.contributions = self.0;
         take(&decision);

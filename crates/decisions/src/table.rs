@@ -18,7 +18,7 @@ use crate::{
 const PAGE_ROWS: usize = 4096;
 const ALERT_KINDS: [&str; 4] = ["replay", "anomaly", "no_record", "incomplete"];
 /// Parquet's columns, of which a map or a struct has several.
-const LEAVES: usize = 30;
+const LEAVES: usize = 32;
 
 struct Table<'a>([Column<'a>; LEAVES]);
 
@@ -89,7 +89,7 @@ impl<'a> Table<'a> {
             _time, gateway, stream, _sequence, token, application_id, customer_id, field_names, field_values,
             version, revision, status, prediction, action, risk, risk_bounds, offer_risk, offer_limit,
             could_flip, missing, within_grace, alert_members, alert_kinds, reason, positions, contributions,
-            positions_are_cursors, holds_against, unknown_to, cutoff,
+            positions_are_cursors, holds_against, unknown_to, cutoff, product, is_products_cutoff,
         ] = &mut self.0;
         let name = |member: MemberId| match decision.members.is_empty() {
             true => usual_members.get(member.index()).map(String::as_str),
@@ -105,6 +105,8 @@ impl<'a> Table<'a> {
         field_names.list(decision.application.iter().map(|&(name, _)| Some(name)), Column::word);
         field_values.list(decision.application.iter().map(|&(_, value)| Some(value)), Column::float);
         cutoff.optional(decision.cutoff, Column::float);
+        product.optional(decision.product, Column::word);
+        is_products_cutoff.optional(decision.product.map(|_| decision.is_products_cutoff), Column::flag);
         version.number(decision.version.0);
         revision.number(decision.revision.0);
         missing.list(names(decision.missing), Column::word);

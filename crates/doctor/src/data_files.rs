@@ -81,6 +81,9 @@ async fn read(charter: &Charter, folders: Vec<(String, PathBuf)>, is_for_trainin
         let read = move || {
             let source = cluster::tables::find(&folder, &name)?;
             source.require_fields(&fields)?;
+            if has_labels && !charter.products.is_empty() {
+                data::LoanTerms::require_product(&source)?;
+            }
             let banned = source.features(has_labels).into_iter().filter(|column| charter.bans(column));
             let banned: Vec<String> = banned.map(Into::into).collect();
             let source = source.without(|column| banned.iter().any(|it| it == column));

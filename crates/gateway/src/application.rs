@@ -29,6 +29,8 @@ pub struct Details {
     pub id: Option<String>,
     /// The application fields by name, with NaN for a null. Only a version can say which names are right.
     pub fields: Vec<(Arc<str>, f64)>,
+    /// Only a version can say whether there is such a product.
+    pub product: Option<Arc<str>>,
     /// In place of the charter's. Only a version can say whether it is within the range.
     pub cutoff: Option<f64>,
     pub explain: bool,
@@ -38,10 +40,15 @@ pub struct Details {
 
 impl Details {
     pub const NONE: Self =
-        Self { id: None, fields: Vec::new(), cutoff: None, explain: false, receipt: false };
+        Self { id: None, fields: Vec::new(), product: None, cutoff: None, explain: false, receipt: false };
+
+    /// The cut-off that it named, or else its product's. There is none if the charter's own applies.
+    pub fn cutoff_under(&self, charter: &Charter) -> Option<f64> {
+        self.cutoff.or_else(|| Some(charter.products.get(self.product.as_deref()?)?.cutoff))
+    }
 
     pub fn field_values(&self, charter: &Charter) -> FieldValues {
-        FieldValues::new(charter, |field| {
+        FieldValues::new(charter, self.product.as_deref(), |field| {
             self.fields.iter().find(|(name, _)| **name == *field).map(|&(_, value)| value)
         })
     }

@@ -43,6 +43,8 @@ pub enum Forgery {
     OtherHeads(Version),
     #[error("its charter does not allow a cut-off of {0}")]
     Cutoff(f64),
+    #[error("it must name one of its charter's products, {0:?}")]
+    Product(Vec<String>),
     #[error("its contributions do not fit its version")]
     Contributions,
     #[error("the data of {0} was out of date at that revision, so it must be missing")]
@@ -156,21 +158,28 @@ impl Auditor {
     ) -> Result<Map<String, Value>, Forgery> {
         let missing = self.members(stated, "missing");
         let recently_present = stated.get("within_grace") == Some(&Value::Bool(true));
-        // No member signs the application's fields, so the answer is checked against the ones that it states.
+        // No member signs the application's fields or product, so the answer is checked against the ones that it states.
+        let product = stated.get("product").and_then(Value::as_str);
+        if !self.charter.products.is_empty()
+            && product.is_none_or(|it| !self.charter.products.contains_key(it))
+        {
+            return Err(Forgery::Product(self.charter.product_names()));
+        }
         let application =
-            FieldValues::new(&self.charter, |name| stated.get("application")?.get(name)?.as_f64());
+            FieldValues::new(&self.charter, product, |name| stated.get("application")?.get(name)?.as_f64());
         // The client chose the application's ID, and the log the decision's. No member signed those either.
         let application_id = stated.get("application_id").and_then(Value::as_str).map(str::to_owned);
         let decision_id = stated.get("decision_id").and_then(|id| id.as_str()?.parse().ok());
         let cutoff = stated.get("cutoff").and_then(Value::as_f64);
-        if let Some(cutoff) = cutoff.filter(|&it| !self.charter.policy.allows_cutoff(it)) {
+        if let Some(cutoff) = cutoff.filter(|&it| !self.charter.may_answer_at(product, it)) {
             return Err(Forgery::Cutoff(cutoff));
         }
 
         let case =
             Case { embeddings, alerts, fields: application.of(&self.charter), missing, recently_present };
         let recipe = Recipe::of(&self.charter);
-        let mut ruling = recipe.at(cutoff).apply(&self.heads, &case, true).ok_or(Forgery::TooFewMembers)?;
+        let mut ruling =
+            recipe.at(case.fields, cutoff).apply(&self.heads, &case, true).ok_or(Forgery::TooFewMembers)?;
         if let (Release::Five, Some(explanation)) = (release, &mut ruling.explanation)
             && let Some(drivers) = recipe.layer().former_drivers(&self.heads, embeddings, case.fields)
         {
@@ -178,7 +187,13 @@ impl Auditor {
         }
         let fields = application.named(&self.charter).map(|(name, value)| (name.into(), value)).collect();
         let customer = customer(stated)?;
-        let details = &Details { id: application_id, fields, cutoff, ..Details::NONE };
+        let details = &Details {
+            id: application_id,
+            fields,
+            product: product.map(Into::into),
+            cutoff,
+            ..Details::NONE
+        };
         let answer = Answer {
             asked: Application { customer: customer.as_str(), details },
             outcome: &Outcome { ruling: Ok(ruling), missing, record: Some(0) },

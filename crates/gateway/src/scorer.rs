@@ -127,19 +127,19 @@ impl Judged {
 
     fn rule(&mut self, view: &View, stage: &Stage, rows: Range<usize>) {
         let Bundle { charter, recipe, heads, .. } = &*view.snapshot.bundle;
-        let (count, width) = (charter.application.len(), recipe.layer().width());
+        let (count, width) = (charter.loan_term_count(), recipe.layer().width());
         for (at, (row, found)) in rows.zip(&stage.found).enumerate() {
             let (asked, fields) = (self.applications.get(row), &stage.fields[at * count..][..count]);
             let (ruling, missing, has_version) = match *found {
                 Ok(found @ Found { alerts, missing, recently_present, .. }) => {
                     let alerts = heads.alerts_with(alerts, fields);
                     let ruling = match stage.weighed.get(at).filter(|_| !asked.explain) {
-                        Some(weighed) if asked.cutoff.is_none() => {
+                        Some(weighed) if asked.cutoff.is_none() && charter.products.is_empty() => {
                             recipe.conclude(weighed, alerts, missing, recently_present)
                         }
                         Some(_) => {
                             let outputs = &stage.outputs[at * width..][..width];
-                            recipe.at(asked.cutoff).rule(outputs, alerts, missing, recently_present)
+                            recipe.at(fields, asked.cutoff).rule(outputs, alerts, missing, recently_present)
                         }
                         None => view.rule_alone(asked, found, fields),
                     };
@@ -174,7 +174,9 @@ impl Judged {
             customer_id: "",
             application_id: None,
             application: ArrayVec::new(),
+            product: None,
             cutoff: None,
+            is_products_cutoff: false,
             missing: MemberSet::EMPTY,
             outcome: Err(""),
             alerts: Alerts::default(),
@@ -189,7 +191,9 @@ impl Judged {
             let asked = self.applications.get(row);
             decision.customer_id = asked.customer;
             decision.application_id = asked.id.as_deref();
-            decision.cutoff = asked.cutoff;
+            decision.product = asked.product.as_deref();
+            decision.cutoff = asked.cutoff_under(charter);
+            decision.is_products_cutoff = decision.cutoff.is_some() && asked.cutoff.is_none();
             decision.missing = *missing;
             decision.application.clear();
             if !asked.fields.is_empty() {
@@ -237,7 +241,7 @@ impl Stage {
         found.extend(places.iter().zip(inputs).map(|((key, row), inputs)| view.find(key, *row, inputs)));
 
         fields.clear();
-        if !charter.application.is_empty() {
+        if charter.loan_term_count() > 0 {
             asked.for_each(|asked| fields.extend(asked.field_values(charter).of(charter)));
         }
         weighed.clear();
@@ -259,7 +263,7 @@ impl View {
     pub fn why_refusing(&self) -> Option<String> {
         let bundle = &self.snapshot.bundle;
         // Only who is missing decides whether there is a ruling, so any row will do.
-        let (inputs, fields) = (self.snapshot.inputs(Row(0)), FieldValues::new(&bundle.charter, |_| None));
+        let (inputs, fields) = (self.snapshot.inputs(Row(0)), FieldValues::NONE);
         let case = Case {
             embeddings: &inputs.embeddings(),
             alerts: inputs.alerts,
@@ -317,6 +321,6 @@ impl View {
         let Found { row, alerts, missing, recently_present } = found;
         let (bundle, inputs) = (&self.snapshot.bundle, self.snapshot.inputs(row));
         let case = Case { embeddings: &inputs.embeddings(), alerts, fields, missing, recently_present };
-        bundle.recipe.at(asked.cutoff).apply(&bundle.heads, &case, asked.explain)
+        bundle.recipe.at(fields, asked.cutoff).apply(&bundle.heads, &case, asked.explain)
     }
 }

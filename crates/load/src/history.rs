@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use charter::CustomerId;
-use client::{Answer, Error, Exchange, Fields, Status};
+use client::{Answer, Application, Error, Exchange, Fields, Status};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -32,6 +32,9 @@ pub struct Line {
     /// The application fields that the request gave.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub application: Option<Fields>,
+    /// The product that the request named.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub product: Option<String>,
     /// Whether the request asked for the panels and the drivers.
     pub explain: bool,
     /// Who answered or failed, as a position in the list of URLs. Null if all that were asked kept silent.
@@ -57,6 +60,20 @@ impl Line {
     }
 }
 
+/// What every request of a load asks for.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Loan {
+    pub fields: Option<Fields>,
+    pub product: Option<String>,
+}
+
+impl Loan {
+    pub fn application(&self, customer: CustomerId, explain: bool) -> Application<'_> {
+        let (application, product) = (self.fields.as_ref(), self.product.as_deref());
+        Application { application, product, ..Application::new(customer, explain) }
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Request {
     /// Its position in the schedule.
@@ -68,7 +85,7 @@ pub struct Request {
 /// What became of one request.
 pub struct Outcome {
     pub request: Request,
-    pub application: Option<Arc<Fields>>,
+    pub loan: Option<Arc<Loan>>,
     pub explain: bool,
     pub sent: Instant,
     pub received: Instant,
@@ -99,7 +116,8 @@ impl Outcome {
             received: clock.seconds(self.received),
             started_unix: clock.started_unix,
             customer_id: request.customer.to_string(),
-            application: self.application.as_deref().cloned(),
+            application: self.loan.as_ref().and_then(|loan| loan.fields.clone()),
+            product: self.loan.as_ref().and_then(|loan| loan.product.clone()),
             explain: self.explain,
             gateway: exchange.gateway,
             http_status: exchange.reply.as_ref().ok().map(|(status, _)| status.as_u16()),

@@ -21,9 +21,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use client::{Fields, Gateways, Http};
+use client::{Gateways, Http};
 
-pub use history::{Clock, History, Line, Outcome, Request};
+pub use history::{Clock, History, Line, Loan, Outcome, Request};
 pub use keys::Keys;
 pub use report::{ByStatus, Report, Second};
 use sender::{Batch, MAX_ROUND, Plan, Sender, Start};
@@ -54,18 +54,18 @@ pub struct Load {
 impl Load {
     /// Blocks until every request is answered or given up.
     pub fn run(self) -> Result<Report> {
-        self.run_over(Http::Two, 0, None)
+        self.run_over(Http::Two, 0, Loan::default())
     }
 
-    /// Every request gives the same `application` fields. `near` is as in [`client::Options`].
-    pub fn run_over(self, http: Http, near: usize, application: Option<Fields>) -> Result<Report> {
+    /// Every request asks for the same loan. `near` is as in [`client::Options`].
+    pub fn run_over(self, http: Http, near: usize, loan: Loan) -> Result<Report> {
         let schedule = self.traffic.schedule()?;
         let threads = self.threads.unwrap_or_else(|| threads_for(schedule.per_second()));
         ensure!(threads > 0, "the load needs at least one thread");
         let mut plan = Plan::new(schedule.per_second(), threads, self.gateways.urls.len(), http);
         (plan.explain, plan.keeps_history) = (self.explain, self.history.is_some());
         plan.options.near = near;
-        plan.application = application.map(Into::into);
+        plan.loan = (loan != Loan::default()).then(|| loan.into());
         let tally = Tally::new(schedule.seconds)?;
         let history = self.history.as_deref().map(History::create).transpose()?;
 

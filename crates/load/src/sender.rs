@@ -10,14 +10,14 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use client::{Application, Client, Error, Exchange, Fields, Gateways, Http, Options};
+use client::{Application, Client, Error, Exchange, Gateways, Http, Options};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     sync::mpsc,
     task::{JoinSet, yield_now},
 };
 
-use crate::{Clock, DEADLINE, Outcome, PATIENCE, Request, tally::Sample};
+use crate::{Clock, DEADLINE, Loan, Outcome, PATIENCE, Request, tally::Sample};
 
 /// A sender that is behind starts this many, and then does all the other work that is ready. If it
 /// started all it could, they would spread over thousands of cold connections and it would slow down.
@@ -39,7 +39,7 @@ type Round = Vec<Request>;
 /// How each sender of one load works.
 #[derive(Clone)]
 pub struct Plan {
-    pub application: Option<Arc<Fields>>,
+    pub loan: Option<Arc<Loan>>,
     pub explain: bool,
     pub keeps_history: bool,
     pub options: Options,
@@ -58,7 +58,7 @@ impl Plan {
             in_flight(LONGEST_LATENCY_S).max(Options::default().connections).min(affordable).max(1);
         let short_backlog = Duration::from_secs_f64(SHORT_BACKLOG * threads as f64 / per_second);
         Self {
-            application: None,
+            loan: None,
             explain: false,
             keeps_history: false,
             options: Options { deadline: DEADLINE, grace: PATIENCE - DEADLINE, connections, http, near: 0 },
@@ -149,12 +149,12 @@ async fn send_all(client: Client, plan: Plan, mut queue: mpsc::Receiver<Round>, 
             Some(round) = queue.recv() => {
                 let sent = Instant::now();
                 for request in round {
-                    let application = plan.application.clone();
+                    let loan = plan.loan.clone();
                     if sent > request.due + plan.max_lag {
                         let exchange = Exchange::failed(Error::Shed);
-                        record(Outcome { request, application, explain, sent, received: sent, exchange })?;
+                        record(Outcome { request, loan, explain, sent, received: sent, exchange })?;
                     } else {
-                        in_flight.spawn(send(client.clone(), request, application, explain));
+                        in_flight.spawn(send(client.clone(), request, loan, explain));
                     }
                 }
                 yield_now().await;
@@ -164,10 +164,11 @@ async fn send_all(client: Client, plan: Plan, mut queue: mpsc::Receiver<Round>, 
     }
 }
 
-async fn send(client: Client, request: Request, application: Option<Arc<Fields>>, explain: bool) -> Outcome {
+async fn send(client: Client, request: Request, loan: Option<Arc<Loan>>, explain: bool) -> Outcome {
     let sent = Instant::now();
-    let asked =
-        Application { application: application.as_deref(), ..Application::new(request.customer, explain) };
+    let asked = loan
+        .as_ref()
+        .map_or(Application::new(request.customer, explain), |it| it.application(request.customer, explain));
     let exchange = client.exchange(&asked).await;
-    Outcome { request, application, explain, sent, received: Instant::now(), exchange }
+    Outcome { request, loan, explain, sent, received: Instant::now(), exchange }
 }

@@ -38,6 +38,13 @@ impl Records {
         ids.as_string::<i32>().iter().map(|id| Ok(id.unwrap_or_default().parse()?)).collect()
     }
 
+    /// A column's cells, with a null as the empty text.
+    pub fn texts(&self, name: &str) -> Result<Vec<String>> {
+        let cells =
+            cast(self.0.column_by_name(name).context("the file has no such column")?, &DataType::Utf8)?;
+        Ok(cells.as_string::<i32>().iter().map(|cell| cell.unwrap_or_default().into()).collect())
+    }
+
     /// Replaces or adds a column.
     pub fn with(&self, name: &str, cells: ArrayRef) -> Result<Self> {
         let schema = self.0.schema();

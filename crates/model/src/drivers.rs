@@ -9,6 +9,8 @@
 //!
 //! The anchored layer's risk is a sum, so nothing is scaled there. Each other member's effect is how far its own term
 //! would fall, and the bank's is the rest, as long as that has the sign of the bank's own panel.
+//!
+//! The product is never a driver. Everything is measured against a typical customer who asks for the same one.
 
 use charter::{Disclosure, MemberId, MemberSet};
 
@@ -24,7 +26,7 @@ const LEAST_RISK: f64 = 1e-9;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Drivers {
-    /// For a customer whom every member finds typical, with the median loan. Under the panels it is the bench's.
+    /// For a customer whom every member finds typical, with the median loan of the same product. Under the panels it is the bench's.
     pub base_risk: f64,
     /// What each member added to the log-odds of default, greatest first.
     pub log_odds: Vec<(MemberId, f64)>,
@@ -54,10 +56,11 @@ impl Heads {
             };
             fall_to(self.scores_of(if_typical, application))
         };
-        let fields: Vec<_> = (0..application.len()).map(of_field).collect();
+        let fields: Vec<_> = (0..application.len().min(self.fields().len())).map(of_field).collect();
         let mut effects: Vec<_> = layout.members().iter().map(of_member).collect();
 
-        let base = self.scores_of(|member, at| self.typical(member)[at], &[])[layout.panels().len() - 1];
+        let median = self.fields().median_like(application);
+        let base = self.scores_of(|member, at| self.typical(member)[at], &median)[layout.panels().len() - 1];
         let whole = f64::from(log_odds(risk.clamp(LEAST_RISK, 1.0 - LEAST_RISK)) - base);
         let left_over = scale_to(&mut effects, whole - fields.iter().sum::<f64>());
         Drivers::new(sigmoid(base + left_over as f32).into(), effects, fields)
@@ -127,14 +130,15 @@ impl Heads {
             };
             rule.log_odds(&self.scores_of(value, application))
         };
+        let median = self.fields().median_like(application);
         let (asked, base) =
-            (with_typical(MemberSet::EMPTY, application), with_typical(layout.members(), &[]));
+            (with_typical(MemberSet::EMPTY, application), with_typical(layout.members(), &median));
         let of_field = |field| asked - with_typical(MemberSet::EMPTY, &with_median(application, field));
-        let fields: Vec<_> = (0..application.len()).map(of_field).collect();
+        let fields: Vec<_> = (0..application.len().min(self.fields().len())).map(of_field).collect();
         let of_member = |member| {
             if layout.sealed_levels(member).marks_no_record() && said(member, 0) == 0.0 {
                 // Having no record is the same news for everyone, whatever the bank would have forecast.
-                return with_typical(layout.members().without(member), &[]) - base;
+                return with_typical(layout.members().without(member), &median) - base;
             }
             asked - with_typical(MemberSet::only(member), application)
         };

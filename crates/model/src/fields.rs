@@ -4,10 +4,11 @@
 //! does not matter. The ranks come from the bank's file alone. Every head gets the same inputs, and no
 //! member has a hand in them, so the panels still share nothing that a liar could move.
 
-use charter::MAX_FIELDS;
+use charter::{MAX_FIELDS, MAX_PRODUCTS};
 
 use crate::{
     alerts::Alerts,
+    products::Products,
     tensors::{Reader, WeightsError, Writer},
 };
 
@@ -18,12 +19,13 @@ const QUANTILES: usize = 33;
 #[derive(Clone, Copy, Default)]
 pub struct Applications<'a> {
     pub fields: &'a [String],
-    /// Row by row, with NaN where nothing was recorded.
+    /// Row by row, with NaN where nothing was recorded. If the layout has products, each row ends with the place of one.
     pub values: &'a [f64],
 }
 
+/// The application fields, and the product, which comes after them among a loan's terms.
 #[derive(Clone, Default)]
-pub(crate) struct Fields(Vec<Field>);
+pub(crate) struct Fields(Vec<Field>, Products);
 
 #[derive(Clone)]
 struct Field {
@@ -31,31 +33,62 @@ struct Field {
     quantiles: Vec<f32>,
 }
 
-/// One input for each field, and zeros after them.
-pub(crate) type FieldInputs = [f32; MAX_FIELDS];
+/// One input for each field, one for each product, and zeros after them.
+pub(crate) type FieldInputs = [f32; MAX_FIELDS + MAX_PRODUCTS];
 
 impl Fields {
-    pub fn fit(Applications { fields, values }: Applications) -> Self {
+    pub fn fit(
+        Applications { fields, values }: Applications,
+        products: &[String],
+        defaulted: &[bool],
+    ) -> Self {
+        let width = fields.len() + usize::from(!products.is_empty());
         let fit = |(at, name): (usize, &String)| {
-            let recorded = values.iter().skip(at).step_by(fields.len()).map(|&value| value as f32);
+            let recorded = values.iter().skip(at).step_by(width).map(|&value| value as f32);
             let mut recorded: Vec<_> = recorded.filter(|value| value.is_finite()).collect();
             recorded.sort_unstable_by(f32::total_cmp);
             let place = |part| part * recorded.len().saturating_sub(1) / (QUANTILES - 1);
             let quantiles = (0..QUANTILES).map(|part| recorded.get(place(part)).copied().unwrap_or(0.0));
             Field { name: name.clone(), quantiles: quantiles.collect() }
         };
-        Self(fields.iter().enumerate().map(fit).collect())
+        let places = values.iter().copied().skip(fields.len()).step_by(width.max(1));
+        let products = Products::fit(products, places.zip(defaulted.iter().copied()));
+        Self(fields.iter().enumerate().map(fit).collect(), products)
     }
 
+    /// How many fields there are.
     pub fn len(&self) -> usize {
         self.0.len()
     }
 
+    /// How many values describe one loan.
+    pub fn terms(&self) -> usize {
+        self.len() + usize::from(self.1.len() > 0)
+    }
+
+    /// How many inputs each head has for them.
+    pub fn input_count(&self) -> usize {
+        self.len() + self.1.len()
+    }
+
+    pub fn products(&self) -> &Products {
+        &self.1
+    }
+
+    /// The terms of the median loan of the same product.
+    pub fn median_like(&self, values: &[f64]) -> Vec<f64> {
+        let is_field = |at| at < self.len();
+        values.iter().enumerate().map(|(at, &value)| if is_field(at) { f64::NAN } else { value }).collect()
+    }
+
     /// A value that is NaN, or that `values` is too short to hold, is read as the median.
     pub fn inputs(&self, values: &[f64]) -> FieldInputs {
-        let mut inputs = [0.0; MAX_FIELDS];
+        let mut inputs = FieldInputs::default();
         for ((input, field), &value) in inputs.iter_mut().zip(&self.0).zip(values) {
             *input = if value.is_nan() { 0.0 } else { field.rank(value as f32) };
+        }
+        if let Some(&place) = values.get(self.len()) {
+            self.1.write_inputs(place, &mut inputs[self.len()..]);
         }
         inputs
     }
@@ -64,12 +97,13 @@ impl Fields {
         Some(self.0.iter().find(|field| field.name == name)?.quantiles[QUANTILES / 2].into())
     }
 
-    /// Adds the alerts that an application draws by itself. It has one value for each field.
+    /// Adds the alerts that an application draws by itself. It has one value for each of a loan's terms.
     pub fn alert(&self, values: &[f64], mut alerts: Alerts) -> Alerts {
         for (Field { quantiles, .. }, &value) in self.0.iter().zip(values) {
             alerts.incomplete |= value.is_nan();
             alerts.out_of_range |= (value as f32) < quantiles[0] || (value as f32) > quantiles[QUANTILES - 1];
         }
+        alerts.out_of_range |= values.get(self.len()).is_some_and(|&place| self.1.is_unlearned(place));
         alerts
     }
 
@@ -77,10 +111,11 @@ impl Fields {
         for (at, Field { name, quantiles }) in self.0.iter().enumerate() {
             writer.vector(&tensor_name(at, name), quantiles);
         }
+        self.1.write(writer);
     }
 
     /// Fails unless the heads were fitted to just these fields, in this order.
-    pub fn read(names: &[String], reader: &Reader) -> Result<Self, WeightsError> {
+    pub fn read(names: &[String], products: &[String], reader: &Reader) -> Result<Self, WeightsError> {
         if reader.count_under(PREFIX) != names.len() {
             return Err(WeightsError::OtherFields);
         }
@@ -88,7 +123,8 @@ impl Fields {
             let quantiles = reader.vector(&tensor_name(at, name), QUANTILES);
             Ok(Field { name: name.clone(), quantiles: quantiles.map_err(|_| WeightsError::OtherFields)? })
         };
-        names.iter().enumerate().map(read).collect::<Result<_, _>>().map(Self)
+        let fields = names.iter().enumerate().map(read).collect::<Result<_, WeightsError>>()?;
+        Ok(Self(fields, Products::read(products, reader)?))
     }
 }
 
@@ -124,7 +160,7 @@ mod tests {
         let loan =
             |n: i32| [f64::from(n * n), if n % 7 == 0 { f64::NAN } else { f64::from(36 + n % 2 * 24) }];
         let values: Vec<_> = (1..=1001).flat_map(loan).collect();
-        let fields = Fields::fit(Applications { fields: &names, values: &values });
+        let fields = Fields::fit(Applications { fields: &names, values: &values }, &[], &[]);
         (names, fields)
     }
 
@@ -155,7 +191,7 @@ mod tests {
         let ((names, fields), mut writer) = (fitted(), Writer::default());
         fields.write(&mut writer);
         let bytes = writer.finish();
-        let read = |names: &[String]| Fields::read(names, &Reader::new(&bytes).unwrap());
+        let read = |names: &[String]| Fields::read(names, &[], &Reader::new(&bytes).unwrap());
         assert_eq!(read(&names).unwrap().inputs(&[77.0, 36.0]), fields.inputs(&[77.0, 36.0]));
         for other in [&names[..1], &[names[1].clone(), names[0].clone()], &[]] {
             assert!(matches!(read(other), Err(WeightsError::OtherFields)));

@@ -5,7 +5,7 @@
 //! [`Network::forward`], and so gives the same bits. No operation mixes two lanes.
 
 use bytemuck::{Pod, Zeroable};
-use charter::{MAX_EMBEDDING_WIDTH, MAX_FIELDS, MAX_MEMBERS, MemberId};
+use charter::{MAX_EMBEDDING_WIDTH, MAX_FIELDS, MAX_MEMBERS, MAX_PRODUCTS, MemberId};
 
 use crate::{Layout, fields::FieldInputs, kernel::widely, network::Network};
 
@@ -13,7 +13,7 @@ pub const LANES: usize = 16;
 
 /// The most inputs that a head has with the default widths and four application fields. Only wider heads pay to clear a larger buffer.
 const USUAL_INPUTS: usize = 24;
-const MAX_INPUTS: usize = MAX_MEMBERS * MAX_EMBEDDING_WIDTH + MAX_FIELDS;
+const MAX_INPUTS: usize = MAX_MEMBERS * MAX_EMBEDDING_WIDTH + MAX_FIELDS + MAX_PRODUCTS;
 
 /// One number from each of sixteen heads, or applicants.
 #[derive(Clone, Copy, Pod, Zeroable)]

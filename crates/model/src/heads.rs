@@ -5,11 +5,12 @@
 //!
 //! Where the charter names application fields, the refit gives every head an input for each. An `application`
 //! has a value for each, or NaN, which is read as the median. An empty one stands for the median loan.
+//! Where it names products, an `application` ends with the place of one.
 
 use std::ops::Range;
 
 use arrayvec::ArrayVec;
-use charter::{Disclosure, Epsilon, MemberId, Secret, Step, TopLayer};
+use charter::{Charter, Disclosure, Epsilon, MemberId, Secret, Step, TopLayer};
 use rayon::prelude::*;
 
 use crate::{
@@ -24,7 +25,7 @@ use crate::{
     matrix::cut,
     monotone::Monotone,
     network::{BLOCK_ROWS, Block, Gradient, Network},
-    privacy::{Noise, base_log_odds, sigmoid},
+    privacy::{Noise, base_log_odds, log_odds, sigmoid},
     rates::LearningRates,
     refit::Refit,
     rng::SeededRng,
@@ -169,7 +170,7 @@ impl Heads {
 
     /// [`Self::customer_scores`] for many, row by row. A row of `contributions` is the members' embeddings side by side.
     pub(crate) fn write_all_scores(&self, contributions: &[u8], applications: &[f64], scores: &mut [f32]) {
-        let (lanes, width, count) = (&self.applicant_lanes, self.layout.scores(), self.fields.len());
+        let (lanes, width, count) = (&self.applicant_lanes, self.layout.scores(), self.fields.terms());
         assert_eq!(contributions.len() * width, scores.len() * lanes.row_bytes());
         let (mut room, mut applications) = (lanes.room(), applications.chunks(count.max(1)));
         for (rows, scores) in
@@ -197,6 +198,20 @@ impl Heads {
     /// An application field's median among the loans that the heads were fitted to.
     pub fn median_of(&self, field: &str) -> Option<f64> {
         self.fields.median(field)
+    }
+
+    pub(crate) fn fields(&self) -> &Fields {
+        &self.fields
+    }
+
+    /// The cut-off that is hardest to meet, as one for a loan of average risk. A product that defaults twice as often
+    /// as the book needs a customer who would meet half its cut-off.
+    pub fn strictest_cutoff(&self, charter: &Charter) -> f64 {
+        let of_product = |(name, base): (&str, f32)| {
+            f64::from(sigmoid(log_odds(charter.lowest_cutoff(Some(name))) - base + self.base_log_odds))
+        };
+        let cutoffs = self.fields.products().base_log_odds().map(of_product);
+        cutoffs.reduce(f64::min).unwrap_or_else(|| charter.lowest_cutoff(None))
     }
 
     /// A customer's sealed alerts, and those that the application draws by itself.
@@ -272,7 +287,7 @@ impl Heads {
 
     /// Each panel's log-odds of default, row by row.
     pub(crate) fn scores(&self, embeddings: &[&[u8]], applications: &[f64], rows: usize) -> Vec<f32> {
-        let fields = if applications.is_empty() { 0 } else { self.fields.len() };
+        let fields = if applications.is_empty() { 0 } else { self.fields.terms() };
         assert_eq!(applications.len(), rows * fields);
         let (layout, mut scores) = (&self.layout, vec![0.0; rows * self.layout.scores()]);
         let widths: Vec<_> = layout.members().iter().map(|member| layout.embedding_bytes(member)).collect();
@@ -298,12 +313,12 @@ impl Heads {
         if true_labels.is_empty() {
             return self;
         }
-        let fields = Fields::fit(applications);
-        assert_eq!(applications.values.len(), true_labels.len() * fields.len());
+        let fields = Fields::fit(applications, self.layout.products(), true_labels);
+        assert_eq!(applications.values.len(), true_labels.len() * fields.terms());
         let field_inputs: Vec<_> =
-            applications.values.chunks(fields.len().max(1)).map(|row| fields.inputs(row)).collect();
+            applications.values.chunks(fields.terms().max(1)).map(|row| fields.inputs(row)).collect();
         let embeddings = Embeddings::sealed(&self.layout, tables, true_labels.len())
-            .with_fields(fields.len(), &field_inputs);
+            .with_fields(fields.input_count(), &field_inputs);
         let plan = Plan::refit(true_labels.len());
         let mut schedule = Schedule::new(&plan, seed, customers.iter().copied());
         let steps = (0..plan.steps).map(|step| schedule.positions(Step(step))).collect();
@@ -311,18 +326,20 @@ impl Heads {
         let refit =
             Refit { layout: &self.layout, embeddings, defaulted: true_labels, base_log_odds, plan, steps };
         let fit = |(panel, start): (usize, &Network)| {
-            let mut head = start.with_more_inputs(fields.len());
+            let mut head = start.with_more_inputs(fields.input_count());
             if self.layout.disclosure() == Disclosure::Scores {
                 // These heads are fresh, and the true base rate is a better start than a guess.
                 head.weights[head.shape.ranges().output_bias].fill(base_log_odds);
             }
-            refit.fit(panel, head, &self.layout.rises(self.layout.panels()[panel], applications.fields))
+            let mut rises = self.layout.rises(self.layout.panels()[panel], applications.fields);
+            rises.resize(head.shape.inputs, false);
+            refit.fit(panel, head, &rises)
         };
         let (whole, of_terms) = self.starts.split_at(self.starts.len() - self.no_record.len());
         let mut networks: Vec<_> = whole.par_iter().enumerate().map(fit).collect();
         let bank = if of_terms.is_empty() { Vec::new() } else { refit.outputs(0, &networks[0]) };
         let fit_term = |(at, start): (usize, &Network)| {
-            let mut head = start.with_more_inputs(fields.len());
+            let mut head = start.with_more_inputs(fields.input_count());
             let no_record = terms::fit(&refit, 1 + at, &mut head, &bank);
             (head, no_record)
         };
@@ -375,13 +392,13 @@ impl Heads {
         if (reader.count_under(ANCHORED) > 0) != (layout.top_layer() == TopLayer::Anchored) {
             return Err(WeightsError::OtherLayer);
         }
-        let fields = Fields::read(layout.fields(), &reader)?;
+        let fields = Fields::read(layout.fields(), layout.products(), &reader)?;
         let (mut networks, mut starts) = (Vec::new(), Vec::new());
         for (at, &panel) in layout.panels().iter().enumerate() {
             let read = |prefix: String, shape| {
                 reader.weights(&prefix, shape).map(|weights| Network { shape, weights })
             };
-            let head = read(prefix(at), layout.head_shape(panel).with_more_inputs(fields.len()))?;
+            let head = read(prefix(at), layout.head_shape(panel).with_more_inputs(fields.input_count()))?;
             if !Monotone::of(&head, &layout.rises(panel, layout.fields())).holds(&head) {
                 return Err(WeightsError::NotMonotone);
             }

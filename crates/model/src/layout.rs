@@ -38,6 +38,7 @@ pub struct Layout {
     fields: Vec<String>,
     /// Those of them that may never lower a risk by rising.
     rising_fields: Vec<String>,
+    products: Vec<String>,
     record_rule: RecordRule,
 }
 
@@ -71,7 +72,8 @@ impl Layout {
         }
         let record_rule = RecordRule::of(charter);
         let (fields, rising_fields) = (charter.application.clone(), charter.risk_rises_with.clone());
-        Self { top_layer, disclosure, bank: Some(bank), levels, fields, rising_fields, record_rule, ..plain }
+        let (bank, products) = (Some(bank), charter.product_names());
+        Self { top_layer, disclosure, bank, levels, fields, rising_fields, products, record_rule, ..plain }
     }
 
     /// Plain split networks that hide nothing, to compare ours with. Any panels will do, as long as none
@@ -101,6 +103,7 @@ impl Layout {
             levels: vec![[Levels::FINEST; 2].map(Levels::new); members.len()],
             fields: Vec::new(),
             rising_fields: Vec::new(),
+            products: Vec::new(),
             record_rule: RecordRule::majority_of(members),
         }
     }
@@ -181,6 +184,10 @@ impl Layout {
 
     pub(crate) fn fields(&self) -> &[String] {
         &self.fields
+    }
+
+    pub(crate) fn products(&self) -> &[String] {
+        &self.products
     }
 
     /// For each input of a head that reads these fields, whether the risk must never fall as that input rises.

@@ -30,6 +30,7 @@ pub mod offer;
 
 mod plan;
 mod privacy;
+mod products;
 mod rates;
 mod refit;
 mod rng;

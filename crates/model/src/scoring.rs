@@ -15,6 +15,8 @@ pub struct Recipe {
     layer: Layer,
     policy: Policy,
     cutoff: f64,
+    /// The same at each product's cut-off.
+    by_product: Vec<Self>,
 }
 
 /// All that a decision depends on, apart from its version.
@@ -23,7 +25,7 @@ pub struct Case<'a> {
     pub embeddings: &'a [&'a [u8]],
     /// The customer's alerts, as they were sealed with the version.
     pub alerts: Alerts,
-    /// A value for each of the charter's application fields, or NaN.
+    /// A value for each of the charter's [loan terms](Charter::loan_terms), or NaN.
     pub fields: &'a [f64],
     pub missing: MemberSet,
     /// Whether whoever is missing was present within the charter's grace.
@@ -48,13 +50,28 @@ pub struct Explanation {
 
 impl Recipe {
     pub fn of(charter: &Charter) -> Self {
-        Self { layer: Layer::of(charter), policy: charter.policy, cutoff: charter.cutoff }
+        let (layer, policy) = (Layer::of(charter), charter.policy);
+        let plain = Self { layer, policy, cutoff: charter.cutoff, by_product: Vec::new() };
+        Self {
+            by_product: charter.products.values().map(|it| plain.with_cutoff(it.cutoff)).collect(),
+            ..plain
+        }
     }
 
-    /// The recipe for a request, which may have named its own cut-off. It allocates nothing.
-    pub fn at(&self, cutoff: Option<f64>) -> Cow<'_, Self> {
-        let own = |cutoff| Cow::Owned(Self { layer: self.layer.at(cutoff), policy: self.policy, cutoff });
-        cutoff.map_or(Cow::Borrowed(self), own)
+    fn with_cutoff(&self, cutoff: f64) -> Self {
+        Self { layer: self.layer.at(cutoff), policy: self.policy, cutoff, by_product: Vec::new() }
+    }
+
+    /// The recipe for a request with these loan terms: at any cut-off that it has named, or else at its product's.
+    /// It allocates nothing.
+    pub fn at(&self, terms: &[f64], cutoff: Option<f64>) -> Cow<'_, Self> {
+        let product = terms.last().filter(|&&place| place >= 0.0);
+        let usual = product.and_then(|&place| self.by_product.get(place as usize)).unwrap_or(self);
+        cutoff.map_or(Cow::Borrowed(usual), |cutoff| Cow::Owned(self.with_cutoff(cutoff)))
+    }
+
+    pub fn cutoff(&self) -> f64 {
+        self.cutoff
     }
 
     pub fn layer(&self) -> &Layer {

@@ -26,6 +26,7 @@
 //! With `scores`, those heads give [terms](crate::terms), and `no_record` has each one's for a value of 0. A member sends that
 //! just when its inputs are its towers' `blank`, and otherwise the middle of one of 30 equal parts of -1 to 1.
 //! With application fields, a head's `x` ends with each field's rank among the `application.*.quantiles`.
+//! With products, it goes on with 1 or 0 for each `product.*` in the order of their names, less that tensor's first number.
 
 use bytemuck::{Pod, cast_slice, pod_read_unaligned};
 use safetensors::{Dtype, SafeTensorError, SafeTensors, tensor::TensorView};
@@ -42,6 +43,8 @@ pub enum WeightsError {
     Shape { name: String, found: String, expected: String },
     #[error("the heads were fitted to other application fields than the charter lists; train afresh")]
     OtherFields,
+    #[error("the charter has gained or lost its `products` since the heads were fitted; train afresh")]
+    OtherProducts,
     #[error("the heads were trained under another `top_layer` than the charter's; train afresh")]
     OtherLayer,
     #[error("the heads were not fitted under the charter's `risk_rises_with`; train afresh")]
@@ -118,7 +121,15 @@ impl<'a> Reader<'a> {
 
     /// How many tensors have a name that begins so.
     pub fn count_under(&self, prefix: &str) -> usize {
-        self.0.names().into_iter().filter(|name| name.starts_with(prefix)).count()
+        self.names_under(prefix).len()
+    }
+
+    /// The rest of each such name, in order.
+    pub fn names_under(&self, prefix: &str) -> Vec<&str> {
+        let mut names =
+            Vec::from_iter(self.0.names().into_iter().filter_map(|name| name.strip_prefix(prefix)));
+        names.sort_unstable();
+        names
     }
 
     pub fn weights(&self, prefix: &str, shape: Shape) -> Result<Floats, WeightsError> {

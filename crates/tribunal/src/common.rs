@@ -179,12 +179,15 @@ pub struct LoanTerms {
     /// An application field that the charter names, as in --field amount=12000. May be repeated
     #[arg(long = "field", value_name = "NAME=NUMBER", value_parser = field)]
     fields: Vec<(String, serde_json::Number)>,
+    /// One of the charter's products, which is required if it has any
+    #[arg(long, value_name = "NAME")]
+    product: Option<String>,
 }
 
 impl LoanTerms {
-    /// `None` if no field was given.
-    pub fn fields(self) -> Option<client::Fields> {
-        (!self.fields.is_empty()).then(|| self.fields.into_iter().collect())
+    pub fn loan(self) -> load::Loan {
+        let fields = (!self.fields.is_empty()).then(|| self.fields.into_iter().collect());
+        load::Loan { fields, product: self.product }
     }
 }
 

@@ -73,5 +73,5 @@ async fn ask(client: &Client, gateway: usize, request: Request) -> Outcome {
     // Copied, since the body is a slice of the connection's buffer and would keep all of it alive.
     let reply = reply.map(|(status, body)| (status, body.to_vec().into()));
     let exchange = Exchange { reply, gateway: Some(gateway), retries: 0, hedges: 0 };
-    Outcome { request, application: None, explain: true, sent, received: Instant::now(), exchange }
+    Outcome { request, loan: None, explain: true, sent, received: Instant::now(), exchange }
 }

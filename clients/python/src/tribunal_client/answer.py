@@ -14,7 +14,7 @@ class Alert:
 
     `no_record` says that too few members know the customer, and names each one that used to. `incomplete`
     says that an application field was left out, and `anomaly` without a member that a field is outside the
-    range that the model learned from.
+    range that the model learned from, or that it has learned from no loan of the product.
     """
 
     member: str | None
@@ -80,7 +80,9 @@ class Answer:
     decision_id: str | None = None
     """Names this answer's one record in the decision log, if the request had an `application_id`."""
     cutoff: float | None = None
-    """The cut-off that this answer is for, if the request named one."""
+    """The cut-off that this answer is for: the request's own, or else its product's. None if it is the charter's."""
+    product: str | None = None
+    """The product that this answer is for, if the version has products."""
 
     @classmethod
     def from_json(cls, answer: dict[str, Any]) -> Self:
@@ -89,6 +91,7 @@ class Answer:
             application_id=answer.get("application_id"),
             decision_id=answer.get("decision_id"),
             cutoff=answer.get("cutoff"),
+            product=answer.get("product"),
             application=answer.get("application", {}),
             field_drivers={each["field"]: each["log_odds"] for each in answer.get("field_drivers", ())},
             discounted=answer.get("discounted"),

@@ -107,14 +107,16 @@ class Client:
         *,
         application_id: str | None = None,
         application: Fields | None = None,
+        product: str | None = None,
         cutoff: float | None = None,
         explain: bool = False,
     ) -> Answer:
         """The answer and the decision log repeat `application_id`, and the loan's terms in `application`.
 
-        A `cutoff` takes the place of the charter's, and must be within its `policy.cutoff_range`.
+        If the charter has products, `product` must name one.
+        A `cutoff` takes the place of the charter's or the product's, and must be within its `policy.cutoff_range`.
         """
-        request = {**_application(customer, application_id, application), **_options(cutoff, explain)}
+        request = {**_application(customer, application_id, application, product), **_options(cutoff, explain)}
         return Answer.from_json(self._ask("/v1/score", json.dumps(request).encode(), self._single)[0])
 
     def score_many(
@@ -123,11 +125,15 @@ class Client:
         *,
         application_ids: Iterable[str | None] | None = None,
         applications: Iterable[Fields | None] | None = None,
+        product: str | Iterable[str | None] | None = None,
         cutoff: float | None = None,
         explain: bool = False,
     ) -> list[Answer]:
-        """One answer for each, in order. A roll-out during a long call raises `version` part of the way."""
-        replies = self._ask_in_batches(customers, application_ids, applications, _options(cutoff, explain))
+        """One answer for each, in order. A roll-out during a long call raises `version` part of the way.
+
+        `product` is one for all, or one for each.
+        """
+        replies = self._ask_in_batches(customers, application_ids, applications, product, _options(cutoff, explain))
         return [Answer.from_json(answer) for answers in replies for answer in answers]
 
     def score_frame(
@@ -136,17 +142,20 @@ class Client:
         column: str = "customer_id",
         *,
         fields: Sequence[str] = (),
+        product: str | Iterable[str | None] | None = None,
         cutoff: float | None = None,
     ) -> pandas.DataFrame:
         """Scores the IDs in a column, or in an index of that name. Keeps the frame's index and order.
 
         A column or an index called `application_id` is sent along. So are the columns in `fields`.
+        `product` is one for all, or one for each, such as `frame["product"]`.
         """
-        from .frames import application_ids, applications, tabulate
+        from .frames import application_ids, applications, products, tabulate
 
         ids = frame[column] if column in frame.columns else frame.index.get_level_values(column)
         options = _options(cutoff, explain=False)
-        replies = self._ask_in_batches(ids.tolist(), application_ids(frame), applications(frame, fields), options)
+        terms = applications(frame, fields)
+        replies = self._ask_in_batches(ids.tolist(), application_ids(frame), terms, products(product), options)
         return tabulate(replies, frame.index)
 
     def close(self) -> None:
@@ -163,18 +172,22 @@ class Client:
         customers: Iterable[CustomerId],
         application_ids: Iterable[str | None] | None,
         applications: Iterable[Fields | None] | None,
+        products: str | Iterable[str | None] | None,
         options: Json,
     ) -> Iterator[list[Json]]:
         if isinstance(customers, (str, bytes)) or isinstance(application_ids, (str, bytes)):
             raise TypeError("give `score_many` a list of IDs, or give this one to `score`")
         items: list[Any]
-        if application_ids is None and applications is None:
+        if isinstance(products, str):
+            options, products = {**options, "product": products}, None
+        if application_ids is None and applications is None and products is None:
             field, items = "customer_ids", [_id_text(customer) for customer in customers]
         else:
             customers = list(customers)
             nothing = [None] * len(customers)
             ids = nothing if application_ids is None else application_ids
-            rows = zip(customers, ids, nothing if applications is None else applications, strict=True)
+            terms = nothing if applications is None else applications
+            rows = zip(customers, ids, terms, nothing if products is None else products, strict=True)
             field, items = "applications", [_application(*row) for row in rows]
         unsent = [items[start : start + CHUNK] for start in reversed(range(0, len(items), CHUNK))]
         while unsent:
@@ -266,8 +279,12 @@ def _options(cutoff: float | None, explain: bool) -> dict[str, Any]:
     return {"explain": explain} if cutoff is None else {"cutoff": float(cutoff), "explain": explain}
 
 
-def _application(customer: CustomerId, application_id: str | None, fields: Fields | None) -> dict[str, Any]:
+def _application(
+    customer: CustomerId, application_id: str | None, fields: Fields | None, product: str | None
+) -> dict[str, Any]:
     request: dict[str, Any] = {"customer_id": _id_text(customer), "application_id": application_id}
+    if product is not None:
+        request["product"] = product
     if fields is not None:
         request["application"] = {name: _number(name, value) for name, value in fields.items()}
     return request

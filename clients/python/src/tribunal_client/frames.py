@@ -34,6 +34,12 @@ def applications(frame: pandas.DataFrame, fields: Sequence[str]) -> list[dict[st
     return [{name: value for name, value in zip(fields, row) if not pandas.isna(value)} for row in rows]
 
 
+def products(named: str | Iterable[str | None] | None) -> str | list[str | None] | None:
+    if named is None or isinstance(named, str):
+        return named
+    return [None if pandas.isna(each) else each for each in named]
+
+
 def as_parquet(frame: Any) -> bytes:
     """An index that has a name is taken for a column."""
     return bytes((frame.reset_index() if any(frame.index.names) else frame).to_parquet(index=False))
@@ -68,6 +74,7 @@ def _columns(answers: list[Json]) -> dict[str, tuple[str, list[Any]]]:
         "holds_against": ("UInt8", cells("holds_against")),
         "decision_id": ("string", cells("decision_id")),
         "cutoff": ("float64", cells("cutoff")),
+        "product": ("string", cells("product")),
     }
 
 

@@ -179,7 +179,7 @@ impl Book {
             missing: self.behind.iter().chain(inputs.awaited.iter()).collect(),
             recently_present: false,
         };
-        recipe.at(cutoff).apply(heads, &case, false)
+        recipe.at(case.fields, cutoff).apply(heads, &case, false)
     }
 }
 

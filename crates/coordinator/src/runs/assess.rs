@@ -115,7 +115,7 @@ impl Attempt<'_> {
         let (customers, roster, loan_terms) =
             (customers.clone(), pinned.roster.clone(), pinned.loan_terms.clone());
         // Beside a history, today's rows were scored at the median loan. Without one, they are at the recorded loans.
-        let is_of_other_loans = past.is_some() && !hub.charter().application.is_empty();
+        let is_of_other_loans = past.is_some() && hub.charter().loan_term_count() > 0;
         // These rows are spread over files that are mapped from the disk.
         let labelled = blocking(move || {
             let customers = Vec::from_iter(held_out.rows.iter().map(|&row| customers.key(row)));
@@ -139,7 +139,7 @@ impl Attempt<'_> {
         let watched = blocking(move || Sample::for_drift(&secret, &everyone)).await;
         Ok(Assessment {
             customers: watched.rows.iter().map(|&row| pinned.customers.key(row)).collect(),
-            applications: vec![f64::NAN; watched.rows.len() * hub.charter().application.len()],
+            applications: vec![f64::NAN; watched.rows.len() * hub.charter().loan_term_count()],
             bank_alone: Vec::new(),
             held_out: watched,
             measured: labelled.measured.clone(),

@@ -35,7 +35,7 @@ impl Hub {
                 keys: pinned.training().0.stable_keys(&pinned.trained.rows),
                 trained: pinned.trained.clone(),
                 held_out: pinned.held_out.rows.clone(),
-                fields: self.charter().application.clone(),
+                fields: self.charter().loan_terms(),
                 loan_terms: pinned.loan_terms.clone(),
             };
             let work = lesson.risks(self.store().clone(), run, table);

@@ -243,7 +243,7 @@ impl BankFile {
 async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>), RunError> {
     let (hub, record) = (&leader.hub, &*leader.record());
     let (data, bank, secret) = (hub.data.clone(), hub.charter().label_holder.clone(), hub.secret.clone());
-    let fields = hub.charter().application.clone();
+    let (fields, products) = (hub.charter().application.clone(), hub.charter().product_names());
     // The bank's files may still hold a customer whom it has erased. No new version may.
     let served = hub.announced().await.summary.floor(&bank).clone();
     let log = MembersLog::once_refilled(hub.store(), &bank, hub.node.own_key(), &served)
@@ -266,11 +266,13 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
         let source = history.unwrap_or(table);
         let (customers, mut outcomes) = source.labels()?;
         let book = Book::of(customers.without(&erased.gone, &mut outcomes), &secret)?;
-        let loan_terms = LoanTerms::read(&source, &fields, &book.roster)?;
+        let loan_terms = LoanTerms::read(&source, &fields, &products, &book.roster)?;
         let profiles = fields.into_iter().zip(loan_terms.profiles(&outcomes)).collect();
         let copies = source.label_copies(true, &book.roster, &outcomes)?;
+        let mut doubts = loan_terms.check_products(&source, &products, &outcomes)?;
+        doubts.extend(copies.iter().map(ToString::to_string));
         let lives = erased.lives();
-        Ok((BankFile { current, book, lives, outcomes, loan_terms, sources, max_loss }, profiles, copies))
+        Ok((BankFile { current, book, lives, outcomes, loan_terms, sources, max_loss }, profiles, doubts))
     };
     // The pause goes on through the next try, so that a standby has the time to take over.
     let pause = hub.table.is_failing(run.id).then(|| {
@@ -282,14 +284,14 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
         matches!(&read, Err(RunError::Data(it)) if !it.is_bad_input() || it.is_of_this_machine());
     hub.table.note(run.id, has_failed);
     drop(pause);
-    let (file, profiles, copies) = read?;
+    let (file, profiles, doubts) = read?;
     if file.current.is_none() && run.job != Job::Refresh && hub.charter().require_history == Some(true) {
         return Err(RunError::NoHistory { bank: hub.charter().label_holder.clone() });
     }
     let scored = file.current.as_ref().unwrap_or(&file.book);
     let scored = (scored.digest(), scored.roster.len(), file.max_loss);
     let mut warnings = label_checks::check(hub, (record, run), scored, &file.outcomes, profiles).await?;
-    warnings.extend(copies.iter().map(ToString::to_string));
+    warnings.extend(doubts);
     Ok((file, warnings))
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bundle::{Bundle, BundleError, Inputs, Overlay, Snapshot};
-use charter::{Candidate, CustomerId, FieldValues, MemberSet};
+use charter::{Candidate, CustomerId, MemberSet};
 use cluster::blocking;
 use control::{
     clock,
@@ -52,9 +52,10 @@ impl Attempt<'_> {
             Snapshot::sealed(Bundle::of_candidate(&hub.cache, charter, candidate.clone()).await?.into());
         Ok(blocking(move || {
             if let Some(served) = &served {
-                by_token
-                    .values_mut()
-                    .for_each(|it| fill_new_fields(it, &served.latest.bundle, &candidate.bundle));
+                for sample in by_token.values_mut() {
+                    drop_outdated_products(sample, &served.latest.bundle, &candidate.bundle);
+                    fill_new_fields(sample, &served.latest.bundle, &candidate.bundle);
+                }
             }
             let both = |application: &Application| {
                 let (served, customer) = (served.as_ref()?, application.customer);
@@ -193,17 +194,19 @@ fn fill_new_fields(sample: &mut [Application], served: &Bundle, candidate: &Bund
     }
 }
 
+/// Leaves out the applications that no client would send again: those that the served version would reject, and those
+/// with no product from a token that has begun to name one for the candidate. One that has not begun will be rejected.
+fn drop_outdated_products(sample: &mut Vec<Application>, served: &Bundle, candidate: &Bundle) {
+    let has_begun = !candidate.charter.products.is_empty() && sample.iter().any(|it| it.product.is_some());
+    sample.retain(|it| it.is_offered_by(&served.charter) && (it.product.is_some() || !has_begun));
+}
+
 /// What a gateway would do if every member were present. A request's own cut-off counts only if the charter allows it.
-fn action(
-    bundle: &Bundle,
-    inputs: &Inputs,
-    Application { fields, cutoff, .. }: &Application,
-) -> Option<Action> {
-    let cutoff = cutoff.filter(|&it| bundle.charter.policy.allows_cutoff(it));
-    let value_of = |name: &str| fields.iter().find(|(given, _)| given == name).map(|&(_, value)| value);
-    let values = FieldValues::new(&bundle.charter, value_of);
+fn action(bundle: &Bundle, inputs: &Inputs, application: &Application) -> Option<Action> {
+    let (values, cutoff) =
+        application.is_offered_by(&bundle.charter).then(|| application.under(&bundle.charter))?;
     let fields = values.of(&bundle.charter);
     let (embeddings, alerts) = (&inputs.embeddings(), inputs.alerts);
     let case = Case { embeddings, alerts, fields, missing: MemberSet::EMPTY, recently_present: false };
-    Some(bundle.recipe.at(cutoff).apply(&bundle.heads, &case, false)?.advice.action)
+    Some(bundle.recipe.at(fields, cutoff).apply(&bundle.heads, &case, false)?.advice.action)
 }

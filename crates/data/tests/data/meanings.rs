@@ -180,7 +180,8 @@ fn a_point_is_shown_by_a_cell_in_any_batch() {
         |last: &str| Export::csv(text(',', rows, |id| if id + 1 < rows { cell(id) } else { last.into() }));
     training(&with("0.5")).unwrap();
     assert_refused(training(&with("5")), &["`x`, row 2"]);
-    let fields = |table: Export| data::LoanTerms::read(&table.source()?, &["x".into()], &roster(3)).map(drop);
+    let fields =
+        |table: Export| data::LoanTerms::read(&table.source()?, &["x".into()], &[], &roster(3)).map(drop);
     fields(with("0.5")).unwrap();
     assert_refused(fields(with("5")), &["`x`, row 2"]);
 }
@@ -290,7 +291,7 @@ fn a_cell_in_a_later_batch_shows_how_the_earlier_ones_are_written() {
     assert_refused(night(&never, &bins), &["`x`, row 2", "day-first"]);
 
     let amounts = Export::csv(text(';', rows, |id| if id + 1 < rows { "1.250" } else { "12,5" }.into()));
-    let terms = data::LoanTerms::read(&amounts.source().unwrap(), &["x".into()], &roster(3)).unwrap();
+    let terms = data::LoanTerms::read(&amounts.source().unwrap(), &["x".into()], &[], &roster(3)).unwrap();
     assert_eq!(terms.pick(&[charter::Row(0)]), [1250.0]);
 }
 

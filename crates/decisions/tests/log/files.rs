@@ -44,6 +44,8 @@ fn varied(nth: usize, words: &[String]) -> (Decision<'_>, Value) {
         token: &words[nth / 20 % words.len()],
         application: fields.iter().copied().collect(),
         cutoff: sometimes(5).then_some(risk / 5.0),
+        product: sometimes(3).then_some(["card", "auto"][nth % 2]),
+        is_products_cutoff: sometimes(3) && sometimes(5),
         version: Version(nth as u64 / 1000),
         revision: Revision(u64::MAX >> (nth % 64)),
         members: members.into_iter().filter(|_| sometimes(41)).collect(),
@@ -93,6 +95,8 @@ fn varied(nth: usize, words: &[String]) -> (Decision<'_>, Value) {
         "holds_against": holds_against,
         "unknown_to": holds_against.map(|_| names(alerts.unknown_to)),
         "cutoff": decision.cutoff,
+        "product": decision.product,
+        "is_products_cutoff": decision.product.map(|_| decision.is_products_cutoff),
     });
     (decision, row)
 }

@@ -158,7 +158,9 @@ fn decision(customer_id: &str) -> Decision<'_> {
         application_id: None,
         token: "branch",
         application: Default::default(),
+        product: None,
         cutoff: None,
+        is_products_cutoff: false,
         version: Version(1),
         revision: Revision(0),
         members: Default::default(),
@@ -684,9 +686,13 @@ async fn a_sample_of_recent_applicants_has_each_once_and_no_token_crowds_another
     };
     let refused = Decision { token: "broker", outcome: Err("unknown customer"), ..decision("x") };
     let superseded = Decision { application: [("amount", 100.0)].into_iter().collect(), ..loan.clone() };
-    log.record([superseded, loan, refused, Decision { token: "operator", ..decision("12") }].into_iter())
-        .await
-        .unwrap();
+    let card = Decision { token: "cards", product: Some("card"), is_products_cutoff: true, ..loan.clone() };
+    let auto = Decision { token: "dealer", product: Some("auto"), ..loan.clone() };
+    log.record(
+        [superseded, loan, refused, card, auto, Decision { token: "operator", ..decision("12") }].into_iter(),
+    )
+    .await
+    .unwrap();
     stop(log).await;
 
     let sample = async |days_later: u64, most| {
@@ -694,13 +700,16 @@ async fn a_sample_of_recent_applicants_has_each_once_and_no_token_crowds_another
         recent::sample(&site.store, &Witnessed::default(), (unix_ms, 7), most).await.unwrap()
     };
     let (all, few) = (sample(6, 1000).await, sample(0, 5).await);
-    assert_eq!((all.len(), all["branch"].len(), &few["branch"][..]), (2, 500, &all["branch"][..5]));
+    assert_eq!((all.len(), all["branch"].len(), &few["branch"][..]), (4, 500, &all["branch"][..5]));
     let loan = recent::Application {
         customer: 11u64.into(),
         fields: vec![("amount".into(), 900.0)],
+        product: None,
         cutoff: Some(0.2),
     };
     assert_eq!(few["broker"], [loan]);
+    let asked = |token: &str| (few[token][0].product.as_deref(), few[token][0].cutoff);
+    assert_eq!([asked("cards"), asked("dealer")], [(Some("card"), None), (Some("auto"), Some(0.2))]);
     assert!(sample(7, 1000).await.is_empty());
 }
 

@@ -66,7 +66,10 @@ impl Answer<'_> {
         if let Some(Terms { charter, .. }) = terms.filter(|terms| !terms.charter.application.is_empty()) {
             out.raw(r#","application":"#).any(&self.asked.field_values(charter).as_map(charter));
         }
-        if let Some(cutoff) = self.asked.cutoff {
+        if let Some(product) = self.product() {
+            out.raw(r#","product":"#).text(product);
+        }
+        if let Some(cutoff) = self.cutoff() {
             out.raw(r#","cutoff":"#).number(cutoff);
         }
         match terms {

@@ -30,7 +30,11 @@ pub struct AnswerJson<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schemars(with = "BTreeMap<String, f64>")]
     application: Option<FieldMap<'a>>,
-    /// The cut-off that this answer is for, if the request named one.
+    /// The product that this answer is for. Absent unless the version has products.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "String")]
+    product: Option<&'a str>,
+    /// The cut-off that this answer is for: the one that the request named, or else its product's. Absent if it is the charter's.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schemars(with = "f64", range(min = 0, max = 1))]
     cutoff: Option<f64>,

@@ -64,6 +64,7 @@ struct Served {
     top_layer: charter::TopLayer,
     /// The names of its application fields.
     application: Vec<String>,
+    products: BTreeMap<String, charter::Product>,
 }
 
 #[derive(Serialize)]
@@ -204,6 +205,7 @@ impl Served {
             cutoff: charter.cutoff,
             top_layer: charter.top_layer,
             application: charter.application.clone(),
+            products: charter.products.clone(),
         }
     }
 }

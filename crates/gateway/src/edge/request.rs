@@ -33,6 +33,10 @@ pub struct Single<'a> {
     #[serde(default, deserialize_with = "strictly")]
     #[schemars(with = "Option<BTreeMap<String, Option<f64>>>")]
     application: Value,
+    /// One of the charter's `products`. If it has any, a request must name one.
+    #[serde(default)]
+    #[schemars(with = "Option<String>", length(min = 1, max = MAX_FIELD_NAME_BYTES))]
+    product: Value,
     /// Decides at this cut-off, which must be within the charter's `policy.cutoff_range`. The token must allow it.
     #[serde(default)]
     #[schemars(with = "Option<f64>", range(min = 0, max = 1))]
@@ -61,6 +65,10 @@ pub struct Batch<'a> {
     #[serde(default, borrow)]
     #[schemars(with = "Option<Vec<Single>>", length(max = MAX_BATCH_CUSTOMERS), transform = without_receipts)]
     applications: Loose<'a, Body<'a>>,
+    /// The product for each application that names none of its own.
+    #[serde(default)]
+    #[schemars(with = "Option<String>", length(min = 1, max = MAX_FIELD_NAME_BYTES))]
+    product: Value,
     /// The cut-off for each application that names none of its own. The token must allow it.
     #[serde(default)]
     #[schemars(with = "Option<f64>", range(min = 0, max = 1))]
@@ -79,14 +87,28 @@ fn without_receipts(list: &mut Schema) {
 }
 
 impl Details {
-    /// Fails on a cut-off that the served charter does not allow, or a field that neither charter names. After an amendment, clients may so begin to send a
-    /// new field before the first version that reads it is served.
+    /// Fails on a cut-off that the served charter does not allow, a product that it lacks, or a field that neither charter
+    /// names. After an amendment, clients may so begin to send a new field, or the first products, before the first version
+    /// that reads them is served.
     pub fn check(&self, served: &Charter, latest: &Charter) -> Result<(), Rejection> {
         if self.cutoff.is_some_and(|cutoff| !served.policy.allows_cutoff(cutoff)) {
             return Err(served
                 .policy
                 .cutoff_range
                 .map_or(Rejection::NoCutoffRange, Rejection::CutoffOutside));
+        }
+        let offered = if served.products.is_empty() { latest } else { served };
+        match self.product.as_deref() {
+            None if served.products.is_empty() => {}
+            None => return Err(Rejection::NoProduct(served.product_names())),
+            Some(name) if offered.products.contains_key(name) => {}
+            Some(_) if offered.products.is_empty() => return Err(Rejection::NoProducts),
+            Some(name) => {
+                return Err(Rejection::UnknownProduct {
+                    product: name.into(),
+                    known: offered.product_names(),
+                });
+            }
         }
         let names = |charter: &Charter, name: &str| charter.application.iter().any(|field| field == name);
         match self.fields.iter().find(|(name, _)| !names(served, name) && !names(latest, name)) {
@@ -163,6 +185,10 @@ pub fn batch(body: &[u8], permissions: Permissions) -> Result<Applications, Reje
         permissions.require(Permission::Explain)?;
         applications.all_details().iter_mut().for_each(|details| details.explain = true);
     }
+    if let Some(product) = product(&batch.product)? {
+        let all = applications.all_details().iter_mut();
+        all.for_each(|details| _ = details.product.get_or_insert_with(|| product.clone()));
+    }
     if let Some(cutoff) = cutoff(&batch.cutoff, permissions)? {
         applications.all_details().iter_mut().for_each(|details| _ = details.cutoff.get_or_insert(cutoff));
     }
@@ -203,6 +229,7 @@ impl Single<'_> {
         applications.describe_last(Details {
             id,
             fields: fields(self.application)?,
+            product: product(&self.product)?,
             cutoff,
             explain,
             receipt,
@@ -230,6 +257,18 @@ pub fn parse<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Rejection> {
 fn add_customer(applications: &mut Applications, id: &Loose) -> Option<()> {
     let Loose::Text(id) = id else { return None };
     applications.push(id).ok()
+}
+
+fn product(named: &Value) -> Result<Option<Arc<str>>, Rejection> {
+    match named {
+        Value::Null => Ok(None),
+        Value::String(name) => product_name(name).map(Some),
+        _ => Err(Rejection::NotAProduct),
+    }
+}
+
+pub fn product_name(name: &str) -> Result<Arc<str>, Rejection> {
+    (1..=MAX_FIELD_NAME_BYTES).contains(&name.len()).then(|| name.into()).ok_or(Rejection::NotAProduct)
 }
 
 fn cutoff(named: &Value, permissions: Permissions) -> Result<Option<f64>, Rejection> {
@@ -298,6 +337,14 @@ pub enum Rejection {
     NotANumber(String),
     #[error("`{field}` is not an application field; the charter names {known:?}")]
     UnknownField { field: String, known: Vec<String> },
+    #[error("`product` must be a string of 1 to {MAX_FIELD_NAME_BYTES} bytes, such as \"card\"")]
+    NotAProduct,
+    #[error("send a `product`, which must be one of {0:?}")]
+    NoProduct(Vec<String>),
+    #[error("{product:?} is not a `product` of the served version; send one of {known:?}")]
+    UnknownProduct { product: String, known: Vec<String> },
+    #[error("send no `product`, since the charter has no `products`")]
+    NoProducts,
     #[error("`cutoff` must be a probability of default, such as 0.12")]
     NotACutoff,
     #[error("`cutoff` must be within the `policy.cutoff_range` of the served version's charter, {0:?}")]

@@ -260,7 +260,10 @@ impl Edge {
                 let rejection = details.check(view.charter(), &self.node.charter).err()?;
                 Some(if rows == 1 { rejection } else { Rejection::InApplication(nth, rejection.into()) })
             };
-            match applications.details().iter().skip(first).take(rows).enumerate().find_map(check) {
+            // An application with no details fits any charter that has no products.
+            let described = applications.details().len().saturating_sub(first).min(rows);
+            let doubtful = if view.charter().products.is_empty() { described } else { rows };
+            match (0..doubtful).map(|nth| (nth, applications.get(first + nth).details)).find_map(check) {
                 Some(rejection) => {
                     applications.remove(first..first + rows);
                     calls.remove(at).reply.send(Err(rejection)).ok();

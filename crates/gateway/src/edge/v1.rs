@@ -30,8 +30,8 @@ use crate::{
 /// Room for one answer in JSON, and for its panels and drivers.
 const ANSWER_BYTES: usize = 384;
 const PANELS_BYTES: usize = 1344;
-/// Room to repeat one application field.
-const FIELD_BYTES: usize = 72;
+/// Room to repeat one application field, or a product and its cut-off.
+const FIELD_BYTES: usize = 88;
 
 #[derive(JsonSchema)]
 #[schemars(rename = "Answers", deny_unknown_fields)]
@@ -105,8 +105,8 @@ pub async fn score_batch(
     Ok(json(StatusCode::OK, share.hold_until_sent(reply, visit.caller.clone())))
 }
 
-fn more_room(Details { id, fields, explain, .. }: &Details) -> usize {
-    fields.len().min(MAX_FIELDS) * FIELD_BYTES
+fn more_room(Details { id, fields, product, explain, .. }: &Details) -> usize {
+    (fields.len().min(MAX_FIELDS) + usize::from(product.is_some())) * FIELD_BYTES
         + id.as_ref().map_or(0, |id| 2 * id.len())
         + if *explain { PANELS_BYTES } else { 0 }
 }

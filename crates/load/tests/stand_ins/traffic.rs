@@ -88,7 +88,7 @@ fn killing_a_gateway_loses_nothing() {
 fn nor_does_it_with_a_connection_for_each_request() {
     let [doomed, other] = [Health::Slow(Duration::from_millis(40)); 2].map(Gateway::start);
     let load = load(gateways(&[&doomed, &other]), 2.0);
-    let running = thread::spawn(|| load.run_over(Http::One, 0, None).unwrap());
+    let running = thread::spawn(|| load.run_over(Http::One, 0, load::Loan::default()).unwrap());
     wait_for_requests(&doomed, 20);
     doomed.set(Health::Killed);
     assert_eq!(running.join().unwrap().by_status, healthy(4));

@@ -114,10 +114,10 @@ impl Session {
         })
         .await;
         if self.member() == self.charter().bank() {
-            // An amendment that makes a column an application field takes it out of the table.
-            let fields = &self.charter().application;
-            findings
-                .retain(|(_, it)| !matches!(&it.change, Change::ColumnGone(name) if fields.contains(name)));
+            // An amendment that makes a column an application field, or the product, takes it out of the table.
+            findings.retain(
+                |(_, it)| !matches!(&it.change, Change::ColumnGone(name) if self.charter().has_field(name)),
+            );
         }
         for (place, Finding { change, .. }) in &findings {
             tracing::warn!(run = self.run.0, "the data differs from the last version's: {place}{change}");

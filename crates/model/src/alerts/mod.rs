@@ -170,7 +170,7 @@ impl Examined {
 /// What the examination needs to know of the charter and the run.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Terms {
-    /// Alerts are raised before any request, so this is the lowest that one may name.
+    /// Alerts are raised before any request, so this is [`crate::Heads::strictest_cutoff`].
     pub cutoff: f64,
     /// For how many versions a `replay` or an `anomaly` is raised.
     pub lifetime: u16,
@@ -179,8 +179,8 @@ pub struct Terms {
 }
 
 impl Terms {
-    pub fn new(charter: &Charter, new_towers: bool) -> Self {
-        Self { cutoff: charter.lowest_cutoff(), lifetime: charter.policy.alert_versions, new_towers }
+    pub fn new(charter: &Charter, heads: &crate::Heads, new_towers: bool) -> Self {
+        Self { cutoff: heads.strictest_cutoff(charter), lifetime: charter.policy.alert_versions, new_towers }
     }
 }
 

@@ -8,6 +8,7 @@ use charter::{FieldValues, Row};
 use cluster::files::Readers;
 use control::operator::{Book, Choice, Names};
 use decisions::Status;
+use load::Loan;
 use model::offer::Action;
 use parquet::{
     arrow::{
@@ -31,18 +32,24 @@ struct Scoring {
     book: Book,
     names: Names,
     fields: FieldValues,
+    product: Option<String>,
     cutoff: Option<f64>,
 }
 
 pub async fn score(
     cluster: &Target,
     choice: Option<Choice>,
-    (given, cutoff): (client::Fields, Option<f64>),
+    (Loan { fields: given, product }, cutoff): (Loan, Option<f64>),
     out: &Path,
 ) -> Result<()> {
     let operator = cluster.operator()?;
     let book = spinning("loading the version", operator.book(choice)).await?;
     let (choice, revision, charter) = (book.choice, book.snapshot.revision, &book.snapshot.bundle.charter);
+    let (given, offered) = (given.unwrap_or_default(), charter.product_names());
+    match &product {
+        None => ensure!(offered.is_empty(), "give --product, with one of {}", offered.join(", ")),
+        Some(name) => ensure!(offered.contains(name), "{choice} has no product `{name}`, but {offered:?}"),
+    }
     for name in given.keys() {
         ensure!(charter.application.contains(name), "{choice} has no application field `{name}`");
     }
@@ -53,9 +60,14 @@ pub async fn score(
     for name in charter.application.iter().filter(|&name| !given.contains_key(name)) {
         eprintln!("warning: without `--field {name}=NUMBER`, every action is `refer`");
     }
-    let fields = FieldValues::new(charter, |name| given.get(name)?.as_f64());
-    let scoring =
-        Scoring { names: spinning("loading the IDs", operator.names_in(&book)).await?, book, fields, cutoff };
+    let fields = FieldValues::new(charter, product.as_deref(), |name| given.get(name)?.as_f64());
+    let scoring = Scoring {
+        names: spinning("loading the IDs", operator.names_in(&book)).await?,
+        book,
+        fields,
+        product,
+        cutoff,
+    };
     let customers = write_whole(out, Readers::Owner, async |file| scoring.write(file)).await?;
     eprintln!("wrote the {customers} customers of {choice}, at revision {revision}, to {}", out.display());
     Ok(())
@@ -64,14 +76,16 @@ pub async fn score(
 impl Scoring {
     /// Returns how many customers it has written.
     fn write(&self, file: &File) -> Result<i64> {
+        let mut metadata = vec![
+            KeyValue::new("tribunal.scored_by".into(), self.book.choice.to_string()),
+            KeyValue::new("tribunal.revision".into(), self.book.snapshot.revision.to_string()),
+        ];
+        metadata.extend(self.product.clone().map(|name| KeyValue::new("tribunal.product".into(), name)));
         let properties = WriterProperties::builder()
             .set_compression(Compression::SNAPPY)
             .set_column_dictionary_enabled("customer_id".into(), false)
             .set_column_dictionary_enabled("risk".into(), false)
-            .set_key_value_metadata(Some(vec![
-                KeyValue::new("tribunal.scored_by".into(), self.book.choice.to_string()),
-                KeyValue::new("tribunal.revision".into(), self.book.snapshot.revision.to_string()),
-            ]));
+            .set_key_value_metadata(Some(metadata));
         let writer = ArrowWriter::try_new(file, self.table(0..0)?.schema(), Some(properties.build()))?;
         let (mut writer, encoders) = writer.into_serialized_writer()?;
         let (rows, bar) = (self.book.snapshot.rows(), progress_bar().with_message("scoring"));

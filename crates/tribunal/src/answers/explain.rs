@@ -30,17 +30,16 @@ pub struct Explain {
 
 impl Explain {
     pub async fn run(self) -> anyhow::Result<()> {
-        let fields = self.terms.fields();
+        let loan = self.terms.loan();
         let Some(customer) = self.customer else {
-            anyhow::ensure!(fields.is_none(), "a logged decision has its own terms; leave out --field");
+            anyhow::ensure!(
+                loan == load::Loan::default(),
+                "a logged decision has its own terms; leave out --field and --product"
+            );
             let answer = self.logged.recompute(&self.target.cluster).await?.answer;
             return self.target.print(&answer, InWords(&answer));
         };
-        let application = Application {
-            application: fields.as_ref(),
-            cutoff: self.cutoff,
-            ..Application::new(customer, true)
-        };
+        let application = Application { cutoff: self.cutoff, ..loan.application(customer, true) };
         let answer = Client::new(self.target.cluster.gateways()?)?.decide(&application).await?;
         if let Some(reason) = &answer.reason {
             anyhow::bail!("customer {customer} was refused: {reason}");
@@ -70,8 +69,10 @@ impl fmt::Display for InWords<'_> {
         let [version, revision] = [self.0.version, self.0.revision].map(Option::unwrap_or_default);
         writeln!(f, "customer {customer_id}, version {version}, revision {revision}: {action} ({status})")?;
         writeln!(f, "risk {risk:.1}%, from a typical customer's {base:.1}%")?;
-        if let Some(cutoff) = self.0.cutoff {
-            writeln!(f, "cut-off {cutoff}, which the request named")?;
+        match (&self.0.product, self.0.cutoff) {
+            (Some(product), Some(cutoff)) => writeln!(f, "product {product}, at a cut-off of {cutoff}")?,
+            (_, Some(cutoff)) => writeln!(f, "cut-off {cutoff}, which the request named")?,
+            _ => {}
         }
         if let Some(offer) = self.0.offer {
             let [risk, limit] = [offer.risk, offer.limit].map(|share| 100.0 * share);

@@ -217,7 +217,7 @@ fn latest(records: &[Record]) -> (Option<&Record>, bool) {
     let latest = last_of_streams.values().copied().reduce(|a, b| if follows(b, a) { b } else { a });
     let rivals = |other: &&Record| {
         let differs = |field: &str| latest.is_some_and(|latest| latest.get(field) != other.get(field));
-        !differs("version") && ["action", "risk", "application"].into_iter().any(differs)
+        !differs("version") && ["action", "risk", "application", "product"].into_iter().any(differs)
     };
     (latest, last_of_streams.values().any(rivals))
 }

@@ -44,17 +44,13 @@ pub struct Score {
 
 impl Score {
     pub async fn run(self) -> anyhow::Result<()> {
-        let fields = self.terms.fields();
+        let loan = self.terms.loan();
         if let (true, Some(out)) = (self.all, &self.out) {
-            let terms = (fields.unwrap_or_default(), self.cutoff);
-            return super::book::score(&self.cluster, self.version, terms, out).await;
+            return super::book::score(&self.cluster, self.version, (loan, self.cutoff), out).await;
         }
         let client = Client::new(self.cluster.gateways()?)?;
-        let apply = |customer| Application {
-            application: fields.as_ref(),
-            cutoff: self.cutoff,
-            ..Application::new(customer, self.explain)
-        };
+        let apply =
+            |customer| Application { cutoff: self.cutoff, ..loan.application(customer, self.explain) };
         let applications: Vec<_> = self.customers.into_iter().map(apply).collect();
         if self.receipt {
             for application in &applications {

@@ -7,7 +7,6 @@ use std::{
 };
 
 use anyhow::{anyhow, ensure};
-use charter::FieldValues;
 use clap::Args;
 use control::{
     operator::{Book, Choice},
@@ -115,12 +114,10 @@ impl Monitor {
 
 /// A request's own cut-off counts only if the challenger's charter would allow it.
 fn challenger(book: Book) -> Challenger {
-    Arc::new(move |Application { customer, fields, cutoff }| {
+    Arc::new(move |application: Application| {
         let charter = &book.snapshot.bundle.charter;
-        let fields =
-            FieldValues::new(charter, |name| Some(fields.iter().find(|(given, _)| given == name)?.1));
-        let ruling =
-            book.rule(book.row(customer)?, &fields, cutoff.filter(|&it| charter.policy.allows_cutoff(it)))?;
+        let (terms, cutoff) = application.is_offered_by(charter).then(|| application.under(charter))?;
+        let ruling = book.rule(book.row(application.customer)?, &terms, cutoff)?;
         Some((ruling.verdict.risk, ruling.advice.action.name()))
     })
 }

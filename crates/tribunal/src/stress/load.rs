@@ -73,7 +73,7 @@ impl Load {
         gateways.urls.sort_by_key(|url| !self.near.contains(url));
         let near = gateways.urls.iter().filter(|url| self.near.contains(url)).count();
         let load = load::Load { gateways, traffic, history, explain, threads };
-        let report = cluster::blocking(move || load.run_over(self.http, near, self.terms.fields())).await?;
+        let report = cluster::blocking(move || load.run_over(self.http, near, self.terms.loan())).await?;
         self.target.print(&report, &report)
     }
 }

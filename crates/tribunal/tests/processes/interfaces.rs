@@ -97,6 +97,17 @@ async fn python_reads_anchored_answers_and_reproduces_their_risks() {
 }
 
 #[tokio::test]
+async fn python_and_the_inference_protocols_clients_name_products() {
+    let python = cluster::blocking(Python::fetch).await.unwrap();
+    let consortium = crate::products::selling_two_products(&[]).await;
+    let mut script = python.script(&format!("{CLIENT}/tests/products_cluster.py"));
+    script
+        .env("PYTHONPATH", format!("{}:{CLIENT}/src", python.packages.display()))
+        .arg(&consortium.cluster.dir);
+    run(script).await;
+}
+
+#[tokio::test]
 async fn a_data_scientist_goes_from_five_frames_to_a_report_and_scored_applications() {
     let fetched = cluster::blocking(|| anyhow::Ok((Python::fetch()?, servers::credit_table()?)));
     let ((python, table), scratch) = (fetched.await.unwrap(), tempfile::tempdir().unwrap());

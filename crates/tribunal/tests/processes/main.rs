@@ -36,6 +36,7 @@ mod observability;
 mod onboarding;
 mod own_records;
 mod policies;
+mod products;
 mod receipts;
 mod replays;
 mod serving;

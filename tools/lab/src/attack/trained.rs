@@ -165,7 +165,7 @@ impl<'a> Trained<'a> {
     /// The same run, as if it had followed a version with this history.
     #[must_use]
     pub fn published_after(self, mut history: History) -> Self {
-        alerts::raise(&self.examined, Terms::new(&self.scene.charter, true), &mut history);
+        alerts::raise(&self.examined, Terms::new(&self.scene.charter, &self.heads, true), &mut history);
         Self { history, ..self }
     }
 
@@ -200,8 +200,11 @@ impl<'a> Trained<'a> {
     fn alerts_on_seal(&self, rows: &[Row], forged: Option<&Seal>) -> Vec<Alerts> {
         let mut examined = self.examined.clone();
         forged.inspect(|forged| examined[forged.member.index()] = forged.examine(&self.heads));
-        let raised =
-            alerts::raise(&examined, Terms::new(&self.scene.charter, false), &mut self.history.clone());
+        let raised = alerts::raise(
+            &examined,
+            Terms::new(&self.scene.charter, &self.heads, false),
+            &mut self.history.clone(),
+        );
         rows.iter().map(|row| raised.alerts[row.0 as usize]).collect()
     }
 

@@ -97,7 +97,7 @@ impl Attempt<'_> {
             history,
         };
         let evidence = Vec::from_iter(shards.iter().zip(sealed).zip(histories).map(evidence));
-        let rules = self.learn_rules(&evidence, roster.len()).await?;
+        let rules = self.learn_rules(heads, &evidence, roster.len()).await?;
 
         // The alerts pass through the heads. These salts hide them from members, and are new in every run.
         let salt_key =
@@ -203,9 +203,9 @@ impl Attempt<'_> {
         Ok(Ok(sent))
     }
 
-    async fn learn_rules(&self, shards: &[Evidence], rows: usize) -> Result<Rules, RunError> {
+    async fn learn_rules(&self, heads: &Heads, shards: &[Evidence], rows: usize) -> Result<Rules, RunError> {
         let new_towers = self.leader.record().brings_new_towers();
-        let mut rules = Rules::new(Terms::new(self.charter(), new_towers), rows);
+        let mut rules = Rules::new(Terms::new(self.charter(), heads, new_towers), rows);
         while let Some(end) = rules.rows_to_survey() {
             let shards = shards.iter().filter(|shard| shard.rows.start < end);
             let mut surveys =

@@ -120,8 +120,8 @@ fn call(request: ModelInferRequest) -> Result<(Call, String), Failure> {
         .enumerate()
         .map(|(at, it)| (it, it.contents.as_ref().unwrap_or(&none), raw.get(at)))
         .collect();
-    let Sorted { customers: &(tensor, contents, raw), application_ids, fields } =
-        input::sort(&inputs, |(tensor, ..)| &tensor.name)?;
+    let Sorted { customers: &(tensor, contents, raw), application_ids, products, fields } =
+        input::sort(&inputs, |(tensor, ..)| (&tensor.name, &tensor.datatype))?;
     let input = Input::new(&tensor.datatype, &tensor.shape)?;
     let mut applications = match (raw, input.datatype) {
         (None, Datatype::Uint64) => {
@@ -139,6 +139,10 @@ fn call(request: ModelInferRequest) -> Result<(Call, String), Failure> {
         let listed = contents.bytes_contents.iter().map(|id| Some(&id[..]));
         let raw = input::raw_strings(raw.map_or(&[], |raw| raw));
         input::add_ids(&mut applications, &tensor.datatype, listed.chain(raw))?;
+    }
+    if let Some((_, contents, raw)) = products {
+        let listed = contents.bytes_contents.iter().map(|name| Some(&name[..]));
+        input::add_products(&mut applications, listed.chain(input::raw_strings(raw.map_or(&[], |raw| raw))))?;
     }
     for &(tensor, contents, raw) in fields {
         let listed = (contents.fp64_contents.iter().copied())

@@ -1,13 +1,13 @@
-//! The input tensors: customer IDs, as integers or as strings, and optionally application IDs and fields.
+//! The input tensors: customer IDs, as integers or as strings, and optionally application IDs, products and fields.
 
 use std::sync::Arc;
 
-use charter::{CustomerId, MAX_FIELDS};
+use charter::{CustomerId, MAX_FIELDS, PRODUCT};
 use cluster::config::Permission;
 
 use super::Failure;
 use crate::{
-    application::Applications,
+    application::{Applications, Details},
     edge::request::{self, Permissions, Rejection},
     limits::MAX_BATCH_CUSTOMERS,
 };
@@ -33,21 +33,31 @@ pub struct Input {
 pub struct Sorted<'a, T> {
     pub customers: &'a T,
     pub application_ids: Option<&'a T>,
+    pub products: Option<&'a T>,
     /// One for each application field that is sent, and for the cut-offs.
     pub fields: Vec<&'a T>,
 }
 
-pub fn sort<T>(inputs: &[T], name: impl Fn(&T) -> &str) -> Result<Sorted<'_, T>, Failure> {
+/// `describe` gives a tensor's name and datatype.
+pub fn sort<T>(inputs: &[T], describe: impl Fn(&T) -> (&str, &str)) -> Result<Sorted<'_, T>, Failure> {
+    let name = |input| describe(input).0;
+    // A charter with no products may have given that name to a field, whose tensor holds numbers.
+    let is_products = |input: &&T| describe(input) == (PRODUCT, "BYTES");
     let named = |wanted: &str| inputs.iter().find(|&input| name(input) == wanted);
-    let fields: Vec<_> =
-        inputs.iter().filter(|&input| ![NAME, APPLICATION_ID].contains(&name(input))).collect();
+    let fields: Vec<_> = inputs
+        .iter()
+        .filter(|&input| ![NAME, APPLICATION_ID].contains(&name(input)) && !is_products(&input))
+        .collect();
     let repeats = |at: usize| inputs[..at].iter().any(|earlier| name(earlier) == name(&inputs[at]));
     match named(NAME) {
-        Some(customers) if fields.len() <= MAX_FIELDS + 1 && !(0..inputs.len()).any(repeats) => {
-            Ok(Sorted { customers, application_ids: named(APPLICATION_ID), fields })
-        }
+        Some(customers) if fields.len() <= MAX_FIELDS + 1 && !(0..inputs.len()).any(repeats) => Ok(Sorted {
+            customers,
+            application_ids: named(APPLICATION_ID),
+            products: inputs.iter().find(is_products),
+            fields,
+        }),
         _ => Err(Failure::malformed(format!(
-            "send one input called `{NAME}`, and at most one for `{APPLICATION_ID}`, for `{CUTOFF}` and for each application field"
+            "send one input called `{NAME}`, and at most one for `{APPLICATION_ID}`, for `{PRODUCT}`, for `{CUTOFF}` and for each application field"
         ))),
     }
 }
@@ -105,15 +115,38 @@ pub fn take_cutoffs(applications: &mut Applications, permissions: Permissions) -
 pub fn add_ids<'a>(
     applications: &mut Applications,
     datatype: &str,
-    mut ids: impl Iterator<Item = Option<&'a [u8]>>,
+    ids: impl Iterator<Item = Option<&'a [u8]>>,
+) -> Result<(), Failure> {
+    add_texts(applications, (APPLICATION_ID, datatype), ids, |application, id| {
+        request::application_id(id.into()).map(|id| application.id = Some(id))
+    })
+}
+
+/// Gives each application its product from a tensor of strings. The empty string stands for none.
+pub fn add_products<'a>(
+    applications: &mut Applications,
+    names: impl Iterator<Item = Option<&'a [u8]>>,
+) -> Result<(), Failure> {
+    add_texts(applications, (PRODUCT, "BYTES"), names, |application, name| {
+        request::product_name(name).map(|name| application.product = Some(name))
+    })
+}
+
+fn add_texts<'a>(
+    applications: &mut Applications,
+    (name, datatype): (&str, &str),
+    mut texts: impl Iterator<Item = Option<&'a [u8]>>,
+    set: impl Fn(&mut Details, &str) -> Result<(), Rejection>,
 ) -> Result<(), Failure> {
     let misshapen =
-        || Failure::malformed(format!("`{APPLICATION_ID}` must be BYTES, with one string for each customer"));
+        || Failure::malformed(format!("`{name}` must be BYTES, with one string for each customer"));
     for application in applications.all_details() {
-        let id = ids.next().flatten().and_then(|id| str::from_utf8(id).ok()).ok_or_else(misshapen)?;
-        application.id = (!id.is_empty()).then(|| request::application_id(id.into())).transpose()?;
+        let text = texts.next().flatten().and_then(|text| str::from_utf8(text).ok()).ok_or_else(misshapen)?;
+        if !text.is_empty() {
+            set(application, text)?;
+        }
     }
-    if datatype == "BYTES" && ids.next().is_none() { Ok(()) } else { Err(misshapen()) }
+    if datatype == "BYTES" && texts.next().is_none() { Ok(()) } else { Err(misshapen()) }
 }
 
 /// In a raw tensor, each string follows its length in four bytes.

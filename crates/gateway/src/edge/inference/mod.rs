@@ -16,7 +16,10 @@ use cluster::config::Permission;
 
 use self::output::Output;
 use super::{Edge, body::Share, request::Rejection, rounds::Answers, visit::Visit};
-use crate::{answer::Refusal, application::Applications};
+use crate::{
+    answer::Refusal,
+    application::{Applications, Details},
+};
 
 /// Of the server, its one model, and that model's platform.
 pub const NAME: &str = "tribunal";
@@ -112,10 +115,14 @@ impl Call {
         if !served.charter.application.iter().any(|field| field == input::CUTOFF) {
             input::take_cutoffs(&mut applications, visit.authorize(Permission::Score)?.permissions)?;
         }
+        let outputs = if outputs.is_empty() { output::usual(&served.charter) } else { outputs };
         let resolved = served.version();
-        let id_bytes: usize =
-            applications.details().iter().flat_map(|it| &it.id).map(|id| 2 * id.len()).sum();
-        share.grow(applications.len() * ANSWER_BYTES + id_bytes)?;
+        let repeated = |it: &Details| {
+            2 * it.id.as_ref().map_or(0, String::len) + it.product.as_deref().map_or(0, str::len)
+        };
+        share.grow(
+            applications.len() * ANSWER_BYTES + applications.details().iter().map(repeated).sum::<usize>(),
+        )?;
         let write = move |answers: &Answers| {
             // A roll-out may have come between. All of a call's answers are from one version.
             // An answer with none refuses the call.

@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use charter::{Charter, MemberSet};
+use charter::{Charter, MemberSet, PRODUCT};
 use schemars::JsonSchema;
 use serde::Serialize;
 
@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// A tensor has no nulls or lists. Null is the empty string, NaN or 0, and a list is joined with commas.
-pub const ALL: [Output; 16] = [
+pub const ALL: [Output; 17] = [
     Output::word("status", |answer| answer.status().name()),
     Output::word("prediction", |answer| answer.prediction().unwrap_or_default()),
     Output::word("action", |answer| answer.action().name()),
@@ -29,7 +29,8 @@ pub const ALL: [Output; 16] = [
     Output { name: "revision", field: Field::Count(|answer| Some(answer.terms()?.revision.0)) },
     Output { name: "holds_against", field: Field::Count(|answer| answer.holds_against().map(u64::from)) },
     Output::text("decision_id", |answer, out| _ = answer.decision_id().map(|id| write!(out, "{id}"))),
-    Output { name: "cutoff", field: Field::Number(|answer| answer.asked.cutoff) },
+    Output { name: "cutoff", field: Field::Number(|answer| answer.cutoff()) },
+    Output::text(PRODUCT, |answer, out| out.extend(answer.product())),
 ];
 
 #[derive(Clone, Copy)]
@@ -74,13 +75,19 @@ pub enum Elements {
 pub fn signature(charter: &Charter) -> (Vec<Metadata>, Vec<Metadata>) {
     let input = |name: &str, datatype| Metadata { name: name.into(), datatype, shape: vec![-1] };
     let fields = charter.application.iter().map(|field| input(field, "FP64"));
+    let product = (!charter.products.is_empty()).then(|| input(PRODUCT, "BYTES"));
     (
-        [input(super::input::NAME, "BYTES")].into_iter().chain(fields).collect(),
-        ALL.iter().map(|output| output.metadata(-1)).collect(),
+        [input(super::input::NAME, "BYTES")].into_iter().chain(product).chain(fields).collect(),
+        usual(charter).iter().map(|output| output.metadata(-1)).collect(),
     )
 }
 
-/// The outputs with these names. To name none is to ask for all.
+/// What a call gets if it names no outputs.
+pub fn usual(charter: &Charter) -> Vec<Output> {
+    ALL.into_iter().filter(|output| output.name != PRODUCT || !charter.products.is_empty()).collect()
+}
+
+/// The outputs with these names.
 pub fn requested<'a>(names: impl Iterator<Item = &'a str>) -> Result<Vec<Output>, Failure> {
     let mut outputs: Vec<Output> = Vec::new();
     for name in names {
@@ -92,7 +99,7 @@ pub fn requested<'a>(names: impl Iterator<Item = &'a str>) -> Result<Vec<Output>
             }
         }
     }
-    Ok(if outputs.is_empty() { ALL.into() } else { outputs })
+    Ok(outputs)
 }
 
 impl Output {

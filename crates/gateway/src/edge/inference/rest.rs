@@ -48,7 +48,7 @@ pub fn routes() -> Router<Arc<Edge>> {
 pub struct InferRequest<'a> {
     id: Option<String>,
     parameters: Option<Parameters>,
-    #[schemars(length(min = 1, max = 3 + MAX_FIELDS))]
+    #[schemars(length(min = 1, max = 4 + MAX_FIELDS))]
     #[serde(borrow)]
     inputs: Vec<InputJson<'a>>,
     /// Each at most once. To name none is to ask for all.
@@ -58,7 +58,7 @@ pub struct InferRequest<'a> {
 #[derive(Deserialize, JsonSchema)]
 #[schemars(rename = "Input")]
 struct InputJson<'a> {
-    /// `customer_id`, `application_id`, `cutoff`, or one of the charter's application fields.
+    /// `customer_id`, `application_id`, `product`, `cutoff`, or one of the charter's application fields.
     #[schemars(extend("examples" = [input::NAME, input::APPLICATION_ID]))]
     name: String,
     #[schemars(extend("enum" = ["BYTES", "INT64", "UINT64", "INT32", "FP32", "FP64"]))]
@@ -260,8 +260,8 @@ fn applications<'a>(inputs: Vec<InputJson<'a>>, mut raw: &[u8]) -> Result<Applic
     let inputs: Option<Vec<_>> = inputs.into_iter().map(with_bytes).collect();
     let inputs = inputs.filter(|_| raw.is_empty()).ok_or_else(unaccounted)?;
 
-    let Sorted { customers: (customers, raw), application_ids, fields } =
-        input::sort(&inputs, |(input, _)| &input.name)?;
+    let Sorted { customers: (customers, raw), application_ids, products, fields } =
+        input::sort(&inputs, |(input, _)| (&input.name, &input.datatype))?;
     let input = Input::new(&customers.datatype, &customers.shape)?;
     let mut applications = match (&customers.data, input.datatype) {
         (None, _) => input.raw(raw),
@@ -275,6 +275,10 @@ fn applications<'a>(inputs: Vec<InputJson<'a>>, mut raw: &[u8]) -> Result<Applic
     if let Some((ids, raw)) = application_ids {
         let listed = ids.elements().map(|id| id.text().map(str::as_bytes));
         input::add_ids(&mut applications, &ids.datatype, listed.chain(input::raw_strings(raw)))?;
+    }
+    if let Some((names, raw)) = products {
+        let listed = names.elements().map(|name| name.text().map(str::as_bytes));
+        input::add_products(&mut applications, listed.chain(input::raw_strings(raw)))?;
     }
     for (field, raw) in fields {
         let listed = field

@@ -134,7 +134,9 @@ struct Notice {
     /// When it was decided.
     time: String,
     version: Option<u64>,
-    /// If the request named one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    product: Option<String>,
+    /// The request's own, or else its product's.
     #[serde(skip_serializing_if = "Option::is_none")]
     cutoff: Option<f64>,
     action: Action,
@@ -158,6 +160,7 @@ impl Notice {
             decision_id: answer.decision_id.clone(),
             time: time.clone(),
             version: answer.version,
+            product: answer.product.clone(),
             cutoff: answer.cutoff,
             action: answer.action,
             lacks: lacks.filter(|member| releases.iter().all(|it| it.member != *member)).collect(),

@@ -193,7 +193,7 @@ async fn lower_the_cutoff_for_added_applicants(command: &[&str]) -> std::process
     let customers = consortium.customers();
     consortium.until_all_have_answered(customers[0]).await;
     let book = consortium.operator().book(None).await.unwrap();
-    let fields = charter::FieldValues::new(&book.snapshot.bundle.charter, |_| None);
+    let fields = charter::FieldValues::new(&book.snapshot.bundle.charter, None, |_| None);
     let action =
         |it: CustomerId| book.rule(book.row(it).unwrap(), &fields, None).unwrap().advice.action.name();
     let declined = customers[NEW..].iter().filter(|&&it| action(it) == "decline");
