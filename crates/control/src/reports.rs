@@ -104,6 +104,7 @@ impl Reports {
         // A rollback repeats the figures of the version that it returns to, but it has met no gate.
         if matches!(job, Job::Rollback { .. }) {
             report.checks.clear();
+            report.products.values_mut().for_each(|product| product.checks.clear());
         }
         Ok(Some(report))
     }

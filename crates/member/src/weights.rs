@@ -77,7 +77,8 @@ pub async fn keep(store: &Store, member: &str) -> anyhow::Result<()> {
     }
     let is_old = |name: &str| {
         let oldest = latest.values().min();
-        training_in(name).is_some_and(|(first, training)| !latest.contains_key(&training) && Some(&first) < oldest)
+        training_in(name)
+            .is_some_and(|(first, training)| !latest.contains_key(&training) && Some(&first) < oldest)
     };
     Ok(delete_where(store, KEPT, is_old).await?)
 }

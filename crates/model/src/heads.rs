@@ -204,6 +204,11 @@ impl Heads {
         &self.fields
     }
 
+    /// Those of the charter's products that some loan in the refit had.
+    pub fn learned_products(&self) -> Vec<String> {
+        self.fields.products().base_log_odds().map(|(name, _)| name.into()).collect()
+    }
+
     /// The cut-off that is hardest to meet, as one for a loan of average risk. A product that defaults twice as often
     /// as the book needs a customer who would meet half its cut-off.
     pub fn strictest_cutoff(&self, charter: &Charter) -> f64 {

@@ -1,7 +1,7 @@
 //! From the held-out customers' sealed embeddings to a candidate's figures.
 
 use charter::{Charter, CustomerKey, MemberId};
-use model::{Heads, Layer, alerts::Alerts, offer::Action, verdict::Verdict};
+use model::{Heads, Layer, alerts::Alerts, offer::Action, scoring::Recipe, verdict::Verdict};
 use rayon::prelude::*;
 
 use crate::{
@@ -25,7 +25,7 @@ pub struct Evidence<'a> {
     pub holders: &'a [Option<holders::Holding>],
     /// The risks by a model of the bank's own columns. There are none if it could not be made.
     pub bank_alone: &'a [f32],
-    /// The application fields that the bank recorded, row by row. A null is read as the median, and draws no
+    /// The [loan terms](Charter::loan_terms) that the bank recorded, row by row. A null is read as the median, and draws no
     /// alert, since a customer who has had no loan would name its terms on applying.
     pub applications: Vec<f64>,
 }
@@ -55,6 +55,16 @@ impl Evidence<'_> {
         figures
     }
 
+    pub(crate) fn terms_of(&self, row: usize) -> &[f64] {
+        &self.applications[row * self.charter.loan_term_count()..][..self.charter.loan_term_count()]
+    }
+
+    /// By row, the cut-off of the loan's product, or else the charter's.
+    fn cutoffs(&self) -> Vec<f64> {
+        let recipe = Recipe::of(self.charter);
+        (0..self.customers.len()).map(|row| recipe.at(self.terms_of(row), None).cutoff()).collect()
+    }
+
     fn alerted(&self, member: MemberId) -> f64 {
         share(self.alerts.iter().map(|alerts| alerts.named().contains(member))).unwrap_or_default()
     }
@@ -72,7 +82,7 @@ impl Evidence<'_> {
             defaulted: self.defaulted,
             bank_alone: self.bank_alone,
         };
-        let served = scored.served();
+        let (served, own) = (scored.served(), self.cutoffs());
         let approving = |parts| scored.at_approvals(f64::from(parts) / f64::from(CUTOFFS));
         let members = Vec::from_iter(everyone.iter()).into_par_iter();
         let ((members, by_holders), (lending, cutoffs)) = rayon::join(
@@ -94,10 +104,11 @@ impl Evidence<'_> {
             calibration: scored.calibration(),
             offer_calibration: Calibration::of(self.known(offered)),
             baseline: Baseline::of(verdicts.iter().map(|verdict| verdict.risk)),
-            at_cutoff: scored.at_cutoff(self.charter.cutoff),
+            at_cutoff: scored.at_cutoffs(self.charter.cutoff, |row| own[row]),
             cutoffs,
             policy: self.charter.policy.flagged,
             lending,
+            at_own_cutoffs: (!self.charter.products.is_empty()).then(|| applicants.at_own_cutoffs(&own)),
             members,
             no_record: share(self.alerts.iter().map(|alerts| alerts.no_record)),
             by_holders,
@@ -106,13 +117,14 @@ impl Evidence<'_> {
     }
 
     fn by_holders(&self, layer: &Layer, outputs: &[f32], verdicts: &[Verdict]) -> Vec<ByHolders> {
-        let action = |outputs| layer.assess(outputs).action(&self.charter.policy, self.charter.cutoff);
+        let cutoffs = self.cutoffs();
+        let action = |at: usize, outputs| layer.assess(outputs).action(&self.charter.policy, cutoffs[at]);
         let customer = |(at, outputs): (usize, _)| {
             let holders::Holding { holders, is_alerted } = (*self.holders.get(at)?)?;
             Some(holders::Customer {
                 holders,
                 defaulted: self.defaulted[at],
-                is_referred: is_alerted || action(outputs) == Action::Refer,
+                is_referred: is_alerted || action(at, outputs) == Action::Refer,
                 risk: verdicts[at].risk,
                 bank_alone: self.bank_alone.get(at).copied().map(f64::from),
             })
@@ -145,8 +157,9 @@ impl Evidence<'_> {
     }
 
     fn verdicts(&self, outputs: &[f32]) -> Vec<Verdict> {
-        let layer = Layer::of(self.charter);
-        outputs.chunks(layer.width()).map(|outputs| layer.full(outputs)).collect()
+        let recipe = Recipe::of(self.charter);
+        let verdict = |(row, outputs)| recipe.at(self.terms_of(row), None).layer().full(outputs);
+        outputs.chunks(recipe.layer().width()).enumerate().map(verdict).collect()
     }
 
     fn rank(&self, risks: impl Iterator<Item = f64>) -> Option<Ranking> {

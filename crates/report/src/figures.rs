@@ -25,13 +25,16 @@ pub struct Figures {
     pub offer_calibration: Option<Calibration>,
     /// The served risks, for real applicants to be compared with.
     pub baseline: Option<Baseline>,
-    /// The figures at the charter's cut-off.
+    /// The figures at the charter's cut-off, or with each loan at its product's.
     pub at_cutoff: AtCutoff,
     pub cutoffs: Vec<AtCutoff>,
     /// The charter's policy.
     pub policy: FlaggedPolicy,
     /// In rising order of cut-off.
     pub lending: Vec<Lending>,
+    /// With each loan at its product's cut-off, if the figures are for a whole book that has products.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub at_own_cutoffs: Option<Lending>,
     pub members: Vec<MemberFigures>,
     /// It is empty with a history, of whose records the members say nothing.
     #[serde(default)]
@@ -58,7 +61,7 @@ impl Figures {
 
     /// Under the charter's policy and cut-off.
     pub fn as_served(&self) -> Option<&UnderPolicy> {
-        Some(self.lending_at(self.at_cutoff.cutoff)?.under(self.policy))
+        Some(self.at_own_cutoffs.as_ref().or(self.lending_at(self.at_cutoff.cutoff))?.under(self.policy))
     }
 
     /// Says so if the served risk ranks these customers no better than the bank could alone.

@@ -31,6 +31,8 @@ pub enum Finding {
     Failed,
     /// There was no version to compare the candidate with, or it could not be compared and the operator accepted that.
     Waived,
+    /// This gate does not judge this product, and only shows its figure.
+    Shown,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -162,13 +164,13 @@ impl fmt::Display for Check {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use charter::{CustomerKey, Version};
 
     use super::{Finding::*, *};
     use crate::{Answer, AtCutoff, Ranking};
 
-    const GATES: Gates = Gates {
+    pub const GATES: Gates = Gates {
         min_auc: Some(0.7),
         min_certified: Some(0.6),
         max_auc_drop: Some(0.1),
@@ -179,7 +181,7 @@ mod tests {
     };
 
     /// Its AUC is 0.75, and half of its answers are certified.
-    fn candidate() -> Figures {
+    pub fn candidate() -> Figures {
         let (default_rate, certified_default_rate) = (None, None);
         Figures {
             top_layer: <_>::default(),
@@ -204,6 +206,7 @@ mod tests {
             cutoffs: Vec::new(),
             policy: charter::FlaggedPolicy::Refer,
             lending: Vec::new(),
+            at_own_cutoffs: None,
             members: Vec::new(),
             no_record: None,
         }
@@ -216,7 +219,7 @@ mod tests {
             .collect()
     }
 
-    fn standard(comparison: Option<&Comparison>) -> Standard<'_> {
+    pub fn standard(comparison: Option<&Comparison>) -> Standard<'_> {
         Standard { comparison, swap_set: None, is_change_accepted: false }
     }
 

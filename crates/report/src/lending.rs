@@ -1,5 +1,7 @@
 //! What each policy would have lent to the held-out customers, at many cut-offs, with and without a liar.
 
+use std::iter;
+
 use charter::{Charter, FlaggedPolicy, MemberId, MemberSet, Policy};
 use model::{
     Layer,
@@ -153,25 +155,44 @@ impl Applicants<'_> {
         cutoffs.sort_by(f64::total_cmp);
         cutoffs.dedup();
 
+        let told = self.told();
+        cutoffs.into_par_iter().map(|cutoff| self.at(cutoff, iter::repeat(cutoff), &told)).collect()
+    }
+
+    /// With each applicant at a cut-off of their own. It is filed under the charter's.
+    pub fn at_own_cutoffs(&self, cutoffs: &[f64]) -> Lending {
+        self.at(self.charter.cutoff, cutoffs.iter().copied(), &self.told())
+    }
+
+    /// What is made of each applicant if nobody lies, and if each member does.
+    fn told(&self) -> (Vec<Assessment>, Vec<Lies>) {
         let layer = Layer::of(self.charter);
         let lies_of = |member| Lies {
             member,
             selling: self.assess(&layer, MemberSet::only(member), true),
             spoiling: self.assess(&layer, MemberSet::only(member), false),
         };
-        let lies: Vec<_> = Vec::from_iter(layer.suspects().iter()).into_par_iter().map(lies_of).collect();
-        let honest = self.assess(&layer, MemberSet::EMPTY, false);
-        let at = |cutoff| Lending {
+        let lies = Vec::from_iter(layer.suspects().iter()).into_par_iter().map(lies_of).collect();
+        (self.assess(&layer, MemberSet::EMPTY, false), lies)
+    }
+
+    fn at(
+        &self,
+        cutoff: f64,
+        cutoffs: impl Iterator<Item = f64> + Clone,
+        (honest, lies): &(Vec<Assessment>, Vec<Lies>),
+    ) -> Lending {
+        let alone = self.bank_alone.iter().zip(cutoffs.clone());
+        Lending {
             cutoff,
             policies: FlaggedPolicy::ALL.map(|flagged| {
-                self.under(&Policy { flagged, ..self.charter.policy }, cutoff, &honest, &lies)
+                self.under(&Policy { flagged, ..self.charter.policy }, cutoffs.clone(), honest, lies)
             }),
             bank_alone: Book::of(
-                self.bank_alone.iter().map(|&risk| f64::from(f64::from(risk) <= cutoff)),
+                alone.map(|(&risk, cutoff)| f64::from(f64::from(risk) <= cutoff)),
                 self.defaulted,
             ),
-        };
-        cutoffs.into_par_iter().map(at).collect()
+        }
     }
 
     /// The liars do all that they can to suggest the other outcome, for the customers whose outcome is `victims`.
@@ -187,12 +208,18 @@ impl Applicants<'_> {
         self.outputs.chunks(layer.width()).zip(self.defaulted).map(assess).collect()
     }
 
-    fn under(&self, policy: &Policy, cutoff: f64, honest: &[Assessment], lies: &[Lies]) -> UnderPolicy {
-        let action = |(assessment, &alerted): (&Assessment, &bool)| {
+    fn under(
+        &self,
+        policy: &Policy,
+        cutoffs: impl Iterator<Item = f64> + Clone,
+        honest: &[Assessment],
+        lies: &[Lies],
+    ) -> UnderPolicy {
+        let action = |((assessment, &alerted), cutoff): ((&Assessment, &bool), f64)| {
             if alerted { Action::Refer } else { assessment.action(policy, cutoff) }
         };
         let book = |assessments: &[Assessment]| {
-            let actions = assessments.iter().zip(self.alerted).map(action);
+            let actions = assessments.iter().zip(self.alerted).zip(cutoffs.clone()).map(action);
             Book::of(actions.map(|action| action.share_lent(policy)), self.defaulted)
         };
         let worst = |told: fn(&Lies) -> &[Assessment], harm: fn(Book) -> f64| {
@@ -201,14 +228,15 @@ impl Applicants<'_> {
                 books.max_by(|a, b| harm(a.1).total_cmp(&harm(b.1))).expect("there are several members");
             WorstLie { member: self.charter.name(member).to_owned(), book }
         };
-        let actions: Vec<_> = honest.iter().zip(self.alerted).map(action).collect();
+        let actions: Vec<_> = honest.iter().zip(self.alerted).zip(cutoffs.clone()).map(action).collect();
         let [approve, approve_limited, decline, refer] =
             Action::ALL.map(|chosen| share(actions.iter().map(|&it| it == chosen)).unwrap_or_default());
         let approved = actions.iter().zip(self.defaulted).filter(|(it, _)| it.share_lent(policy) > 0.0);
         let discounted = |action| {
-            let customers = actions.iter().zip(honest).zip(self.defaulted);
-            let chosen = customers
-                .filter(|((it, assessment), _)| **it == action && assessment.discounts_bad_news(cutoff));
+            let customers = actions.iter().zip(honest.iter().zip(cutoffs.clone())).zip(self.defaulted);
+            let chosen = customers.filter(|((it, (assessment, cutoff)), _)| {
+                **it == action && assessment.discounts_bad_news(*cutoff)
+            });
             let default_rate = share(chosen.clone().filter_map(|(_, &defaulted)| defaulted));
             Discounted { customers: chosen.count(), default_rate }
         };

@@ -15,6 +15,7 @@ mod monitor;
 mod out_of_time;
 mod page;
 pub mod plot;
+mod products;
 mod ranking;
 mod scored;
 mod stability;
@@ -36,6 +37,7 @@ pub use lending::{Book, Discounted, Economics, Lending, UnderPolicy, WorstLie};
 pub use monitor::{Monitoring, Month, Outcomes, Served, Tallies};
 pub use out_of_time::OutOfTime;
 pub use page::Assumptions;
+pub use products::ProductReport;
 pub use ranking::{Ranking, auc};
 pub use scored::AtCutoff;
 use serde::{Deserialize, Serialize};
@@ -79,6 +81,12 @@ pub struct Report {
     /// The share of the roster that each member has a record of.
     #[serde(default)]
     pub matched: BTreeMap<String, f64>,
+    /// By name, if the charter has products.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub products: BTreeMap<String, ProductReport>,
+    /// The one that the figures are for, if they have been [narrowed](Self::of_product) to it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub product: Option<String>,
 }
 
 /// One line in a list of reports.
@@ -99,8 +107,20 @@ pub struct Headline {
 impl Report {
     /// Why the candidate may not be published, if it may not.
     pub fn rejection(&self) -> Option<String> {
-        let failed = self.checks.iter().filter(|check| check.finding == Finding::Failed);
-        failed.map(Check::to_string).reduce(|reasons, reason| format!("{reasons}; {reason}"))
+        let failures = |checks: &[Check]| {
+            Vec::from_iter(
+                checks.iter().filter(|check| check.finding == Finding::Failed).map(Check::to_string),
+            )
+        };
+        let of_products = self.products.iter().flat_map(|(name, product)| {
+            failures(&product.checks)
+                .into_iter()
+                .map(move |failure| format!("for the product `{name}`, {failure}"))
+        });
+        failures(&self.checks)
+            .into_iter()
+            .chain(of_products)
+            .reduce(|reasons, reason| format!("{reasons}; {reason}"))
     }
 
     /// What the operator should hear of, though no gate forbids it.
@@ -112,16 +132,26 @@ impl Report {
 
     fn warning_of_figures(&self) -> Option<String> {
         let figures = self.figures.as_ref()?;
-        let at = figures.at_cutoff;
-        let few_approvals = (at.approvals < FEW_APPROVALS).then(|| {
-            format!(
-                "the cut-off of {} approves only {:.1}% of the held-out customers; `tribunal report` shows what \
-                 other cut-offs would do",
-                at.cutoff,
-                100.0 * at.approvals
-            )
-        });
-        few_approvals.into_iter().chain(figures.thin_files()).reduce(|some, more| format!("{some}; {more}"))
+        let few_approvals = |(of, figures): (String, &Figures)| {
+            let at = figures.at_cutoff;
+            (at.approvals < FEW_APPROVALS).then(|| {
+                format!(
+                    "the cut-off of {}{of} approves only {:.1}% of the held-out customers; `tribunal report` shows what \
+                     other cut-offs would do",
+                    at.cutoff,
+                    100.0 * at.approvals
+                )
+            })
+        };
+        let products = self
+            .products
+            .iter()
+            .filter_map(|(name, it)| Some((format!(" for `{name}`"), it.figures.as_ref()?)));
+        let cutoffs = products.chain(self.products.is_empty().then(|| (String::new(), figures)));
+        cutoffs
+            .filter_map(few_approvals)
+            .chain(figures.thin_files())
+            .reduce(|some, more| format!("{some}; {more}"))
     }
 
     pub fn headline(&self) -> Headline {

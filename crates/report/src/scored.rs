@@ -11,6 +11,8 @@ struct Scored {
     /// The risk's bounds. A cut-off outside them makes the answer certified, or anchored.
     bounds: [f64; 2],
     alerted: bool,
+    /// Its place among the customers.
+    row: usize,
     defaulted: Option<bool>,
 }
 
@@ -46,12 +48,12 @@ impl ScoredBatch {
         outputs: &[f32],
         customers: impl IntoIterator<Item = (bool, Option<bool>)>,
     ) -> Self {
-        let hear = |(outputs, (alerted, defaulted)): (&[f32], _)| {
+        let hear = |(row, (outputs, (alerted, defaulted))): (_, (&[f32], _))| {
             // Neither the served risk nor its bounds depend on the layer's cut-off.
             let Verdict { risk, risk_bounds: bounds, .. } = layer.full(outputs);
-            Scored { risk, bench: layer.assess(outputs).bench_risk, bounds, alerted, defaulted }
+            Scored { risk, bench: layer.assess(outputs).bench_risk, bounds, alerted, row, defaulted }
         };
-        let mut scored: Vec<_> = outputs.chunks(layer.width()).zip(customers).map(hear).collect();
+        let mut scored: Vec<_> = outputs.chunks(layer.width()).zip(customers).enumerate().map(hear).collect();
         scored.sort_by(|a, b| a.risk.total_cmp(&b.risk));
         Self(scored)
     }
@@ -69,17 +71,23 @@ impl ScoredBatch {
     }
 
     pub fn at_cutoff(&self, cutoff: f64) -> AtCutoff {
-        let (approved, declined) = self.0.split_at(self.0.partition_point(|scored| scored.risk <= cutoff));
+        self.at_cutoffs(cutoff, |_| cutoff)
+    }
+
+    /// With each customer at the cut-off for their row. `cutoff` is the one that the figures are filed under.
+    pub fn at_cutoffs(&self, cutoff: f64, own: impl Fn(usize) -> f64) -> AtCutoff {
+        let own = &own;
+        let predicted = |approves: bool| self.0.iter().filter(move |it| (it.risk <= own(it.row)) == approves);
         let certified =
-            |scored: &&Scored| !scored.alerted && (scored.bounds[1] <= cutoff || scored.bounds[0] > cutoff);
+            |it: &&Scored| !it.alerted && (it.bounds[1] <= own(it.row) || it.bounds[0] > own(it.row));
         let of_all = |count: usize| count as f64 / self.0.len() as f64;
         AtCutoff {
             cutoff,
-            approvals: of_all(approved.len()),
-            certified_approvals: of_all(approved.iter().filter(certified).count()),
-            certified_declines: of_all(declined.iter().filter(certified).count()),
-            default_rate: share(approved.iter().filter_map(|scored| scored.defaulted)),
-            certified_default_rate: share(approved.iter().filter(certified).filter_map(|it| it.defaulted)),
+            approvals: of_all(predicted(true).count()),
+            certified_approvals: of_all(predicted(true).filter(certified).count()),
+            certified_declines: of_all(predicted(false).filter(certified).count()),
+            default_rate: share(predicted(true).filter_map(|scored| scored.defaulted)),
+            certified_default_rate: share(predicted(true).filter(certified).filter_map(|it| it.defaulted)),
         }
     }
 

@@ -37,6 +37,9 @@ pub struct SwapSet {
     /// One for each way in which some action would change.
     pub swaps: Vec<Swap>,
     pub tokens: Vec<TokenChanges>,
+    /// The same for each product's applications alone.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub products: BTreeMap<String, Self>,
 }
 
 /// The part of a swap set that one token asked about.
@@ -75,6 +78,7 @@ impl SwapSet {
             better: 0,
             worse: 0,
             swaps: Vec::new(),
+            products: BTreeMap::new(),
             tokens: by_token.iter().map(count).filter(|it| it.applications > 0).collect(),
         };
         for (before, from) in BY_FAVOUR.iter().enumerate() {

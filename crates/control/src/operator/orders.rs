@@ -187,8 +187,13 @@ impl Operator {
             crate::weights::require_usable(&self.store, serving, &self.charter, version).await?;
         }
         let charter = (!accepted_changes.is_empty() || cleared.is_some()).then(|| self.charter.digest());
-        let order =
-            Order { accepted_changes, cleared, weights_of, charter, ..Order::new(seen.record.last_run().next(), job) };
+        let order = Order {
+            accepted_changes,
+            cleared,
+            weights_of,
+            charter,
+            ..Order::new(seen.record.last_run().next(), job)
+        };
         // Whether this was written shows in the next look.
         self.ledger.put(ORDER, wire::json(&order), &[(ORDER, seen.order_revision)]).await.ok();
         Ok(order.run)

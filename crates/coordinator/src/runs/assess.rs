@@ -4,7 +4,7 @@
 //! that are served, so drift and certified answers are watched on a sample of those. A dated history's rows are loans, and the
 //! candidate is also measured on those of the held-out months.
 
-use std::iter;
+use std::{collections::BTreeMap, iter};
 
 use bytes::Bytes;
 use charter::{Candidate, Charter, CustomerKey, Digest, Manifest, Row, Version};
@@ -21,7 +21,11 @@ use super::{
     held_out::{HoldOutHash, Sample},
     labels::Pinned,
 };
-use crate::{attachments, error::RunError, hub::{Hub, Risks}};
+use crate::{
+    attachments,
+    error::RunError,
+    hub::{Hub, Risks},
+};
 
 /// A row for each held-out customer: 32 bytes of key, four of risk, and whether it is certified. A loan has four
 /// bytes more, for its number.
@@ -30,6 +34,8 @@ const ANSWERS: Tensor = Tensor { name: "answers", dtype: Dtype::U8 };
 const HISTORY_ANSWERS: &str = "history-answers";
 /// A month from which on a version's weights have learned no loan.
 const UNLEARNED_FROM: &str = "unlearned-from";
+/// The products that a version's heads have learned.
+const LEARNED_PRODUCTS: &str = "learned-products";
 
 /// What the assessment needs of all that was examined.
 pub struct SampledEmbeddings {
@@ -70,7 +76,8 @@ struct LatestMonths {
 }
 
 impl LatestMonths {
-    fn figures(&self, charter: &Charter, heads: &Heads) -> Option<OutOfTime> {
+    /// For all the loans, and for each product's.
+    fn figures(&self, charter: &Charter, heads: &Heads) -> (Option<OutOfTime>, BTreeMap<String, OutOfTime>) {
         let evidence = Evidence {
             charter,
             heads,
@@ -84,7 +91,11 @@ impl LatestMonths {
         };
         let risks = evidence.answers().into_iter().map(|answer| f64::from(answer.risk));
         let loans = Vec::from_iter(risks.zip(self.defaulted.iter().flatten().copied()));
-        OutOfTime::of(self.months.map(|month| month.to_string()), &loans)
+        let of = |loans: &[_]| OutOfTime::of(self.months.map(|month| month.to_string()), loans);
+        let of_product = |(name, rows): (&String, Vec<usize>)| {
+            Some((name.clone(), of(&Vec::from_iter(rows.into_iter().map(|row| loans[row])))?))
+        };
+        (of(&loans), evidence.rows_by_product().filter_map(of_product).collect())
     }
 }
 
@@ -244,7 +255,7 @@ impl Attempt<'_> {
         let (hub, charter) = (&self.leader.hub, self.leader.hub.node.charter.clone());
         let history = assessment.history.is_some();
         let dated = assessment.history.as_ref().is_some_and(|past| past.0.loans.is_some());
-        let mut out_of_time = None;
+        let (mut out_of_time, mut late_products) = Default::default();
         if let Some(latest) = assessment.latest_months.take() {
             attachments::save(
                 hub.store(),
@@ -254,15 +265,20 @@ impl Attempt<'_> {
             )
             .await?;
             let (charter, heads) = (charter.clone(), heads.clone());
-            out_of_time = blocking(move || latest.figures(&charter, &heads)).await;
+            (out_of_time, late_products) = blocking(move || latest.figures(&charter, &heads)).await;
         }
         assessment.take_in(&hub.bank_alone().await);
-        let (answers, figures, comparison) = blocking(move || {
+        if !charter.products.is_empty() {
+            let learned = wire::json(&heads.learned_products());
+            attachments::save(hub.store(), LEARNED_PRODUCTS, &candidate.manifest, learned).await?;
+        }
+        let (answers, figures, comparison, mut products) = blocking(move || {
             let today = assessment.evidence(&charter, &heads, &sampled);
             let answers = today.answers();
             let comparison = assessment.compare(&answers);
             let Some((past, embeddings)) = assessment.history.as_deref() else {
-                return (vec![(ANSWERS.name, answers)], today.figures(), comparison);
+                let products = today.products(&answers, assessment.served.as_ref());
+                return (vec![(ANSWERS.name, answers)], today.figures(), comparison, products);
             };
             // A history has no alerts, so its customers have today's. One who has left takes those of some other customer.
             let others = sampled.alerts.iter().copied().cycle().chain(iter::repeat(Alerts::default()));
@@ -281,10 +297,12 @@ impl Attempt<'_> {
                 .for_each(|(answer, &loan)| answer.loan = loan);
             let (auc, outcomes) =
                 past.compare(&past_answers).map(|it| (it.auc, it.outcomes)).unwrap_or_default();
+            let products = evidence.products(&past_answers, past.served.as_ref());
             (
                 vec![(ANSWERS.name, answers), (HISTORY_ANSWERS, past_answers)],
                 evidence.figures().map(|figures| today.with_own_alerts(figures)),
                 comparison.map(|comparison| Comparison { auc, outcomes, ..comparison }),
+                products,
             )
         })
         .await;
@@ -296,6 +314,11 @@ impl Attempt<'_> {
         // If a member of the served version was expelled, skip the gates that compare, or they could keep it served.
         let is_kept = |name: &String| hub.charter().member(name).is_some();
         let served = self.leader.record().serving.active.clone();
+        let mut learned = Vec::<String>::new();
+        if let Some(served) = served.as_ref().filter(|_| !products.is_empty()) {
+            let file = attachments::load(hub.store(), LEARNED_PRODUCTS, &served.manifest).await?;
+            learned = file.and_then(|file| wire::document(&file).ok()).unwrap_or_default();
+        }
         let is_standard = served.is_some_and(|it| it.manifest.contents.members.iter().all(is_kept));
         // The nonce makes it new in each run, and the same in each term. Receipts show the nonce, so the secret is needed too.
         let draw = candidate.heads.nonce.then(Digest::of_json(&candidate.manifest.seals));
@@ -307,6 +330,10 @@ impl Attempt<'_> {
             is_change_accepted: self.pinned(|run| run.accepted_changes.contains(hub.charter().bank())),
         });
         let checks = report::check(&gates, figures.as_ref(), standard, noise);
+        for (name, product) in &mut products {
+            product.check(name, &gates, standard.filter(|_| learned.contains(name)), noise);
+            product.out_of_time = late_products.remove(name);
+        }
         if checks.iter().any(|it| matches!(it.gate, Gate::MinAuc | Gate::MaxAucDrop) && it.measured.is_some())
         {
             self.leader.update(Record::count_auc_verdict).await;
@@ -328,6 +355,8 @@ impl Attempt<'_> {
             figures,
             comparison,
             swap_set,
+            products,
+            product: None,
         })
     }
 }

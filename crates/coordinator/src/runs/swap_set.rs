@@ -95,10 +95,17 @@ impl Attempt<'_> {
                 .iter()
                 .map(|(token, sample)| (token.clone(), sample.iter().filter(is_untried).count()));
             let untried = untried.filter(|&(_, count)| count > 0).collect();
-            let by_token =
-                by_token.into_iter().map(|(token, sample)| (token, sample.iter().map(both).collect()));
-            SwapSet::new(version, &Vec::from_iter(by_token))
-                .map(|it| SwapSet { untried, ..it.with_newcomers(&newcomers) })
+            let among = |is_chosen: &dyn Fn(&&Application) -> bool| {
+                let pairs = |sample: &Vec<Application>| sample.iter().filter(is_chosen).map(both).collect();
+                SwapSet::new(
+                    version,
+                    &Vec::from_iter(by_token.iter().map(|(token, it)| (token.clone(), pairs(it)))),
+                )
+            };
+            let of_product =
+                |name: &String| Some((name.clone(), among(&|it| it.product.as_ref() == Some(name))?));
+            let products = candidate.bundle.charter.products.keys().filter_map(of_product).collect();
+            among(&|_| true).map(|it| SwapSet { untried, products, ..it.with_newcomers(&newcomers) })
         })
         .await)
     }

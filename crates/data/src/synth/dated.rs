@@ -224,10 +224,15 @@ impl Book<'_> {
         let ids = loans.iter().map(|loan| format!("L{:03}-{:09}", loan.month, loan.customer));
         let customers = loans.iter().map(|loan| world.customer_number(loan.customer));
         let labels = loans.iter().map(|loan| is_labelled(loan).then(|| i8::from(defaulted(loan).is_some())));
+        // Cards are more of the loans that default, so their odds of default are 2.25 times a car's.
+        let cards = |loan: &Application| if loan.default_month.is_some() { 0.6 } else { 0.4 };
+        let is_card = |loan| rng(loan, Purpose::Days).fork(u64::MAX).chance(cards(loan));
+        let products = loans.iter().map(|loan| if is_card(loan) { "card" } else { "auto" });
         let mut columns: Vec<(_, ArrayRef)> = vec![
             ("application_id", Arc::new(StringArray::from_iter_values(ids))),
             (ID_COLUMN, Arc::new(UInt64Array::from_iter_values(customers))),
             ("applied_on", dates(loans.iter().map(|loan| Some(day(loan, loan.month))))),
+            (charter::PRODUCT, Arc::new(StringArray::from_iter_values(products))),
             (LABEL_COLUMN, Arc::new(Int8Array::from_iter(labels))),
             ("default_date", dates(loans.iter().map(|loan| Some(day(loan, defaulted(loan)?))))),
         ];

@@ -19,7 +19,11 @@ pub fn section(figures: &Figures, at: &Lending, economics: Economics) -> Result<
     let of_repayers =
         |lent: f64| figures.default_rate.filter(|&rate| rate < 1.0).map(|rate| lent / (1.0 - rate));
     Ok(html! {
-        h2 { "What each policy does at a cut-off of " (at.cutoff) }
+        @if figures.at_own_cutoffs.as_ref() == Some(at) {
+            h2 { "What each policy does at each product's cut-off" }
+        } @else {
+            h2 { "What each policy does at a cut-off of " (at.cutoff) }
+        }
         table {
             tr { @for heading in ["policy", "approve", "approve_limited", "decline", "refer", "defaults, if approved", "profit"] { th { (heading) } } }
             @for it in &at.policies {

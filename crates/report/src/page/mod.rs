@@ -5,6 +5,7 @@ mod lending;
 mod members;
 mod monitor;
 mod plots;
+mod products;
 
 use anyhow::{Context, Result};
 use charter::TopLayer;
@@ -12,7 +13,7 @@ use chrono::DateTime;
 use commit::Job;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
-use crate::{Comparison, Economics, Figures, Finding, Lending, Report};
+use crate::{Check, Comparison, Economics, Figures, Finding, Lending, Report};
 
 /// What the reader would like to see. Whatever is left out follows from the charter.
 #[derive(Clone, Copy, Debug, Default)]
@@ -25,6 +26,9 @@ pub struct Assumptions {
 impl Assumptions {
     /// The cut-off that was measured nearest to the one that is asked for.
     fn lending(self, figures: &Figures) -> Result<&Lending> {
+        if let Some(own) = figures.at_own_cutoffs.as_ref().filter(|_| self.cutoff.is_none()) {
+            return Ok(own);
+        }
         let distance = |at: &Lending| (at.cutoff - self.cutoff.unwrap_or(figures.at_cutoff.cutoff)).abs();
         let nearest = figures.lending.iter().min_by(|a, b| distance(a).total_cmp(&distance(b)));
         nearest.context("the report has no cut-offs")
@@ -47,6 +51,7 @@ impl Report {
                 (self.latest_months())
                 @if let Some(warning) = self.warning() { p.warning { "Note that " (warning) "." } }
                 (self.gates())
+                (products::section(self))
                 (self.swaps())
                 @let economics = Economics::new(figures.at_cutoff.cutoff, assumptions.margin, assumptions.loss);
                 (lending::section(figures, assumptions.lending(figures)?, economics)?)
@@ -69,9 +74,11 @@ impl Report {
     }
 
     pub fn title(&self) -> String {
+        let product =
+            self.product.as_ref().map(|name| format!(", for the product {name}")).unwrap_or_default();
         match self.version {
-            Some(version) => format!("Version {version}"),
-            None => format!("The candidate of run {}", self.run),
+            Some(version) => format!("Version {version}{product}"),
+            None => format!("The candidate of run {}{product}", self.run),
         }
     }
 
@@ -155,25 +162,7 @@ impl Report {
         html! {
             @if !self.checks.is_empty() {
                 h2 { "Gates" }
-                table {
-                    tr { th { "measure" } th { "gate" } th { "limit" } th { "measured" } th { "finding" } }
-                    @for check in &self.checks {
-                        tr {
-                            td { (check.gate.measure()) }
-                            td { code { (check.gate) } }
-                            td { (check.limit) }
-                            td { (number(check.measured)) }
-                            td {
-                                @match check.finding {
-                                    Finding::Passed => "passed",
-                                    Finding::Failed => b { "failed" },
-                                    Finding::Waived if check.is_incomparable => b { "waived by the operator: it could not be measured" },
-                                    Finding::Waived => "waived: nothing to compare with",
-                                }
-                            }
-                        }
-                    }
-                }
+                (gates_table(&self.checks))
             }
         }
     }
@@ -252,6 +241,31 @@ fn document(title: &str, body: Markup) -> String {
     page.into_string()
 }
 
+fn gates_table(checks: &[Check]) -> Markup {
+    html! {
+        table {
+            tr { th { "measure" } th { "gate" } th { "limit" } th { "measured" } th { "finding" } }
+            @for check in checks {
+                tr {
+                    td { (check.gate.measure()) }
+                    td { code { (check.gate) } }
+                    td { (check.limit) }
+                    td { (number(check.measured)) }
+                    td {
+                        @match check.finding {
+                            Finding::Passed => "passed",
+                            Finding::Failed => b { "failed" },
+                            Finding::Waived if check.is_incomparable => b { "waived by the operator: it could not be measured" },
+                            Finding::Waived => "waived: nothing to compare with",
+                            Finding::Shown => "not judged for this product",
+                        }
+                    }
+                }
+            }
+        }
+    }
+}
+
 fn summary(figures: &Figures) -> Markup {
     let (at, served) = (figures.at_cutoff, figures.as_served());
     let tiles = [
@@ -265,7 +279,9 @@ fn summary(figures: &Figures) -> Markup {
     html! {
         div.tiles { @for (figure, name) in tiles { div { b { (figure) } (name) } } }
         p.note {
-            "These are the actions under the policy " code { (figures.policy.name()) } " at the cut-off of " (at.cutoff) ", on " (figures.customers) " held-out customers, whose labels neither training nor \
+            "These are the actions under the policy " code { (figures.policy.name()) }
+            @if figures.at_own_cutoffs.is_some() { " at each product's cut-off" } @else { " at the cut-off of " (at.cutoff) }
+            ", on " (figures.customers) " held-out customers, whose labels neither training nor \
              the refit has seen. " (figures.labelled) " of them have a label, and " (percent(figures.default_rate))
             " of those defaulted. An answer with an alert is referred, and is not " (figures.top_layer.firm_status()) "."
         }

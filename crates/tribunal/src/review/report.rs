@@ -18,6 +18,9 @@ pub struct Report {
     /// Report on this run's candidate instead, even if it was rejected or waits for approval
     #[arg(long, value_name = "N", conflicts_with = "version")]
     run: Option<RunId>,
+    /// Give the figures for this product's loans alone
+    #[arg(long, value_name = "NAME")]
+    product: Option<String>,
     /// Write the page to this HTML file [default: report.html, or with --json none]
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -41,11 +44,16 @@ impl Report {
             _ => Which::Version(operator.served_version().await?),
         };
         let reports = operator.reports();
-        let Some(report) = reports.get(which).await? else {
+        let Some(mut report) = reports.get(which).await? else {
             let versions: Vec<_> =
                 reports.list().await?.iter().filter_map(|it| Some(it.version?.0)).collect();
             anyhow::bail!("the bank's store has no report on {which}; it has them on versions {versions:?}");
         };
+        if let Some(name) = &self.product {
+            let known = Vec::from_iter(report.products.keys().cloned());
+            let lacks = || anyhow::anyhow!("{which} has no product `{name}`; its products are {known:?}");
+            report = report.of_product(name).ok_or_else(lacks)?;
+        }
         let page = || report.page(Assumptions { cutoff: self.cutoff, margin: self.margin, loss: self.loss });
         let shortfall = report.figures.as_ref().and_then(|figures| Some(figures.shortfall()? + "\n"));
         let thin_files = report.figures.as_ref().and_then(|figures| Some(figures.thin_files()? + ".\n"));

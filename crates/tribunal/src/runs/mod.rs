@@ -125,7 +125,12 @@ impl Command {
     }
 }
 
-async fn publish(target: &Reporting, job: Job, weights_of: Option<Version>, accepted: Accepted) -> anyhow::Result<()> {
+async fn publish(
+    target: &Reporting,
+    job: Job,
+    weights_of: Option<Version>,
+    accepted: Accepted,
+) -> anyhow::Result<()> {
     let operator = target.cluster.operator()?;
     let waivers = Waivers { accepted_changes: accepted.among(&operator.charter)?, cleared: None, weights_of };
     let published = follow(&operator, job, waivers).await?;

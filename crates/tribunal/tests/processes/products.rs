@@ -286,3 +286,62 @@ async fn products_are_introduced_launched_retired_and_rolled_back() {
     assert!(later.iter().zip(&cars).all(|(it, before)| (it.risk, it.cutoff) == (before.risk, Some(0.06))));
     assert_eq!(post(&consortium, "/v1/score", request).await.0, 400);
 }
+
+#[tokio::test]
+async fn the_report_gives_each_products_figures_and_judges_each_loan_at_its_own_cutoff() {
+    let world = synth::Settings { months: Some(18), applying: Some(0.3), ..three_members() };
+    let terms = [PRODUCTS, "held_out = 0.4", "held_out_months = 2", "gates = { min_auc = 0.5, max_drift = 5.0 }"];
+    let consortium = Consortium::under(world, &terms).await;
+    consortium.train().await;
+    success(consortium.command(&["refresh", "--refit"]).await);
+    let whole: Report = consortium.json(&["report"]).await;
+    let mut sums = [0.0; 5];
+    let counts = |report: &Report| {
+        let figures = report.figures.as_ref().unwrap();
+        let shares = [1.0, figures.at_cutoff.approvals, figures.at_cutoff.certified(), figures.as_served().unwrap().refer];
+        let [loans, approvals, certified, referred] = shares.map(|it| (it * figures.customers as f64).round());
+        [loans, approvals, certified, referred, report.out_of_time.as_ref().unwrap().loans as f64]
+    };
+    let mut rates = Vec::new();
+    for (name, cutoff) in [("auto", 0.05), ("card", 0.2)] {
+        let own: Report = consortium.json(&["report", "--product", name]).await;
+        let figures = own.figures.as_ref().unwrap();
+        assert_eq!((own.product.as_deref(), figures.at_cutoff.cutoff), (Some(name), cutoff));
+        assert_eq!(own.comparison.as_ref().unwrap().customers, figures.customers);
+        assert_eq!(json!(Vec::from_iter(own.checks.iter().map(|it| it.finding))), json!(["shown", "passed"]));
+        sums.iter_mut().zip(counts(&own)).for_each(|(sum, count)| *sum += count);
+        rates.push([figures.default_rate.unwrap(), figures.calibration.as_ref().unwrap().mean_risk]);
+    }
+    assert_eq!(sums, counts(&whole));
+    assert!((0..2).all(|at| rates[1][at] > 1.4 * rates[0][at]), "{rates:?}");
+
+    let page = consortium.cluster.dir.join("report.html");
+    success(consortium.command(&["report", "--out", text(&page)]).await);
+    assert!(fs::read_to_string(&page).unwrap().contains("<td>card</td><td>0.2</td>"));
+    success(consortium.command(&["report", "--product", "card", "--out", text(&page)]).await);
+    assert_fails_naming(consortium.command(&["report", "--product", "lease"]).await, &["`lease`", "card"]);
+}
+
+#[tokio::test]
+async fn a_small_product_whose_actions_change_is_not_hidden_by_a_large_one() {
+    let mut consortium = selling_two_products(&["gates = { max_changed_actions = 0.1 }"]).await;
+    let customers = consortium.customers();
+    let apply = |(at, &customer)| Application {
+        product: Some(if at % 20 == 0 { "auto" } else { "card" }),
+        ..Application::new(customer, false)
+    };
+    consortium.client().decide_all(&Vec::from_iter((0..4000).zip(&customers).map(apply))).await.unwrap();
+    let log = consortium.cluster.dir.join("log.parquet");
+    eventually("the decisions are in the store", async || {
+        consortium.command(&["decisions", "--out", text(&log)]).await.status.success()
+            && Records::read(&log).is_ok_and(|rows| rows.customers().unwrap().len() == 4000)
+    })
+    .await;
+    success(consortium.command(&["refresh"]).await);
+
+    // The log has the cut-off that applied, but the candidate must be tried at its own.
+    restart_under(&mut consortium, "products.auto.cutoff = 0.5").await;
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["for the product `auto`", "max_changed_actions"]);
+    let swap_set = consortium.json::<Report>(&["report", "--run", "3"]).await.swap_set.unwrap();
+    assert!(swap_set.changed() < Some(0.1) && swap_set.products["card"].changed() == Some(0.0), "{swap_set:?}");
+}

@@ -97,7 +97,8 @@ impl Attempt<'_> {
             history,
         };
         let evidence = Vec::from_iter(shards.iter().zip(sealed).zip(histories).map(evidence));
-        let terms = Terms::new(self.charter(), heads, self.leader.record().changes_towers_to(&contents.towers));
+        let terms =
+            Terms::new(self.charter(), heads, self.leader.record().changes_towers_to(&contents.towers));
         let rules = self.learn_rules(&evidence, roster.len(), terms).await?;
 
         // The alerts pass through the heads. These salts hide them from members, and are new in every run.
