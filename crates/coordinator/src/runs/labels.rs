@@ -269,9 +269,11 @@ impl LabelledBook {
     ) -> Result<Self, RunError> {
         let (customers, mut outcomes) = source.labels()?;
         let book = Book::of(customers.without(&erased.gone, &mut outcomes), secret, Roster::of_stored)?;
-        let loan_terms = LoanTerms::read(source, &charter.application, &book.roster)?;
+        let products = charter.product_names();
+        let loan_terms = LoanTerms::read(source, &charter.application, &products, &book.roster)?;
         let copies = source.label_copies(true, &book.roster, &outcomes)?;
-        let warnings = copies.iter().map(ToString::to_string).collect();
+        let mut warnings = loan_terms.check_products(source, &products, &outcomes)?;
+        warnings.extend(copies.iter().map(ToString::to_string));
         Ok(Self { book, outcomes, loan_terms, months: None, warnings })
     }
 
@@ -289,8 +291,8 @@ impl LabelledBook {
         }
         let book = Book::of(loans.customers(), secret, Roster::of_loans)?;
         let months = Months::new(&Vec::from_iter(loans.matured().map(|(_, month)| month)));
-        let loan_terms = loans.terms(&charter.application)?;
-        let warnings = Vec::new();
+        let loan_terms = loans.terms(&charter.application, &charter.product_names())?;
+        let warnings = loan_terms.check_products(loans.source(), &charter.product_names(), &outcomes)?;
         Ok(Self { book, outcomes, loan_terms, months: Some(months), warnings })
     }
 }

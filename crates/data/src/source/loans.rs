@@ -98,14 +98,14 @@ impl LoanBook {
     }
 
     /// Each loan's application fields and product.
-    pub fn terms(&self, fields: &[String]) -> Result<LoanTerms, DataError> {
+    pub fn terms(&self, fields: &[String], products: &[String]) -> Result<LoanTerms, DataError> {
         let mut rows = vec![None; self.borrowers.len()];
         (0..).zip(&self.loans).for_each(|(row, loan)| rows[loan.line as usize] = Some(Row(row)));
         let rows_of = |batch: &Batch| {
             let lines = (0..batch.ids.keys.len()).map(|at| batch.row_number(at) as usize - 1);
             lines.map(|line| rows.get(line).copied().flatten()).collect()
         };
-        LoanTerms::read_rows(&self.source, fields, self.loans.len(), rows_of)
+        LoanTerms::read_rows(&self.source, (fields, products), self.loans.len(), rows_of)
     }
 }
 
