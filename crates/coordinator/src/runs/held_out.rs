@@ -156,6 +156,22 @@ mod tests {
     }
 
     #[test]
+    fn a_customers_loans_are_all_on_one_side_and_the_latest_are_never_taught() {
+        let list = (0..9000).map(|row| CustomerId::from(row / 3)).collect();
+        let latest = Vec::from_iter((2..9000).step_by(3).map(Row));
+        let split =
+            HoldOutHash::new(&Secret::new([1; 32])).split(0.2, &list, vec![Some(true); 9000], &latest);
+        for (loans, first) in split.training.chunks(3).zip((0..).step_by(3)) {
+            let held = (first..first + 3).filter(|&row| split.held_out.rows.contains(&Row(row))).count();
+            let taught = (held == 0).then_some(true);
+            assert!(held % 3 == 0 && loans == [taught, taught, None]);
+        }
+        assert_eq!(split.hidden + split.training.iter().flatten().count(), 9000);
+        assert_eq!((split.out_of_time.rows, split.out_of_time.labels), (latest, vec![Some(true); 3000]));
+        assert!(split.held_out.rows.len() > 1500 && !split.held_out.labels.contains(&None));
+    }
+
+    #[test]
     fn a_tiny_roster_holds_nobody_out_and_a_huge_one_assesses_only_some() {
         let (tiny, assessed) = split(1, 0.05, 0..1000);
         assert_eq!((tiny.hidden, assessed.len(), tiny.trained.rows.len()), (0, 0, 750));

@@ -6,6 +6,7 @@ mod decoding;
 mod descriptions;
 mod exports;
 mod formats;
+mod loans;
 mod meanings;
 mod misreadings;
 mod movement;

@@ -14,6 +14,7 @@ mod inputs;
 mod labels;
 mod lessons;
 mod liars;
+mod loans;
 mod long_run;
 mod mute_trainers;
 mod nights;

@@ -1,0 +1,88 @@
+use std::fs;
+
+use charter::{CustomerId, Row};
+use data::{DataError, Description, LoanBook};
+use tempfile::TempDir;
+
+use crate::support::assert_refused;
+
+const HEADER: &str = "loan,customer_id,day,default,amount\n";
+
+/// The folder must outlive the book. No snapshot is there, since none may be opened.
+fn read(more: &str, matures: u16, table: &str) -> (TempDir, Result<LoanBook, DataError>) {
+    let folder = TempDir::new().unwrap();
+    let loans = format!("{{ source = 'loans.csv', id = 'loan', date = 'day', matures_months = {matures} }}");
+    let history = format!("source = 'snapshots'\nas_of = 'month'\nloans = {loans}\n{more}");
+    fs::write(folder.path().join("bank.toml"), history).unwrap();
+    fs::write(folder.path().join("loans.csv"), table).unwrap();
+    let book = LoanBook::read(&Description::find(folder.path(), "bank").unwrap(), Description::open);
+    (folder, book.map(Option::unwrap))
+}
+
+fn months(matures: u16, rows: &str) -> Vec<String> {
+    let book = read("", matures, &format!("{HEADER}{rows}")).1.unwrap();
+    let mut months = Vec::from_iter(book.matured().map(|(_, month)| month.to_string()));
+    months.sort();
+    months
+}
+
+#[test]
+fn a_month_counts_once_all_of_it_has_matured_by_the_latest_loan_whatever_the_labels() {
+    let until = |latest| format!("a,1,2025-01-31,0,\nb,1,2025-02-01,1,\nc,2,2025-03-02,1,\nd,3,{latest},,\n");
+    assert_eq!(months(12, &until("2026-02-20")), ["2025-01"]);
+    assert_eq!(months(12, &until("2026-02-28")), ["2025-01", "2025-02"]);
+    assert_eq!(months(12, &until("2026-03-15")), ["2025-01", "2025-02"]);
+    assert_eq!(months(0, &until("2025-03-03")), ["2025-01", "2025-02", "2025-03"]);
+    let young = read("", 12, &format!("{HEADER}{}", until("2026-01-15"))).1;
+    assert_refused(young, &["12 months old on 2026-01-15", "matures_months = 0"]);
+}
+
+#[test]
+fn a_mistyped_year_does_not_make_young_loans_count() {
+    let loan = |at: u32| format!("{at},{at},2025-{:02}-28,0,\n", 1 + at % 12);
+    let rows = String::from_iter((0..600).map(loan));
+    assert_eq!(months(6, &rows).len(), 300);
+    assert_eq!(months(6, &format!("{rows}typo,1,2026-12-28,0,\nother,2,2052-01-01,0,\n")).len(), 300);
+}
+
+#[test]
+fn each_loan_keeps_its_own_label_and_terms_in_any_order_of_rows() {
+    let rows =
+        ["a,7,2025-03-09,1,300", "b,8,2025-01-01,0,50", "c,7,2025-01-20,0,100", "d,7,2025-03-02,0,200"];
+    for order in [[0, 1, 2, 3], [3, 2, 1, 0]] {
+        let (_folder, book) = read("", 0, &format!("{HEADER}{}", order.map(|at| rows[at]).join("\n")));
+        let mut book = book.unwrap();
+        assert_eq!(book.customers().len(), 4);
+        book.leave_out(|&customer| customer == CustomerId::from(8).key());
+        assert_eq!(Vec::from_iter(book.customers().iter()), [CustomerId::from(7); 3]);
+        assert_eq!(book.labels(), [false, false, true].map(Some));
+        assert_eq!(book.terms(&["amount".into()]).unwrap().pick(&[0, 1, 2].map(Row)), [100.0, 200.0, 300.0]);
+    }
+}
+
+#[test]
+fn the_loans_are_read_as_the_banks_history_is_described() {
+    let more = "id = 'party'\nid_form = { digits = 4 }\ncsv = { delimiter = ';', dates = 'day-first' }\n\
+        label = { column = 'outcome', bad = ['Bad'], good = ['Good'], unknown = ['Declined'] }\nignore = ['name']";
+    for id in ["party", "customer_id"] {
+        let table = format!("Loan;{id};Day;outcome\na;7;01/02/2025;Bad\nb;8;01/03/2025;Declined\n");
+        let book = read(more, 0, &table).1.unwrap();
+        let loans = Vec::from_iter(book.matured().map(|(key, month)| (key, month.to_string())));
+        assert_eq!(loans, [("0007".parse::<CustomerId>().unwrap().key(), "2025-02".into())]);
+        assert_eq!(book.labels(), [Some(true)]);
+    }
+}
+
+#[test]
+fn a_bad_loan_is_refused_by_its_row_however_young_it_is() {
+    let with = |row| read("", 12, &format!("{HEADER}31337,1,2024-01-31,0,\nb,2,2026-01-31,0,\n{row}\n")).1;
+    assert!(with("c,1,2026-01-31,0,").is_ok());
+    assert_refused(with("c,3,,0,"), &["loans.csv", "`day`, row 3", "date is missing"]);
+    assert_refused(with("c,3,31337 days ago,0,"), &["`day`, row 3", "not a date"]);
+    assert_refused(with("c,3,2026-02-30,0,"), &["`day`, row 3", "not a date"]);
+    assert_refused(with("c,3,01/02/2026,0,"), &["`day`, row 3", "cannot tell"]);
+    assert_refused(with("31337,3,2026-01-31,,"), &["`loan`, row 3", "duplicate", "row 1"]);
+    assert_refused(with(",3,2026-01-31,0,"), &["`loan`, row 3", "no ID"]);
+    assert_refused(with("c,3,2026-01-31,31337,"), &["row 3", "not 0 or 1"]);
+    assert_refused(read("", 0, "loan,customer_id,default\na,1,0\n").1, &["no column `day`"]);
+}
