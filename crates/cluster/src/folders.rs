@@ -39,6 +39,14 @@ pub fn sealed(run: RunId, kind: &str) -> String {
     format!("sealed/{run}/{kind}")
 }
 
+/// The rows of a dated history that the run has joined to the loans. Only the newest version keeps them, for the next
+/// refresh, so those of an erased customer go once a version has been made without them.
+pub fn joined(run: RunId) -> String {
+    sealed(run, JOINED)
+}
+
+pub(crate) const JOINED: &str = "joined";
+
 /// Where the coordinator leaves the true labels for the bank's trainer, so that no message need carry them.
 pub fn lesson(run: RunId) -> String {
     scratch(run, "lesson")
@@ -139,9 +147,11 @@ impl Retirement {
     }
 
     fn covers(&self, name: &str) -> bool {
-        let is_archived = name.split('/').nth(2).is_some_and(|kind| ARCHIVED_KINDS.contains(&kind));
-        let is_kept = |run| name.starts_with("sealed/") && (is_archived || self.kept.contains(&run));
-        self.has_ended(name).is_some_and(|run| !is_kept(run))
+        let is_kept = |run| match name.split('/').nth(2).unwrap_or_default() {
+            JOINED => self.kept.iter().max() == Some(&run),
+            kind => ARCHIVED_KINDS.contains(&kind) || self.kept.contains(&run),
+        };
+        self.has_ended(name).is_some_and(|run| !(name.starts_with("sealed/") && is_kept(run)))
     }
 
     /// What a kept version needs stays in the store, but not on the node's disk.

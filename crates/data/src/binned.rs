@@ -4,7 +4,7 @@ use arrow_array::ArrayRef;
 use charter::CustomerKey;
 
 use crate::{
-    DataError, Doubt, Far, Preprocessing, RowBinner, SHARD_ROWS, Source,
+    DataError, Doubt, Far, Period, Preprocessing, RowBinner, SHARD_ROWS, Source,
     preprocessing::{Binner, Extent},
     source::{Doubted, Ids},
     transpose::transpose,
@@ -13,6 +13,9 @@ use crate::{
 /// Consecutive rows of a file.
 pub struct Binned {
     ids: Ids,
+    /// In a dated table, when each row held, unless it is deleted.
+    pub periods: Vec<Option<Period>>,
+    dated_keys: Option<Vec<CustomerKey>>,
     /// Row after row, with a byte for each of [`Preprocessing::columns`].
     pub cells: Vec<u8>,
     /// For each column, in these rows and all before them. It is empty for what only an update can be.
@@ -22,6 +25,11 @@ pub struct Binned {
 impl Binned {
     pub fn keys(&self) -> &[CustomerKey] {
         &self.ids.keys
+    }
+
+    /// The keys by which [`Source::sample`] knows these rows. They are their customers', unless the table is dated.
+    pub fn row_keys(&self) -> &[CustomerKey] {
+        self.dated_keys.as_deref().unwrap_or(self.keys())
     }
 
     /// Integers if the file has them so, and otherwise strings.
@@ -40,6 +48,9 @@ impl Source {
         preprocessing: &Preprocessing,
         mut visit: impl FnMut(Binned) -> Result<(), DataError> + Send,
     ) -> Result<Vec<Doubt>, DataError> {
+        if self.is_dated() {
+            return self.for_each_of_table(preprocessing, visit);
+        }
         let features = self.features(true);
         let has_outdated_rows = || self.latest_rows().map(|(latest, rows)| (latest.len() as u64) < rows);
         if self.feed().is_none()
@@ -55,7 +66,8 @@ impl Source {
         let binner = RowBinner::new(preprocessing.clone());
         let pieces = self.whole_rows(true, &binner, SHARD_ROWS)?;
         for rows in &pieces {
-            visit(Binned { ids: Ids::of(rows.customers()), cells: binner.bin(rows), far: Vec::new() })?;
+            let (ids, (far, periods, dated_keys)) = (Ids::of(rows.customers()), Default::default());
+            visit(Binned { ids, periods, dated_keys, cells: binner.bin(rows), far })?;
         }
         Ok(binner.doubts(&pieces))
     }
@@ -90,7 +102,10 @@ impl Source {
             }
             let columns = binner.bin(&batch).map_err(|problem| self.error(problem))?;
             let far = binner.columns.iter().map(|column| column.far).collect();
-            visit(Binned { cells: transpose(&columns, batch.ids.keys.len()), ids: batch.ids, far })
+            let period = |(at, &period)| (!batch.is_deleted(at)).then_some(period);
+            let periods = batch.periods.iter().enumerate().map(period).collect();
+            let dated_keys = self.is_dated().then(|| batch.row_keys().collect());
+            visit(Binned { cells: transpose(&columns, batch.ids.keys.len()), ids: batch.ids, periods, dated_keys, far })
         })?;
         binner.finish(&self.id_column()).map_err(|problem| self.error(problem))
     }

@@ -2,12 +2,12 @@
 
 use std::{path::Path, sync::atomic::AtomicBool};
 
-use charter::Digest;
+use charter::{Digest, Row};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DataError, Doubt, KeyRange, Preprocessing, Problem, Profile, Roster, RowBinner, SortedFile, Source,
+    DataError, Doubt, Join, KeyRange, Preprocessing, Problem, Profile, Roster, RowBinner, SortedFile, Source,
     Stretch,
     doubt::Concern,
     ingest::carry_on,
@@ -93,18 +93,20 @@ impl Binning {
         doubts.extend(source.doubts_of_unnamed()?);
         let rows = KeyRange::whole(self.runs, preprocessing.columns().len());
         let profile = Profile::of(preprocessing, &self.counts, source.tolerance());
-        Ok(UncheckedFile(SortedFile { rows, profile, doubts }))
+        Ok(UncheckedFile(SortedFile { rows, profile, doubts, is_joined: source.is_dated() }))
     }
 }
 
 impl BinStretch {
     /// `None` if the stretch cannot be read by what was known, which the stretches just before it may yet mend.
+    /// Every row of a dated table is binned and counted, but only those that `join` picks are sorted.
     pub fn run(
         &self,
         (source, bins, spill): (&Source, &RowBinner, &Spill),
+        join: Option<&Join>,
         cancelled: &AtomicBool,
     ) -> Result<Option<Binning>, DataError> {
-        match self.bin((source, bins, spill), cancelled) {
+        match self.bin((source, bins, spill), join, cancelled) {
             Ok(binned) => Ok(Some(binned)),
             Err(error) if error.is_bad_input() && !self.is_in_turn => Ok(None),
             Err(error) => source.unless_changed(Err(error)),
@@ -114,6 +116,7 @@ impl BinStretch {
     fn bin(
         &self,
         (source, bins, spill): (&Source, &RowBinner, &Spill),
+        join: Option<&Join>,
         cancelled: &AtomicBool,
     ) -> Result<Binning, DataError> {
         let held = source.hold(&self.stretch);
@@ -122,43 +125,44 @@ impl BinStretch {
         let mut binner = Binner::resume(bins, self.is_in_turn.then_some(source), self.known.clone());
         let names = Vec::from_iter(bins.preprocessing.columns());
         let (mut runs, mut counts) = (Vec::new(), Counts::new(names.len()));
-        let mut write = |entries: &mut Vec<Entry>, columns: &mut [ColumnBinner]| {
+        let mut write = |slab: &mut Slab, columns: &mut [ColumnBinner]| {
             held.give_way();
             let bytes = Vec::from_iter(columns.iter().map(|column| &column.bytes[..]));
-            let cells = transpose(&bytes, entries.len());
-            let sort = || spill.write(entries, &cells, names.len());
-            let (run, ()) = rayon::join(sort, || counts.add(entries, &bytes, &cells));
+            let cells = transpose(&bytes, slab.entries.len());
+            let sort = || slab.sort((&cells, names.len()), source.is_dated(), spill);
+            let (run, ()) = rayon::join(sort, || counts.add(&slab.entries, &bytes, &cells));
             drop(cells);
-            runs.push(spill.shelve(run?)?);
+            runs.extend(run?.map(|run| spill.shelve(run)).transpose()?);
             columns.iter_mut().for_each(|column| column.bytes.clear());
-            entries.clear();
+            slab.entries.clear();
+            slab.joined.clear();
             Ok(())
         };
         let too_many = |_| source.error(Problem::TooMany { what: "rows", limit: Roster::MAX_ROWS });
-        let mut entries = Vec::new();
+        let mut slab = Slab::default();
         source.scan_stretch(
             &self.stretch,
             (&names, &mut binner.columns),
             ColumnBinner::add,
             |columns, batches| {
                 carry_on(cancelled)?;
+                let Slab { entries, joined } = &mut slab;
                 entries.reserve(batches.iter().map(|batch| batch.ids.keys.len()).sum());
                 for batch in batches {
                     binner.ids.add_all(&batch.ids);
-                    for (at, &key) in batch.ids.keys.iter().enumerate() {
+                    let entry =
+                        |(at, Row(loan))| (entries.len() + at, Entry::new(batch.ids.keys[at], loan, false));
+                    joined.extend(join.into_iter().flat_map(|join| join.matches(batch)).map(entry));
+                    for (at, key) in batch.row_keys().enumerate() {
                         let row = batch.row_number(at).try_into().map_err(too_many)?;
                         entries.push(Entry::new(key, row, batch.is_deleted(at)));
                     }
                 }
-                if 2 * entries.len() >= slab_rows(names.len()) {
-                    write(&mut entries, columns)
-                } else {
-                    Ok(())
-                }
+                if 2 * entries.len() >= slab_rows(names.len()) { write(&mut slab, columns) } else { Ok(()) }
             },
         )?;
-        if !entries.is_empty() {
-            write(&mut entries, &mut binner.columns)?;
+        if !slab.entries.is_empty() {
+            write(&mut slab, &mut binner.columns)?;
         }
         counts.add_far(binner.columns.iter().map(|column| column.far));
         Ok(Binning {
@@ -172,9 +176,35 @@ impl BinStretch {
     }
 }
 
+/// Consecutive rows that have been binned, and not yet sorted.
+#[derive(Default)]
+struct Slab {
+    entries: Vec<Entry>,
+    /// For each loan that learns from one of those: that one's position, and the entry under which to sort it.
+    joined: Vec<(usize, Entry)>,
+}
+
+impl Slab {
+    /// Takes the rows' cells, and how many each has. `None` if no loan wants any row of a dated table.
+    fn sort(
+        &self,
+        (cells, width): (&[u8], usize),
+        is_dated: bool,
+        spill: &Spill,
+    ) -> Result<Option<Run>, DataError> {
+        if !is_dated {
+            return spill.write(&self.entries, cells, width).map(Some);
+        }
+        let (rows, entries): (Vec<_>, Vec<_>) =
+            self.joined.iter().map(|&(at, entry)| (&cells[at * width..][..width], entry)).unzip();
+        (!entries.is_empty()).then(|| spill.write(&entries, &rows.concat(), width)).transpose()
+    }
+}
+
 impl UncheckedFile {
+    /// Those in which a customer may have two rows. A dated table has had [its own check](Source::check_dates).
     pub fn ranges(&self) -> Vec<KeyRange> {
-        self.0.ranges()
+        if self.0.is_joined { Vec::new() } else { self.0.ranges() }
     }
 
     /// Takes the [repeated rows](KeyRange::repeated_rows) of each of its ranges.
@@ -202,8 +232,19 @@ impl SortedFile {
         scratch: &Path,
         cancelled: &AtomicBool,
     ) -> Result<(Self, Digest), DataError> {
+        Self::read_joined(source, preprocessing, None, scratch, cancelled)
+    }
+
+    /// Reads a table with its digest, as [`Self::read`] does. A dated one keeps only the rows that `join` picks.
+    pub fn read_joined(
+        source: &Source,
+        preprocessing: &Preprocessing,
+        join: Option<&Join>,
+        scratch: &Path,
+        cancelled: &AtomicBool,
+    ) -> Result<(Self, Digest), DataError> {
         let (bins, spill) = (RowBinner::new(preprocessing.clone()), Spill::on_disk(scratch)?);
-        let run = |task: BinStretch| task.run((source, &bins, &spill), cancelled);
+        let run = |task: BinStretch| task.run((source, &bins, &spill), join, cancelled);
         let mut all = Binning::new(preprocessing);
         for wave in source.waves(preprocessing.columns().len()) {
             let outcomes = first_error(wave.par_iter().map(|stretch| run(all.task(stretch))))?;

@@ -51,6 +51,10 @@ pub(crate) enum Concern {
     FormattedIds { row: u64 },
     #[error("has a word for an ID in row {row}, unlike the other rows, so that may be no customer")]
     OddId { row: u64 },
+    #[error(
+        "gives snapshot {number} of {of} under half the rows of the one before, so the loans that follow it may find no record"
+    )]
+    ThinSnapshot { number: usize, of: usize },
 }
 
 impl Concern {
@@ -101,6 +105,9 @@ impl Doubt {
             Concern::FormattedIds { .. } => {
                 "export them as the bank writes them, or add a line such as `id_form = { remove = \" ,\", integers = true }` \
                  to the table's TOML file"
+            }
+            Concern::ThinSnapshot { .. } => {
+                "export that snapshot whole, or remove it. If the rows are only changes, describe them with `valid`"
             }
             Concern::OddId { .. } => "remove the row if it holds totals or a note",
         }

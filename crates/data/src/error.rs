@@ -274,6 +274,11 @@ pub enum Problem {
     DuplicateRow { column: String, row: u64, first: u64 },
     #[error("has no column `{0}`, which its description names for its dates; correct the name")]
     NoDates(String),
+    #[error(
+        "has no `month` column, and the table that it labels is dated; give the month in which each loan began, as \
+         `export labels` does"
+    )]
+    NoMonths,
     #[error("column `{column}`, row {row}: the date is missing; fill it in, or remove the row")]
     NoDate { column: String, row: u64 },
     #[error(
@@ -283,6 +288,14 @@ pub enum Problem {
     BadDate { column: String, row: u64 },
     #[error("column `{column}`, row {row}: the period ends before it begins; correct it, or remove the row")]
     EndsFirst { column: String, row: u64 },
+    #[error(
+        "row {row} has the same customer and date as row {first}; keep one row for each customer in a snapshot"
+    )]
+    TwiceAtOneDate { row: u64, first: u64 },
+    #[error(
+        "the periods of row {row} and row {first} overlap, and are of one customer; end each period where the next begins"
+    )]
+    Overlap { row: u64, first: u64 },
     #[error(
         "column `default`, row {row}: the label is not 0 or 1; correct it, make it null, or list the \
          column's words in the table's TOML file, with `label = {{ bad = [...], good = [...] }}`"
@@ -354,7 +367,9 @@ impl Problem {
     /// The rows that it names.
     pub(crate) fn rows(&self) -> Vec<u64> {
         match *self {
-            Self::DuplicateRow { row, first, .. } => vec![row, first],
+            Self::DuplicateRow { row, first, .. }
+            | Self::TwiceAtOneDate { row, first }
+            | Self::Overlap { row, first } => vec![row, first],
             Self::CorruptColumn { row, .. }
             | Self::Ragged { row, .. }
             | Self::Endless { row }

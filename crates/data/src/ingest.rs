@@ -33,6 +33,9 @@ pub struct SortedFile {
     pub(crate) rows: KeyRange,
     pub(crate) profile: Profile,
     pub(crate) doubts: Vec<Doubt>,
+    /// Whether it has kept only the rows that a [`Join`](crate::Join) has picked, one for each loan. Its profile and its
+    /// doubts still cover every row.
+    pub(crate) is_joined: bool,
 }
 
 /// Rows in the order of their keys.
@@ -48,6 +51,7 @@ pub struct KeyedRows {
 pub struct Merge {
     pub keys: KeyRange,
     pub rows: Range<usize>,
+    is_joined: bool,
 }
 
 impl SortedFile {
@@ -64,7 +68,8 @@ impl SortedFile {
     /// A search for an earlier file's rows under other customers' IDs, unless too few have changed to show any.
     /// `bins` made the earlier profile and this file's.
     pub fn search(&self, earlier: &Profile, bins: [&Preprocessing; 2]) -> Option<Search> {
-        Search::new((&earlier.cohort, bins[0]), (&self.profile.cohort, bins[1]))
+        // The bank has chosen which of a joined file's rows are here, and must not steer what is found.
+        Search::new((&earlier.cohort, bins[0]), (&self.profile.cohort, bins[1])).filter(|_| !self.is_joined)
     }
 
     /// Leaves a finished search's answer in the profile.
@@ -143,7 +148,7 @@ impl SortedFile {
         let step = SHARD_ROWS * self.rows.shards_per_task(roster.len()).max(least);
         let merges = (0..roster.len()).step_by(step).map(|first| {
             let rows = first..roster.len().min(first + step);
-            Merge { keys: self.rows.narrowed(parts_of(roster, &rows)), rows }
+            Merge { keys: self.rows.narrowed(parts_of(roster, &rows)), rows, is_joined: self.is_joined }
         });
         Ok((merges.collect(), self.profile, self.doubts))
     }
@@ -176,7 +181,12 @@ impl Merge {
     pub fn run(&self, roster: RosterSlice) -> Result<(Vec<Bytes>, u64), DataError> {
         let (rows, width, mut records) = (&self.rows, self.keys.columns, 0);
         let entries = self.keys.entries()?;
-        let places = roster.find(entries.iter().map(Entry::key));
+        let loan =
+            |it: &Entry| rows.contains(&(it.row() as usize)).then(|| it.row() as u32 - rows.start as u32);
+        let places = match self.is_joined {
+            true => entries.iter().map(loan).collect(),
+            false => roster.find(entries.iter().map(Entry::key)),
+        };
         let heights = rows.clone().step_by(SHARD_ROWS).map(|first| SHARD_ROWS.min(rows.end - first));
         let mut shards: Vec<_> =
             heights.map(|height| SHARD.zeros_in_memory(&[height, width])).collect::<Result<_, _>>()?;
@@ -270,6 +280,7 @@ fn strangers_among(entries: &[Entry], roster: RosterSlice) -> Vec<usize> {
     (0..entries.len()).filter(|&at| rows[at].is_none() && entries[at].is_live()).collect()
 }
 
-pub(crate) fn carry_on(cancelled: &AtomicBool) -> Result<(), DataError> {
+/// Fails once the work has been cancelled.
+pub fn carry_on(cancelled: &AtomicBool) -> Result<(), DataError> {
     if cancelled.load(Ordering::Relaxed) { Err(DataError::Cancelled) } else { Ok(()) }
 }

@@ -14,6 +14,7 @@ mod customer_list;
 mod doubt;
 mod error;
 mod ingest;
+mod join;
 mod labelled;
 mod loan_terms;
 mod month;
@@ -41,7 +42,8 @@ pub use checks::{Change, Fall, Far, Finding, Snapshot, Succession, Tables, Toler
 pub use customer_list::{CustomerList, CustomerListBuilder};
 pub use doubt::Doubt;
 pub use error::{DataError, Problem};
-pub use ingest::{KeyedRows, MAX_RANGES_AT_ONCE, Merge, SortedFile};
+pub use ingest::{KeyedRows, MAX_RANGES_AT_ONCE, Merge, SortedFile, carry_on};
+pub use join::{Calendar, Join};
 pub use labelled::Labelled;
 pub use loan_terms::{FieldProfile, LoanTerms};
 pub use month::{Moment, Month, Months};
@@ -55,8 +57,9 @@ pub use roster_slice::RosterSlice;
 pub use rows::{LoneRow, Rows};
 pub use scratch::Scratch;
 pub use source::{
-    Comparison, Description, Entry, Helpers, IdRewriter, Loans, MAX_COLUMNS, Overlap, Period, Question,
-    S3Access, Shape, Source, Storage, Stretch, Survey, UnclearId, digest_of_both, history_in, members_in,
+    CheckedDates, Comparison, DateSurvey, Description, Entry, Helpers, IdRewriter, Loans, MAX_COLUMNS, Overlap, Period,
+    Question, S3Access, Shape, Source, Storage, Stretch, Survey, UnclearId, digest_of_both, history_in,
+    members_in,
 };
 pub use spill::{KeyRange, Shelf, Spill};
 pub use table::{Shard, Table};
@@ -68,5 +71,7 @@ pub const SHARD_ROWS: usize = 65_536;
 pub const HISTORY: &str = "history";
 pub const ID_COLUMN: &str = "customer_id";
 pub const LABEL_COLUMN: &str = "default";
+/// In a file of labels for a dated table, the month of each loan.
+pub const MONTH_COLUMN: &str = "month";
 /// The only column of a graded table, beside the IDs.
 pub const GRADE_COLUMN: &str = "grade";

@@ -120,7 +120,7 @@ impl Entry {
         CustomerKey(self.key)
     }
 
-    /// Its number in the member's file.
+    /// Its number in the member's file or, if it has been [joined](crate::Join) to a loan, that one's row.
     pub fn row(&self) -> u64 {
         u32::from_le_bytes(self.row).into()
     }

@@ -2,27 +2,45 @@
 
 use std::{
     path::{Path, PathBuf},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use charter::{Charter, column_key};
-use data::{DataError, Doubt, HISTORY, Kind, Overlap, Roster, Survey, history_in};
+use data::{DataError, Description, Doubt, HISTORY, Kind, LoanBook, Overlap, Roster, Source, Survey, history_in};
 use futures::future::join_all;
 use tokio::time::{error::Elapsed, timeout};
 
-use crate::{Check, Finding, Report};
+use crate::{Check, Finding, Report, dates};
 
 const READING: Duration = Duration::from_secs(15);
 pub const PATIENCE: Duration = Duration::from_secs(40);
 
+/// A table's survey and, if it is dated, what was found of its dates.
+type Surveyed = (Survey, Vec<Finding>);
+
+fn survey(member: &str, table: &Source, has_labels: bool, loans: Option<&LoanBook>) -> Result<Surveyed, DataError> {
+    let of_dates = table.is_dated().then(|| dates::of_table(member, table, loans, Instant::now() + READING));
+    let of_dates = of_dates.transpose()?.unwrap_or_default();
+    Ok((table.survey(has_labels, Instant::now() + READING)?, of_dates))
+}
+
 /// One table by itself, which needs no charter and no node.
 pub async fn table(path: &Path) -> Report {
     let (name, path) = (path.file_stem().unwrap_or_default().to_string_lossy(), path.to_owned());
+    let member = name.to_string();
     let read = move || {
-        let source = cluster::tables::at(&path)?;
+        let table = Description::at(&path)?;
+        let (names_loans, source) = (table.loans.is_some(), cluster::tables::open(table.clone())?);
+        let loans = match names_loans {
+            true => LoanBook::read(&table, cluster::tables::open).transpose(),
+            false => path.parent().filter(|_| source.is_dated()).and_then(dates::loans_in),
+        };
         // Only beside a history may a table do without the label that its description names.
         let needs_labels = source.names_a_label() && path.parent().and_then(history_in).is_none();
-        source.survey(source.has_labels() || needs_labels, Instant::now() + READING)
+        let mut surveyed = survey(&member, &source, source.has_labels() || needs_labels, loans.iter().flatten().next())?;
+        surveyed.1.extend(loans.filter(|_| names_loans).map(|loans| dates::of_loans(&member, &loans, &[])));
+        Ok(surveyed)
     };
     Report::new(findings_of(&name, &timeout(PATIENCE, cluster::blocking(read)).await, None))
 }
@@ -72,43 +90,53 @@ fn fit(charter: &Charter, member: &str, folder: &Path, is_used: bool) -> Option<
 
 /// `is_for_training` says that the label holder's file among these must hold the labels.
 async fn read(charter: &Charter, folders: Vec<(String, PathBuf)>, is_for_training: bool) -> Vec<Finding> {
+    let bank = folders.iter().find(|(member, _)| is_for_training && *member == charter.label_holder).cloned();
+    let has_bank = bank.is_some();
+    let loans = cluster::blocking(move || dates::loans_in(&bank?.1));
+    let loans = Arc::new(timeout(PATIENCE, loans).await.ok().flatten());
+    let of_loans = loans.iter().map(|loans| dates::of_loans(&charter.label_holder, loans, &charter.application));
     let copies =
         timeout(PATIENCE, label_copies(charter, if is_for_training { folders.clone() } else { Vec::new() }));
     let survey = async |(member, folder): (String, PathBuf)| {
         let (name, has_labels) = (member.clone(), is_for_training && member == charter.label_holder);
         let fields = if has_labels { charter.application.clone() } else { Vec::new() };
-        let charter = charter.clone();
+        let (charter, loans) = (charter.clone(), loans.clone());
         let read = move || {
             let source = cluster::tables::find(&folder, &name)?;
-            source.require_fields(&fields)?;
+            // With a dated history they are in the table of loans.
+            source.require_fields(if source.is_dated() { &[] } else { &fields })?;
             let banned = source.features(has_labels).into_iter().filter(|column| charter.bans(column));
             let banned: Vec<String> = banned.map(Into::into).collect();
             let source = source.without(|column| banned.iter().any(|it| it == column));
-            let mut survey = source.survey(has_labels, Instant::now() + READING)?;
+            let (mut survey, mut of_dates) = self::survey(&name, &source, has_labels, loans.iter().flatten().next())?;
+            if has_bank && source.is_dated() != loans.is_some() {
+                let fix = "give every member's history `as_of` or `valid`, and the bank's `loans` too";
+                of_dates.push(Check::Data.of(&name).failed("either all histories are dated, or none is", fix));
+            }
             survey.columns.extend(banned.into_iter().map(|column| (column, "banned by the charter".into())));
             for (_, reading) in
                 survey.columns.iter_mut().filter(|(name, _)| has_labels && charter.has_field(name))
             {
                 reading.insert_str(0, "an application field: ");
             }
-            Ok(survey)
+            Ok((survey, of_dates))
         };
         (member, timeout(PATIENCE, cluster::blocking(read)).await)
     };
     let (surveys, copies) = tokio::join!(join_all(folders.into_iter().map(survey)), copies);
     let roster = surveys.iter().find(|(member, _)| *member == charter.label_holder);
-    let roster = roster.and_then(|(_, survey)| survey.as_ref().ok()?.as_ref().ok());
+    let roster = roster.and_then(|(_, survey)| Some(&survey.as_ref().ok()?.as_ref().ok()?.0)).filter(|_| loans.is_none());
     let findings = surveys.iter().flat_map(|(member, survey)| findings_of(member, survey, roster));
-    findings.chain(copies.unwrap_or_default()).collect()
+    findings.chain(of_loans).chain(copies.unwrap_or_default()).collect()
 }
 
 fn findings_of(
     member: &str,
-    survey: &Result<Result<Survey, DataError>, Elapsed>,
+    survey: &Result<Result<Surveyed, DataError>, Elapsed>,
     roster: Option<&Survey>,
 ) -> Vec<Finding> {
     let subject = Check::Data.of(member);
-    let survey = match survey {
+    let (survey, of_dates) = match survey {
         Ok(Ok(survey)) => survey,
         Ok(Err(error)) => {
             return vec![subject.failed(error, "mend the file. Each run reads it afresh, with no restart")];
@@ -121,7 +149,8 @@ fn findings_of(
     };
     let column = |(name, reading)| Check::Column.of(member).ok(format!("`{name}`: {reading}"));
     let doubts = survey.doubts.iter().map(|doubt| warn(member, doubt));
-    survey.columns.iter().map(column).chain(doubts).chain([judge(member, survey, roster)]).collect()
+    let whole = if of_dates.is_empty() { vec![judge(member, survey, roster)] } else { of_dates.clone() };
+    survey.columns.iter().map(column).chain(doubts).chain(whole).collect()
 }
 
 fn warn(member: &str, doubt: &Doubt) -> Finding {

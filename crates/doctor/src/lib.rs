@@ -6,6 +6,7 @@
 mod consent;
 mod consortium;
 mod data_files;
+mod dates;
 mod identity;
 mod ledger;
 mod node;

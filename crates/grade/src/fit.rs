@@ -148,9 +148,13 @@ fn learn(
     mut epsilon: Epsilon,
 ) -> Result<Lesson> {
     let width = preprocessing.columns().len();
-    let (customers, labels): (Vec<_>, Vec<_>) =
+    let (customers, outcomes): (Vec<_>, Vec<_>) =
         labels.sample_labels(sample::most_rows(width))?.into_iter().unzip();
-    let (cells, _) = sample::cells(table, preprocessing, &customers)?;
+    let cells = match table.is_dated() {
+        true => sample::cells_as_of(table, preprocessing, &customers, &labels.months_of(&customers)?)?,
+        false => sample::cells(table, preprocessing, &customers)?.0,
+    };
+    let labels = outcomes;
     let offered = labels.len();
     let all = cells.chunks(width).zip(customers).zip(labels);
     let held =

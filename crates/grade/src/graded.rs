@@ -1,15 +1,15 @@
 //! The graded file. Its rows are sorted by ID, since the order of an export can give away the column that it was
-//! sorted by.
+//! sorted by. A dated table's are sorted by their dates first.
 
 use std::{io::Write, sync::Arc};
 
 use anyhow::Result;
-use arrow_array::{ArrayRef, Int8Array, RecordBatch, UInt8Array, cast::AsArray, new_empty_array};
+use arrow_array::{ArrayRef, BooleanArray, Date32Array, Int8Array, RecordBatch, TimestampMicrosecondArray, UInt8Array, cast::AsArray, new_empty_array};
 use arrow_cast::cast;
 use arrow_ord::sort::{SortColumn, lexsort_to_indices};
 use arrow_schema::DataType;
-use arrow_select::{concat::concat, take::take};
-use data::{GRADE_COLUMN, ID_COLUMN, SHARD_ROWS};
+use arrow_select::{concat::concat, filter::filter, take::take};
+use data::{GRADE_COLUMN, ID_COLUMN, Moment, Period, SHARD_ROWS, Source};
 use parquet::{arrow::ArrowWriter, basic::Compression, file::properties::WriterProperties};
 
 use crate::grader::Grade;
@@ -18,21 +18,46 @@ use crate::grader::Grade;
 pub(crate) struct Graded {
     ids: Vec<ArrayRef>,
     grades: Vec<Grade>,
+    /// The names of a dated table's [columns of dates](Source::date_columns), and each row's period.
+    date_columns: Vec<String>,
+    periods: Vec<Period>,
 }
 
 /// The graded file for a feed that had nothing to say.
 pub fn write_no_grades(out: impl Write + Send) -> Result<()> {
-    Graded { ids: vec![new_empty_array(&DataType::Utf8)], grades: Vec::new() }.write(out).map(drop)
+    Graded { ids: vec![new_empty_array(&DataType::Utf8)], ..Graded::default() }.write(out).map(drop)
 }
 
 impl Graded {
-    pub fn extend(&mut self, ids: ArrayRef, grades: Vec<Grade>) {
-        self.ids.push(ids);
-        self.grades.extend(grades);
+    pub fn like(table: &Source) -> Self {
+        Self { date_columns: table.date_columns().map(String::from).collect(), ..Self::default() }
+    }
+
+    /// A dated table's deleted rows have no period, and are left out.
+    pub fn extend(&mut self, ids: ArrayRef, grades: Vec<Grade>, periods: &[Option<Period>]) {
+        let is_kept = |at: usize| periods.get(at) != Some(&None);
+        let kept = BooleanArray::from_iter((0..grades.len()).map(is_kept));
+        self.ids.push(filter(&ids, &kept).expect("each ID has a grade"));
+        self.grades.extend(grades.into_iter().enumerate().filter(|it| is_kept(it.0)).map(|it| it.1));
+        self.periods.extend(periods.iter().flatten());
+    }
+
+    fn dates(&self) -> Vec<ArrayRef> {
+        let times = |time: fn(&Period) -> Moment| -> ArrayRef {
+            let times = self.periods.iter().map(time).map(|it| (it != Period::NO_END).then_some(it.0));
+            Arc::new(TimestampMicrosecondArray::from_iter(times))
+        };
+        let days = self.periods.iter().map(|it| it.from.0.div_euclid(Moment::MICROS_PER_DAY) as i32);
+        match self.date_columns.len() {
+            0 => Vec::new(),
+            1 => vec![Arc::new(Date32Array::from_iter_values(days))],
+            _ => vec![times(|it| it.from), times(|it| it.to)],
+        }
     }
 
     /// Returns the number of rows.
     pub fn write(self, out: impl Write + Send) -> Result<usize> {
+        let dates = self.dates();
         let first = self.ids.first().map(|ids| ids.data_type().clone());
         let kind =
             first.filter(|kind| self.ids.iter().all(|ids| ids.data_type() == kind)).unwrap_or(DataType::Utf8);
@@ -46,7 +71,7 @@ impl Graded {
         let lengths = ids.as_string_opt::<i64>().map(|ids| -> ArrayRef {
             Arc::new(UInt8Array::from_iter_values(ids.offsets().lengths().map(|length| length as u8)))
         });
-        let keys = lengths.into_iter().chain([ids.clone(), grades.clone()]);
+        let keys = dates.iter().cloned().chain(lengths).chain([ids.clone(), grades.clone()]);
         let order = lexsort_to_indices(
             &Vec::from_iter(keys.map(|values| SortColumn { values, options: None })),
             None,
@@ -54,7 +79,11 @@ impl Graded {
         let batch = |start: usize, rows: usize| {
             let order = order.slice(start, rows.min(order.len() - start));
             let (ids, grades) = (cast(&take(&ids, &order, None)?, &kind)?, take(&grades, &order, None)?);
-            RecordBatch::try_from_iter_with_nullable([(ID_COLUMN, ids, false), (GRADE_COLUMN, grades, true)])
+            let mut columns = vec![(ID_COLUMN, ids, false), (GRADE_COLUMN, grades, true)];
+            for (name, dates) in self.date_columns.iter().zip(&dates) {
+                columns.push((name, take(dates, &order, None)?, true));
+            }
+            RecordBatch::try_from_iter_with_nullable(columns)
         };
         let properties = WriterProperties::builder().set_compression(Compression::SNAPPY).build();
         let mut writer = ArrowWriter::try_new(out, batch(0, 0)?.schema(), Some(properties))?;

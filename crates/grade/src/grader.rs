@@ -1,7 +1,7 @@
 use std::io::Write;
 
 use anyhow::{Context, Result, bail};
-use data::{Census, Doubt, Finding, Preprocessing, Shape, Source, Succession, Tolerance, has_record};
+use data::{Census, CheckedDates, Doubt, Finding, Preprocessing, Shape, Source, Succession, Tolerance, has_record};
 use model::LoneTower;
 use serde::{Deserialize, Serialize};
 
@@ -117,13 +117,18 @@ impl Grader {
         Self { accepts_change: true, ..self }
     }
 
-    /// Writes `customer_id` and `grade` for each of the table's rows, as Parquet, sorted by ID.
+    /// Writes `customer_id` and `grade` for each of the table's rows, as Parquet, sorted by ID. A dated table also
+    /// keeps its columns of dates, under their names.
     pub fn apply(&self, table: &Source, out: impl Write + Send) -> Result<Applied> {
-        let (bins, mut census, mut graded) = (&self.preprocessing, Census::default(), Graded::default());
+        let (bins, mut census, mut graded) = (&self.preprocessing, Census::default(), Graded::like(table));
+        if table.is_dated() {
+            // The trainer would name the rows of the graded file, which are in another order.
+            table.check_dates(&CheckedDates::default(), &|| Ok(()))?;
+        }
         let doubts = table.for_each_binned(bins, |binned| {
             census.add(&binned.cells, bins);
             census.note_far(&binned.far);
-            graded.extend(binned.ids(), self.grades(&binned.cells));
+            graded.extend(binned.ids(), self.grades(&binned.cells), &binned.periods);
             Ok(())
         })?;
         // A grader from release 1.0.0 has counted nothing.

@@ -1,7 +1,7 @@
 //! The rows that are held in memory.
 
 use charter::CustomerKey;
-use data::{DataError, Doubt, Preprocessing, Source};
+use data::{CheckedDates, DataError, Doubt, Month, Preprocessing, Source};
 
 const MAX_ROWS: usize = 1 << 22;
 const MAX_CELLS: usize = 1 << 30;
@@ -12,6 +12,7 @@ pub fn most_rows(columns: usize) -> usize {
 }
 
 /// A row of cells for each of these customers, whose keys must rise. One that the table lacks is all null.
+/// For a dated table the keys are those of [its sample](Source::sample).
 pub fn cells(
     table: &Source,
     preprocessing: &Preprocessing,
@@ -21,7 +22,7 @@ pub fn cells(
     let mut cells = vec![data::MISSING; customers.len() * width];
     let doubts = table.for_each_of_table(preprocessing, |binned| {
         // A deleted row is all null, and must not replace a live one of the same customer.
-        let rows = binned.keys().iter().zip(binned.cells.chunks(width));
+        let rows = binned.row_keys().iter().zip(binned.cells.chunks(width));
         for (key, row) in rows.filter(|&(key, row)| Some(key) <= customers.last() && data::has_record(row)) {
             if let Ok(at) = customers.binary_search(key) {
                 cells[at * width..][..width].copy_from_slice(row);
@@ -30,4 +31,26 @@ pub fn cells(
         Ok(())
     })?;
     Ok((cells, doubts))
+}
+
+/// For each of these customers, whose keys must rise, the cells of the row that a loan of their month learns from.
+pub fn cells_as_of(
+    table: &Source,
+    preprocessing: &Preprocessing,
+    customers: &[CustomerKey],
+    months: &[Option<Month>],
+) -> Result<Vec<u8>, DataError> {
+    let (width, calendar) = (preprocessing.columns().len(), table.check_dates(&CheckedDates::default(), &|| Ok(()))?.calendar());
+    let mut cells = vec![data::MISSING; customers.len() * width];
+    table.for_each_of_table(preprocessing, |binned| {
+        for ((key, period), row) in binned.keys().iter().zip(&binned.periods).zip(binned.cells.chunks(width)) {
+            if let Ok(at) = customers.binary_search(key)
+                && period.zip(months[at]).is_some_and(|(period, month)| calendar.months(period).contains(&month))
+            {
+                cells[at * width..][..width].copy_from_slice(row);
+            }
+        }
+        Ok(())
+    })?;
+    Ok(cells)
 }

@@ -30,6 +30,9 @@ pub(crate) const PARTS: &str = "sealed/runs";
 pub enum Act {
     /// It read its table, and said how many of the roster's customers that has.
     Read,
+    /// It joined its dated history to the bank's loans, of which so many found a row. The bank may ask for the
+    /// embedding of each.
+    Joined(u64),
     /// It sent embeddings for gradients.
     Trained,
     /// It sent every customer's embedding.
@@ -69,12 +72,16 @@ pub struct Run {
     /// Unknown for a run from before release 5.0.0.
     pub unix_seconds: Option<u64>,
     pub acts: BTreeSet<Act>,
+    /// All that its [`Act::Joined`] count.
+    pub dated_rows: u64,
 }
 
 impl Run {
     fn add(&mut self, Part { act, unix_seconds }: Part) {
         self.unix_seconds = self.unix_seconds.into_iter().chain([unix_seconds]).min();
-        self.acts.insert(act);
+        if let (true, Act::Joined(rows)) = (self.acts.insert(act), act) {
+            self.dated_rows += rows;
+        }
     }
 }
 

@@ -13,7 +13,7 @@ use cluster::{
     store::{Store, StoreError},
     wire,
 };
-use data::{Kind, Roster};
+use data::{Kind, Month, Months, Roster};
 use model::{Regression, alerts::Records, decode_embedding};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,8 @@ use crate::{archive::Snapshot, signed};
 const VIEWS: &str = "sealed/views";
 /// The folder of [`Past`]s, which is kept alike.
 const PASTS: &str = "sealed/past-views";
+/// The folder of [`DatedView`]s, which is kept alike.
+const DATED_VIEWS: &str = "sealed/dated-views";
 /// Exposures on this many customers are right to about a hundredth.
 const SAMPLE_ROWS: usize = 16_384;
 /// In our trials a grader left less than these, on average and for the column that showed most.
@@ -47,6 +49,52 @@ struct Earlier {
     seals: u32,
 }
 
+/// What one set of towers has sent of a dated history, for a sample of customers, by the months of their loans.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct DatedView(BTreeMap<u64, BTreeMap<Month, Vec<u8>>>);
+
+impl DatedView {
+    /// Takes the `values` of some of the loans. Those that are `blank` come from no record.
+    pub fn of((roster, months): (&Roster, &Months), rows: &[Row], values: &[u8], blank: &[u8]) -> Self {
+        let mut view = Self::default();
+        for (&row, values) in rows.iter().zip(values.chunks(blank.len())).filter(|it| it.1 != blank) {
+            view.add(roster.fingerprint(row).stable(), months.of(row), values);
+        }
+        view
+    }
+
+    /// It keeps the lowest keys, as a [`View`] does.
+    fn add(&mut self, customer: u64, month: Month, values: &[u8]) {
+        if self.0.len() < SAMPLE_ROWS || self.0.last_key_value().is_some_and(|(&highest, _)| customer <= highest) {
+            self.0.entry(customer).or_default().insert(month, values.into());
+        }
+        if self.0.len() > SAMPLE_ROWS {
+            self.0.pop_last();
+        }
+    }
+
+    async fn load(store: &Store, towers: impl fmt::Display) -> Result<Self, StoreError> {
+        Ok(store.get_json(&format!("{DATED_VIEWS}/{towers}")).await?.unwrap_or_default())
+    }
+
+    /// Adds it to what the same towers have sent before.
+    pub async fn keep(self, store: &Store, towers: Digest) -> Result<(), StoreError> {
+        let add = |all: &mut Self| {
+            for (&customer, rows) in &self.0 {
+                rows.iter().for_each(|(&month, values)| all.add(customer, month, values));
+            }
+        };
+        Self::change(store, towers, add).await
+    }
+
+    async fn change(store: &Store, towers: Digest, change: impl FnOnce(&mut Self)) -> Result<(), StoreError> {
+        let mut view = Self::load(store, towers).await?;
+        let before = view.0.clone();
+        change(&mut view);
+        if view.0 == before { Ok(()) } else { store.put(&format!("{DATED_VIEWS}/{towers}"), wire::json(&view)).await }
+    }
+}
+
 impl Past {
     async fn load(store: &Store, towers: impl fmt::Display) -> Result<Self, StoreError> {
         Ok(store.get_json(&format!("{PASTS}/{towers}")).await?.unwrap_or_default())
@@ -57,12 +105,26 @@ impl Past {
         self.0.retain(|customer, _| next.0.contains_key(customer));
         for (customer, values) in kept.0 {
             if next.0.get(&customer).is_some_and(|next| *next != values) {
-                let begin = || Earlier { first: values.clone(), sums: vec![0.0; values.len()], seals: 0 };
-                let Earlier { sums, seals, .. } = self.0.entry(customer).or_insert_with(begin);
-                sums.iter_mut().zip(&values).for_each(|(sum, &value)| *sum += decode_embedding(value));
-                *seals += 1;
+                self.count(customer, &values);
             }
         }
+    }
+
+    /// Takes in a history's rows, each as one more seal. They are older than any, so a customer's earliest is the first.
+    fn add_dated(&mut self, dated: &DatedView) {
+        for (&customer, rows) in &dated.0 {
+            for values in rows.values().rev() {
+                self.count(customer, values).first.clone_from(values);
+            }
+        }
+    }
+
+    fn count(&mut self, customer: u64, values: &[u8]) -> &mut Earlier {
+        let begin = || Earlier { first: values.into(), sums: vec![0.0; values.len()], seals: 0 };
+        let earlier = self.0.entry(customer).or_insert_with(begin);
+        earlier.sums.iter_mut().zip(values).for_each(|(sum, &value)| *sum += decode_embedding(value));
+        earlier.seals += 1;
+        earlier
     }
 }
 
@@ -88,6 +150,8 @@ impl View {
                 store.put(&format!("{PASTS}/{towers}"), wire::json(&past)).await?;
             }
         }
+        // This is how an erased customer leaves that sample too.
+        DatedView::change(store, towers, |dated| dated.0.retain(|it, _| self.0.contains_key(it))).await?;
         store.put(&name, wire::json(self)).await
     }
 
@@ -115,6 +179,9 @@ pub struct Report {
     pub trainings: usize,
     /// How many customers the figures were measured on.
     pub customers: usize,
+    /// How many values of those customers' dated rows the bank has had too: one for each loan's month and set of towers.
+    #[serde(default)]
+    pub dated_rows: usize,
     /// For each column, the share of its variance that a linear guess from all those values explains. A
     /// number is taken as its normal score, and a column of categories as the category that shows most.
     pub exposure: BTreeMap<String, f64>,
@@ -124,10 +191,14 @@ pub struct Report {
 pub async fn report(store: Store, member: &str) -> Result<Report> {
     let (version, mut views) = (signed::highest(&store).await?, Vec::<(View, Past)>::new());
     ensure!(version.0 > 0, "this member has signed no version yet; `tribunal grade fit` needs none");
+    let mut dated_views = Vec::new();
     for name in store.list(VIEWS).await? {
         if let Some(json) = store.get(&name).await? {
             let towers = name.rsplit('/').next().unwrap_or_default();
-            views.push((wire::document(&json)?, Past::load(&store, towers).await?));
+            let (mut past, dated) = tokio::try_join!(Past::load(&store, towers), DatedView::load(&store, towers))?;
+            past.add_dated(&dated);
+            views.push((wire::document(&json)?, past));
+            dated_views.push(dated);
         }
     }
     let snapshot = Snapshot::load(store, member, version).await?;
@@ -152,7 +223,9 @@ pub async fn report(store: Store, member: &str) -> Result<Report> {
             .collect();
         let mean = exposures.iter().sum::<f64>() / exposures.len() as f64;
         let is_exposed = mean > WORTH_GRADING.0 || exposures.iter().any(|&it| it > WORTH_GRADING.1);
+        let dated = dated_views.iter().flat_map(|view| customers.iter().filter_map(|it| view.0.get(it)));
         Report {
+            dated_rows: dated.map(BTreeMap::len).sum(),
             version,
             trainings: views.len(),
             customers: customers.len(),
@@ -183,7 +256,11 @@ impl fmt::Display for Report {
             f,
             "The share of each column's variance that the sealed values explain, up to version {version}."
         )?;
-        writeln!(f, "Trainings of the towers: {trainings}. Customers measured: {customers}.\n")?;
+        write!(f, "Trainings of the towers: {trainings}. Customers measured: {customers}.")?;
+        match self.dated_rows {
+            0 => writeln!(f, "\n")?,
+            rows => writeln!(f, " Their dated rows that the bank has seen too: {rows}.\n")?,
+        }
         let mut columns: Vec<_> = self.exposure.iter().collect();
         columns.sort_by(|(_, a), (_, b)| b.total_cmp(a));
         writeln!(f, "exposure  column")?;

@@ -79,6 +79,16 @@ pub enum TrainerError {
     OtherTable,
     #[error("its worker finds a shard of the table absent or damaged; check that it has its trainer's store")]
     ShardUnseen,
+    #[error(
+        "the bank learns from dated loans, and this member's history has no dates; add `as_of` or `valid` to its TOML \
+         file in `history/`, as docs/tables.md shows"
+    )]
+    HistoryUndated,
+    #[error(
+        "its history is dated, and the bank has named no loans; the bank must add `loans` to its TOML file in \
+         `history/`, as docs/tables.md shows"
+    )]
+    NoLoans,
     #[error("no customer has a label")]
     NoLabels,
     #[error("nothing has been ingested in this term")]

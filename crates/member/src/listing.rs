@@ -10,8 +10,11 @@ use updates::rule::Contains;
 pub struct Listing {
     pub preprocessing: Digest,
     pub current: Part,
-    /// The table as it stood in the past, for training. Its shards are deleted when the run ends.
+    /// The table as it stood in the past, for training. Its shards are deleted when the run ends, unless it is dated.
     pub history: Option<Part>,
+    /// If the history is dated, the digest of the months of its roster's loans.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub months: Option<Digest>,
     /// The highest position in the log of updates that `current` contains.
     pub position: u64,
     /// Exactly which updates those are. A listing from before 5.0.0 does not say, and its run cannot be resumed.
@@ -25,7 +28,7 @@ pub struct Listing {
 }
 
 /// One file, in the order of one roster.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Part {
     /// The roster is recorded because, under any other, the rows would pass for other customers'.
     pub roster: Digest,

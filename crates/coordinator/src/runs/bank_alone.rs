@@ -59,6 +59,8 @@ impl Hub {
 struct Listing {
     current: Shards,
     history: Option<Shards>,
+    /// It is there if the history is dated.
+    months: Option<Digest>,
 }
 
 #[derive(Deserialize)]
@@ -74,10 +76,13 @@ async fn stored_rows(
     rows: &[Row],
 ) -> anyhow::Result<(Preprocessing, Vec<u8>)> {
     let load = async |kind, digest| store.load(&folders::sealed(run, kind), digest).await;
-    let Listing { current, history } = wire::document(&load("listing", table.table).await?)?;
+    let Listing { current, history, months } = wire::document(&load("listing", table.table).await?)?;
     let bins: Preprocessing = wire::document(&load("preprocessing", table.preprocessing).await?)?;
-    let folder =
-        if history.is_some() { folders::scratch(run, HISTORY) } else { folders::sealed(run, "table") };
+    let folder = match (&history, months) {
+        (None, _) => folders::sealed(run, "table"),
+        (Some(_), None) => folders::scratch(run, HISTORY),
+        (Some(_), Some(_)) => folders::joined(run),
+    };
     let store = store.for_shards(&bins);
     let at_once = (PARALLEL_BYTES / SHARD_ROWS / bins.columns().len().max(1)).clamp(2, AT_ONCE);
     let pick = |(at, digest): (usize, Digest)| {

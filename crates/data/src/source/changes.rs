@@ -297,8 +297,9 @@ impl Source {
     /// Refuses a table whose rows would be misread, since it is a log of changes, or may be one.
     pub(crate) fn refuse_log_of_changes(&self, bins: &Preprocessing) -> Result<(), DataError> {
         self.refuse_undeclared_marks(bins, Doubted::Table)?;
-        // A table may keep a deleted row beside its customer's new one. In a log, the deletion may as well be the newer.
-        if !self.has_kinds_of_change() || self.change_marks().any(is_first_mark) {
+        // A table may keep a deleted row beside its customer's new one. In a log, the deletion may as well be the newer,
+        // unless dates tell.
+        if !self.has_kinds_of_change() || self.is_dated() || self.change_marks().any(is_first_mark) {
             return Ok(());
         }
         let mut deleted = HashSet::new();

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use charter::CustomerKey;
 use chrono::NaiveDate;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Batch, Cells, Description, Source, Value, YEARS, parts::Part};
 use crate::{Moment, Problem};
@@ -111,13 +112,14 @@ impl Source {
 }
 
 impl Batch {
-    /// What tells a row from the table's others: its customer's key, mixed with any date. Samples go by it, and so take
+    /// What tells a row from the table's others: its customer's key, mixed with any dates. Samples go by it, and so take
     /// in other customers at each date.
     #[inline]
     pub fn row_key(&self, at: usize) -> CustomerKey {
         let mut key = self.ids.keys[at];
         if let Some(period) = self.periods.get(at) {
-            let mixed = key.prefix() ^ xxhash_rust::xxh3::xxh3_64(&period.from.0.to_le_bytes());
+            let mixed =
+                key.prefix() ^ xxh3_64(bytemuck::bytes_of(&[period.from.0.to_le(), period.to.0.to_le()]));
             key.0[..8].copy_from_slice(&mixed.to_be_bytes());
         }
         key

@@ -1,4 +1,5 @@
 //! Samples of a file's customers: those whose keys are lowest, who are the same in any order of its rows.
+//! In a dated table each row counts as a customer, by its [own key](super::Batch::row_key).
 
 use bytes::{Buf, BufMut};
 use charter::CustomerKey;
@@ -92,7 +93,9 @@ impl Source {
         }
         all.kept.par_sort_unstable();
         all.kept.truncate(most);
-        if let Some(&[(_, first, _), (_, row, _)]) = all.kept.windows(2).find(|pair| pair[0].0 == pair[1].0) {
+        // A dated table has a check of its own.
+        let repeat = all.kept.windows(2).find(|pair| pair[0].0 == pair[1].0).filter(|_| !self.is_dated());
+        if let Some(&[(_, first, _), (_, row, _)]) = repeat {
             return Err(self.error(Problem::DuplicateRow { column: self.id_column(), row, first }));
         }
         Ok(all)
@@ -148,7 +151,7 @@ impl Source {
                     batch.ids.decimals.keys().for_each(|it| found.ids.decimals |= it.bit());
                     found.ids.has_fractions |=
                         !batch.ids.are_integers() && ids.any(|id| without_fraction(id).is_some());
-                    for (at, &key) in batch.ids.keys.iter().enumerate() {
+                    for (at, key) in batch.row_keys().enumerate() {
                         let label = labels.as_mut().map_or(Some(false), |labels| labels.next().flatten());
                         if let Some(label) =
                             label.filter(|_| key.prefix() <= found.highest && !batch.is_deleted(at))

@@ -6,6 +6,8 @@ mod coded;
 mod comparison;
 mod csv;
 pub(crate) mod dated;
+mod dated_check;
+mod dated_survey;
 mod dates;
 mod declared;
 mod description;
@@ -28,6 +30,7 @@ mod notation;
 mod pages;
 mod parquet;
 mod parts;
+mod piles;
 mod points;
 mod shape;
 mod storage;
@@ -75,6 +78,8 @@ use self::{
 pub use self::{
     comparison::Comparison,
     dated::{Loans, Period},
+    dated_check::CheckedDates,
+    dated_survey::DateSurvey,
     description::{Description, S3Access, members_in},
     helpers::{Helpers, Question},
     lone_id::{IdRewriter, UnclearId},

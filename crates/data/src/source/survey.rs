@@ -5,7 +5,7 @@ use std::{
     time::Instant,
 };
 
-use charter::Row;
+use charter::{CustomerKey, Row};
 
 use super::{Batch, FileIds, Kind, LABEL_COLUMN, Source, id_form::loosely, take_within};
 use crate::{
@@ -18,7 +18,7 @@ const MAX_SOUGHT: usize = 1 << 16;
 
 /// What reading a table showed, short of training on it.
 pub struct Survey {
-    /// In the order of their keys.
+    /// In the order of their keys. A dated table has none here, but a [survey of its own](Source::survey_dates).
     pub customers: CustomerList,
     /// What each feature is read as.
     pub features: Vec<Kind>,
@@ -73,15 +73,21 @@ impl Source {
     /// Takes a run's three passes: over the IDs and the labels, to fit the bins, and to bin every cell. Each ends
     /// early if it has had its share of the time until the `deadline`.
     pub fn survey(&self, is_label_holder: bool, deadline: Instant) -> Result<Survey, DataError> {
-        if is_label_holder {
+        // A dated history's labels are in the table of loans.
+        let has_labels = is_label_holder && !self.is_dated();
+        if has_labels {
             self.require_labels()?;
         }
         let share =
             |passes: u32| Instant::now() + deadline.saturating_duration_since(Instant::now()) / passes;
-        let (mut ids, mut outcomes) = (FileIds::default(), [0; 2]);
-        let label = Vec::from_iter(is_label_holder.then_some(LABEL_COLUMN));
+        let (mut ids, mut outcomes, mut dated) = (FileIds::default(), [0; 2], BTreeMap::new());
+        let label = Vec::from_iter(has_labels.then_some(LABEL_COLUMN));
         let (rows, has_every_id) = self.scan_until(&label, share(2), usize::MAX, |batch| {
-            if is_label_holder {
+            if self.is_dated() {
+                keep_lowest(&mut dated, batch);
+                return Ok(());
+            }
+            if has_labels {
                 batch.labels(0)?.into_iter().flatten().for_each(|label| outcomes[usize::from(label)] += 1);
             }
             ids.extend(&batch.ids, batch.live())
@@ -89,8 +95,8 @@ impl Source {
         let (customers, positions) = ids.into_sorted(self.description.id()).map_err(|it| self.error(it))?;
 
         let chosen = positions.by_row().iter().take(SAMPLE_ROWS).zip(0..);
-        let chosen: BTreeMap<_, _> =
-            chosen.map(|(&at, row)| (u64::from(at), customers.key(Row(row)))).collect();
+        let chosen = chosen.map(|(&at, row)| (u64::from(at), customers.key(Row(row))));
+        let chosen = BTreeMap::from_iter(chosen.chain(dated.into_iter().map(|(key, at)| (at, key))));
         let (chosen, keys): (Vec<_>, Vec<_>) = chosen.into_iter().unzip();
         let names = self.features(is_label_holder);
         let (mut sample, mut left) = (Sample::new(names.len()), &chosen[..]);
@@ -119,7 +125,7 @@ impl Source {
         doubts.extend(self.doubts_of_unnamed()?);
 
         let [repaid, defaulted] = outcomes;
-        let label = match is_label_holder {
+        let label = match has_labels {
             true => format!(
                 "the label: {defaulted} defaulted, {repaid} repaid, {} not known",
                 customers.len() - defaulted - repaid
@@ -127,17 +133,19 @@ impl Source {
             false => "a label, which is not read here".into(),
         };
         let mut columns = BTreeMap::from([(self.id_column(), "the customer's ID".into())]);
-        if self.has_labels() || self.description.label.is_some() {
+        if self.has_labels() || self.description.label.is_some() && !self.is_dated() {
             let label =
                 if self.has_labels() { label } else { "named as the label, but not in the table".into() };
             columns.insert(self.description.label_column().into(), label);
         }
         columns.extend(self.ignored.iter().map(|name| (name.clone(), "ignored".into())));
         columns.extend(self.marks.iter().map(|(name, mark)| (name.clone(), mark.purpose().into())));
+        let dates = if self.description.as_of.is_some() { ["the snapshot's date", ""] } else { ["when the row began to hold", "when it ceased to"] };
+        columns.extend(self.date_columns().zip(dates).map(|(name, what)| (name.into(), what.into())));
         for (at, &name) in names.iter().enumerate() {
             columns.insert(name.into(), describe(fitted.column(at), &outlines[name]));
         }
-        let (features, labelled) = (fitted.kinds().collect(), is_label_holder.then_some(repaid + defaulted));
+        let (features, labelled) = (fitted.kinds().collect(), has_labels.then_some(repaid + defaulted));
         Ok(Survey { customers, features, columns, doubts, labelled, has_every_id, checked_rows })
     }
 
@@ -161,6 +169,18 @@ impl Source {
         match scanned {
             Err(DataError::Cancelled) => Ok((rows, false)),
             scanned => scanned.map(|()| (rows, true)),
+        }
+    }
+}
+
+/// Keeps the rows of a dated table that a run would sample, each with its position in the table.
+fn keep_lowest(kept: &mut BTreeMap<CustomerKey, u64>, batch: &Batch) {
+    for (at, key) in batch.live().map(|(at, _)| (at, batch.row_key(at))) {
+        if kept.len() < SAMPLE_ROWS || kept.last_key_value().is_some_and(|(highest, _)| key < *highest) {
+            kept.insert(key, batch.row_number(at) - 1);
+        }
+        if kept.len() > SAMPLE_ROWS {
+            kept.pop_last();
         }
     }
 }

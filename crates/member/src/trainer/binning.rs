@@ -8,7 +8,8 @@ use cluster::{
     work::{Crew, PileId, Task, Workshop},
 };
 use data::{
-    BinStretch, Binning, KeyRange, MAX_RANGES_AT_ONCE, RowBinner, Search, Sifted, SortedFile, Source, Spill,
+    BinStretch, Binning, Join, KeyRange, MAX_RANGES_AT_ONCE, RowBinner, Search, Sifted, SortedFile, Source,
+    Spill,
 };
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream::FuturesOrdered};
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,7 @@ use tokio::{
 
 use super::{
     Home,
+    joining::StoredJoin,
     reading::CancelOnDrop,
     shelf::{Keeper, Made, OnKeys, Runs},
     table::Sought,
@@ -35,6 +37,8 @@ pub struct Reading {
     pub bins: Arc<RowBinner>,
     /// The digest under which the store has those bins, if workers are to help.
     pub stored_bins: Option<Digest>,
+    /// For a dated history, the loans whose rows are kept, and where the store has those if workers are to help.
+    pub join: Option<(Join, Option<StoredJoin>)>,
     /// Where the runs go if they are not. Holding it would keep all its files until the last shard is made.
     pub spill: Weak<Spill>,
     /// Where they go otherwise.
@@ -63,7 +67,8 @@ impl Reading {
         let binners = if table.is_some() { self.sought.near(crew, &task.stretch) } else { crew.alone() };
         let (width, own) =
             (self.bins.preprocessing.columns().len(), (self.clone(), crew.clone(), turn.clone()));
-        (binners, Bin { task, width, table, pile: self.pile, own: Some(own) })
+        let join = self.join.as_ref().and_then(|(_, stored)| stored.clone());
+        (binners, Bin { task, width, table, join, pile: self.pile, own: Some(own) })
     }
 
     pub fn bin(
@@ -156,6 +161,7 @@ pub struct Bin {
     width: usize,
     /// With the digest of its bins.
     table: Option<(Sought, Digest)>,
+    join: Option<StoredJoin>,
     pile: PileId,
     /// The trainer goes on with the file that it has opened, even if another has been renamed over it.
     #[serde(skip)]
@@ -182,7 +188,7 @@ impl Task for Bin {
     }
 
     async fn run(self, shop: Arc<Workshop>) -> Result<Self::Output, TrainerError> {
-        let (Self { task, table, pile, own, .. }, cancel) = (self, CancelOnDrop::default());
+        let (Self { task, table, join, pile, own, .. }, cancel) = (self, CancelOnDrop::default());
         let (cancelled, crew) = (cancel.0.clone(), own.as_ref().map(|it| it.1.clone()));
         let keeper = Arc::new(Keeper {
             shop: shop.clone(),
@@ -198,17 +204,22 @@ impl Task for Bin {
             let spill = it.spill.upgrade().unwrap_or_else(|| spill.into());
             return in_background(move || {
                 let _turn = turn;
-                Ok(done(task.run((&it.source, &it.bins, &spill), &cancelled)?, None))
+                let join = it.join.as_ref().map(|(join, _)| join);
+                Ok(done(task.run((&it.source, &it.bins, &spill), join, &cancelled)?, None))
             })
             .await;
         }
         let (table, bins) = table.ok_or(TrainerError::OtherTable)?;
         let preprocessing = tables::preprocessing(&shop, (table.run, bins));
         let bins = shop.keep(bins, preprocessing.map_ok(|it| RowBinner::new((*it).clone()))).await?;
+        let join = match join {
+            Some(stored) => Some(stored.load(&shop).await?),
+            None => None,
+        };
         let found = table.find(&shop).await?;
         in_background(move || {
             let copy = found.digest_if_copy()?;
-            let binned = task.run((&found.source, &bins, &spill), &cancelled)?;
+            let binned = task.run((&found.source, &bins, &spill), join.as_deref(), &cancelled)?;
             found.source.require_unchanged()?;
             Ok(done(binned, copy))
         })

@@ -9,7 +9,7 @@ use updates::{LogView, RowKind};
 use super::{
     Home, binning,
     ingest::Order,
-    reading::Files,
+    reading::{Files, History},
     session::{Material, Session},
 };
 use crate::{error::TrainerError, signed};
@@ -70,7 +70,10 @@ impl Session {
     pub async fn seek_former_rows(&self, mut files: Files, order: &Order) -> Result<Files, TrainerError> {
         let (Some(earlier), _) = self.baseline(order.served_run).await? else { return Ok(files) };
         let bins = [&earlier.preprocessing, &files.preprocessing];
-        let history = files.history.as_mut().zip(earlier.history.as_ref());
+        let history = match &mut files.history {
+            Some(History::Undated(file)) => Some(file).zip(earlier.history.as_ref()),
+            Some(History::Dated(_)) | None => None,
+        };
         for (file, earlier) in
             [Some((&mut files.current, &earlier.current)), history].into_iter().flatten().collect::<Vec<_>>()
         {

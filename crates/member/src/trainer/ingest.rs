@@ -1,13 +1,13 @@
 //! From the member's file to a table in its store. The run then reads only the table, so the file
 //! is free to change. The table stays for as long as its version, whose reasons come from it. A history
-//! is read in the same way, into a second table that goes when the run ends.
+//! is read in the same way, into a second table that goes when the run ends. A dated one is [joined](super::joining).
 
 use std::sync::Arc;
 
 use charter::{Digest, Lives, RunId};
 use cluster::{blocking, folders, store::unless_lost, wire};
 use commit::Ingested;
-use data::{Doubt, HISTORY, Labelled, Preprocessing};
+use data::{HISTORY, Labelled, Months, Preprocessing};
 use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
@@ -23,7 +23,7 @@ use updates::{
 use super::{
     binning::Sorted,
     check::Checked,
-    reading::{Files, Wanted},
+    reading::{Files, History, Wanted},
     session::{Material, Rows, Session},
 };
 use crate::{
@@ -45,6 +45,8 @@ pub struct Order {
     pub tags: Option<Digest>,
     /// The roster of the history, if the run is to learn from one.
     pub history: Option<Digest>,
+    /// If that roster is of loans, their [`Months`].
+    pub months: Option<Digest>,
     pub labelled: Digest,
     pub epochs: Option<u32>,
     /// An earlier version's preprocessing, to use instead of fitting anew.
@@ -105,9 +107,22 @@ impl Session {
         let training = history.as_ref().unwrap_or(&current);
         let (file, roster) = (self.input(order.labelled).await?.file, training.roster.clone());
         let labelled = blocking(move || Labelled::from_bytes(file, &roster)).await?;
+        let months = match order.months {
+            Some(digest) => Some(Months::from_bytes(self.months(digest).await?.file, &training.roster)?),
+            None => None,
+        };
         let (roster_digest, lives, epochs) = (order.roster, order.lives, order.epochs);
-        let material =
-            Material { roster_digest, lives, labelled, epochs, ingested, preprocessing, current, history };
+        let material = Material {
+            roster_digest,
+            lives,
+            labelled,
+            epochs,
+            ingested,
+            preprocessing,
+            current,
+            history,
+            months,
+        };
         let mut checked = self.check(&material, &order).await?;
         for doubt in doubts {
             tracing::warn!(run = self.run.0, %doubt, "the table is doubtful");
@@ -136,8 +151,8 @@ impl Session {
         folders::sealed(self.run, "table")
     }
 
-    fn history_folder(&self) -> String {
-        folders::scratch(self.run, HISTORY)
+    fn history_folder(&self, order: &Order) -> String {
+        if order.months.is_some() { folders::joined(self.run) } else { folders::scratch(self.run, HISTORY) }
     }
 
     /// This copy of the listing goes when the run ends, and so the table can no longer be opened. It stays for its
@@ -151,10 +166,10 @@ impl Session {
     async fn load_tables(&self, ingested: Ingested, order: &Order) -> Result<Option<Loaded>, TrainerError> {
         let load = async |folder: String, digest| unless_lost(self.store().load(&folder, digest).await);
         let Some(listing) = load(self.listing_folder(), ingested.table).await? else { return Ok(None) };
-        let Listing { preprocessing, current, history, position, .. } = wire::document(&listing)?;
-        let rosters = (current.roster, history.as_ref().map(|history| history.roster));
+        let Listing { preprocessing, current, history, months, position, .. } = wire::document(&listing)?;
+        let rosters = (current.roster, history.as_ref().map(|history| history.roster), months);
         if (rosters, preprocessing, position)
-            != ((order.roster, order.history), ingested.preprocessing, ingested.position)
+            != ((order.roster, order.history, order.months), ingested.preprocessing, ingested.position)
         {
             return Err(TrainerError::OtherRoster);
         }
@@ -186,7 +201,7 @@ impl Session {
         };
         let Some(current) = rows(current, self.current_folder()).await? else { return Ok(None) };
         let history = match history {
-            Some(history) => rows(history, self.history_folder()).await?.map(Some),
+            Some(history) => rows(history, self.history_folder(order)).await?.map(Some),
             None => Some(None),
         };
         Ok(history.map(|history| Loaded { preprocessing, current, history }))
@@ -243,9 +258,10 @@ impl Session {
 
     async fn store_tables(&self, order: &Order) -> Result<(Ingested, Vec<String>), TrainerError> {
         // Reading takes as much room as the table, so the disk may not also hold an interrupted attempt's shards.
-        let folders = [self.current_folder(), self.history_folder()];
+        let folders = [self.current_folder(), self.history_folder(order)];
         self.home.cache.retain(|cached| folders.iter().all(|folder| folder != cached)).await;
 
+        self.refuse_undated_history(order).await?;
         let wanted =
             Wanted { run: self.run, history: order.history.is_some(), preprocessing: order.preprocessing };
         let save = async |kind, bytes| self.store().save(&folders::sealed(self.run, kind), bytes).await;
@@ -272,19 +288,24 @@ impl Session {
         let (current, waiting) = self.waiting(current, order, log, (contains.clone(), hints, lives)).await?;
         let (current, mut doubts) =
             self.shard(current, (order.roster, preprocessing), self.current_folder()).await?;
-        let history = match history.zip(order.history) {
-            Some((file, roster)) => {
-                let (part, more) = self.shard(file, (roster, preprocessing), self.history_folder()).await?;
-                doubts.retain(|doubt| !more.contains(doubt));
-                doubts.extend(more);
-                Some(part)
+        let (history, more): (Option<_>, Option<_>) = match (history.zip(order.history), order.months) {
+            (Some((History::Undated(file), roster)), None) => {
+                Some(self.shard(file, (roster, preprocessing), self.history_folder(order)).await?)
             }
-            None => None,
-        };
+            (Some((History::Dated(table), roster)), Some(months)) => {
+                Some(Box::pin(self.join(table, (roster, months), preprocessing, order.served_run)).await?)
+            }
+            (Some((History::Dated(_), _)), None) => return Err(TrainerError::NoLoans),
+            (_, Some(_)) => return Err(TrainerError::HistoryUndated),
+            (None, None) => None,
+        }
+        .unzip();
+        doubts.retain(|doubt| more.iter().all(|more| !more.contains(doubt)));
+        doubts.extend(more.into_iter().flatten());
         let salt = Digest(*self.home.secret.derive("listings' salt").expose());
-        let (position, tags) = (contains.highest_position(), order.tags);
+        let (position, tags, months) = (contains.highest_position(), order.tags, order.months);
         let listing =
-            wire::json(&Listing { preprocessing, current, history, position, contains, tags, salt });
+            wire::json(&Listing { preprocessing, current, history, months, position, contains, tags, salt });
         let table = save("listing", listing.clone()).await?;
         let id = TableId { run: self.run, listing: table };
         self.store().save(&id.sources(), wire::json(&source)).await?;
@@ -293,7 +314,7 @@ impl Session {
         }
         waiting.with(withheld, left_out).save(self.store(), id).await?;
         self.store().save(&self.listing_folder(), listing).await?;
-        let doubts = warning.into_iter().chain(missing).chain(doubts.iter().map(Doubt::to_string)).collect();
+        let doubts = warning.into_iter().chain(missing).chain(doubts).collect();
         Ok((Ingested { preprocessing, table, position }, doubts))
     }
 

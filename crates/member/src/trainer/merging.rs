@@ -77,13 +77,13 @@ impl Session {
         Ok(all)
     }
 
-    /// Stores a file's rows in a roster's order.
+    /// Stores a file's rows in a roster's order. Also returns the doubts that the file has raised.
     pub async fn shard(
         &self,
         Sorted { file, runs, .. }: Sorted,
         (roster, preprocessing): (Digest, Digest),
         folder: String,
-    ) -> Result<(Part, Vec<Doubt>), TrainerError> {
+    ) -> Result<(Part, Vec<String>), TrainerError> {
         let (order, bins) = (self.roster(roster).await?, (self.run, preprocessing));
         let whole = order.clone();
         let (merges, profile, doubts) = cluster::blocking(move || file.into_merges(&order)).await?;
@@ -107,7 +107,7 @@ impl Session {
             self.home.note_headway();
         }
         let part = Part { roster, shards: shards.concat(), records, profile };
-        Ok((part, doubts))
+        Ok((part, doubts.iter().map(Doubt::to_string).collect()))
     }
 }
 

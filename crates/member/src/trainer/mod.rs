@@ -8,6 +8,7 @@ mod copies;
 pub(crate) mod embedding;
 mod grading;
 mod ingest;
+mod joining;
 mod lesson;
 mod merging;
 mod reading;
@@ -357,6 +358,7 @@ impl trainer_server::Trainer for Trainer {
         let order = ingest::Order {
             roster: wire::digest(&request.roster)?,
             history: (!request.history.is_empty()).then(|| wire::digest(&request.history)).transpose()?,
+            months: (!request.months.is_empty()).then(|| wire::digest(&request.months)).transpose()?,
             lives: (!request.lives.is_empty()).then(|| wire::digest(&request.lives)).transpose()?,
             tags: (!request.tags.is_empty()).then(|| wire::digest(&request.tags)).transpose()?,
             labelled: wire::digest(&request.labelled)?,
@@ -379,6 +381,9 @@ impl trainer_server::Trainer for Trainer {
         }
         session.note(Act::Read).await?;
         let material = session.material()?;
+        if material.months.is_some() {
+            session.note(Act::Joined(material.training().records)).await?;
+        }
         Ok(Response::new(wire::IngestReply {
             ingested: Some(ingested.into()),
             warning: check::summarise(&checked.warnings),

@@ -10,7 +10,7 @@ use std::{
 
 use charter::{Contents, CursorSet, Digest, RunId, Version};
 use cluster::{blocking, folders, wire, work::PileId};
-use data::{Preprocessing, RowBinner, Spill};
+use data::{Join, Preprocessing, RowBinner, Source, Spill};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
@@ -22,8 +22,9 @@ use updates::{
 
 use super::{
     Home,
-    binning::{Reading, Sorted},
-    table,
+    binning::{Reading, Sorted, Turn},
+    joining::{Dated, StoredJoin},
+    table::{self, Sought},
 };
 use crate::{archive::TableId, described, error::TrainerError, signed, waiting};
 
@@ -39,8 +40,9 @@ pub struct Wanted {
 pub struct Files {
     pub preprocessing: Preprocessing,
     pub current: Sorted,
-    pub history: Option<Sorted>,
-    /// At the bank, a digest of both tables' bytes, and of how they are read.
+    pub history: Option<History>,
+    /// At the bank, a digest of both tables' bytes, and of how they are read. A dated history is left out, since the
+    /// coordinator does not read that.
     pub sources: Option<Digest>,
     /// The updates that `current` contains.
     pub contains: Contains,
@@ -49,6 +51,21 @@ pub struct Files {
     /// It also has those who have not returned, since the roster is not known yet.
     pub withheld: WithheldReturns,
     pub left_out: LeftOut,
+}
+
+pub enum History {
+    Undated(Sorted),
+    /// Only the bank's loans can say which of its rows to sort.
+    Dated(Dated),
+}
+
+/// A table that is open, with all that sorting it takes.
+pub struct Unsorted {
+    pub source: Source,
+    pub sought: Sought,
+    pub bins: Arc<RowBinner>,
+    /// See [`Reading::stored_bins`].
+    pub stored_bins: Option<Digest>,
 }
 
 #[derive(Default)]
@@ -146,22 +163,19 @@ impl Home {
                 Some(store.save(&folder, wire::json(&bins.preprocessing)).await?)
             }
         };
-        let sort = async |(source, sought)| {
-            let scratch = self.node.data_dir.clone();
-            let own = blocking(move || stored_bins.is_none().then(|| Spill::on_disk(&scratch).map(Arc::new)))
-                .await
-                .transpose()?;
-            let spill = own.as_ref().map(Arc::downgrade).unwrap_or_default();
-            let (pile, turns) = (PileId::new(wanted.run), (Arc::downgrade(&turn), self.reader.turn.clone()));
-            let reading = Reading { source, sought, bins: bins.clone(), stored_bins, spill, pile, turns };
-            Arc::new(reading).sort(&self.crew).await
-        };
-        let (source, current) = (current.0.clone(), sort(current).await?);
-        let (past, history) = match history {
-            Some(history) => (Some(history.0.clone()), Some(sort(history).await?)),
+        let unsorted = |(source, sought)| Unsorted { source, sought, bins: bins.clone(), stored_bins };
+        let (source, current) = (current.0.clone(), self.sort(unsorted(current), None, Some(&turn)).await?);
+        let (past, history) = match history.map(unsorted) {
+            Some(table) if table.source.is_dated() => {
+                (None, Some(History::Dated(self.check_dates(table, turn.clone()).await?)))
+            }
+            Some(table) => {
+                let (source, sorted) = (table.source.clone(), self.sort(table, None, Some(&turn)).await?);
+                (Some((source, sorted.digest)), Some(History::Undated(sorted)))
+            }
             None => (None, None),
         };
-        let past = past.as_ref().zip(history.as_ref().map(|it| it.digest));
+        let past = past.as_ref().map(|(source, digest)| (source, *digest));
         let sources = is_label_holder.then(|| data::digest_of_both((&source, current.digest), past));
         let preprocessing = bins.preprocessing.clone();
         let table = Arc::new(Table { source, digest: current.digest, preprocessing, is_label_holder });
@@ -185,6 +199,24 @@ impl Home {
         };
         let (Found { contains, warning }, withheld, left_out) = tokio::spawn(find).await??;
         Ok(Files { preprocessing, current, history, sources, contains, warning, withheld, left_out })
+    }
+
+    /// Without a `turn`, it waits for one.
+    pub async fn sort(
+        &self,
+        Unsorted { source, sought, bins, stored_bins }: Unsorted,
+        join: Option<(Join, Option<StoredJoin>)>,
+        turn: Option<&Turn>,
+    ) -> Result<Sorted, TrainerError> {
+        let scratch = self.node.data_dir.clone();
+        let own = blocking(move || stored_bins.is_none().then(|| Spill::on_disk(&scratch).map(Arc::new)))
+            .await
+            .transpose()?;
+        let (spill, pile) = (own.as_ref().map(Arc::downgrade).unwrap_or_default(), PileId::new(sought.run));
+        let turns = (turn.map(Arc::downgrade).unwrap_or_default(), self.reader.turn.clone());
+        Arc::new(Reading { source, sought, bins, stored_bins, join, spill, pile, turns })
+            .sort(&self.crew)
+            .await
     }
 
     pub async fn convert_log(&self) -> anyhow::Result<()> {

@@ -12,7 +12,7 @@ use cluster::{
     wire,
 };
 use commit::Ingested;
-use data::{Labelled, Preprocessing, Profile, Roster, SHARD_ROWS, Table};
+use data::{Labelled, Months, Preprocessing, Profile, Roster, SHARD_ROWS, Table};
 use futures::{StreamExt, TryStreamExt, stream};
 use model::{Layout, Plan, Schedule, TowerTraining, Towers};
 use tokio::{sync::Mutex, task::JoinSet};
@@ -48,6 +48,7 @@ pub struct Session {
     /// The inputs that the bank has named. It names them in every term, so they need not outlast this disk.
     named_inputs: OnceLock<HashSet<Digest>>,
     rosters: Mutex<Vec<(Digest, Roster)>>,
+    months: Mutex<Option<Cut>>,
     frozen: Frozen,
     /// At the bank, the towers from a lesson on true labels, which take the place of those.
     retrained: Frozen,
@@ -66,6 +67,8 @@ pub struct Material {
     /// Today's rows, which are the ones that get sealed.
     pub current: Rows,
     pub history: Option<Rows>,
+    /// If the history is dated, the month of each of its rows.
+    pub months: Option<Months>,
 }
 
 /// One of the member's files, in the order of one of the bank's rosters.
@@ -110,6 +113,7 @@ impl Session {
             shares,
             material,
             rosters,
+            months: Mutex::default(),
             frozen,
             retrained,
         }
@@ -179,6 +183,15 @@ impl Session {
         let roster = blocking(|| Roster::from_bytes(file)).await?;
         rosters.insert(0, (digest, roster.clone()));
         Ok(roster)
+    }
+
+    /// The input that has the loans' months. The term holds it, since joining its shards may use them up.
+    pub async fn months(&self, digest: Digest) -> Result<Cut, TrainerError> {
+        let mut held = self.months.lock().await;
+        match held.clone().filter(|it| it.digest == digest) {
+            Some(months) => Ok(months),
+            None => Ok(held.insert(self.input(digest).await?).clone()),
+        }
     }
 
     /// Files an input with the version that this run seals.

@@ -14,7 +14,7 @@ use cluster::{
     tables::watched,
     work::{Blob, Crew, Task, Workshop},
 };
-use data::{DataError, HISTORY, Helpers, Question, Source, Stretch};
+use data::{DataError, HISTORY, Helpers, Problem, Question, Source, Stretch};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -29,7 +29,13 @@ fn open(node: &Node, data: &Path, is_history: bool) -> Result<Source, DataError>
     let is_left_out =
         |column: &str| (name == charter.label_holder && charter.has_field(column)) || charter.bans(column);
     let folder = if is_history { &data.join(HISTORY) } else { data };
-    Ok(watched::find(folder, name)?.without(is_left_out).fetched_once())
+    let source = watched::find(folder, name)?;
+    if source.is_dated() && !is_history {
+        return Err(
+            Problem::BadDescription("only a table in `history/` may have `as_of` or `valid`").at(folder)
+        );
+    }
+    Ok(source.without(is_left_out).fetched_once())
 }
 
 /// The same, with any workers as its helpers.

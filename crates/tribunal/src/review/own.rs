@@ -179,9 +179,10 @@ impl Account {
     }
 }
 
-fn describe_run(Run { run, unix_seconds, acts }: &Run) -> String {
+fn describe_run(Run { run, unix_seconds, acts, .. }: &Run) -> String {
     let act = |act: &Act| match act {
         Act::Read => "read its table".into(),
+        Act::Joined(rows) => format!("joined {rows} dated rows to loans"),
         Act::Trained => "trained".into(),
         Act::Sealed => "sealed".into(),
         Act::Signed(version) => format!("signed version {version}"),

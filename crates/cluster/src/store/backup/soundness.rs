@@ -73,7 +73,9 @@ impl Judge {
             return Ok(Soundness::Damaged);
         }
         let packings = match parts(name)[..] {
-            ["sealed", run, "table", _] | ["scratch", run, HISTORY, _] => self.packings(run).await?,
+            ["sealed", run, "table" | folders::JOINED, _] | ["scratch", run, HISTORY, _] => {
+                self.packings(run).await?
+            }
             _ => None,
         };
         let (own_check, name, bytes) = (self.own_check, name.to_owned(), bytes.clone());
@@ -155,7 +157,7 @@ pub fn is_written_once(name: &str) -> bool {
         parts(name)[..],
         ["overlay", "entries" | "packs", _]
             | ["updates", "log" | "packs", _]
-            | ["sealed", _, "strangers" | "table", _]
+            | ["sealed", _, "strangers" | "table" | folders::JOINED, _]
             | ["handed-peaks", _]
     )
 }

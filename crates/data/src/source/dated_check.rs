@@ -1,0 +1,238 @@
+//! Checking that a dated table has at most one row for a customer at any moment, and finding its [`Calendar`].
+//!
+//! It covers every row, and knows nothing of the loans. Only the starts of the keys are sorted, so a clash among those is
+//! a mere suspicion, which a second reading confirms and names.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::SystemTime,
+};
+
+use bytemuck::Pod;
+use charter::{CustomerKey, Digest};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use super::{Batch, Period, Source, Stretch, first_error, piles::Piles};
+use crate::{Calendar, DataError, Doubt, Moment, Problem, doubt::Concern};
+
+/// How far the next period's `from` may lie after a `to` that names its own period's last microsecond, millisecond,
+/// second or day. The first is for a `to` that is the next `from`.
+const LAST_STEPS: [i64; 5] = [0, 1, 1_000, 1_000_000, Moment::MICROS_PER_DAY];
+/// In each pile. Chance gives hardly one in a whole table, so if there are more, some of these are real.
+const MAX_SUSPECTS: usize = 64;
+
+/// The files that have passed together, which spares the next check those that have not changed. It names no customer.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CheckedDates {
+    /// By a digest of each file's stamp, and of how it is read.
+    files: BTreeMap<Digest, Days>,
+    /// For periods. See [`Calendar::Periods`].
+    last_step: Option<i64>,
+}
+
+/// How many of a file's rows each snapshot has, or how many periods begin on each day.
+type Days = BTreeMap<Moment, u64>;
+
+/// Ends a check early by failing.
+type CarryOn<'a> = &'a (dyn Fn() -> Result<(), DataError> + Sync);
+
+impl CheckedDates {
+    /// How many rows each snapshot has, or how many periods begin on each day.
+    pub fn days(&self) -> BTreeMap<Moment, u64> {
+        let mut all = Days::new();
+        self.files.values().flatten().for_each(|(&day, rows)| *all.entry(day).or_default() += rows);
+        all
+    }
+
+    pub fn calendar(&self) -> Calendar {
+        match self.last_step {
+            Some(last_step) => Calendar::Periods { last_step },
+            None => Calendar::Snapshots(self.days().into_keys().collect()),
+        }
+    }
+
+    /// About a snapshot that seems not to be whole, whose absent customers would be taken to have no record.
+    pub(crate) fn doubt(&self, column: &str) -> Option<Doubt> {
+        let rows = Vec::from_iter(self.days().into_values());
+        let before =
+            rows.windows(2).position(|pair| 2 * pair[1] < pair[0]).filter(|_| self.last_step.is_none())?;
+        Some(Concern::ThinSnapshot { number: before + 2, of: rows.len() }.about(column))
+    }
+}
+
+impl Source {
+    /// Refuses two rows of one customer and date, periods that overlap, and any date that cannot be read. It does not
+    /// read again what has passed `earlier`, unless a new file could clash with that.
+    pub fn check_dates(&self, earlier: &CheckedDates, carry_on: CarryOn) -> Result<CheckedDates, DataError> {
+        let digest = |file: usize| {
+            let (entry, reading) = (&self.files[file], self.description.reading());
+            let written = entry.written.duration_since(SystemTime::UNIX_EPOCH).ok();
+            (file, Digest::of_json(&(reading, &entry.name, entry.len, written, &entry.stamp)))
+        };
+        let files = BTreeMap::from_iter(self.filled().map(digest));
+        self.unless_changed(match self.description.valid {
+            None => self.check_snapshots(&files, earlier, carry_on),
+            Some(_) if BTreeSet::from_iter(files.values()).into_iter().eq(earlier.files.keys()) => {
+                Ok(earlier.clone())
+            }
+            Some(_) => self.check_periods(&files, carry_on),
+        })
+    }
+
+    /// What a member should hear of a table that has passed that check.
+    pub fn doubt_of_dates(&self, checked: &CheckedDates) -> Option<Doubt> {
+        checked.doubt(self.date_columns().next()?)
+    }
+
+    fn check_snapshots(
+        &self,
+        files: &BTreeMap<usize, Digest>,
+        earlier: &CheckedDates,
+        carry_on: CarryOn,
+    ) -> Result<CheckedDates, DataError> {
+        let (piles, record) = (Piles::default(), |batch: &Batch, at| [batch.row_key(at).prefix() as i64]);
+        let (old, new): (Vec<usize>, Vec<usize>) =
+            files.keys().partition(|it| earlier.files.contains_key(&files[it]));
+        let mut days = self.pile_up(&new, (&piles, record), carry_on)?;
+        let new_days = BTreeSet::from_iter(days.values().flat_map(Days::keys).copied());
+        days.extend(old.iter().map(|&file| (file, earlier.files[&files[&file]].clone())));
+        let shared = old.into_iter().filter(|file| days[file].keys().any(|day| new_days.contains(day)));
+        self.pile_up(&Vec::from_iter(shared), (&piles, record), carry_on)?;
+
+        let repeats = piles.map(|sorted| suspects(sorted.windows(2).filter(|it| it[0] == it[1])))?;
+        let checked = CheckedDates { files: by_digest(days, files), last_step: None };
+        self.refuse_clashes(&checked.calendar(), &repeats.concat(), Batch::row_key)?;
+        Ok(checked)
+    }
+
+    fn check_periods(
+        &self,
+        files: &BTreeMap<usize, Digest>,
+        carry_on: CarryOn,
+    ) -> Result<CheckedDates, DataError> {
+        let record = |batch: &Batch, at: usize| {
+            [batch.ids.keys[at].prefix() as i64, batch.periods[at].from.0, batch.periods[at].to.0]
+        };
+        let piles = Piles::default();
+        let days = self.pile_up(&Vec::from_iter(files.keys().copied()), (&piles, record), carry_on)?;
+        let counts = piles.map(|sorted| {
+            let pairs = sorted.windows(2).filter(|it| it[0][0] == it[1][0]);
+            LAST_STEPS
+                .map(|step| pairs.clone().filter(|it| it[0][2].saturating_add(step) == it[1][1]).count())
+        })?;
+        // The way in which most of its periods meet is the table's. Of equals, this takes the first.
+        let commonest =
+            (0..LAST_STEPS.len()).rev().max_by_key(|&at| counts.iter().map(|it| it[at]).sum::<usize>());
+        let last_step = LAST_STEPS[commonest.unwrap_or_default()];
+        let overlaps = piles.map(|sorted| {
+            let held =
+                Vec::from_iter(sorted.iter().copied().filter(|it| it[1] < it[2].saturating_add(last_step)));
+            let overlap =
+                |it: &&[[i64; 3]]| it[0][0] == it[1][0] && it[1][1] < it[0][2].saturating_add(last_step);
+            suspects(held.windows(2).filter(overlap))
+        })?;
+        let checked = CheckedDates { files: by_digest(days, files), last_step: Some(last_step) };
+        self.refuse_clashes(&checked.calendar(), &overlaps.concat(), |batch, at| batch.ids.keys[at])?;
+        Ok(checked)
+    }
+
+    /// Puts a record of each live row of these files on the piles, and counts each file's rows by day.
+    fn pile_up<const N: usize>(
+        &self,
+        files: &[usize],
+        (piles, record): (&Piles<N>, impl Fn(&Batch, usize) -> [i64; N] + Sync),
+        carry_on: CarryOn,
+    ) -> Result<BTreeMap<usize, Days>, DataError>
+    where
+        [i64; N]: Pod,
+    {
+        let days = Mutex::new(BTreeMap::from_iter(files.iter().map(|&file| (file, Days::new()))));
+        self.scan_files(files, |file, batch| {
+            carry_on()?;
+            let mut own = Vec::from_iter(batch.live().map(|(at, _)| batch.periods[at].from.midnight()));
+            own.sort_unstable();
+            let counts = Vec::from_iter(own.chunk_by(Moment::eq).map(|alike| (alike[0], alike.len() as u64)));
+            if let Some(days) = days.lock().get_mut(&file) {
+                counts.into_iter().for_each(|(day, rows)| *days.entry(day).or_default() += rows);
+            }
+            piles.add(&Vec::from_iter(batch.live().map(|(at, _)| record(batch, at))))
+        })?;
+        Ok(days.into_inner())
+    }
+
+    /// Reads the rows whose `key` begins like any of the `suspects`, and refuses the first that held together with another.
+    fn refuse_clashes(
+        &self,
+        calendar: &Calendar,
+        suspects: &[u64],
+        key: fn(&Batch, usize) -> CustomerKey,
+    ) -> Result<(), DataError> {
+        if suspects.is_empty() {
+            return Ok(());
+        }
+        let (suspects, mut rows) = (BTreeSet::from_iter(suspects), Vec::<(CustomerKey, Period, u64)>::new());
+        self.scan(&[], |batch| {
+            let live = batch.live().filter(|&(at, _)| suspects.contains(&key(&batch, at).prefix()));
+            rows.extend(live.map(|(at, &customer)| (customer, batch.periods[at], batch.row_number(at))));
+            Ok(())
+        })?;
+        rows.retain(|&(_, period, _)| period.from < calendar.end_of(period));
+        rows.sort_unstable();
+        let clashes =
+            rows.windows(2).filter(|it| it[0].0 == it[1].0 && it[1].1.from < calendar.end_of(it[0].1));
+        let Some((row, first)) = clashes.map(|it| (it[0].2.max(it[1].2), it[0].2.min(it[1].2))).min() else {
+            return Ok(());
+        };
+        Err(self.error(match calendar {
+            Calendar::Snapshots(_) => Problem::TwiceAtOneDate { row, first },
+            Calendar::Periods { .. } => Problem::Overlap { row, first },
+        }))
+    }
+
+    /// Visits the batches of some files, with no features, in any order and on every thread.
+    pub(super) fn scan_files(
+        &self,
+        files: &[usize],
+        visit: impl Fn(usize, &Batch) -> Result<(), DataError> + Sync,
+    ) -> Result<(), DataError> {
+        let at_once = rayon::current_num_threads();
+        if self.groups.contains(&None) {
+            let scan = |&file: &usize| self.scan_file((file, None), &[], 1, &mut |batch| visit(file, &batch));
+            return match files
+                .chunks(at_once)
+                .try_for_each(|it| first_error(it.par_iter().map(scan)).map(drop))
+            {
+                // A row of CSV gets its true number only if all those before it have been counted.
+                Err(error) if error.is_bad_input() => self.scan(&[], |_| Ok(())).and(Err(error)),
+                scanned => scanned,
+            };
+        }
+        let pieces = self.stretches().into_iter().flat_map(|it| it.pieces);
+        let pieces = pieces.filter(|piece| files.binary_search(&piece.file).is_ok());
+        let stretches = Vec::from_iter(pieces.map(|it| Stretch {
+            number: 0,
+            first_row: it.rows.start,
+            pieces: vec![it],
+        }));
+        let scan = |stretch: &Stretch| {
+            self.scan_stretch::<()>(
+                stretch,
+                (&[], &mut []),
+                |_, _, _| Ok(()),
+                |_, batches| batches.iter().try_for_each(|batch| visit(stretch.pieces[0].file, batch)),
+            )
+        };
+        stretches.chunks(at_once).try_for_each(|wave| first_error(wave.par_iter().map(scan)).map(drop))
+    }
+}
+
+/// The starts of the keys in the first few of some pairs of records.
+fn suspects<'a, const N: usize>(pairs: impl Iterator<Item = &'a [[i64; N]]>) -> Vec<u64> {
+    pairs.take(MAX_SUSPECTS).map(|pair| pair[0][0] as u64).collect()
+}
+
+fn by_digest(days: BTreeMap<usize, Days>, files: &BTreeMap<usize, Digest>) -> BTreeMap<Digest, Days> {
+    days.into_iter().map(|(file, days)| (files[&file], days)).collect()
+}

@@ -1,0 +1,73 @@
+//! What tools on a member's own machine ask of a dated table, with no roster.
+
+use std::{
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Instant,
+};
+
+use charter::CustomerKey;
+
+use super::{CheckedDates, Source, dated::moments, find_columns};
+use crate::{Calendar, DataError, Doubt, MONTH_COLUMN, Moment, Month, Problem};
+
+/// So many loans are sought. A share of them is right to a few thousandths.
+const MAX_SOUGHT: usize = 1 << 18;
+
+pub struct DateSurvey {
+    pub calendar: Calendar,
+    /// The days of its snapshots, or those on which its periods begin, in order.
+    pub days: Vec<Moment>,
+    pub rows: u64,
+    pub doubt: Option<Doubt>,
+    /// The share of the loans that find a row, if there were any and there was time.
+    pub found: Option<f64>,
+}
+
+impl Source {
+    /// Checks the dates as a run would, unless the `deadline` comes first. The `loans` must be in the order of their keys.
+    pub fn survey_dates(
+        &self,
+        loans: &[(CustomerKey, Month)],
+        deadline: Instant,
+    ) -> Result<Option<DateSurvey>, DataError> {
+        let carry_on = || if Instant::now() < deadline { Ok(()) } else { Err(DataError::Cancelled) };
+        let Some(checked) = in_time(self.check_dates(&CheckedDates::default(), &carry_on))? else {
+            return Ok(None);
+        };
+        let (calendar, found) = (checked.calendar(), AtomicUsize::new(0));
+        let sought = &loans[..loans.len().min(MAX_SOUGHT)];
+        let files = Vec::from_iter(self.filled().filter(|_| !sought.is_empty()));
+        let searched = self.scan_files(&files, |_, batch| {
+            for (at, key) in batch.live().filter(|(_, key)| sought.last().is_some_and(|last| **key <= last.0)) {
+                let own = sought[sought.partition_point(|it| it.0 < *key)..].iter().take_while(|it| it.0 == *key);
+                found.fetch_add(own.filter(|it| calendar.months(batch.periods[at]).contains(&it.1)).count(), Relaxed);
+            }
+            carry_on()
+        });
+        let found = in_time(searched)?.filter(|()| !sought.is_empty()).map(|()| found.into_inner() as f64 / sought.len() as f64);
+        let (days, doubt) = (checked.days(), self.doubt_of_dates(&checked));
+        Ok(Some(DateSurvey { calendar, rows: days.values().sum(), days: days.into_keys().collect(), doubt, found }))
+    }
+
+    /// For a file of labels, the month of each of these customers' loan. Their keys must rise.
+    pub fn months_of(&self, customers: &[CustomerKey]) -> Result<Vec<Option<Month>>, DataError> {
+        let names = Vec::from_iter(self.columns.keys().map(String::as_str));
+        find_columns(&[MONTH_COLUMN], &names)[0].ok_or_else(|| self.error(Problem::NoMonths))?;
+        let mut months = vec![None; customers.len()];
+        self.scan(&[MONTH_COLUMN], |batch| {
+            let dates = moments(&batch.columns[0], MONTH_COLUMN, batch.first_row).map_err(|it| self.error(it))?;
+            for (at, place) in batch.live().filter_map(|(at, key)| Some((at, customers.binary_search(key).ok()?))) {
+                months[place] = dates[at].map(Month::of).or(months[place]);
+            }
+            Ok(())
+        })?;
+        Ok(months)
+    }
+}
+
+fn in_time<T>(outcome: Result<T, DataError>) -> Result<Option<T>, DataError> {
+    match outcome {
+        Err(DataError::Cancelled) => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}

@@ -1,0 +1,167 @@
+//! Joining a dated history to the bank's loans, into a table with a row for each loan.
+//!
+//! Its dates are checked before the loans are known, and every row is then binned and counted. So the loans decide which
+//! rows are kept, and nothing that the member says of its history.
+
+use std::sync::Arc;
+
+use charter::{Digest, RunId};
+use cluster::{
+    blocking, folders, shards::Source as _, store::unless_lost, tables::watched, wire, work::Workshop,
+};
+use data::{Calendar, CheckedDates, Doubt, HISTORY, Join, Months, Roster};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Home,
+    binning::Turn,
+    ingest::Order,
+    reading::{CancelOnDrop, Unsorted},
+    session::Session,
+};
+use crate::{error::TrainerError, listing::Part, tables::PARALLEL_SHARDS};
+
+/// Where the member's store has the latest [`CheckedDates`]. To lose it only costs time.
+const CHECKED_DATES: &str = "checked-dates";
+
+/// A history whose dates have passed their check.
+pub struct Dated {
+    table: Unsorted,
+    calendar: Calendar,
+    doubt: Option<Doubt>,
+}
+
+/// Where a worker finds a [`Join`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct StoredJoin {
+    run: RunId,
+    calendar: Calendar,
+    roster: Digest,
+    months: Digest,
+}
+
+/// What a run's join gave. Its shards are in [`folders::joined`] for as long as its version is the newest.
+#[derive(Serialize, Deserialize)]
+struct Outcome {
+    /// A digest of all that it was made from.
+    basis: Digest,
+    part: Part,
+    doubts: Vec<String>,
+}
+
+fn outcome_of(run: RunId) -> String {
+    folders::sealed(run, "join")
+}
+
+fn loans_of(run: RunId) -> String {
+    folders::scratch(run, "loans")
+}
+
+impl StoredJoin {
+    pub async fn load(self, shop: &Workshop) -> Result<Arc<Join>, TrainerError> {
+        let (key, folder) = (Digest::of_json(&self), loans_of(self.run));
+        let load = async {
+            let (roster, months) =
+                tokio::try_join!(shop.cache.cut(&folder, self.roster), shop.cache.cut(&folder, self.months))?;
+            let join = move || {
+                let roster = Roster::from_bytes(roster.file)?;
+                Join::new(self.calendar, roster.clone(), Months::from_bytes(months.file, &roster)?)
+            };
+            Ok(blocking(join).await?)
+        };
+        shop.keep(key, load).await
+    }
+}
+
+impl Home {
+    pub async fn check_dates(&self, table: Unsorted, turn: Turn) -> Result<Dated, TrainerError> {
+        let (store, cancel) = (self.cache.store(), CancelOnDrop::default());
+        let earlier: CheckedDates = store.get_json(CHECKED_DATES).await?.unwrap_or_default();
+        let (source, known, cancelled) = (table.source.clone(), earlier.clone(), cancel.0.clone());
+        let check = move || (source.check_dates(&known, &|| data::carry_on(&cancelled)), turn).0;
+        let checked = blocking(check).await?;
+        if checked != earlier {
+            store.put(CHECKED_DATES, wire::json(&checked)).await?;
+        }
+        Ok(Dated { calendar: checked.calendar(), doubt: table.source.doubt_of_dates(&checked), table })
+    }
+}
+
+impl Session {
+    /// Snapshots whose description lacks `as_of` would otherwise be refused for repeating their IDs.
+    pub async fn refuse_undated_history(&self, order: &Order) -> Result<(), TrainerError> {
+        let home = self.home.clone();
+        let is_dated = move || {
+            watched::find(&home.data.join(HISTORY), home.node.identity.name()).map(|it| it.is_dated())
+        };
+        if order.months.is_some() && !blocking(is_dated).await? {
+            Err(TrainerError::HistoryUndated)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Stores a row for each loan, and returns those with any doubts about the history. It is not read if the `served`
+    /// version was made from the same files, loans and bins.
+    pub async fn join(
+        &self,
+        Dated { table, calendar, doubt }: Dated,
+        (roster, months): (Digest, Digest),
+        preprocessing: Digest,
+        served: Option<RunId>,
+    ) -> Result<(Part, Vec<String>), TrainerError> {
+        let files = (table.source.outline(), table.source.stamp(), table.source.tolerance());
+        let basis = Digest::of_json(&(files, roster, months, preprocessing));
+        let outcome = match self.copy_join(served, basis, &table).await? {
+            Some(outcome) => outcome,
+            None => {
+                let join = self.join_of(calendar, (roster, months), table.stored_bins.is_some()).await?;
+                let sorted = self.home.sort(table, Some(join), None).await?;
+                let (part, mut doubts) =
+                    self.shard(sorted, (roster, preprocessing), folders::joined(self.run)).await?;
+                doubts.extend(doubt.as_ref().map(Doubt::to_string));
+                Outcome { basis, part, doubts }
+            }
+        };
+        self.store().put(&outcome_of(self.run), wire::json(&outcome)).await?;
+        Ok((outcome.part, outcome.doubts))
+    }
+
+    async fn join_of(
+        &self,
+        calendar: Calendar,
+        (roster, months): (Digest, Digest),
+        has_workers: bool,
+    ) -> Result<(Join, Option<StoredJoin>), TrainerError> {
+        let stored =
+            has_workers.then(|| StoredJoin { run: self.run, calendar: calendar.clone(), roster, months });
+        let (loans, months) = (self.roster(roster).await?, self.months(months).await?);
+        if has_workers {
+            self.input(roster).await?.save(self.store(), &loans_of(self.run)).await?;
+            months.save(self.store(), &loans_of(self.run)).await?;
+        }
+        let months = Months::from_bytes(months.file, &loans)?;
+        Ok((blocking(|| Join::new(calendar, loans, months)).await?, stored))
+    }
+
+    /// Gives this run the shards of an earlier one's join, if that had the same basis and the store has them all.
+    async fn copy_join(
+        &self,
+        earlier: Option<RunId>,
+        basis: Digest,
+        table: &Unsorted,
+    ) -> Result<Option<Outcome>, TrainerError> {
+        let Some(earlier) = earlier else { return Ok(None) };
+        let outcome: Option<Outcome> = self.store().get_json(&outcome_of(earlier)).await?;
+        let Some(outcome) = outcome.filter(|it| it.basis == basis) else { return Ok(None) };
+        let cache = &self.home.cache.for_shards(&table.bins.preprocessing);
+        let copy = |digest| async move {
+            let shard = cache.store().load(&folders::joined(earlier), digest).await?;
+            self.home.note_headway();
+            cache.save(&folders::joined(self.run), shard).await.map(drop)
+        };
+        let copies = stream::iter(outcome.part.shards.clone()).map(copy).buffered(PARALLEL_SHARDS).boxed();
+        Ok(unless_lost(copies.try_collect::<()>().await)?.map(|()| outcome))
+    }
+}
