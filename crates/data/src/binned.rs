@@ -105,7 +105,13 @@ impl Source {
             let period = |(at, &period)| (!batch.is_deleted(at)).then_some(period);
             let periods = batch.periods.iter().enumerate().map(period).collect();
             let dated_keys = self.is_dated().then(|| batch.row_keys().collect());
-            visit(Binned { cells: transpose(&columns, batch.ids.keys.len()), ids: batch.ids, periods, dated_keys, far })
+            visit(Binned {
+                cells: transpose(&columns, batch.ids.keys.len()),
+                ids: batch.ids,
+                periods,
+                dated_keys,
+                far,
+            })
         })?;
         binner.finish(&self.id_column()).map_err(|problem| self.error(problem))
     }

@@ -56,10 +56,11 @@ pub use roster::Roster;
 pub use roster_slice::RosterSlice;
 pub use rows::{LoneRow, Rows};
 pub use scratch::Scratch;
+pub use source::LoanBook;
 pub use source::{
-    CheckedDates, Comparison, DateSurvey, Description, Entry, Helpers, IdRewriter, Loans, MAX_COLUMNS, Overlap, Period,
-    Question, S3Access, Shape, Source, Storage, Stretch, Survey, UnclearId, digest_of_both, history_in,
-    members_in,
+    CheckedDates, Comparison, DateSurvey, Description, Entry, Helpers, IdRewriter, Loans, MAX_COLUMNS,
+    Overlap, Period, Question, S3Access, Shape, Source, Storage, Stretch, Survey, UnclearId, digest_of_both,
+    history_in, members_in,
 };
 pub use spill::{KeyRange, Shelf, Spill};
 pub use table::{Shard, Table};

@@ -7,7 +7,9 @@ use std::{
 };
 
 use charter::{Charter, column_key};
-use data::{DataError, Description, Doubt, HISTORY, Kind, LoanBook, Overlap, Roster, Source, Survey, history_in};
+use data::{
+    DataError, Description, Doubt, HISTORY, Kind, LoanBook, Overlap, Roster, Source, Survey, history_in,
+};
 use futures::future::join_all;
 use tokio::time::{error::Elapsed, timeout};
 
@@ -19,7 +21,12 @@ pub const PATIENCE: Duration = Duration::from_secs(40);
 /// A table's survey and, if it is dated, what was found of its dates.
 type Surveyed = (Survey, Vec<Finding>);
 
-fn survey(member: &str, table: &Source, has_labels: bool, loans: Option<&LoanBook>) -> Result<Surveyed, DataError> {
+fn survey(
+    member: &str,
+    table: &Source,
+    has_labels: bool,
+    loans: Option<&LoanBook>,
+) -> Result<Surveyed, DataError> {
     let of_dates = table.is_dated().then(|| dates::of_table(member, table, loans, Instant::now() + READING));
     let of_dates = of_dates.transpose()?.unwrap_or_default();
     Ok((table.survey(has_labels, Instant::now() + READING)?, of_dates))
@@ -38,7 +45,8 @@ pub async fn table(path: &Path) -> Report {
         };
         // Only beside a history may a table do without the label that its description names.
         let needs_labels = source.names_a_label() && path.parent().and_then(history_in).is_none();
-        let mut surveyed = survey(&member, &source, source.has_labels() || needs_labels, loans.iter().flatten().next())?;
+        let mut surveyed =
+            survey(&member, &source, source.has_labels() || needs_labels, loans.iter().flatten().next())?;
         surveyed.1.extend(loans.filter(|_| names_loans).map(|loans| dates::of_loans(&member, &loans, &[])));
         Ok(surveyed)
     };
@@ -94,7 +102,8 @@ async fn read(charter: &Charter, folders: Vec<(String, PathBuf)>, is_for_trainin
     let has_bank = bank.is_some();
     let loans = cluster::blocking(move || dates::loans_in(&bank?.1));
     let loans = Arc::new(timeout(PATIENCE, loans).await.ok().flatten());
-    let of_loans = loans.iter().map(|loans| dates::of_loans(&charter.label_holder, loans, &charter.application));
+    let of_loans =
+        loans.iter().map(|loans| dates::of_loans(&charter.label_holder, loans, &charter.application));
     let copies =
         timeout(PATIENCE, label_copies(charter, if is_for_training { folders.clone() } else { Vec::new() }));
     let survey = async |(member, folder): (String, PathBuf)| {
@@ -108,10 +117,12 @@ async fn read(charter: &Charter, folders: Vec<(String, PathBuf)>, is_for_trainin
             let banned = source.features(has_labels).into_iter().filter(|column| charter.bans(column));
             let banned: Vec<String> = banned.map(Into::into).collect();
             let source = source.without(|column| banned.iter().any(|it| it == column));
-            let (mut survey, mut of_dates) = self::survey(&name, &source, has_labels, loans.iter().flatten().next())?;
+            let (mut survey, mut of_dates) =
+                self::survey(&name, &source, has_labels, loans.iter().flatten().next())?;
             if has_bank && source.is_dated() != loans.is_some() {
                 let fix = "give every member's history `as_of` or `valid`, and the bank's `loans` too";
-                of_dates.push(Check::Data.of(&name).failed("either all histories are dated, or none is", fix));
+                of_dates
+                    .push(Check::Data.of(&name).failed("either all histories are dated, or none is", fix));
             }
             survey.columns.extend(banned.into_iter().map(|column| (column, "banned by the charter".into())));
             for (_, reading) in
@@ -125,7 +136,9 @@ async fn read(charter: &Charter, folders: Vec<(String, PathBuf)>, is_for_trainin
     };
     let (surveys, copies) = tokio::join!(join_all(folders.into_iter().map(survey)), copies);
     let roster = surveys.iter().find(|(member, _)| *member == charter.label_holder);
-    let roster = roster.and_then(|(_, survey)| Some(&survey.as_ref().ok()?.as_ref().ok()?.0)).filter(|_| loans.is_none());
+    let roster = roster
+        .and_then(|(_, survey)| Some(&survey.as_ref().ok()?.as_ref().ok()?.0))
+        .filter(|_| loans.is_none());
     let findings = surveys.iter().flat_map(|(member, survey)| findings_of(member, survey, roster));
     findings.chain(of_loans).chain(copies.unwrap_or_default()).collect()
 }

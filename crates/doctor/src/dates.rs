@@ -9,7 +9,8 @@ use crate::{Check, Finding};
 /// The loans that any description in a folder names. A member other than the bank has them only in a trial.
 pub fn loans_in(folder: &Path) -> Option<Result<LoanBook, DataError>> {
     let folder = if folder.as_os_str().is_empty() { Path::new(".") } else { folder };
-    let described = members_in(folder).ok()?.into_iter().flat_map(|member| Description::find(folder, &member));
+    let described =
+        members_in(folder).ok()?.into_iter().flat_map(|member| Description::find(folder, &member));
     described.into_iter().find_map(|table| LoanBook::read(&table, cluster::tables::open).transpose())
 }
 
@@ -35,11 +36,14 @@ pub fn of_table(
     loans: Option<&LoanBook>,
     deadline: Instant,
 ) -> Result<Vec<Finding>, DataError> {
-    let (subject, loans) = (Check::Data.of(member), Vec::from_iter(loans.into_iter().flat_map(LoanBook::matured)));
-    let Some(DateSurvey { calendar, days, rows, doubt, found }) = table.survey_dates(&loans, deadline)? else {
+    let (subject, loans) =
+        (Check::Data.of(member), Vec::from_iter(loans.into_iter().flat_map(LoanBook::matured)));
+    let Some(DateSurvey { calendar, days, rows, doubt, found }) = table.survey_dates(&loans, deadline)?
+    else {
         return Ok(vec![subject.ok("there was no time to check its dates, which a run does")]);
     };
-    let [first, last] = [days.first(), days.last()].map(|it| it.map(|it| it.date().to_string()).unwrap_or_default());
+    let [first, last] =
+        [days.first(), days.last()].map(|it| it.map(|it| it.date().to_string()).unwrap_or_default());
     let covers = match calendar {
         Calendar::Snapshots(_) => format!("{rows} rows in {} snapshots, from {first} to {last}", days.len()),
         Calendar::Periods { last_step } => {

@@ -4,7 +4,10 @@
 use std::{io::Write, sync::Arc};
 
 use anyhow::Result;
-use arrow_array::{ArrayRef, BooleanArray, Date32Array, Int8Array, RecordBatch, TimestampMicrosecondArray, UInt8Array, cast::AsArray, new_empty_array};
+use arrow_array::{
+    ArrayRef, BooleanArray, Date32Array, Int8Array, RecordBatch, TimestampMicrosecondArray, UInt8Array,
+    cast::AsArray, new_empty_array,
+};
 use arrow_cast::cast;
 use arrow_ord::sort::{SortColumn, lexsort_to_indices};
 use arrow_schema::DataType;

@@ -1,7 +1,9 @@
 use std::io::Write;
 
 use anyhow::{Context, Result, bail};
-use data::{Census, CheckedDates, Doubt, Finding, Preprocessing, Shape, Source, Succession, Tolerance, has_record};
+use data::{
+    Census, CheckedDates, Doubt, Finding, Preprocessing, Shape, Source, Succession, Tolerance, has_record,
+};
 use model::LoneTower;
 use serde::{Deserialize, Serialize};
 

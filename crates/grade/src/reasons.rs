@@ -30,7 +30,10 @@ pub struct Notice {
 
 impl Grader {
     pub fn notices(&self, table: &Source, customers: &[CustomerId]) -> Result<Vec<Notice>> {
-        ensure!(!table.is_dated(), "a dated history has many rows for a customer; give the table that was scored");
+        ensure!(
+            !table.is_dated(),
+            "a dated history has many rows for a customer; give the table that was scored"
+        );
         let records = Record::find(table, &self.preprocessing, customers)?;
         let (peers, _) = sample::cells(table, &self.preprocessing, &table.sample(PEERS)?)?;
         let peers: Vec<_> =

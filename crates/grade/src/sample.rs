@@ -40,12 +40,16 @@ pub fn cells_as_of(
     customers: &[CustomerKey],
     months: &[Option<Month>],
 ) -> Result<Vec<u8>, DataError> {
-    let (width, calendar) = (preprocessing.columns().len(), table.check_dates(&CheckedDates::default(), &|| Ok(()))?.calendar());
+    let (width, calendar) =
+        (preprocessing.columns().len(), table.check_dates(&CheckedDates::default(), &|| Ok(()))?.calendar());
     let mut cells = vec![data::MISSING; customers.len() * width];
     table.for_each_of_table(preprocessing, |binned| {
-        for ((key, period), row) in binned.keys().iter().zip(&binned.periods).zip(binned.cells.chunks(width)) {
+        for ((key, period), row) in binned.keys().iter().zip(&binned.periods).zip(binned.cells.chunks(width))
+        {
             if let Ok(at) = customers.binary_search(key)
-                && period.zip(months[at]).is_some_and(|(period, month)| calendar.months(period).contains(&month))
+                && period
+                    .zip(months[at])
+                    .is_some_and(|(period, month)| calendar.months(period).contains(&month))
             {
                 cells[at * width..][..width].copy_from_slice(row);
             }

@@ -65,7 +65,9 @@ impl DatedView {
 
     /// It keeps the lowest keys, as a [`View`] does.
     fn add(&mut self, customer: u64, month: Month, values: &[u8]) {
-        if self.0.len() < SAMPLE_ROWS || self.0.last_key_value().is_some_and(|(&highest, _)| customer <= highest) {
+        if self.0.len() < SAMPLE_ROWS
+            || self.0.last_key_value().is_some_and(|(&highest, _)| customer <= highest)
+        {
             self.0.entry(customer).or_default().insert(month, values.into());
         }
         if self.0.len() > SAMPLE_ROWS {
@@ -91,7 +93,11 @@ impl DatedView {
         let mut view = Self::load(store, towers).await?;
         let before = view.0.clone();
         change(&mut view);
-        if view.0 == before { Ok(()) } else { store.put(&format!("{DATED_VIEWS}/{towers}"), wire::json(&view)).await }
+        if view.0 == before {
+            Ok(())
+        } else {
+            store.put(&format!("{DATED_VIEWS}/{towers}"), wire::json(&view)).await
+        }
     }
 }
 
@@ -195,7 +201,8 @@ pub async fn report(store: Store, member: &str) -> Result<Report> {
     for name in store.list(VIEWS).await? {
         if let Some(json) = store.get(&name).await? {
             let towers = name.rsplit('/').next().unwrap_or_default();
-            let (mut past, dated) = tokio::try_join!(Past::load(&store, towers), DatedView::load(&store, towers))?;
+            let (mut past, dated) =
+                tokio::try_join!(Past::load(&store, towers), DatedView::load(&store, towers))?;
             past.add_dated(&dated);
             views.push((wire::document(&json)?, past));
             dated_views.push(dated);

@@ -38,15 +38,28 @@ impl Source {
         let sought = &loans[..loans.len().min(MAX_SOUGHT)];
         let files = Vec::from_iter(self.filled().filter(|_| !sought.is_empty()));
         let searched = self.scan_files(&files, |_, batch| {
-            for (at, key) in batch.live().filter(|(_, key)| sought.last().is_some_and(|last| **key <= last.0)) {
-                let own = sought[sought.partition_point(|it| it.0 < *key)..].iter().take_while(|it| it.0 == *key);
-                found.fetch_add(own.filter(|it| calendar.months(batch.periods[at]).contains(&it.1)).count(), Relaxed);
+            for (at, key) in batch.live().filter(|(_, key)| sought.last().is_some_and(|last| **key <= last.0))
+            {
+                let own =
+                    sought[sought.partition_point(|it| it.0 < *key)..].iter().take_while(|it| it.0 == *key);
+                found.fetch_add(
+                    own.filter(|it| calendar.months(batch.periods[at]).contains(&it.1)).count(),
+                    Relaxed,
+                );
             }
             carry_on()
         });
-        let found = in_time(searched)?.filter(|()| !sought.is_empty()).map(|()| found.into_inner() as f64 / sought.len() as f64);
+        let found = in_time(searched)?
+            .filter(|()| !sought.is_empty())
+            .map(|()| found.into_inner() as f64 / sought.len() as f64);
         let (days, doubt) = (checked.days(), self.doubt_of_dates(&checked));
-        Ok(Some(DateSurvey { calendar, rows: days.values().sum(), days: days.into_keys().collect(), doubt, found }))
+        Ok(Some(DateSurvey {
+            calendar,
+            rows: days.values().sum(),
+            days: days.into_keys().collect(),
+            doubt,
+            found,
+        }))
     }
 
     /// For a file of labels, the month of each of these customers' loan. Their keys must rise.
@@ -55,8 +68,11 @@ impl Source {
         find_columns(&[MONTH_COLUMN], &names)[0].ok_or_else(|| self.error(Problem::NoMonths))?;
         let mut months = vec![None; customers.len()];
         self.scan(&[MONTH_COLUMN], |batch| {
-            let dates = moments(&batch.columns[0], MONTH_COLUMN, batch.first_row).map_err(|it| self.error(it))?;
-            for (at, place) in batch.live().filter_map(|(at, key)| Some((at, customers.binary_search(key).ok()?))) {
+            let dates =
+                moments(&batch.columns[0], MONTH_COLUMN, batch.first_row).map_err(|it| self.error(it))?;
+            for (at, place) in
+                batch.live().filter_map(|(at, key)| Some((at, customers.binary_search(key).ok()?)))
+            {
                 months[place] = dates[at].map(Month::of).or(months[place]);
             }
             Ok(())

@@ -22,6 +22,7 @@ mod hybrid;
 pub(crate) mod id_form;
 mod ids;
 mod label_copies;
+mod loans;
 mod lone_id;
 mod lookup;
 mod lowest;
@@ -82,6 +83,7 @@ pub use self::{
     dated_survey::DateSurvey,
     description::{Description, S3Access, members_in},
     helpers::{Helpers, Question},
+    loans::LoanBook,
     lone_id::{IdRewriter, UnclearId},
     shape::Shape,
     storage::{Entry, Storage},

@@ -140,7 +140,11 @@ impl Source {
         }
         columns.extend(self.ignored.iter().map(|name| (name.clone(), "ignored".into())));
         columns.extend(self.marks.iter().map(|(name, mark)| (name.clone(), mark.purpose().into())));
-        let dates = if self.description.as_of.is_some() { ["the snapshot's date", ""] } else { ["when the row began to hold", "when it ceased to"] };
+        let dates = if self.description.as_of.is_some() {
+            ["the snapshot's date", ""]
+        } else {
+            ["when the row began to hold", "when it ceased to"]
+        };
         columns.extend(self.date_columns().zip(dates).map(|(name, what)| (name.into(), what.into())));
         for (at, &name) in names.iter().enumerate() {
             columns.insert(name.into(), describe(fitted.column(at), &outlines[name]));

@@ -93,7 +93,7 @@ impl Session {
     pub async fn refuse_undated_history(&self, order: &Order) -> Result<(), TrainerError> {
         let home = self.home.clone();
         let is_dated = move || {
-            watched::find(&home.data.join(HISTORY), home.node.identity.name()).map(|it| it.is_dated())
+            watched::describe(&home.data.join(HISTORY), home.node.identity.name()).map(|it| it.is_dated())
         };
         if order.months.is_some() && !blocking(is_dated).await? {
             Err(TrainerError::HistoryUndated)
