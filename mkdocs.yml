@@ -20,6 +20,7 @@ nav:
       - docs/top-layers.md
       - docs/policies.md
   - Answer for its decisions:
+      - docs/loans.md
       - docs/reports.md
       - docs/explanations.md
       - docs/alerts.md

@@ -37,6 +37,9 @@ pub struct Comparison {
     #[serde(default)]
     pub outcomes: [usize; 2],
     pub auc: Option<Pair>,
+    /// Whether those are loans, and both gave each the very same risk, as a refresh does over an unchanged past.
+    #[serde(default)]
+    pub has_same_risks: bool,
     pub certified: Option<Pair>,
     /// The population stability index over `bands`.
     pub drift: f64,
@@ -73,6 +76,7 @@ impl Comparison {
             customers: both.len(),
             outcomes: [false, true].map(|outcome| both.iter().filter(|it| it.1 == Some(outcome)).count()),
             auc: pair(&|side| Some(Ranking::of(scored(side))?.auc)),
+            has_same_risks: both.iter().all(|([served, own], _)| own.loan > 0 && served.risk == own.risk),
             certified: pair(&|side| share(both.iter().map(|(answers, _)| answers[side].certified))),
             drift: stability::index(baseline.shares, found),
             bands: (0..stability::BANDS).map(band).collect(),

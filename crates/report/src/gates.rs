@@ -67,9 +67,11 @@ pub fn check(gates: &Gates, figures: Option<&Figures>, standard: Option<Standard
     let blur = |[repaid, defaulted]: [usize; 2]| noise * (1.0 / repaid as f64 + 1.0 / defaulted as f64);
     let auc = figures.and_then(|it| it.served.as_ref()).map(|it| it.auc + blur(it.outcomes));
     let needed = figures.map_or(MIN_COMPARED, |it| MIN_COMPARED.min(it.labelled / 2));
+    // The same risks show no fall whatever the labels are, so noise would hide nothing, and halt some honest refreshes.
+    let blur_of_drop = |it: &Comparison| if it.has_same_risks { 0.0 } else { blur(it.outcomes) };
     let auc_drop = comparison
         .filter(|it| it.outcomes.iter().sum::<usize>() >= needed)
-        .and_then(|it| Some(drop(it.auc?) - (1.0 + gates.max_auc_drop?) * blur(it.outcomes)));
+        .and_then(|it| Some(drop(it.auc?) - (1.0 + gates.max_auc_drop?) * blur_of_drop(it)));
     let certified = figures.map(|it| it.at_cutoff.certified());
     let (has_labels, has_customers) = (auc.is_some(), certified.is_some());
     let changed = standard
@@ -235,6 +237,7 @@ mod tests {
     #[test]
     fn each_gate_judges_its_own_figure() {
         let beside = |auc, certified, drift| Comparison {
+            has_same_risks: false,
             served_version: Version(1),
             customers: 4,
             outcomes: [2, 2],
@@ -253,6 +256,19 @@ mod tests {
         assert_eq!(findings(Some(&candidate()), None), [Passed, Failed, Waived, Waived, Waived]);
         assert_eq!(findings(None, None), [Failed; 5]);
         assert_eq!(check(&Gates::default(), None, None, 0.0), []);
+    }
+
+    #[test]
+    fn noise_fails_no_candidate_that_gives_every_loan_the_served_risk() {
+        let loan = |id: u8| Answer { customer: CustomerKey([id; 32]), loan: 1, risk: id.into(), certified: true };
+        let (served, labels) = (Vec::from_iter((0..200).map(loan)), [Some(false), Some(true)].repeat(100));
+        let finding = |loans: &[Answer]| {
+            let comparison = Comparison::new((Version(1), &served), loans, &labels);
+            let gates = Gates { max_auc_drop: Some(0.02), ..Gates::default() };
+            check(&gates, Some(&candidate()), Some(standard(comparison.as_ref())), -9.0)[0].finding
+        };
+        assert_eq!(finding(&served), Passed);
+        assert_eq!(finding(&[&[Answer { risk: 0.5, ..served[0] }], &served[1..]].concat()), Failed);
     }
 
     /// The chance of a pass is worked out over evenly spread quantiles of the noise, so nothing here is random.

@@ -43,6 +43,8 @@ const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
 pub const IS_STALE: &str = "its noisy labels are stale, since many true labels have changed. Nights refit the heads and \
     keep the towers, until `tribunal repair redraw-labels` spends more label privacy on a new draw";
+pub const LOANS_ARE_GONE: &str = "most of its noisy labels are of loans that it no longer lists, so the towers do without \
+    those customers. Run `tribunal repair redraw-labels`, which spends more label privacy, and then `tribunal train`";
 const LOOKS_STALE: &str = "its noisy labels agree poorly with its true ones, so the towers learn less than they \
     could. Run `tribunal repair redraw-labels`, which spends more label privacy, and then `tribunal train`";
 

@@ -454,7 +454,7 @@ async fn read(
     let (drawn, _) = (drawn?, rosters?);
 
     let (scored, shards) = (current.as_ref().unwrap_or(&book), book.roster.shards());
-    let of_shards = shards.clone();
+    let (of_shards, borrowers) = (shards.clone(), known.count);
     let (count, positions, (labelled, labels)) = blocking(move || {
         let (known, drawn) = known.one_of_each(drawn);
         let labelled = || Labelled::file_of(known.count, known.rows());
@@ -466,6 +466,7 @@ async fn read(
         Job::Train { epochs } => Some(Plan::new(charter, count, epochs)),
         _ => None,
     };
+    let doubt = doubt.or((2 * count < borrowers).then_some(draws::LOANS_ARE_GONE));
     let save = async |file, shards: &[Range<usize>], width| {
         let shards = shards.to_vec();
         blocking(move || Cut::even(file, &shards, width)).await.cache(&hub.cache, &folder).await

@@ -375,7 +375,8 @@ fn stability(comparison: Option<&Comparison>, top_layer: TopLayer) -> Result<Mar
                     table {
                         tr { th { (comparison.customers) " held out by both" } th { "version " (comparison.served_version) } th { "this one" } }
                         @if let Some(auc) = comparison.auc {
-                            tr { td { "AUC, by the newer labels" } td { (number(auc.served)) } td { (number(auc.candidate)) } }
+                            @let judged: usize = comparison.outcomes.iter().sum();
+                            tr { td { "AUC, by the newer labels" @if judged > 0 { " of " (judged) } } td { (number(auc.served)) } td { (number(auc.candidate)) } }
                         }
                         @if let Some(certified) = comparison.certified {
                             tr { td { (top_layer.firm_status()) } td { (percent(certified.served)) } td { (percent(certified.candidate)) } }

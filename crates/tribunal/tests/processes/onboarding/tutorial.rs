@@ -19,6 +19,13 @@ use tokio::process::{Child, Command};
 use crate::support::*;
 
 const TUTORIAL: &str = include_str!("../../../../../docs/tutorial.md");
+/// It begins the blocks of the trial that needs no consortium.
+const ALONE: &str = "# On one machine\n";
+
+fn blocks() -> impl Iterator<Item = &'static str> {
+    TUTORIAL.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0)
+}
+
 struct Machine {
     member: &'static str,
     host: String,
@@ -101,6 +108,19 @@ impl Machine {
 }
 
 #[tokio::test]
+async fn a_lender_follows_the_tutorial_through_a_year_of_dated_loans() {
+    let (_turn, folder) = (turn().await, tempfile::tempdir().unwrap());
+    // The nodes are detached, so they must be stopped whatever fails.
+    let script = format!("trap 'tribunal down --dir trial' ERR\n{}", String::from_iter(blocks().filter(|it| it.starts_with(ALONE))));
+    let mut shell = Command::new("bash");
+    shell.args(["-euc", &script]).current_dir(&folder).env("PATH", path_with_program());
+    let output = shell.output().await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let page = fs::read_to_string(folder.path().join("report.html")).unwrap();
+    assert!(page.contains("<h1>Version 14</h1>") && page.contains("2026-11 to 2026-12"), "{page}");
+}
+
+#[tokio::test]
 async fn five_organisations_follow_the_tutorial_to_answers_updates_and_erasures() {
     let (_turn, folder) = (turn().await, tempfile::tempdir().unwrap());
     let (post, [a, b]) = (folder.path().join("post"), local::random().unwrap());
@@ -110,7 +130,7 @@ async fn five_organisations_follow_the_tutorial_to_answers_updates_and_erasures(
     let mut machines: Vec<_> = MEMBERS.into_iter().zip(1..).map(install).collect();
 
     let (bank, mut printed) = (machines[0].host.clone(), String::new());
-    for block in TUTORIAL.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0) {
+    for block in blocks().filter(|block| !block.starts_with(ALONE)) {
         let takers: &[&str] = match block.lines().next().unwrap() {
             "# The bank" => &["bank"],
             "# Payroll" => &["payroll"],

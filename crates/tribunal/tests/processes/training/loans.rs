@@ -91,7 +91,7 @@ async fn the_report_on_a_dated_book_comes_true_and_its_months_go_by() {
     success(consortium.command(&["refresh"]).await);
     let refreshed: Report = consortium.json(&["report"]).await;
     assert_eq!(refreshed.out_of_time.unwrap().months, ["2024-08", "2024-09"]);
-    assert!(refreshed.comparison.unwrap().auc.is_some_and(|auc| auc.served == auc.candidate));
+    assert_eq!(refreshed.checks[0].measured, Some(0.0), "the same loans have the same risks, so no noise is added");
 
     // The served weights have learned from June, so it is not out of time however many months are held out.
     success(consortium.command(&["amend", "--set", "held_out_months=4"]).await);
@@ -101,7 +101,7 @@ async fn the_report_on_a_dated_book_comes_true_and_its_months_go_by() {
     consortium.live_until(25);
     consortium.train().await;
     let challenger: Report = consortium.json(&["report"]).await;
-    assert_eq!(challenger.comparison.unwrap().customers, refreshed.figures.unwrap().labelled);
+    assert_eq!(challenger.comparison.unwrap().outcomes.iter().sum::<usize>(), refreshed.figures.unwrap().labelled);
     let later = consortium.noisy_labels().await;
     assert!(later.len() > drawn.len() && drawn.iter().all(|(customer, label)| later[customer] == *label));
 }
@@ -148,6 +148,34 @@ async fn no_label_but_the_drawn_ones_reaches_a_member_and_an_erasure_takes_every
     assert_fails_naming(consortium.command(&accepting).await, &["held_out_months"]);
     fs::write(&description, lines.split_once("loans =").unwrap().0).unwrap();
     assert_fails_naming(consortium.command(&accepting).await, &["does not say where the loans are"]);
+}
+
+#[tokio::test]
+async fn a_loan_that_is_no_longer_listed_gets_no_second_label_until_a_new_draw() {
+    let consortium = Consortium::under(synth::Settings { members: 3, ..book(6000) }, &TERMS).await;
+    let drawn = consortium.noisy_labels().await;
+    let file = consortium.settings.data.join("history/loans.parquet");
+    let withdraw = |is_gone: &dyn Fn(&Application) -> bool| {
+        let loans = consortium.loans(20);
+        let labels = loans.iter().map(|it| (!is_gone(it)).then(|| i8::from(it.default_month.is_some())));
+        let labels = Arc::new(Int8Array::from_iter(labels));
+        Records::read(&file).unwrap().with("default", labels).unwrap().write(&file).unwrap();
+    };
+    let is_drawn = |loan: &Application| {
+        let own = drawn.get(&consortium.world.customer(loan.customer).key());
+        own.is_some_and(|[_, month]| *month == format!("2024-{:02}", loan.month + 1))
+    };
+    withdraw(&is_drawn);
+    assert_fails_naming(consortium.command(&["train"]).await, &["none of the loans", "redraw-labels"]);
+
+    withdraw(&|loan| is_drawn(loan) && loan.customer % 10 > 0);
+    let warning = consortium.train().await.warning.unwrap();
+    assert!(warning.contains("loans that it no longer lists"), "{warning}");
+    let left = consortium.noisy_labels().await;
+    assert!(left.iter().all(|(customer, label)| drawn[customer] == *label));
+
+    success(consortium.command(&["repair", "redraw-labels"]).await);
+    assert!(consortium.noisy_labels().await.len() > 2 * left.len());
 }
 
 #[tokio::test]
