@@ -476,3 +476,63 @@ fn a_grader_meets_the_same_tests_as_a_table_and_heeds_its_description() {
         assert_eq!(apply(grader, "volatile = ['income']", (1, moved)), None);
     }
 }
+
+#[test]
+fn a_grader_learns_from_each_loans_own_month_and_keeps_the_dates() {
+    let member = Member::new();
+    let rows = |(id, it): (usize, &Person)| {
+        // Only the row before a loan's month tells its risk, and the next one shows how it ended.
+        let (values, first) = ([it.height, it.late, 9.0 * f64::from(it.defaults)], 1 + id % 2);
+        (first..).zip(values).map(move |(month, late)| (id, month, late))
+    };
+    let rows = Vec::from_iter(member.people.iter().enumerate().flat_map(rows));
+    let label =
+        |(id, it): (usize, &Person)| format!("{id},{},2025-{:02}\n", u8::from(it.defaults), 3 + id % 2);
+    let labels = member.file("labels.csv", "default,month", member.people.iter().enumerate().map(label));
+    let undated = grade::fit(member.table(), &labels, &PLAIN).unwrap().1.auc;
+
+    for (dates, header) in
+        [("as_of = 'day'", "day"), ("valid = { from = 'since', to = 'until' }", "since,until")]
+    {
+        let line = |&(id, month, late): &(usize, usize, f64)| match header {
+            "day" => format!("{id},{late},2025-{month:02}-28\n"),
+            _ => format!("{id},{late},2025-{month:02}-28,2025-{:02}-28\n", month + 1),
+        };
+        member.file("rows.csv", &format!("late,{header}"), rows.iter().map(line));
+        let described = |source: &str| {
+            let path = member.folder.path().join("history.toml");
+            fs::write(&path, format!("source = '{source}'\n{dates}")).unwrap();
+            Source::at(&path).unwrap()
+        };
+        let (grader, findings) = grade::fit(described("rows.csv"), &labels, &PLAIN).unwrap();
+        assert!(findings.unmatched_labels == 0 && (findings.auc - undated).abs() < 0.04, "{findings:?}");
+        assert!(findings.exposure.keys().eq(["late"]));
+
+        let out = fs::File::create(member.folder.path().join("graded.parquet")).unwrap();
+        assert_eq!(grader.apply(&described("rows.csv"), out).unwrap().rows, rows.len());
+        let of_rows = |table: Source, bins: &data::Preprocessing| {
+            let mut all = BTreeMap::new();
+            let note = |it: data::Binned| {
+                all.extend(it.keys().iter().copied().zip(it.periods.clone()).zip(it.cells.clone()));
+                Ok(())
+            };
+            table.for_each_of_table(bins, note).unwrap();
+            all
+        };
+        let [raw, graded] = ["rows.csv", "graded.parquet"].map(|source| {
+            of_rows(described(source), &data::Preprocessing::fit(&described(source), false).unwrap())
+        });
+        assert!(raw.keys().eq(graded.keys()) && described("graded.parquet").features(false) == ["grade"]);
+        let mut pairs =
+            Vec::from_iter(raw.into_values().zip(graded.into_values()).map(|(a, b)| (a as i8, b as i8)));
+        pairs.sort_unstable();
+        assert!(pairs[pairs.len() / 10].1 < pairs[pairs.len() / 2 + pairs.len() / 4].1);
+
+        let refusal = grade::fit(
+            described("rows.csv"),
+            &member.file("l.csv", "default", (0..99).map(|id| format!("{id},{}\n", id % 2))),
+            &PLAIN,
+        );
+        assert!(refusal.err().unwrap().to_string().contains("no `month` column"));
+    }
+}

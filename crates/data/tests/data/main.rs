@@ -2,6 +2,7 @@ mod bad_input;
 mod change_feeds;
 mod checks;
 mod codes;
+mod dated;
 mod decoding;
 mod descriptions;
 mod exports;

@@ -116,6 +116,7 @@ impl Session {
         let outcome = match self.copy_join(served, basis, &table).await? {
             Some(outcome) => outcome,
             None => {
+                tracing::info!(run = self.run.0, "reading the history to join it");
                 let join = self.join_of(calendar, (roster, months), table.stored_bins.is_some()).await?;
                 let sorted = self.home.sort(table, Some(join), None).await?;
                 let (part, mut doubts) =

@@ -5,6 +5,7 @@ mod approval;
 mod bad_caches;
 mod crashes;
 mod damage;
+mod dated;
 mod disks;
 mod drift;
 mod gates;

@@ -1,0 +1,332 @@
+//! Dated histories: the join, held to a plain search, and what is refused.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    ops::Range,
+    sync::{Arc, atomic::AtomicBool},
+    time::{Duration, Instant},
+};
+
+use arrow_array::{Date32Array, Int32Array, TimestampMillisecondArray, types::Date32Type};
+use bytes::Bytes;
+use charter::{CustomerId, Digest, Row, Secret};
+use chrono::{Days, NaiveDate, NaiveTime};
+use data::{
+    CheckedDates, CustomerList, DataError, Description, Entry, Join, MISSING, Month, Months, Preprocessing,
+    Problem, Roster, SortedFile, Source, Storage, Table,
+};
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::support::*;
+
+const CUSTOMERS: u64 = 30_000;
+/// One is on a month's first day, February has two, and April none.
+const DAYS: [&str; 7] =
+    ["2024-12-31", "2025-01-31", "2025-02-14", "2025-02-28", "2025-04-01", "2025-05-31", "2025-06-30"];
+const SNAPSHOTS: &str = "as_of = 'month'";
+const PERIODS: &str = "valid = { from = 'from', to = 'to' }";
+
+/// A customer and a month of 2025, or December 2024 for 0.
+type Loan = (u64, u32);
+
+fn random(seed: [u64; 3], below: u64) -> u64 {
+    xxh3_64(bytemuck::bytes_of(&seed)) % below
+}
+
+/// The customer's two values in a snapshot, unless it lacks them.
+fn values(customer: u64, snapshot: usize) -> Option<[i32; 2]> {
+    let value = |column| random([customer, snapshot as u64, column], 1000) as i32;
+    (value(0) >= 150).then(|| [value(1), value(2)])
+}
+
+/// Each row's customer and snapshot, in no order.
+fn rows() -> Vec<(u64, usize)> {
+    let all = (0..CUSTOMERS).flat_map(|customer| (0..DAYS.len()).map(move |snapshot| (customer, snapshot)));
+    let mut rows = Vec::from_iter(all.filter(|&(customer, snapshot)| values(customer, snapshot).is_some()));
+    rows.sort_by_cached_key(|&(customer, snapshot)| random([customer, snapshot as u64, 3], u64::MAX));
+    rows
+}
+
+/// Over a shard of them. Some are of strangers, some come before every snapshot or after, and some share their month.
+fn loans() -> Vec<Loan> {
+    let loan = |at| (random([at, 0, 4], CUSTOMERS + 1000), random([at, 0, 5], 10) as u32);
+    in_order((0..70_000).map(loan))
+}
+
+fn in_order(loans: impl IntoIterator<Item = Loan>) -> Vec<Loan> {
+    let mut loans = Vec::from_iter(loans);
+    loans.sort_by_cached_key(|&(customer, month)| (CustomerId::from(customer).key(), month));
+    loans
+}
+
+fn month(number: u32) -> Month {
+    Month::new(2024, 12).plus(number as i32)
+}
+
+/// The independent join, which compares the dates as text.
+fn expected((customer, month): Loan) -> Option<[i32; 2]> {
+    let first = if month == 0 { "2024-12-01".into() } else { format!("2025-{month:02}-01") };
+    values(customer, DAYS.iter().rposition(|&day| *day < *first)?).filter(|_| customer < CUSTOMERS)
+}
+
+fn day(snapshot: usize) -> Option<NaiveDate> {
+    DAYS.get(snapshot).map(|day| day.parse().unwrap())
+}
+
+fn history(lines: &str, files: impl IntoIterator<Item = (String, Vec<u8>)>) -> Export {
+    let export = Export::of("bank.toml", format!("source = 'rows'\n{lines}"));
+    files.into_iter().for_each(|(name, contents)| add(&export, &name, contents));
+    export
+}
+
+fn add(export: &Export, name: &str, contents: impl AsRef<[u8]>) {
+    let path = export.0.path().join("rows").join(name);
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    fs::write(path, contents).unwrap();
+}
+
+fn csv(lines: &str, text: &str) -> Export {
+    history(lines, [("all.csv".into(), text.into())])
+}
+
+fn parquet(rows: &[(u64, usize)], dates: Vec<Column>) -> Vec<u8> {
+    let feature =
+        |at: usize| Int32Array::from_iter_values(rows.iter().map(|it| values(it.0, it.1).unwrap()[at]));
+    let columns = [ids(rows.iter().map(|it| it.0)), column("a", feature(0)), column("b", feature(1))];
+    parquet_bytes(columns.into_iter().chain(dates).collect(), 40_000)
+}
+
+/// The loans' cells, and all that the member would say of its table.
+fn join(export: &Export, loans: &[Loan]) -> Result<(Table, Preprocessing, String), DataError> {
+    let source = export.source()?;
+    let bins = Preprocessing::fit(&source, false)?;
+    let checked = source.check_dates(&CheckedDates::default(), &|| Ok(()))?;
+    let list = CustomerList::from_iter(loans.iter().map(|it| CustomerId::from(it.0)));
+    let roster = Roster::of_loans(&list, Digest::default(), &Secret::new([1; 32]))?;
+    let months = Months::new(&Vec::from_iter(loans.iter().map(|it| month(it.1))));
+    let join =
+        Join::new(checked.calendar(), roster.clone(), Months::from_bytes(months.to_bytes(), &roster)?)?;
+    let (cancelled, mut shards) = (AtomicBool::new(false), Vec::new());
+    let (file, _) = SortedFile::read_joined(&source, &bins, Some(&join), export.0.path(), &cancelled)?;
+    let (profile, doubts) = file.into_shards(&roster, &cancelled, |shard| {
+        shards.push(shard);
+        Ok(())
+    })?;
+    let said = format!("{profile:?} {doubts:?} {:?}", source.doubt_of_dates(&checked));
+    Ok((Table::new(bins.clone(), shards)?, bins, said))
+}
+
+#[test]
+fn each_loan_gets_the_row_that_a_plain_search_finds_however_the_history_is_kept() {
+    let (rows, loans) = (rows(), loans());
+    let dates = |date: &dyn Fn(usize) -> Option<NaiveDate>| {
+        Date32Array::from_iter(rows.iter().map(|it| date(it.1).map(Date32Type::from_naive_date)))
+    };
+    let times = |later: usize, millis: i64| {
+        let time = |day: NaiveDate| day.and_time(NaiveTime::MIN).and_utc().timestamp_millis() + millis;
+        TimestampMillisecondArray::from_iter(rows.iter().map(|it| day(it.1 + later).map(time)))
+    };
+    let one_file = |lines, dates| history(lines, [("all.parquet".into(), parquet(&rows, dates))]);
+    let digits = rows.iter().map(|it| DAYS[it.1].replace('-', "").parse().unwrap());
+    let partition = |snapshot: usize| {
+        let own = Vec::from_iter(rows.iter().copied().filter(|it| it.1 == snapshot));
+        (format!("month={}/part-0.parquet", DAYS[snapshot]), parquet(&own, Vec::new()))
+    };
+    let text = |header: &str, dates: &dyn Fn(usize) -> String| {
+        let line = |&(customer, snapshot): &(u64, usize)| {
+            let [a, b] = values(customer, snapshot).unwrap();
+            format!("{customer},{a},{b},{}\n", dates(snapshot))
+        };
+        format!("customer_id,a,b,{header}\n{}", String::from_iter(rows.iter().map(line)))
+    };
+    let from = || column("from", dates(&day));
+    let ways = [
+        ("a column", one_file(SNAPSHOTS, vec![column("month", dates(&day))])),
+        ("digits", one_file(SNAPSHOTS, vec![column("month", Int32Array::from_iter_values(digits))])),
+        ("times of day", one_file(SNAPSHOTS, vec![column("Month", times(0, 3_600_000))])),
+        ("partitions", history(SNAPSHOTS, (0..DAYS.len()).map(partition))),
+        (
+            "text",
+            csv(
+                "as_of = 'month'\ncsv = { dates = 'day-first' }",
+                &text("month", &|it| day(it).unwrap().format("%d/%m/%Y").to_string()),
+            ),
+        ),
+        ("periods", one_file(PERIODS, vec![from(), column("to", dates(&|it| day(it + 1)))])),
+        (
+            "last days",
+            one_file(PERIODS, vec![from(), column("to", dates(&|it| Some(day(it + 1)? - Days::new(1))))]),
+        ),
+        ("last seconds", one_file(PERIODS, vec![from(), column("to", times(1, -1000))])),
+        (
+            "a far end",
+            csv(
+                PERIODS,
+                &text("from,to", &|it| format!("{},{}", DAYS[it], DAYS.get(it + 1).unwrap_or(&"9999-12-31"))),
+            ),
+        ),
+    ];
+    let found = loans.iter().filter_map(|&loan| expected(loan)).count() as f64 / loans.len() as f64;
+    assert!((0.6..0.8).contains(&found));
+    let keyed = Vec::from_iter(loans.iter().map(|it| (CustomerId::from(it.0).key(), month(it.1))));
+    for (way, export) in ways {
+        let (table, bins, _) = join(&export, &loans).unwrap();
+        assert!(bins.columns().eq(["a", "b"]), "{way}");
+        let binned = Vec::from_iter((0..1000).map(|value| bins.bin_numbers(&[f64::from(value); 2])));
+        for (row, &loan) in (0..).map(Row).zip(&loans) {
+            let cells =
+                expected(loan).map_or([MISSING; 2], |it| [0, 1].map(|at| binned[it[at] as usize][at]));
+            assert_eq!(table.cells(row), cells, "{way}: {loan:?}");
+        }
+        let survey = export.source().unwrap().survey_dates(&keyed, Instant::now() + Duration::from_hours(1));
+        assert_eq!(survey.unwrap().unwrap().found, Some(found), "{way}");
+    }
+}
+
+#[test]
+fn neither_the_loans_nor_the_threads_nor_the_order_of_rows_changes_what_a_member_says_of_its_history() {
+    let export = |rows: &[(u64, usize)]| {
+        let days = rows.iter().map(|it| Date32Type::from_naive_date(day(it.1).unwrap()));
+        history(
+            SNAPSHOTS,
+            [(
+                "all.parquet".into(),
+                parquet(rows, vec![column("month", Date32Array::from_iter_values(days))]),
+            )],
+        )
+    };
+    let said =
+        |export: &Export, loans: &[Loan]| join(export, loans).map(|(_, bins, said)| (bins, said)).unwrap();
+    let mut rows = rows();
+    let all = said(&export(&rows), &loans());
+    rows.sort_unstable();
+    for loan in [(7, 3), (CUSTOMERS, 3), (7, 0)] {
+        assert!(on_threads(1, || said(&export(&rows), &[loan])) == all);
+    }
+}
+
+#[test]
+fn bad_dates_are_refused_by_their_row_whichever_loans_are_named() {
+    let snapshots =
+        |line| csv(SNAPSHOTS, &format!("customer_id,month,a\n1,2025-01-31,1\n31337,2025-01-31,2\n{line}\n"));
+    let periods = |line| {
+        csv(
+            PERIODS,
+            &format!("customer_id,from,to,a\n1,2025-01-01,,1\n31337,2025-01-01,2025-03-01,2\n{line}\n"),
+        )
+    };
+    let cases: [(_, &[_]); 11] = [
+        (snapshots("31337,2025-01-31 09:00,3"), &["row 3 has the same customer and date as row 2"]),
+        (snapshots("5,,3"), &["column `month`, row 3: the date is missing"]),
+        (snapshots("5,2025-02-30,3"), &["column `month`, row 3: the cell is not a date"]),
+        (snapshots("5,31337,3"), &["column `month`, row 3: the cell is not a date"]),
+        (snapshots("5,01/02/2025,3"), &["column `month`, row 3", "day-first"]),
+        (periods("31337,2025-02-15,,3"), &["the periods of row 3 and row 2 overlap"]),
+        (periods("31337,2024-01-01,,3"), &["the periods of row 3 and row 2 overlap"]),
+        (periods("31337,2025-01-01,2025-03-01,2"), &["the periods of row 3 and row 2 overlap"]),
+        (periods("5,2025-03-01,2025-01-01,3"), &["column `to`, row 3: the period ends before it begins"]),
+        (periods("5,,2025-01-01,3"), &["column `from`, row 3: the date is missing"]),
+        (periods("5,2025-01-01,soon31337,3"), &["column `to`, row 3: the cell is not a date"]),
+    ];
+    for (export, phrases) in cases {
+        for loan in [(1, 2), (31337, 2), (9, 0)] {
+            assert_refused(join(&export, &[loan]), phrases);
+        }
+    }
+    // A gap, and a row that was replaced as it began, are sound.
+    for line in ["31337,2025-06-01,,3", "31337,2025-01-01,2025-01-01,3"] {
+        join(&periods(line), &[(31337, 2)]).unwrap();
+    }
+}
+
+#[test]
+fn a_description_must_give_one_kind_of_dates_that_the_table_has() {
+    let source = |lines: &str| csv(lines, "customer_id,month,from,to\n1,2025-01-31,2025-01-31,\n").source();
+    assert_refused(source(&format!("{SNAPSHOTS}\n{PERIODS}")), &["not both"]);
+    assert_refused(source("as_of = 'day'"), &["has no column `day`"]);
+    assert_refused(source("as_of = 'month'\nignore = ['month']"), &["different columns"]);
+    assert_refused(
+        source("loans = { source = 'l.csv', id = 'i', date = 'd', matures_months = 1 }"),
+        &["`loans` needs"],
+    );
+}
+
+#[test]
+fn a_snapshot_that_is_named_by_its_month_serves_the_next_and_a_deleted_row_none() {
+    let export = csv(
+        SNAPSHOTS,
+        "customer_id,month,a,__deleted\n1,2025-01,5,false\n1,202502,6,true\n2,202502,7,false\n2,202502,8,true\n",
+    );
+    let loans = in_order([(1, 1), (1, 2), (1, 3), (2, 3)]);
+    let (table, bins, _) = join(&export, &loans).unwrap();
+    let found =
+        BTreeMap::from_iter((0..).map(Row).zip(loans).map(|(row, loan)| (loan, table.cells(row).to_vec())));
+    let expected = [f64::NAN, 5.0, f64::NAN, 7.0].map(|value| bins.bin_numbers(&[value]));
+    assert!(found.into_values().eq(expected));
+}
+
+#[test]
+fn a_snapshot_with_under_half_the_rows_of_the_one_before_is_doubted() {
+    let doubt = |last: u64| {
+        let lines = [(1, 10), (2, last)]
+            .map(|(month, rows)| (0..rows).map(move |id| format!("{id},2025-0{month},{id}\n")));
+        let export = csv(
+            SNAPSHOTS,
+            &format!("customer_id,month,a\n{}", String::from_iter(lines.into_iter().flatten())),
+        );
+        let source = export.source().unwrap();
+        source.doubt_of_dates(&source.check_dates(&CheckedDates::default(), &|| Ok(())).unwrap())
+    };
+    assert_eq!(doubt(5), None);
+    assert!(doubt(4).unwrap().to_string().contains("snapshot 2 of 2"));
+}
+
+/// Notes the name of each file that is read.
+struct Watched(Arc<dyn Storage>, Mutex<Vec<String>>);
+
+impl Storage for Watched {
+    fn list(&self) -> Result<Vec<Entry>, Problem> {
+        self.0.list()
+    }
+
+    fn read(&self, file: &Entry, range: Range<u64>) -> Result<Bytes, Problem> {
+        self.1.lock().push(file.name.clone());
+        self.0.read(file, range)
+    }
+}
+
+#[test]
+fn a_snapshot_is_checked_once_unless_it_changes_or_a_new_file_has_its_date() {
+    let file = |month: u32, customers: Range<u64>| {
+        let months = Int32Array::from_iter_values(customers.clone().map(|_| 202_500 + month as i32));
+        parquet_bytes(vec![ids(customers), column("month", months)], 1000)
+    };
+    let export = history(SNAPSHOTS, [1, 2].map(|month| (format!("{month}.parquet"), file(month, 0..100))));
+    let mut checked = CheckedDates::default();
+    let mut check = || {
+        let table = Description::find(export.0.path(), "bank")?;
+        let storage = Arc::new(Watched(table.local_storage()?, Mutex::default()));
+        let source: Source = table.open_in(storage.clone())?;
+        storage.1.lock().clear();
+        let kept: CheckedDates = serde_json::from_slice(&serde_json::to_vec(&checked).unwrap()).unwrap();
+        checked = source.check_dates(&kept, &|| Ok(()))?;
+        let mut read = storage.1.lock().clone();
+        read.sort();
+        read.dedup();
+        assert_eq!(checked, source.check_dates(&CheckedDates::default(), &|| Ok(()))?);
+        Ok(read)
+    };
+    assert_eq!(check().unwrap(), ["1.parquet", "2.parquet"]);
+    assert_eq!(check().unwrap(), [""; 0]);
+    add(&export, "3.parquet", file(3, 0..100));
+    assert_eq!(check().unwrap(), ["3.parquet"]);
+    add(&export, "more.parquet", file(2, 100..200));
+    assert_eq!(check().unwrap(), ["2.parquet", "more.parquet"]);
+    add(&export, "more.parquet", file(1, 99..200));
+    assert_refused(check(), &["row 301 has the same customer and date as row 100", "row 1 of more.parquet"]);
+    fs::remove_file(export.0.path().join("rows/more.parquet")).unwrap();
+    fs::remove_file(export.0.path().join("rows/1.parquet")).unwrap();
+    assert_eq!(check().unwrap(), [""; 0]);
+}

@@ -1,0 +1,264 @@
+//! The members' side of dated histories.
+
+use std::{fs, path::Path};
+
+use control::{operator::Published, reports::Report};
+use data::synth::{self, World};
+use member::disclosure;
+use serde_json::Value;
+
+use super::{shares::until_it_has, trial::files};
+use crate::support::*;
+
+const TERMS: [&str; 3] = ["held_out = 0.2", "privacy.label_epsilon = 'off'", "learning.epochs = 2"];
+/// Of [`book`]'s months.
+const MATURED: u32 = 8;
+
+/// Its three members keep partitions, a column of dates, and periods.
+fn book(customers: u64) -> synth::Settings {
+    let (months, applying) = (Some(MATURED + 12), Some(0.2));
+    synth::Settings {
+        customers,
+        features: 12,
+        members: 3,
+        months,
+        applying,
+        default_rate: 0.15,
+        ..<_>::default()
+    }
+}
+
+impl Consortium {
+    fn times_joined(&self) -> Vec<usize> {
+        self.nodes("trainer")
+            .iter()
+            .map(|it| it.log().matches("reading the history to join it").count())
+            .collect()
+    }
+
+    /// The runs whose joined rows a member's store has.
+    fn runs_with_joined_rows(&self, member: &str) -> Vec<u64> {
+        let has_some = |run: &u64| {
+            let folder = self.cluster.store(member).join(format!("sealed/{run}/joined"));
+            fs::read_dir(folder).is_ok_and(|mut it| it.next().is_some())
+        };
+        (1..20).filter(has_some).collect()
+    }
+
+    async fn ask_own(&self, command: &str, member: &str) -> Value {
+        let config = self.nodes(&format!("{member}-trainer")).remove(0).config;
+        serde_json::from_str(&success(tribunal(&[command, "--json", "--config", text(&config)]).await))
+            .unwrap()
+    }
+
+    async fn auc(&self) -> f64 {
+        self.json::<Report>(&["report"]).await.figures.unwrap().auc().unwrap()
+    }
+}
+
+#[tokio::test]
+async fn a_refresh_keeps_the_last_join_until_the_files_or_the_loans_change_and_each_dated_row_is_counted() {
+    let mut consortium = Consortium::under(book(4000), &TERMS).await;
+    let member = consortium.world.members().nth(1).unwrap();
+    let trained = consortium.train().await;
+    let auc = consortium.auc().await;
+    let dated_rows = async |consortium: &Consortium, member| {
+        consortium.ask_own("audit", member).await["runs"].as_array().unwrap().last().unwrap()["dated_rows"]
+            .as_u64()
+            .unwrap()
+    };
+    assert_eq!(dated_rows(&consortium, "bank").await, trained.rows);
+    let joined = dated_rows(&consortium, member).await;
+    assert!(trained.rows / 2 < joined && joined < trained.rows);
+    let seen = async || {
+        serde_json::from_value::<disclosure::Report>(consortium.ask_own("disclosure", member).await)
+            .unwrap()
+            .dated_rows
+    };
+    let disclosed = seen().await;
+    assert!(joined / 2 < disclosed as u64 && disclosed as u64 <= joined, "{disclosed} of {joined}");
+
+    for refresh in [&["refresh"][..], &["refresh"], &["refresh", "--refit"]] {
+        consortium.json::<Published>(refresh).await;
+        assert_eq!((consortium.times_joined(), seen().await), (vec![1; 3], disclosed));
+    }
+    assert_eq!(consortium.auc().await, auc);
+    eventually("only the newest version has joined rows", async || {
+        consortium.runs_with_joined_rows(member) == [4]
+    })
+    .await;
+    let backup = consortium.cluster.dir.join("backup");
+    success(consortium.command(&["backup", "--member", member, "--out", text(&backup)]).await);
+
+    // Rows that are damaged in the store are joined again, at that member alone.
+    fs::write(&files(&consortium.cluster.store(member).join("sealed/4/joined"))[0], "damaged").unwrap();
+    success(consortium.command(&["refresh"]).await);
+    assert_eq!((consortium.times_joined().iter().sum::<usize>(), consortium.auc().await), (4, auc));
+
+    let world = &consortium.world;
+    let loans = |customer| world.applications(customer, MATURED).len() as u64;
+    let erased = (0..4000)
+        .filter(|&it| world.holds(1, it) && world.roster().contains(&it))
+        .max_by_key(|&it| loans(it))
+        .unwrap();
+    success(consortium.command(&["erase", world.customer(erased).as_str()]).await);
+    success(consortium.command(&["refresh"]).await);
+    assert_eq!(dated_rows(&consortium, member).await, joined - loans(erased));
+    assert!(seen().await < disclosed);
+    for member in world.members() {
+        eventually("the erased customer's rows are gone", async || {
+            consortium.runs_with_joined_rows(member) == [6]
+        })
+        .await;
+    }
+
+    // A rollback goes to a version whose join is gone, and a month later each history has changed.
+    success(consortium.command(&["rollback"]).await);
+    success(consortium.command(&["refresh"]).await);
+    assert_eq!(dated_rows(&consortium, member).await, joined - loans(erased));
+    consortium.world = World::new(synth::Settings { months: Some(MATURED + 13), ..book(4000) }).unwrap();
+    consortium.world.write(&consortium.settings.data, drop).unwrap();
+    success(consortium.command(&["refresh"]).await);
+    assert!(dated_rows(&consortium, member).await > joined);
+}
+
+#[tokio::test]
+async fn a_history_that_is_broken_or_undated_halts_the_run_under_its_members_name_and_the_doctor_finds_it() {
+    let consortium = Consortium::under(book(3000), &TERMS).await;
+    let (member, history) =
+        (consortium.world.members().nth(1).unwrap(), consortium.settings.data.join("history"));
+    let description = history.join(format!("{member}.toml"));
+    let doctor = success(tribunal(&["doctor", "--table", text(&description)]).await);
+    assert!(doctor.contains("21 snapshots, from 2023-12-31 to 2025-08-31"), "{doctor}");
+    assert!(
+        doctor.contains("% of the loans find a row") && doctor.contains("`month`: the snapshot's date"),
+        "{doctor}"
+    );
+    let doctor = success(consortium.command(&["doctor"]).await);
+    assert!(
+        doctor.contains("100.0% of the loans find a row")
+            && doctor.contains("each ending where the next begins"),
+        "{doctor}"
+    );
+    let is_found = async |words: &str| {
+        assert_fails_naming(consortium.command(&["train"]).await, &[member, words]);
+        let doctor = consortium.command(&["doctor"]).await;
+        assert!(!doctor.status.success(), "{}", String::from_utf8_lossy(&doctor.stdout));
+    };
+    consortium.train().await;
+
+    // No matured loan learns from the last snapshot.
+    let rows = history.join(format!("{member}-rows"));
+    fs::copy(rows.join("2025-08-31.parquet"), rows.join("again.parquet")).unwrap();
+    is_found("has the same customer and date as row").await;
+    fs::remove_file(rows.join("again.parquet")).unwrap();
+
+    let lines = fs::read_to_string(&description).unwrap();
+    fs::write(&description, lines.split_once("as_of").unwrap().0).unwrap();
+    is_found("add `as_of` or `valid`").await;
+    fs::write(&description, &lines).unwrap();
+
+    let today = consortium.file(member);
+    fs::rename(&today, history.join("_today")).unwrap();
+    fs::write(today.with_extension("toml"), lines.replace("source = \"", "source = \"history/")).unwrap();
+    assert_fails_naming(consortium.command(&["refresh"]).await, &[member, "only a table in `history/`"]);
+}
+
+#[tokio::test]
+async fn a_member_grades_its_dated_history_with_the_banks_labels() {
+    let consortium = Consortium::under(book(6000), &[TERMS[0], "privacy.label_epsilon = 4"]).await;
+    let (data, own) = (&consortium.settings.data, &consortium.cluster.dir);
+    let raw = consortium.train().await;
+    let (auc, labels) = (consortium.auc().await, own.join("labels.parquet"));
+    success(consortium.command(&["export", "labels", "--out", text(&labels)]).await);
+    let members = Vec::from_iter(consortium.world.members().skip(1));
+    for member in &members {
+        let (description, grader) = (data.join(format!("history/{member}.toml")), own.join("grader"));
+        let fit = [
+            "--table",
+            text(&description),
+            "--labels",
+            text(&labels),
+            "--label-epsilon",
+            "4",
+            "--out",
+            text(&grader),
+        ];
+        success(tribunal(&[&["grade", "fit"][..], &fit].concat()).await);
+        let apply = async |table: &Path, out: &Path| {
+            success(
+                tribunal(&[
+                    "grade",
+                    "apply",
+                    "--table",
+                    text(table),
+                    "--grader",
+                    text(&grader),
+                    "--out",
+                    text(out),
+                ])
+                .await,
+            )
+        };
+        apply(&description, &data.join(format!("history/{member}.parquet"))).await;
+        let lines = fs::read_to_string(&description).unwrap();
+        fs::write(&description, lines.replace(&format!("{member}-rows"), &format!("{member}.parquet")))
+            .unwrap();
+        fs::rename(consortium.file(member), own.join("raw.parquet")).unwrap();
+        apply(&own.join("raw.parquet"), &consortium.file(member)).await;
+    }
+    assert_eq!(consortium.train_accepting(&members).await.rows, raw.rows);
+    assert!(consortium.auc().await > auc - 0.03, "{auc}");
+    for member in members {
+        let runs = &consortium.ask_own("audit", member).await["runs"];
+        assert_eq!(runs[0]["dated_rows"], runs.as_array().unwrap().last().unwrap()["dated_rows"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_join_gives_one_model_with_any_workers_whatever_befalls_them() {
+    let up = async |workers| {
+        let adjust = |it: &mut local::Settings| {
+            (it.replicas, it.workers) = (1, workers);
+            it.amendments.extend(TERMS.map(String::from));
+        };
+        // Each history of snapshots is several stretches, and the loans are two shards.
+        Consortium::up_with(synth::Settings { applying: Some(0.4), ..book(30_000) }, adjust).await
+    };
+    let expected = up(0).await.train().await;
+    assert!(expected.rows > data::SHARD_ROWS as u64);
+    let mut consortium = up(3).await;
+    let trainer = consortium.nodes("bank-trainer").remove(0);
+    let binned = async || trainer.metric("tribunal_delegated_tasks_total{kind=\"bin\"}").await.unwrap_or(0.0);
+    for trainer in consortium.nodes("trainer") {
+        until_it_has(&trainer, 3).await;
+    }
+    let training = tokio::spawn(consortium.train());
+    // Today's table is one stretch.
+    eventually("the history is being binned", async || training.is_finished() || binned().await > 1.0).await;
+    consortium.kill("worker-1").await;
+    consortium.nodes("worker-1").iter().for_each(|node| fs::remove_dir_all(&node.data_dir).unwrap());
+    consortium.start("worker-1");
+    assert_eq!(training.await.unwrap().model_digest, expected.model_digest);
+
+    // A trainer that has lost its joined rows in the middle of a run makes the same ones again.
+    let before = binned().await;
+    let training = tokio::spawn(consortium.train());
+    let has_steps =
+        async || training.is_finished() || consortium.status().await.training.committed_step.0 > 0;
+    eventually("the history is joined", async || training.is_finished() || binned().await > before).await;
+    eventually("steps are committed", has_steps).await;
+    consortium.kill("trainer").await;
+    for (member, node) in consortium
+        .world
+        .members()
+        .flat_map(|it| Some((it, consortium.nodes(&format!("{it}-trainer")).pop()?)))
+    {
+        fs::remove_dir_all(&node.data_dir).unwrap();
+        fs::remove_dir_all(consortium.cluster.store(member).join("sealed/2/joined")).ok();
+        fs::remove_dir_all(consortium.cluster.store(member).join("sealed/1/joined")).unwrap();
+    }
+    consortium.start("trainer");
+    assert_eq!(training.await.unwrap().model_digest, expected.model_digest);
+    assert!(before > 1.0, "no worker has joined a stretch");
+}
