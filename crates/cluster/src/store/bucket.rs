@@ -20,7 +20,7 @@ use object_store::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Listed, StoreConfig, endpoint::Endpoint, garage::Garage, make::Make, replies};
+use super::{Listed, StoreConfig, endpoint::Endpoint, garage::Garage, hedge::Hedge, make::Make, replies};
 use crate::{explain, failover::FailoverList, net};
 
 /// How long a server may stay silent before the next is tried.
@@ -36,6 +36,8 @@ const LONGEST_RACE: Duration = Duration::from_secs(1);
 const ABSENT: &str = "no-such-object";
 /// An upload shows no progress, so it is allowed the time that it would take at this rate.
 const SLOWEST_UPLOAD_BYTES_PER_S: u64 = 2 << 20;
+/// A put is repeated only once a sound server would have taken its bytes, at this rate.
+const USUAL_UPLOAD_BYTES_PER_MS: u64 = 20 << 10;
 /// S3 takes at most 5 GB in one put, so a larger object than this is sent in parts of this size.
 const PART_BYTES: usize = 1 << 30;
 /// An object is damaged once this many reads in a row, and some at every server, have found its name and not its bytes.
@@ -73,6 +75,16 @@ pub struct Bucket {
     persistence: Duration,
     make: OnceLock<Make>,
     garage: Garage,
+    reads: Hedge,
+    listings: Hedge,
+    puts: Hedge,
+}
+
+/// Whether a put that is slow may be sent again at once.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Haste {
+    Patient,
+    Prompt,
 }
 
 struct Server {
@@ -91,11 +103,12 @@ impl Bucket {
         let servers = servers.into_iter().map(|endpoint| Server { endpoint, raced: Default::default() });
         let servers = FailoverList::new(servers.collect()).ok_or("there is no endpoint")?;
         let garage = Garage::new(config.garage_version.as_deref())?;
-        Ok(Self { servers, prefix: Key::parse(prefix)?, persistence, make: OnceLock::new(), garage })
+        let (make, reads, listings, puts) = Default::default();
+        Ok(Self { servers, prefix: Key::parse(prefix)?, persistence, make, garage, reads, listings, puts })
     }
 
     /// A put that is dropped sends nothing more, though what it has sent may still land.
-    pub async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Failure> {
+    pub async fn put(&self, name: &str, bytes: Bytes, haste: Haste) -> Result<(), Failure> {
         let (key, bytes) = (&self.key(name), &bytes);
         let make = self.ask_endpoints(name, |server| async move {
             let make = self.make(server).await?;
@@ -107,7 +120,11 @@ impl Bucket {
             } else if bytes.len() > PART_BYTES {
                 upload(&server.client, key, bytes).await?;
             } else {
-                timeout(patience_with(bytes), server.client.put(key, bytes.clone().into())).await??;
+                let put = || server.client.put(key, bytes.clone().into());
+                let sending = Duration::from_millis(bytes.len() as u64 / USUAL_UPLOAD_BYTES_PER_MS);
+                let put =
+                    if haste == Haste::Prompt { self.puts.call(sending, put).boxed() } else { put().boxed() };
+                timeout(patience_with(bytes), put).await??;
             }
             Ok(make)
         });
@@ -132,9 +149,11 @@ impl Bucket {
     async fn have_listed(&self, folder: &str) -> Result<(), Failure> {
         let prefix = &format!("{}/", self.key(folder));
         self.ask(folder, |server| async move {
-            let first = PaginatedListOptions { max_keys: Some(1), ..PaginatedListOptions::default() };
-            let page = timeout(SILENCE, server.list_paginated(Some(prefix.trim_start_matches('/')), first))
-                .await??;
+            let list = || {
+                let first = PaginatedListOptions { max_keys: Some(1), ..PaginatedListOptions::default() };
+                server.list_paginated(Some(prefix.trim_start_matches('/')), first)
+            };
+            let page = timeout(SILENCE, self.listings.call(Duration::ZERO, list)).await??;
             if page.result.objects.is_empty() && page.page_token.is_none() {
                 let fresh = getrandom::u64().map_err(|error| format!("no randomness: {error}"))?;
                 let maker = self.key(&format!("{folder}/{FOLDER_MAKER}{fresh:016x}"));
@@ -183,7 +202,8 @@ impl Bucket {
     ) -> Result<Option<Bytes>, Failure> {
         let (mut progressed, is_whole) = (Instant::now(), range.is_none());
         let read = async {
-            let found = server.client.get_opts(key, GetOptions::new().with_range(range));
+            let get = || server.client.get_opts(key, GetOptions::new().with_range(range.clone()));
+            let found = self.reads.call(Duration::ZERO, get);
             match unless_absent(timeout(SILENCE, found).await?) {
                 Ok(Some(found)) => {
                     if is_whole {
@@ -208,7 +228,7 @@ impl Bucket {
     /// Whether deleting an object there leaves its bytes under an earlier version. It puts and deletes `probe` to see, since
     /// a key need not be allowed to read the bucket's settings.
     pub async fn keeps_versions(&self, probe: &str) -> Result<bool, Failure> {
-        self.put(probe, Bytes::new()).await?;
+        self.put(probe, Bytes::new(), Haste::Patient).await?;
         let key = &self.key(probe);
         self.ask_endpoints(probe, |server| async move {
             let reply = timeout(SILENCE, server.call(Method::DELETE, key, None, String::new())).await??;
@@ -289,14 +309,20 @@ impl Bucket {
     async fn objects(&self, prefix: &str, after: Option<&str>) -> Result<Vec<(String, ObjectMeta)>, Failure> {
         let key = &self.key(prefix);
         self.ask(prefix, |server| async move {
-            let mut objects = match after {
-                Some(after) => server.list_with_offset(Some(key), &self.key(after)),
-                None => server.list(Some(key)),
+            let begin = || async {
+                let mut objects = match after {
+                    Some(after) => server.list_with_offset(Some(key), &self.key(after)),
+                    None => server.list(Some(key)),
+                };
+                objects.try_next().await.map(|first| (first, objects))
             };
+            let (mut next, mut objects) =
+                timeout(SILENCE, self.listings.call(Duration::ZERO, begin)).await??;
             let mut found = Vec::new();
-            while let Some(object) = timeout(SILENCE, objects.try_next()).await?? {
+            while let Some(object) = next {
                 let name = object.location.prefix_match(&self.prefix).map(Key::from_iter);
                 found.extend(name.filter(|name| !name.is_root()).map(|name| (name.to_string(), object)));
+                next = timeout(SILENCE, objects.try_next()).await??;
             }
             Ok(found)
         })

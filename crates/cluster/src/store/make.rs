@@ -8,7 +8,7 @@ use super::{bucket::Failure, endpoint::Endpoint};
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Make {
     Garage,
-    /// Amazon's, Ceph's or MinIO's, which need none.
+    /// Amazon's, Ceph's, MinIO's, or any other that is neither Garage nor SeaweedFS. They need none.
     Plain,
     /// It may be SeaweedFS, whose name a proxy need not pass on.
     Unknown,
@@ -28,11 +28,15 @@ impl Make {
 
     fn by_reply(reply: &Response<String>) -> Self {
         let header = |name| reply.headers().get(name).and_then(|it| it.to_str().ok()).unwrap_or_default();
+        // A proxy may hide SeaweedFS's name, but passes on its words.
+        let may_be_seaweedfs = header(SERVER.as_str()).starts_with("SeaweedFS")
+            || reply.body().contains("The specified key does not exist");
         // Garage gives no name, but no other server uses these words. Nor does Ceph 16, whose requests' IDs begin so.
         if reply.body().contains("<Message>Key not found</Message>") {
             Self::Garage
         } else if ["AmazonS3", "MinIO"].contains(&header(SERVER.as_str()))
             || header("x-amz-request-id").starts_with("tx0")
+            || !may_be_seaweedfs
         {
             Self::Plain
         } else {
@@ -42,11 +46,12 @@ impl Make {
 }
 
 #[test]
-fn only_a_server_that_is_known_to_need_no_precaution_goes_without() {
+fn garage_and_seaweedfs_get_their_precautions_even_behind_a_proxy() {
     for (header, value, body, make) in [
         ("server", "nginx", "<Code>NoSuchKey</Code><Message>Key not found</Message>", Make::Garage),
         ("server", "MinIO", "", Make::Plain),
         ("x-amz-request-id", "tx00000a1b2c3-0065a0-10ab-default", "", Make::Plain),
+        ("server", "nginx", "<Code>NoSuchKey</Code><Message>No such object.</Message>", Make::Plain),
         ("server", "SeaweedFS 4.48", "", Make::Unknown),
         ("server", "nginx", "<Message>The specified key does not exist.</Message>", Make::Unknown),
     ] {

@@ -15,6 +15,7 @@ pub(crate) mod bucket;
 mod endpoint;
 pub(crate) mod folder;
 mod garage;
+mod hedge;
 mod hold;
 mod make;
 mod place;
@@ -33,7 +34,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use bucket::Failure;
+use bucket::{Failure, Haste};
 use bytes::{Buf, Bytes};
 use charter::Digest;
 use data::{DataError, Packing, Preprocessing};
@@ -214,6 +215,16 @@ impl Store {
 
     /// Replaces the object in one step. When this returns, it is durable.
     pub async fn put(&self, name: &str, bytes: Bytes) -> Result<(), StoreError> {
+        self.put_with(name, bytes, Haste::Patient).await
+    }
+
+    /// [Puts](Self::put) an object that somebody is waiting for, a second time if the first is slow. Either may land after
+    /// this has returned, so the name must never have other bytes, and whoever deletes it must look for it again.
+    pub async fn put_promptly(&self, name: &str, bytes: Bytes) -> Result<(), StoreError> {
+        self.put_with(name, bytes, Haste::Prompt).await
+    }
+
+    async fn put_with(&self, name: &str, bytes: Bytes, haste: Haste) -> Result<(), StoreError> {
         check(name)?;
         if let Some(quota) = &self.quota {
             quota.reserve(self, name, bytes.len()).await?;
@@ -222,7 +233,7 @@ impl Store {
             pointed.get_or_try_init(|| self.point_to_log(url).boxed()).await?;
         }
         let place = self.places(name).next().unwrap_or(&self.place);
-        place.put(name, bytes).await.map_err(|failure| self.unwritten(name, &failure))
+        place.put(name, bytes, haste).await.map_err(|failure| self.unwritten(name, &failure))
     }
 
     /// It reads first, so that a full store does not hold up a log that has room.
@@ -230,7 +241,7 @@ impl Store {
         if self.get(LOG_POINTER).await?.is_some_and(|it| it == url) {
             return Ok(());
         }
-        let put = self.place.put(LOG_POINTER, url.to_owned().into()).await;
+        let put = self.place.put(LOG_POINTER, url.to_owned().into(), Haste::Patient).await;
         put.map_err(|failure| self.unwritten(LOG_POINTER, &failure))
     }
 
@@ -344,7 +355,10 @@ impl Store {
     pub async fn probe_decision_log(&self, folder: &str) -> Result<(), StoreError> {
         let (name, Some(place)) = (format!("{folder}/probe"), &self.decision_log) else { return Ok(()) };
         check(&name)?;
-        place.put(&name, Bytes::new()).await.map_err(|failure| self.unwritten(&name, &failure))?;
+        place
+            .put(&name, Bytes::new(), Haste::Patient)
+            .await
+            .map_err(|failure| self.unwritten(&name, &failure))?;
         place.get(&name).await.map(drop).map_err(|reason| self.unreachable("read", &name, &reason))
     }
 

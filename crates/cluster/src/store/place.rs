@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use super::{
     Listed, StoreConfig,
-    bucket::{Bucket, Failure},
+    bucket::{Bucket, Failure, Haste},
     folder::{Durability, Folder},
     top_folder,
 };
@@ -69,12 +69,12 @@ impl Place {
         }
     }
 
-    pub async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Failure> {
+    pub async fn put(&self, name: &str, bytes: Bytes, haste: Haste) -> Result<(), Failure> {
         match self {
             Self::Folder(folder) => {
                 Ok(folder.run(name, move |folder, name| folder.put(name, &bytes).map(drop)).await?)
             }
-            Self::Bucket(bucket) => bucket.put(name, bytes).await,
+            Self::Bucket(bucket) => bucket.put(name, bytes, haste).await,
         }
     }
 
@@ -98,7 +98,7 @@ impl Place {
     pub async fn secure(&self, name: &str, bytes: Bytes) -> Result<(), Failure> {
         match self {
             Self::Folder(folder) => Ok(folder.run(name, Folder::secure).await?),
-            Self::Bucket(bucket) => bucket.put(name, bytes).await,
+            Self::Bucket(bucket) => bucket.put(name, bytes, Haste::Patient).await,
         }
     }
 

@@ -80,8 +80,10 @@ impl Sequence {
                     highest = votes.values().map(|vote| vote.claim).max();
                 }
                 Call::ListClaims => highest = self.claims().await?.pop(),
-                Call::Claim(claim) => self.store.put(&self.claim_name(claim), Bytes::new()).await?,
-                Call::Vote(claim) => self.store.put(&self.vote(number, claim).name, bytes.clone()).await?,
+                Call::Claim(claim) => self.store.put_promptly(&self.claim_name(claim), Bytes::new()).await?,
+                Call::Vote(claim) => {
+                    self.store.put_promptly(&self.vote(number, claim).name, bytes.clone()).await?
+                }
                 Call::Pause if pauses == PAUSES => {
                     return Err(failed("other writes got in the way, or new objects are not listed".into()));
                 }

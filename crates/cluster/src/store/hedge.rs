@@ -1,0 +1,90 @@
+//! Making a slow call to a bucket a second time, and taking whichever answer comes first.
+//!
+//! About one call to S3 in a hundred takes a second or more, for reasons that the next call does not share.
+
+use std::{pin::pin, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+const FIRST_DELAY: Duration = Duration::from_millis(150);
+const LEAST_DELAY: Duration = Duration::from_millis(100);
+const LONGEST_DELAY: Duration = Duration::from_secs(10);
+/// The delay settles where these two balance, which is where one call in 15 is repeated. So a store that is slow because it
+/// is busy gets little more work.
+const AFTER_A_SLOW_CALL: f64 = 1.15;
+const AFTER_A_PROMPT_CALL: f64 = 0.99;
+
+/// How long one kind of call may take before it is repeated.
+pub struct Hedge(Mutex<Duration>);
+
+impl Default for Hedge {
+    fn default() -> Self {
+        Self(FIRST_DELAY.into())
+    }
+}
+
+impl Hedge {
+    /// A call that sends many bytes is allowed `more` time. The loser is dropped, though what it has sent may still land.
+    pub async fn call<T, E, F>(&self, more: Duration, call: impl Fn() -> F) -> Result<T, E>
+    where
+        F: Future<Output = Result<T, E>>,
+    {
+        let (delay, began, mut first) = (*self.0.lock(), Instant::now(), pin!(call()));
+        let outcome = match timeout(delay + more, &mut first).await {
+            Ok(outcome) => outcome,
+            Err(_) => tokio::select! {
+                outcome = first => outcome,
+                Ok(answer) = Box::pin(call()) => Ok(answer),
+            },
+        };
+        let mut next = self.0.lock();
+        // Many calls that waited through one stall count as one.
+        if began.elapsed() >= delay + more {
+            *next = delay.mul_f64(AFTER_A_SLOW_CALL).clamp(*next, LONGEST_DELAY);
+        } else {
+            *next = next.mul_f64(AFTER_A_PROMPT_CALL).max(LEAST_DELAY);
+        }
+        outcome
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// The outcome of a call whose first and second tries end like this, after so many milliseconds.
+    async fn outcome(hedge: &Hedge, tries: [(u64, Result<u8, u8>); 2], made: &Cell<usize>) -> Result<u8, u8> {
+        let before = made.get();
+        let call = || {
+            let (ms, outcome) = tries[made.replace(made.get() + 1) - before];
+            async move {
+                sleep(Duration::from_millis(ms)).await;
+                outcome
+            }
+        };
+        hedge.call(Duration::ZERO, call).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_call_gets_the_first_answer_and_a_repeat_that_fails_is_ignored() {
+        let (hedge, made) = (Hedge::default(), Cell::new(0));
+        assert_eq!((outcome(&hedge, [(10, Ok(1)), (1, Ok(2))], &made).await, made.get()), (Ok(1), 1));
+        assert_eq!(outcome(&hedge, [(2000, Ok(1)), (10, Ok(2))], &made).await, Ok(2));
+        assert_eq!(outcome(&hedge, [(2000, Ok(1)), (10, Err(2))], &made).await, Ok(1));
+        assert_eq!(outcome(&hedge, [(2000, Err(1)), (9000, Ok(2))], &made).await, Err(1));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_store_that_is_always_slow_gets_few_calls_twice() {
+        let (hedge, made) = (Hedge::default(), Cell::new(0));
+        for _ in 0..1000 {
+            outcome(&hedge, [(800, Ok(1)); 2], &made).await.unwrap();
+        }
+        assert!((1001..1100).contains(&made.get()), "{made:?}");
+    }
+}
