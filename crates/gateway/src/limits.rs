@@ -107,6 +107,9 @@ pub const HEALTH_CHECKS: Rate = Rate::per_second(2).with_burst(4);
 pub const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
 /// A key that is watched is read again after this long in any case.
 pub const LEDGER_REREAD: Duration = Duration::from_secs(1);
+/// In a switch, reads of the ledger overlap while requests wait. They begin this far apart, up to so many at once.
+pub const SWITCH_READ_SPACING: Duration = Duration::from_millis(3);
+pub const MAX_SWITCH_READS: usize = 64;
 /// A decided switch that has stood for this long is finished by a gateway. A standby coordinator takes over sooner.
 pub const SWITCH_STRANDED_AFTER: Duration = Duration::from_secs(5);
 /// Between reads of the leader's pulse, while requests are refused for want of a new one.

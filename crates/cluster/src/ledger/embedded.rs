@@ -144,7 +144,10 @@ impl Embedded {
                 let made = requests.into_iter().zip(&replies).filter(|(_, reply)| reply.succeeded);
                 for change in made.flat_map(|(request, _)| request.success).filter_map(|it| it.request) {
                     let (Change::Put(etcd::PutRequest { key, .. })
-                    | Change::DeleteRange(etcd::DeleteRangeRequest { key })) = change;
+                    | Change::DeleteRange(etcd::DeleteRangeRequest { key })) = change
+                    else {
+                        continue;
+                    };
                     // The key shares its memory with the whole request.
                     changed.send(Bytes::copy_from_slice(&key)).ok();
                 }
@@ -157,7 +160,7 @@ impl Embedded {
                 self.confirmed.fetch_max(header.revision, SeqCst);
             }
             for (at, caller) in callers.into_iter().enumerate() {
-                caller.send(written.as_ref().map(|replies| replies[at]).map_err(Status::clone)).ok();
+                caller.send(written.as_ref().map(|replies| replies[at].clone()).map_err(Status::clone)).ok();
             }
             if rest >= SHORTEST_REST {
                 sleep(rest).await;
@@ -196,6 +199,10 @@ impl kv_server::Kv for Service {
             return Err(Status::unimplemented(
                 "the embedded ledger compares only `mod_revision` and `value`",
             ));
+        }
+        if let Some(reads) = request.get_ref().only_reads() {
+            let found = self.ledger.with_records(move |records| records.read_together(&reads)).await;
+            return Ok(self.life.sign(Response::new(found.map_err(unavailable)?)));
         }
         let (caller, written) = oneshot::channel();
         self.writes.send((request.into_inner(), caller)).await.ok();

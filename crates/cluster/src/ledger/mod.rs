@@ -168,6 +168,27 @@ impl Ledger {
         Ok(self.read(self.full_key(key), Bytes::new()).await?.pop())
     }
 
+    /// Reads all of these keys as of one moment, in one round trip.
+    pub async fn get_together<const N: usize>(
+        &self,
+        keys: [&str; N],
+    ) -> Result<[Option<Entry>; N], LedgerError> {
+        let read = |key| etcd::RequestOp {
+            request: Some(Change::Range(etcd::RangeRequest {
+                key: self.full_key(key),
+                range_end: Bytes::new(),
+            })),
+        };
+        let request = etcd::TxnRequest { compare: Vec::new(), success: keys.map(read).into() };
+        let call = |mut client: KvClient<Channel>| {
+            let request = request.clone();
+            async move { client.txn(request).await }
+        };
+        let answers = self.ask(usize::MAX, call).await?.responses.into_iter().filter_map(|it| it.range);
+        let found = Vec::from_iter(answers.map(|mut it| it.kvs.pop().map(|found| self.entry(found))));
+        found.try_into().map_err(|_| LedgerError::Unanswered("its reply lacks some of the keys".into()))
+    }
+
     /// Every entry whose key starts with `prefix`, in order of key, as of one moment.
     pub async fn list(&self, prefix: &str) -> Result<Vec<Entry>, LedgerError> {
         let first = self.full_key(prefix);
@@ -227,12 +248,15 @@ impl Ledger {
             async move { client.range(request).await }
         };
         let found = self.ask(usize::MAX, call).await?.kvs;
-        let entry = |found: etcd::KeyValue| Entry {
+        Ok(found.into_iter().map(|found| self.entry(found)).collect())
+    }
+
+    fn entry(&self, found: etcd::KeyValue) -> Entry {
+        Entry {
             key: String::from_utf8_lossy(found.key.get(self.prefix.len()..).unwrap_or_default()).into_owned(),
             value: found.value,
             revision: LedgerRevision(found.mod_revision),
-        };
-        Ok(found.into_iter().map(entry).collect())
+        }
     }
 
     /// Tried once. A second try could fail its conditions because the first had succeeded.

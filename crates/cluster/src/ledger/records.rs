@@ -50,17 +50,15 @@ impl Records {
     }
 
     pub fn read(&self, request: &etcd::RangeRequest) -> Result<etcd::RangeResponse, redb::Error> {
+        find(request, &self.0.begin_read()?.open_table(ENTRIES)?)
+    }
+
+    /// Answers all the requests as of one moment.
+    pub fn read_together(&self, requests: &[etcd::RangeRequest]) -> Result<etcd::TxnResponse, redb::Error> {
         let entries = self.0.begin_read()?.open_table(ENTRIES)?;
-        let (first, end) = (&request.key[..], &request.range_end[..]);
-        let end = if end.is_empty() { Bound::Included(first) } else { Bound::Excluded(end) };
-        let mut kvs = Vec::new();
-        for entry in entries.range((Bound::Included(first), end))? {
-            let (key, entry) = entry?;
-            let (mod_revision, value) = entry.value();
-            let [key, value] = [key.value(), value].map(Bytes::copy_from_slice);
-            kvs.push(etcd::KeyValue { key, mod_revision, value });
-        }
-        Ok(etcd::RangeResponse { kvs })
+        let answer = |request| find(request, &entries).map(|it| etcd::ResponseOp { range: Some(it) });
+        let responses = requests.iter().map(answer).collect::<Result<_, _>>()?;
+        Ok(etcd::TxnResponse { header: None, succeeded: true, responses })
     }
 
     pub fn write(&self, request: &etcd::TxnRequest) -> Result<etcd::TxnResponse, redb::Error> {
@@ -76,7 +74,7 @@ impl Records {
         let mut replies = Vec::new();
         for request in requests {
             if !all_hold(&request.compare, &entries)? {
-                replies.push(etcd::TxnResponse { header: None, succeeded: false });
+                replies.push(etcd::TxnResponse::default());
                 continue;
             }
             revision += 1;
@@ -85,10 +83,11 @@ impl Records {
                 match change {
                     Change::Put(put) => entries.insert(&put.key[..], (revision, &put.value[..]))?,
                     Change::DeleteRange(delete) => entries.remove(&delete.key[..])?,
+                    Change::Range(_) => None,
                 };
             }
-            replies
-                .push(etcd::TxnResponse { header: Some(etcd::ResponseHeader { revision }), succeeded: true });
+            let header = Some(etcd::ResponseHeader { revision });
+            replies.push(etcd::TxnResponse { header, succeeded: true, responses: Vec::new() });
         }
         drop((entries, newest));
         if replies.iter().any(|reply| reply.succeeded) {
@@ -110,6 +109,33 @@ impl Records {
         }
         Ok(before)
     }
+}
+
+impl etcd::TxnRequest {
+    /// Its reads, if it has nothing else.
+    pub fn only_reads(&self) -> Option<Vec<etcd::RangeRequest>> {
+        let read = |it: &etcd::RequestOp| match &it.request {
+            Some(Change::Range(range)) if self.compare.is_empty() => Some(range.clone()),
+            _ => None,
+        };
+        self.success.iter().map(read).collect::<Option<Vec<_>>>().filter(|reads| !reads.is_empty())
+    }
+}
+
+fn find(
+    request: &etcd::RangeRequest,
+    entries: &redb::ReadOnlyTable<&[u8], (i64, &[u8])>,
+) -> Result<etcd::RangeResponse, redb::Error> {
+    let (first, end) = (&request.key[..], &request.range_end[..]);
+    let end = if end.is_empty() { Bound::Included(first) } else { Bound::Excluded(end) };
+    let mut kvs = Vec::new();
+    for entry in entries.range((Bound::Included(first), end))? {
+        let (key, entry) = entry?;
+        let (mod_revision, value) = entry.value();
+        let [key, value] = [key.value(), value].map(Bytes::copy_from_slice);
+        kvs.push(etcd::KeyValue { key, mod_revision, value });
+    }
+    Ok(etcd::RangeResponse { kvs })
 }
 
 fn all_hold(

@@ -31,6 +31,7 @@ async fn conforms(ledger: &Ledger) {
     writes_hold_only_while_their_conditions_do(ledger).await;
     an_exact_condition_needs_the_revision_and_the_bytes(ledger).await;
     a_list_has_exactly_the_keys_with_the_prefix(ledger).await;
+    keys_that_are_read_together_are_of_one_moment(ledger).await;
     the_largest_value_fits(ledger).await;
     a_watcher_is_woken_by_each_change(ledger).await;
     no_racing_increment_is_lost(ledger).await;
@@ -82,6 +83,25 @@ async fn a_list_has_exactly_the_keys_with_the_prefix(ledger: &Ledger) {
     assert!(entries.iter().map(|entry| &entry.key).eq(["lease/", "lease/a/1", "lease/b", "lease/é"]));
     assert!(entries.iter().all(|entry| entry.value == entry.key));
     assert_eq!(ledger.get("lease/a").await.unwrap(), None);
+}
+
+async fn keys_that_are_read_together_are_of_one_moment(ledger: &Ledger) {
+    let write = async {
+        for (count, key) in (0..50u8).flat_map(|count| [(count, "leads"), (count, "trails")]) {
+            ledger.put(key, vec![count].into(), &[]).await.unwrap();
+        }
+    };
+    let read = async {
+        loop {
+            let found = ledger.get_together(["leads", "absent", "trails"]).await.unwrap();
+            let [leads, absent, trails] = found.map(|it| it.map(|entry| entry.value[0]));
+            assert!(absent.is_none() && trails <= leads, "{leads:?} {absent:?} {trails:?}");
+            if trails == Some(49) {
+                break;
+            }
+        }
+    };
+    tokio::join!(write, read);
 }
 
 async fn the_largest_value_fits(ledger: &Ledger) {

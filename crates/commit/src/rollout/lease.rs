@@ -71,6 +71,11 @@ impl Lease {
         self.active.map(|(version, _)| version)
     }
 
+    /// Whether the last record was in a switch, so that each request needs word from after its arrival.
+    pub fn is_yielded(&self) -> bool {
+        self.yielded_at == Some(self.sequence)
+    }
+
     /// How long a renewal lasts under this record.
     pub fn term(&self, record: &Record) -> Duration {
         record.serving.longest_lease.map_or(self.term, |longest| longest.min(self.term))
@@ -97,10 +102,12 @@ impl Lease {
         if Some(record.sequence) < self.yielded_at || self.has_passed(record) {
             return Err(Disbelief::BehindGateway);
         }
+        let was_yielded = self.is_yielded();
         self.sequence = record.sequence;
         self.active = active(record);
         if record.is_switching() {
-            self.until = Some(read.began);
+            let confirmed = self.until.filter(|_| was_yielded);
+            self.until = confirmed.max(Some(read.began));
             self.yielded_at = Some(record.sequence);
         } else {
             let term = self.term(record);

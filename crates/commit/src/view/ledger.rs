@@ -9,7 +9,7 @@ use crate::{
     rollout::{Disbelief, Lease, Reading, StoredCopy},
 };
 
-/// One read of the ledger's record, and what has been fetched to go with it. One is under way at a time.
+/// One read of the ledger's record, and what has been fetched to go with it. In a switch, reads overlap.
 #[derive(Debug)]
 pub struct Read {
     began: Moment,
@@ -19,7 +19,7 @@ pub struct Read {
     returned: Option<Moment>,
     floor: Floor,
     pub copy: Option<StoredCopy>,
-    /// The ledger's head of updates, read after the record.
+    /// The ledger's head of updates, read with the record or after it.
     pub head: Option<Head>,
     /// The later of that and the newest entry in the bank's store, and when the store was asked.
     pub stored_head: Option<(Head, Moment)>,
@@ -40,6 +40,14 @@ pub enum Need {
     NewKey,
     /// Another record, since this one is not believed.
     Belief(Disbelief),
+}
+
+impl Tenure {
+    /// Whether a read that overlapped this one has brought a later record. That is no sign of a restore.
+    fn is_overtaken(&self, read: &Read, record: &Record) -> bool {
+        let (sequence, since) = self.newest;
+        record.sequence < sequence && read.began < since
+    }
 }
 
 impl<S: Loaded> Viewer<S> {
@@ -67,6 +75,9 @@ impl<S: Loaded> Viewer<S> {
         unbroken_since: Moment,
         now: Moment,
     ) -> Result<(), Need> {
+        if self.tenure.is_overtaken(read, record) {
+            return Ok(());
+        }
         let unbroken_since = unbroken_since.max(read.returned.unwrap_or_default());
         let reading = Reading { began: read.began, unbroken_since, renewed_at: read.renewed_at };
         let mut lease = self.tenure.lease.clone();
@@ -81,7 +92,9 @@ impl<S: Loaded> Viewer<S> {
             Err(disbelief) => return Err(Need::Belief(disbelief)),
         }
         let tenure = &mut self.tenure;
-        if tenure.lease.version() != lease.version() || tenure.attendance.needs_head(read.began) {
+        let needs_head =
+            tenure.lease.version() != lease.version() || tenure.attendance.needs_head(read.began);
+        if needs_head {
             read.head.as_ref().ok_or(Need::Head)?;
             if tenure.attendance.needs_store(unbroken_since) && read.stored_head.is_none() {
                 return Err(Need::StoredHead);
@@ -90,7 +103,7 @@ impl<S: Loaded> Viewer<S> {
 
         let (stored_head, asked) = read.stored_head.as_ref().map(|(head, asked)| (head, *asked)).unzip();
         self.floors.on_record(&record.serving, &self.charter.label_holder);
-        if let Some(head) = stored_head.or(read.head.as_ref()) {
+        if let Some(head) = stored_head.or(read.head.as_ref()).filter(|_| needs_head) {
             self.floors.pledge(head);
         }
         if let Some(returned) = read.returned {
@@ -99,7 +112,10 @@ impl<S: Loaded> Viewer<S> {
         }
         tenure.attendance.on_read(reading, asked, lease.term(record));
         tenure.lease = lease;
-        tenure.read = Some(read.began);
+        tenure.read = tenure.read.max(Some(read.began));
+        if tenure.newest.0 != record.sequence {
+            tenure.newest = (record.sequence, now);
+        }
         tenure.is_below_floor = read.floor.is_above(&record.serving);
         self.track_versions(record, read.began);
         self.advance(now);

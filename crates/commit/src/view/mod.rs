@@ -74,6 +74,8 @@ struct Tenure {
     attendance: Attendance,
     /// When the last read of the record that the lease accepted began.
     read: Option<Moment>,
+    /// The sequence number of that record, and when it was first accepted.
+    newest: (u64, Moment),
     /// That read found an earlier version than the floor had by then, so another is unlikely to help.
     is_below_floor: bool,
     /// When the last successful write of the registration began.
@@ -131,6 +133,7 @@ impl Tenure {
             lease: Lease::new(timers.lease),
             attendance: Attendance::default(),
             read: None,
+            newest: Default::default(),
             is_below_floor: false,
             written: None,
             returned: now,

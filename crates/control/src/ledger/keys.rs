@@ -161,7 +161,21 @@ pub async fn record(ledger: &Ledger) -> Result<(commit::Record, LedgerRevision),
 pub async fn record_as_stored(
     ledger: &Ledger,
 ) -> Result<(commit::Record, cluster::ledger::Entry), ReadError> {
-    let Some(entry) = ledger.get(RECORD).await? else {
+    parse_record(ledger.get(RECORD).await?)
+}
+
+/// The record and the head of updates, as of one moment.
+pub async fn record_and_head(ledger: &Ledger) -> Result<(commit::Record, commit::overlay::Head), ReadError> {
+    let [record, head] = ledger.get_together([RECORD, OVERLAY]).await?;
+    let head = head.map(|it| serde_json::from_slice(&it.value)).transpose();
+    Ok((
+        parse_record(record)?.0,
+        head.map_err(|error| ReadError::Malformed(OVERLAY, error))?.unwrap_or_default(),
+    ))
+}
+
+fn parse_record(entry: Option<Entry>) -> Result<(commit::Record, Entry), ReadError> {
+    let Some(entry) = entry else {
         let (key, value) = (RECORD.to_owned(), bytes::Bytes::new());
         return Ok((<_>::default(), cluster::ledger::Entry { key, value, revision: LedgerRevision::ABSENT }));
     };

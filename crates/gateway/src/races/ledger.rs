@@ -66,6 +66,9 @@ impl Kv for Service {
     }
 
     async fn txn(&self, request: Request<TxnRequest>) -> Result<Response<TxnResponse>, Status> {
+        if let Some(reads) = request.get_ref().only_reads() {
+            return Ok(Response::new(self.records.read_together(&reads).unwrap()));
+        }
         if self.fails_once.swap(false, Relaxed) {
             return Err(Status::unavailable("the ledger is stopping"));
         }

@@ -5,21 +5,23 @@ use std::{convert::Infallible, pin::pin, sync::Arc};
 
 use cluster::{
     Node,
-    ledger::{LedgerError, RETRY},
+    ledger::{Changes, LedgerError, RETRY},
     retry::{self, Failures},
     store::StoreError,
     wire,
 };
 use commit::{
+    Record,
     overlay::Head,
     rollout::{RENEWAL, StoredCopy},
-    view::{GatewayStatus, Need},
+    view::{GatewayStatus, Need, Read},
 };
 use control::{
     clock,
     ledger::{keys, mirror},
 };
-use tokio::time::{sleep, timeout};
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Views, loading::Loads};
 use crate::limits;
@@ -71,11 +73,60 @@ impl Views {
                 tracing::warn!("{trouble}");
             }
             logged = trouble;
+            if read.is_ok() && !self.read_through_a_switch(&mut changes, &mut loads).await {
+                continue;
+            }
             tokio::select! {
                 () = changes.wait_or_retry(read.is_ok(), 2 * RENEWAL) => {}
                 () = self.read_wanted.notified(), if read.is_ok() => {}
             }
         }
+    }
+
+    /// While the lease is yielded, a read begins as soon as one is wanted, so no request waits for an earlier one to end.
+    /// Returns false if a read needs more than the ledger's word, which [`Self::read`] can fetch.
+    async fn read_through_a_switch(self: &Arc<Self>, changes: &mut Changes, loads: &mut Loads) -> bool {
+        let (mut reads, mut due) = (FuturesUnordered::new(), Instant::now());
+        while self.viewer.lock().lease().is_yielded() {
+            let wanted = async {
+                sleep_until(due).await;
+                tokio::select! {
+                    () = changes.wait(2 * RENEWAL) => {}
+                    () = self.read_wanted.notified() => {}
+                }
+            };
+            tokio::select! {
+                () = wanted, if reads.len() < limits::MAX_SWITCH_READS => {
+                    let read = self.viewer.lock().begin_read(clock::now());
+                    reads.push(async move { (read, self.record_and_head().await) });
+                    due = Instant::now() + limits::SWITCH_READ_SPACING;
+                }
+                Some((mut read, found)) = reads.next() => {
+                    let Ok((record, head)) = found else { return false };
+                    read.head = Some(head);
+                    if self.take_in(&read, &record).is_err() {
+                        return false;
+                    }
+                    self.start_loads(loads);
+                }
+            }
+        }
+        true
+    }
+
+    async fn record_and_head(&self) -> anyhow::Result<(Record, Head)> {
+        let began = clock::now();
+        let (record, head) = keys::record_and_head(&self.ledger).await?;
+        if self.announced.borrow().revision < head.revision {
+            self.tell(|viewer, now| viewer.on_head(&head, began, now));
+        }
+        Ok((record, head))
+    }
+
+    fn take_in(&self, read: &Read, record: &Record) -> Result<(), Need> {
+        self.tell(|viewer, now| {
+            viewer.on_record(read, record, self.ledger.unbroken_since(), now).map(|()| self.show(viewer, now))
+        })
     }
 
     fn what_the_ledger_lacks(&self) -> Option<String> {
@@ -92,11 +143,7 @@ impl Views {
     async fn read(self: &Arc<Self>, loads: &mut Loads) -> anyhow::Result<()> {
         let mut read = self.viewer.lock().begin_read(clock::now());
         let (mut record, _) = keys::record(&self.ledger).await?;
-        while let Err(need) = self.tell(|viewer, now| {
-            viewer
-                .on_record(&read, &record, self.ledger.unbroken_since(), now)
-                .map(|()| self.show(viewer, now))
-        }) {
+        while let Err(need) = self.take_in(&read, &record) {
             match need {
                 Need::Head => read.head = Some(self.read_head().await?),
                 Need::StoredHead => {

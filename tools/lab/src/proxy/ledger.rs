@@ -80,6 +80,19 @@ impl Service {
         self.state.borrow().0
     }
 
+    /// Fails if the ailment has a gateway's reads of the record fail.
+    fn admit_read(&self, caller: Peer, key: &[u8]) -> Result<(), Status> {
+        let read = |calls: &mut Calls| {
+            calls.reads += 1;
+            calls.reads_in_a_row += 1;
+            calls.most_reads_in_a_row = calls.most_reads_in_a_row.max(calls.reads_in_a_row);
+        };
+        if caller.role == Role::Gateway && key == RECORD && self.note(read) == Ailment::ReadsFail {
+            return Err(Status::unavailable("no reads today"));
+        }
+        Ok(())
+    }
+
     async fn dawdle(&self) {
         let ailment = self.state.borrow().0;
         if let Ailment::Slow(delay) = ailment {
@@ -91,22 +104,17 @@ impl Service {
 #[tonic::async_trait]
 impl Kv for Service {
     async fn range(&self, request: Request<RangeRequest>) -> Result<Response<RangeResponse>, Status> {
-        let read = |calls: &mut Calls| {
-            calls.reads += 1;
-            calls.reads_in_a_row += 1;
-            calls.most_reads_in_a_row = calls.most_reads_in_a_row.max(calls.reads_in_a_row);
-        };
-        if Peer::of(&request)?.role == Role::Gateway
-            && request.get_ref().key == RECORD
-            && self.note(read) == Ailment::ReadsFail
-        {
-            return Err(Status::unavailable("no reads today"));
-        }
+        self.admit_read(Peer::of(&request)?, &request.get_ref().key)?;
         self.dawdle().await;
         self.ledger.clone().range(request.into_inner()).await
     }
 
     async fn txn(&self, request: Request<TxnRequest>) -> Result<Response<TxnResponse>, Status> {
+        if let Some(reads) = request.get_ref().only_reads() {
+            reads.iter().try_for_each(|read| self.admit_read(Peer::of(&request)?, &read.key))?;
+            self.dawdle().await;
+            return self.ledger.clone().txn(request.into_inner()).await;
+        }
         let write = |calls: &mut Calls| (calls.writes, calls.reads_in_a_row) = (calls.writes + 1, 0);
         let ailment = if renews_a_lease(request.get_ref()) { self.note(write) } else { self.note(|_| ()) };
         if Peer::of(&request)?.role == Role::Gateway && ailment == Ailment::WritesHang {
