@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, fmt};
 
-use charter::{RunId, Version};
+use charter::{Digest, RunId, Version};
 use cluster::{
     folders::{delete_where, number_at},
     ledger::Ledger,
@@ -81,16 +81,20 @@ impl Reports {
         Ok(self.read(entry).await?.map(|report| Report { approval, ..report }))
     }
 
-    /// Of every version that held customers out.
-    pub async fn baselines(&self) -> anyhow::Result<BTreeMap<Version, Baseline>> {
+    /// Of every version that held customers out, for the whole book or for one product.
+    pub async fn baselines(&self, product: Option<&str>) -> anyhow::Result<BTreeMap<Version, Baseline>> {
         let mut baselines = BTreeMap::new();
         for name in self.store.list(BASELINES).await? {
-            baselines.extend(number_at(&name, 1).map(Version).zip(self.store.get_json(&name).await?));
+            let version = name.rsplit('/').next().and_then(|leaf| leaf.split('-').next()?.parse().ok());
+            if let Some(version) = version.map(Version).filter(|&it| name == baseline_name(it, product)) {
+                baselines.extend(self.store.get_json(&name).await?.map(|baseline| (version, baseline)));
+            }
         }
         // The newest baselines may still be only in their reports.
         for entry in keys::record(&self.ledger).await?.0.reports {
             if entry.version.is_some_and(|version| !baselines.contains_key(&version)) {
-                baselines.extend(entry.version.zip(baseline(&self.store, entry.stored).await?));
+                let mut of_report = baselines_in(&self.store, entry.stored).await?;
+                baselines.extend(entry.version.zip(of_report.remove(&product.map(String::from))));
             }
         }
         Ok(baselines)
@@ -120,9 +124,24 @@ pub async fn keep_approval(store: &Store, version: Version, approval: &Approval)
     store.put(&format!("{APPROVALS}/{version}"), wire::json(approval)).await
 }
 
-async fn baseline(store: &Store, report: StoredReport) -> Result<Option<Baseline>, StoreError> {
+/// A product's name may hold any letters, so its digest stands for it.
+fn baseline_name(version: Version, product: Option<&str>) -> String {
+    let suffix = product.map(|name| format!("-{}", Digest::of(name.as_bytes())));
+    format!("{BASELINES}/{version}{}", suffix.unwrap_or_default())
+}
+
+/// By product, and under `None` for the whole book.
+async fn baselines_in(
+    store: &Store,
+    report: StoredReport,
+) -> Result<BTreeMap<Option<String>, Baseline>, StoreError> {
     let json = unless_lost(store.load(&folder(report.run), report.digest).await)?;
-    Ok(json.and_then(|json| serde_json::from_slice::<Report>(&json).ok()?.figures?.baseline))
+    let Some(report) = json.and_then(|json| serde_json::from_slice::<Report>(&json).ok()) else {
+        return Ok(BTreeMap::new());
+    };
+    let products = report.products.into_iter().map(|(name, product)| (Some(name), product.figures));
+    let all = products.chain([(None, report.figures)]);
+    Ok(all.filter_map(|(product, figures)| Some((product, figures?.baseline?))).collect())
 }
 
 /// Deletes whatever the runs up to the record's last have stored, unless its index names it. The served
@@ -130,10 +149,11 @@ async fn baseline(store: &Store, report: StoredReport) -> Result<Option<Baseline
 pub async fn prune(store: &Store, record: &Record) -> Result<(), StoreError> {
     if let Some(version) = record.serving.version()
         && let Some(entry) = record.report_on(version)
-        && let Some(baseline) = baseline(store, entry.stored).await?
     {
-        // Ignore a failure: if the store is full, the deletions below matter all the more.
-        store.put(&format!("{BASELINES}/{version}"), wire::json(&baseline)).await.ok();
+        for (product, baseline) in baselines_in(store, entry.stored).await? {
+            // Ignore a failure: if the store is full, the deletions below matter all the more.
+            store.put(&baseline_name(version, product.as_deref()), wire::json(&baseline)).await.ok();
+        }
     }
     let name = |entry: &ReportEntry| format!("{}/{}", folder(entry.stored.run), entry.stored.digest);
     let indexed: Vec<_> = record.reports.iter().map(name).collect();

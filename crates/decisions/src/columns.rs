@@ -153,6 +153,7 @@ pub struct Logged<'a> {
     pub token: &'a str,
     pub application_id: Option<&'a str>,
     pub customer_id: &'a str,
+    pub product: Option<&'a str>,
     pub version: Version,
     pub action: &'a str,
     /// A refusal has none.
@@ -177,6 +178,8 @@ pub fn read(table: &RecordBatch) -> Option<impl Iterator<Item = Logged<'_>>> {
     let times: &TimestampMicrosecondArray = table.column_by_name("time")?.as_primitive_opt()?;
     let versions: &UInt64Array = table.column_by_name("version")?.as_primitive_opt()?;
     let risks: &Float64Array = table.column_by_name("risk")?.as_primitive_opt()?;
+    // A file from before 7.0.0 has none.
+    let products = words(PRODUCT);
     Some((0..table.num_rows()).map(move |row| Logged {
         unix_us: times.value(row),
         stream: streams.value(row),
@@ -184,6 +187,7 @@ pub fn read(table: &RecordBatch) -> Option<impl Iterator<Item = Logged<'_>>> {
         token: tokens.value(row),
         application_id: applications.is_valid(row).then(|| applications.value(row)),
         customer_id: customers.value(row),
+        product: products.filter(|it| it.is_valid(row)).map(|it| it.value(row)),
         version: Version(versions.value(row)),
         action: actions.value(row),
         risk: risks.is_valid(row).then(|| risks.value(row)),

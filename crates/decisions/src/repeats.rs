@@ -113,6 +113,7 @@ mod tests {
     use super::*;
 
     const FIRST: Logged = Logged {
+        product: None,
         unix_us: 50,
         stream: "a",
         sequence: 5,

@@ -228,7 +228,7 @@ impl Search {
         let applications: Make<_> = match self.challenger {
             Some(_) => |file, _| columns::applications(file, &TERMS),
             None if self.reads_marks => |file, _| columns::applications(file, &marks::COLUMNS),
-            None => |file, _| columns::applications(file, &[]),
+            None => |file, _| columns::applications(file, &[charter::PRODUCT]),
         };
         let coverage = self.each(store, applications, |tables| tables.iter().try_for_each(&mut sort)).await?;
         repeats.for_each_last(take).map(|()| coverage)

@@ -100,6 +100,8 @@ enum Prediction {
     },
     /// Lenders choose their own IDs, so two may choose the same, and one must not replace the other's decision.
     Ambiguous,
+    /// It is for another product than the one that is asked about.
+    LeftOut,
 }
 
 #[derive(Default)]
@@ -136,11 +138,19 @@ impl Tallies {
         }
         let Some((at, asker)) = served.outcome else { return };
         self.predictions[at] = match self.predictions[at] {
-            Prediction::Ambiguous => Prediction::Ambiguous,
+            settled @ (Prediction::Ambiguous | Prediction::LeftOut) => settled,
             Prediction::Last { asker: earlier, .. } if earlier != asker => Prediction::Ambiguous,
             last @ Prediction::Last { unix_us, .. } if unix_us > served.unix_us => last,
             _ => Prediction::Last { unix_us: served.unix_us, risk, asker },
         };
+    }
+
+    /// Leaves out the outcome at this place, as if the file did not have it.
+    pub fn leave_out(&mut self, at: usize) {
+        self.predictions[at] = Prediction::LeftOut;
+        if let Known::Dated(dated) = &mut self.known {
+            dated.loans[at].began = None;
+        }
     }
 
     /// A challenger, which has its name in words, is judged on the same outcomes.
@@ -168,7 +178,7 @@ impl Tallies {
                 }
                 // With dates, a loan that is still running has an outcome too.
                 (_, None) if vintages.is_none() => {}
-                (Prediction::Last { .. }, None) => {}
+                (Prediction::Last { .. }, None) | (Prediction::LeftOut, _) => {}
                 (Prediction::Absent, _) => unmatched_outcomes += 1,
                 (Prediction::Ambiguous, _) => ambiguous_outcomes += 1,
             }

@@ -5,8 +5,8 @@ mod lending;
 mod members;
 mod monitor;
 mod plots;
-mod vintages;
 mod products;
+mod vintages;
 
 use anyhow::{Context, Result};
 use charter::TopLayer;

@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use clap::Args;
 use control::{
     operator::{Book, Choice},
@@ -15,7 +15,7 @@ use control::{
 use decisions::{Challenger, Day, Logged, Search, recent::Application};
 use report::{Challenges, Known, Made, Served, Tallies};
 
-use super::outcomes::{self, Ageing};
+use super::outcomes::{self, Ageing, Outcomes};
 use crate::{
     answers::decisions::{NO_APPLICATIONS, action_named, witnessed_up_to_now},
     common::{Reporting, keep_inputs},
@@ -40,6 +40,9 @@ pub struct Monitor {
     /// Count only what the token of this name asked for
     #[arg(long, value_name = "NAME")]
     token: Option<String>,
+    /// Count only the applications for this product
+    #[arg(long, value_name = "NAME")]
+    product: Option<String>,
     /// Also score the applications that came after this kept version, or `candidate`, was made, and compare the two
     #[arg(long, value_name = "VERSION")]
     challenger: Option<Choice>,
@@ -52,11 +55,17 @@ impl Monitor {
     pub async fn run(self) -> anyhow::Result<()> {
         let page = self.out.as_deref().or((!self.target.json).then_some(USUAL_PAGE.as_ref()));
         page.map_or(Ok(()), |page| keep_inputs(page, &self.outcomes))?;
-        let read = self.outcomes.as_deref().map(|file| outcomes::read(file, &self.ageing));
-        let (applications, known) = read.transpose()?.unzip();
+        let product = self.product.as_deref();
+        let read = self.outcomes.as_deref().map(|file| outcomes::read(file, &self.ageing, product));
+        let (applications, known, of_other_products) = match read.transpose()? {
+            Some(Outcomes { applications, known, of_other_products }) => {
+                (Some(applications), known, of_other_products)
+            }
+            None => (None, Known::Final(Vec::new()), Vec::new()),
+        };
         let store = self.target.cluster.store()?;
         let operator = self.target.cluster.operator()?;
-        let baselines = operator.reports().baselines().await?;
+        let baselines = operator.reports().baselines(product).await?;
         let (mut book, mut challenges) = (None, None);
         if let Some(choice) = self.challenger {
             let loaded = spinning("loading the challenger", operator.book_as_sealed(choice)).await?;
@@ -67,7 +76,8 @@ impl Monitor {
             };
             (book, challenges) = (Some(loaded), Some(Challenges::new(made)));
         }
-        let mut tallies = Tallies::new(baselines, known.unwrap_or(Known::Final(Vec::new())));
+        let mut tallies = Tallies::new(baselines, known);
+        of_other_products.into_iter().for_each(|at| tallies.leave_out(at));
         let hasher = RandomState::new();
         let witnessed = witnessed_up_to_now(&self.target.cluster).await;
         let reading = spinner("reading the log");
@@ -75,6 +85,10 @@ impl Monitor {
             reading.inc(1);
             let Logged { unix_us, version, action, risk, application_id, token, customer_id, .. } = logged;
             let row = || applications.as_ref()?.row(application_id?.parse().ok()?);
+            if product.is_some() && logged.product != product {
+                row().inspect(|row| tallies.leave_out(row.0 as usize));
+                return Ok(());
+            }
             let outcome = row().map(|row| (row.0 as usize, hasher.hash_one((token, customer_id))));
             let served = Served { unix_us, version, action: action_named(action)?, risk, outcome };
             tallies.add(served);
@@ -97,7 +111,13 @@ impl Monitor {
         let gaps = coverage.gaps.iter().map(ToString::to_string).collect();
         let monitoring = tallies.finish(gaps, challenges.zip(self.challenger.map(|it| it.to_string())));
         let has_vintages = monitoring.vintages.as_ref().is_some_and(|it| !it.months.is_empty());
-        ensure!(!monitoring.months.is_empty() || has_vintages, NO_APPLICATIONS);
+        if monitoring.months.is_empty() && !has_vintages {
+            let Some(product) = product else { bail!(NO_APPLICATIONS) };
+            let known = operator.charter.product_names();
+            bail!(
+                "the log has no application for the product `{product}`; the charter's products are {known:?}"
+            );
+        }
         if let Some(challenge) = &monitoring.challenge {
             ensure!(
                 challenge.compared() > 0,

@@ -6,7 +6,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use charter::Row;
 use chrono::{Months, NaiveDate, Utc};
 use clap::Args;
-use data::{CustomerList, Description, Moment, Roster};
+use data::{CustomerList, Description, LoanTerms, Moment, Roster};
 use report::{DatedOutcomes, Known, LoanDates};
 
 const DEFAULT_DATE: &str = "default_date";
@@ -25,30 +25,50 @@ pub struct Ageing {
     as_of: Option<NaiveDate>,
 }
 
+pub struct Outcomes {
+    pub applications: Roster,
+    pub known: Known,
+    /// The places of those that the file itself gives another product than the one that is asked about.
+    pub of_other_products: Vec<usize>,
+}
+
 /// The file is read as a table of labels, with applications in the place of customers. Its errors are reworded to match.
-pub fn read(file: &Path, ageing: &Ageing) -> anyhow::Result<(Roster, Known)> {
+pub fn read(file: &Path, ageing: &Ageing, product: Option<&str>) -> anyhow::Result<Outcomes> {
     let read = || {
         let mut table = Description::at(file)?;
         table.id.get_or_insert("application_id".into());
         let source = cluster::tables::open(table)?;
         let (applications, labels) = source.labels()?;
         let roster = Roster::for_inspection(&applications)?;
+        let names_products = LoanTerms::require_product(&source).is_ok();
+        let mut of_other_products = Vec::new();
+        if let Some(product) = product.filter(|_| names_products) {
+            let places = LoanTerms::read(&source, &[], &[product.into()], &roster)?;
+            of_other_products.extend((0..labels.len()).filter(|&at| places.pick(&[Row(at as u32)])[0] < 0.0));
+        }
         let Some(defaulted) = source.dates(DEFAULT_DATE, &roster)? else {
             ensure!(
                 ageing.horizon.is_none() && ageing.as_of.is_none(),
                 "{}: `--horizon` and `--as-of` need a column `{DEFAULT_DATE}`",
                 file.display()
             );
-            return Ok((roster, Known::Final(labels)));
+            return Ok(Outcomes { applications: roster, known: Known::Final(labels), of_other_products });
         };
-        let began = source.dates(APPLIED_ON, &roster)?.unwrap_or_else(|| vec![None; labels.len()]);
+        let began = source.dates(APPLIED_ON, &roster)?;
+        ensure!(
+            began.is_none() || product.is_none() || names_products,
+            "{}: beside `{APPLIED_ON}`, `--product` needs a column `product`, since the log may lack those loans",
+            file.display()
+        );
+        let began = began.unwrap_or_else(|| vec![None; labels.len()]);
         let dates = |(began, defaulted): (Option<Moment>, Option<Moment>)| LoanDates {
             began: began.map(Moment::date),
             defaulted: defaulted.map(Moment::date),
         };
         let loans = began.into_iter().zip(defaulted).map(dates).collect();
         let dated = dated(&applications, &labels, loans, ageing);
-        Ok((roster, Known::Dated(dated.map_err(|error| anyhow!("{}: {error}", file.display()))?)))
+        let known = Known::Dated(dated.map_err(|error| anyhow!("{}: {error}", file.display()))?);
+        Ok(Outcomes { applications: roster, known, of_other_products })
     };
     read().map_err(|error| anyhow!(error.to_string().replace("each customer", "each application")))
 }

@@ -178,6 +178,37 @@ async fn with_dates_a_loan_meets_its_prediction_only_at_the_horizon() {
     assert_fails_naming(undated, &["--horizon", "`default_date`"]);
 }
 
+#[tokio::test]
+async fn a_products_page_has_only_its_own_applications_outcomes_and_baseline() {
+    let consortium = crate::products::selling_two_products(&["held_out = 0.3"]).await;
+    let (ids, product) =
+        (Vec::from_iter((0..3000).map(|at| format!("A-{at}"))), |at| ["card", "auto", "auto"][at % 3]);
+    let apply = |(at, customer): (usize, _)| Application {
+        application_id: Some(&ids[at]),
+        product: Some(product(at)),
+        ..Application::new(customer, false)
+    };
+    let applications = consortium.customers().into_iter().take(ids.len()).enumerate().map(apply);
+    let answers = consortium.client().decide_all(&Vec::from_iter(applications)).await.unwrap();
+    let file = consortium.cluster.dir.join("outcomes.csv");
+    let rows = String::from_iter((0..3000).map(|at| format!("A-{at},{}\n", u8::from(at % 30 == 0))));
+    fs::write(&file, format!("application_id,default\n{rows}")).unwrap();
+
+    let of = |product| ["monitor", "--outcomes", text(&file), "--product", product];
+    let cards: Monitoring = consortium.json(&of("card")).await;
+    let outcomes = cards.outcomes.unwrap();
+    let predicted = answers.iter().step_by(3).map(|answer| answer.risk.unwrap()).sum::<f64>() / 1000.0;
+    assert_eq!((count(&cards, None), cards.unmatched_outcomes, outcomes.default_rate), (1000, 0, 0.1));
+    assert!((outcomes.predicted_rate - predicted).abs() < 1e-9, "{outcomes:?}");
+    assert!(cards.months.values().all(|month| month.without_baseline == 0), "{cards:?}");
+    assert_fails_naming(consortium.command(&of("boat")).await, &["`boat`", "auto", "card"]);
+
+    let earlier = "X,1,card,2020-01-05,2020-02-01\nY,0,card,2020-01-05,\nZ,1,auto,2020-01-05,2021-03-01\n";
+    fs::write(&file, format!("application_id,default,product,applied_on,default_date\n{earlier}")).unwrap();
+    let vintages = consortium.json::<Monitoring>(&of("card")).await.vintages.unwrap();
+    assert_eq!((vintages.months["2020-01"].loans, vintages.months["2020-01"].defaulted[12]), (2, 0.5));
+}
+
 /// The answers of all months, or only those with one action.
 fn count(monitoring: &Monitoring, action: Option<&str>) -> u64 {
     monitoring.months.values().map(|month| action.map_or(month.answers, |action| month.actions[action])).sum()
