@@ -7,7 +7,7 @@ use data::synth::{self, World};
 use member::disclosure;
 use serde_json::Value;
 
-use super::{shares::until_it_has, trial::files};
+use super::{damage::files, shares::until_it_has};
 use crate::support::*;
 
 const TERMS: [&str; 3] = ["held_out = 0.2", "privacy.label_epsilon = 'off'", "learning.epochs = 2"];
