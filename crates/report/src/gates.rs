@@ -260,7 +260,8 @@ mod tests {
 
     #[test]
     fn noise_fails_no_candidate_that_gives_every_loan_the_served_risk() {
-        let loan = |id: u8| Answer { customer: CustomerKey([id; 32]), loan: 1, risk: id.into(), certified: true };
+        let loan =
+            |id: u8| Answer { customer: CustomerKey([id; 32]), loan: 1, risk: id.into(), certified: true };
         let (served, labels) = (Vec::from_iter((0..200).map(loan)), [Some(false), Some(true)].repeat(100));
         let finding = |loans: &[Answer]| {
             let comparison = Comparison::new((Version(1), &served), loans, &labels);

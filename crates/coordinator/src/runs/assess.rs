@@ -286,8 +286,10 @@ impl Attempt<'_> {
                 .iter_mut()
                 .zip(past.loans.iter().flatten())
                 .for_each(|(answer, &loan)| answer.loan = loan);
-            let (auc, outcomes, has_same_risks) =
-                past.compare(&past_answers).map(|it| (it.auc, it.outcomes, it.has_same_risks)).unwrap_or_default();
+            let (auc, outcomes, has_same_risks) = past
+                .compare(&past_answers)
+                .map(|it| (it.auc, it.outcomes, it.has_same_risks))
+                .unwrap_or_default();
             (
                 vec![(ANSWERS.name, answers), (HISTORY_ANSWERS, past_answers)],
                 evidence.figures().map(|figures| today.with_own_alerts(figures)),

@@ -64,7 +64,10 @@ async fn a_history_makes_the_report_true_and_only_todays_customers_are_scored() 
     // Three standard errors, at this size.
     assert!(overpromise(&consortium).await.abs() < 0.025);
     let undated = page(&consortium).await;
-    assert!(!undated.contains("There is no history") && undated.contains("every labelled loan must have begun after"));
+    assert!(
+        !undated.contains("There is no history")
+            && undated.contains("every labelled loan must have begun after")
+    );
     let has_left = consortium.client().score_all(&[consortium.world.customer(0)], false).await.unwrap();
     assert_eq!(has_left[0].status, Status::Refused);
 

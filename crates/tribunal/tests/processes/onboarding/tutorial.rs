@@ -111,7 +111,10 @@ impl Machine {
 async fn a_lender_follows_the_tutorial_through_a_year_of_dated_loans() {
     let (_turn, folder) = (turn().await, tempfile::tempdir().unwrap());
     // The nodes are detached, so they must be stopped whatever fails.
-    let script = format!("trap 'tribunal down --dir trial' ERR\n{}", String::from_iter(blocks().filter(|it| it.starts_with(ALONE))));
+    let script = format!(
+        "trap 'tribunal down --dir trial' ERR\n{}",
+        String::from_iter(blocks().filter(|it| it.starts_with(ALONE)))
+    );
     let mut shell = Command::new("bash");
     shell.args(["-euc", &script]).current_dir(&folder).env("PATH", path_with_program());
     let output = shell.output().await.unwrap();

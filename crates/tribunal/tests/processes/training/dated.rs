@@ -7,7 +7,12 @@ use data::synth::{self, World};
 use member::disclosure;
 use serde_json::Value;
 
-use super::{shares::until_it_has, trial::files};
+use super::{
+    damage::files,
+    shares::until_it_has,
+    trap::Trap,
+    trial::{Shape, Trial},
+};
 use crate::support::*;
 
 const TERMS: [&str; 3] = ["held_out = 0.2", "privacy.label_epsilon = 'off'", "learning.epochs = 2"];
@@ -216,49 +221,36 @@ async fn a_member_grades_its_dated_history_with_the_banks_labels() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_join_gives_one_model_with_any_workers_whatever_befalls_them() {
-    let up = async |workers| {
-        let adjust = |it: &mut local::Settings| {
-            (it.replicas, it.workers) = (1, workers);
-            it.amendments.extend(TERMS.map(String::from));
-        };
-        // Each history of snapshots is several stretches, and the loans are two shards.
-        Consortium::up_with(synth::Settings { applying: Some(0.4), ..book(30_000) }, adjust).await
-    };
-    let expected = up(0).await.train().await;
-    assert!(expected.rows > data::SHARD_ROWS as u64);
-    let mut consortium = up(3).await;
-    let trainer = consortium.nodes("bank-trainer").remove(0);
-    let binned = async || trainer.metric("tribunal_delegated_tasks_total{kind=\"bin\"}").await.unwrap_or(0.0);
-    for trainer in consortium.nodes("trainer") {
-        until_it_has(&trainer, 3).await;
+async fn the_join_gives_one_model_with_any_workers_and_is_made_again_if_it_is_lost() {
+    // Each history of snapshots is several stretches, and the loans are two shards.
+    let world = synth::Settings { applying: Some(0.4), ..book(30_000) };
+    let shape = Shape { world, amendments: &TERMS };
+    let mut trial = Trial::up_with(shape, 10, |it| (it.replicas, it.workers) = (1, 2)).await;
+    let trainers = trial.nodes("trainer");
+    for trainer in &trainers {
+        until_it_has(trainer, 2).await;
     }
-    let training = tokio::spawn(consortium.train());
+    let binned =
+        async || trainers[0].metric("tribunal_delegated_tasks_total{kind=\"bin\"}").await.unwrap_or(0.0);
+    trial.set(Trap::Embeddings(10));
+    let train = trial.order();
     // Today's table is one stretch.
-    eventually("the history is being binned", async || training.is_finished() || binned().await > 1.0).await;
-    consortium.kill("worker-1").await;
-    consortium.nodes("worker-1").iter().for_each(|node| fs::remove_dir_all(&node.data_dir).unwrap());
-    consortium.start("worker-1");
-    assert_eq!(training.await.unwrap().model_digest, expected.model_digest);
+    eventually("a worker has joined a stretch", async || binned().await > 1.0).await;
+    trial.crash(&["worker-1"]).await;
+    trial.nodes("worker-1").iter().for_each(|node| fs::remove_dir_all(&node.data_dir).unwrap());
+    trial.revive(&["worker-1"]).await;
+    trial.sprung().await;
+    trial.committed(10).await;
+    assert_eq!(files(&trial.store("bank").join("sealed/1/joined")).len(), 2);
 
-    // A trainer that has lost its joined rows in the middle of a run makes the same ones again.
-    let before = binned().await;
-    let training = tokio::spawn(consortium.train());
-    let has_steps =
-        async || training.is_finished() || consortium.status().await.training.committed_step.0 > 0;
-    eventually("the history is joined", async || training.is_finished() || binned().await > before).await;
-    eventually("steps are committed", has_steps).await;
-    consortium.kill("trainer").await;
-    for (member, node) in consortium
-        .world
-        .members()
-        .flat_map(|it| Some((it, consortium.nodes(&format!("{it}-trainer")).pop()?)))
-    {
+    trial.crash(&["trainer", "worker"]).await;
+    for node in [trial.nodes("trainer"), trial.nodes("worker")].concat() {
         fs::remove_dir_all(&node.data_dir).unwrap();
-        fs::remove_dir_all(consortium.cluster.store(member).join("sealed/2/joined")).ok();
-        fs::remove_dir_all(consortium.cluster.store(member).join("sealed/1/joined")).unwrap();
     }
-    consortium.start("trainer");
-    assert_eq!(training.await.unwrap().model_digest, expected.model_digest);
-    assert!(before > 1.0, "no worker has joined a stretch");
+    for member in trial.world.members() {
+        fs::remove_dir_all(trial.store(member).join("sealed/1/joined")).unwrap();
+    }
+    trial.revive(&["trainer"]).await;
+    trial.finish(train).await;
+    assert!(trial.times_joined().iter().all(|&times| times >= 2));
 }

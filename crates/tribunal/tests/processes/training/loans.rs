@@ -91,7 +91,11 @@ async fn the_report_on_a_dated_book_comes_true_and_its_months_go_by() {
     success(consortium.command(&["refresh"]).await);
     let refreshed: Report = consortium.json(&["report"]).await;
     assert_eq!(refreshed.out_of_time.unwrap().months, ["2024-08", "2024-09"]);
-    assert_eq!(refreshed.checks[0].measured, Some(0.0), "the same loans have the same risks, so no noise is added");
+    assert_eq!(
+        refreshed.checks[0].measured,
+        Some(0.0),
+        "the same loans have the same risks, so no noise is added"
+    );
 
     // The served weights have learned from June, so it is not out of time however many months are held out.
     success(consortium.command(&["amend", "--set", "held_out_months=4"]).await);
@@ -101,7 +105,10 @@ async fn the_report_on_a_dated_book_comes_true_and_its_months_go_by() {
     consortium.live_until(25);
     consortium.train().await;
     let challenger: Report = consortium.json(&["report"]).await;
-    assert_eq!(challenger.comparison.unwrap().outcomes.iter().sum::<usize>(), refreshed.figures.unwrap().labelled);
+    assert_eq!(
+        challenger.comparison.unwrap().outcomes.iter().sum::<usize>(),
+        refreshed.figures.unwrap().labelled
+    );
     let later = consortium.noisy_labels().await;
     assert!(later.len() > drawn.len() && drawn.iter().all(|(customer, label)| later[customer] == *label));
 }
