@@ -25,8 +25,10 @@ pub const DRAWS: &str = "draws";
 pub const LEDGER_COPIES: &str = "ledger";
 /// The loose batches of the log of updates, and the summary of the rest. Each name begins with a position.
 pub const UPDATE_LOG: &str = "updates/log";
-/// The room that the bank's embedders have claimed for additions that are under way, as empty objects named
-/// `VERSION-ROOM-ID`. No backup has them.
+/// Which embedder writes that log, and what it is about to put. No backup has this. Garage's listings walk the deleted
+/// names after their folder, so it sorts after the rest of the log.
+pub const WRITER: &str = "updates/writer";
+/// Begins the names of the claims that release 6.0.0 made before a commit. No backup has those either.
 pub const CLAIMS: &str = "updates/claims";
 
 /// What a run needs only until it ends.

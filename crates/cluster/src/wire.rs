@@ -24,6 +24,11 @@ pub mod mirror {
     include!(concat!(env!("OUT_DIR"), "/mirror.rs"));
 }
 
+/// What one member's embedders send each other.
+pub mod writer {
+    include!(concat!(env!("OUT_DIR"), "/writer.rs"));
+}
+
 /// What a member's workers and their employers send.
 pub mod worker {
     include!(concat!(env!("OUT_DIR"), "/worker.rs"));

@@ -12,14 +12,24 @@
 
 use std::{fmt, str::FromStr};
 
+use serde::{Deserialize, Serialize};
+
 const ROUNDS_PER_NUMBER: u64 = 1000;
 const MAX_RANKED_NUMBER: u64 = 1 << 48;
 
 /// The default is below every claim that is made.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Claim {
     round: u64,
     writer: u64,
+}
+
+impl Claim {
+    /// The claim that a writer with this random number makes above this one.
+    #[must_use]
+    pub(crate) fn outbid_by(self, writer: u64) -> Self {
+        Self { round: self.round.saturating_add(1), writer }
+    }
 }
 
 /// What a writer does next. A call that fails may still take effect, and may be made again.
@@ -92,8 +102,7 @@ impl Put {
                 Stage::Ranking
             }
             Stage::Ranking => {
-                let round = self.claim.max(highest).max(self.least).round.saturating_add(1);
-                self.claim = Claim { round, writer: self.least.writer };
+                self.claim = self.claim.max(highest).max(self.least).outbid_by(self.least.writer);
                 Stage::Claiming
             }
             Stage::Claiming => Stage::Claimed,

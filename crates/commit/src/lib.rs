@@ -12,6 +12,7 @@ mod run;
 mod time;
 pub mod training;
 pub mod view;
+pub mod writer;
 
 pub use chain::{Chain, ChainError, Link};
 pub use floor::{Declaration, Floor, Floors, LeaderWait, PATIENCE_FOR_A_LEADER, PresentKeys};

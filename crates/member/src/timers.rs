@@ -66,6 +66,13 @@ pub const ASKED_WITHIN: Duration = Duration::from_secs(3);
 
 /// For so long after the file has shown a token to be good, it is not read again for that one.
 pub const TOKEN_TRUSTED_FOR: Duration = Duration::from_millis(250);
+/// While calls are forwarded to the writer, it is probed this often. It is passed over once it takes this long to answer,
+/// or once one of its commits has taken this long.
+pub const PROBE_WRITER_EVERY: Duration = Duration::from_millis(500);
+pub const WRITER_SILENCE: Duration = Duration::from_secs(1);
+pub const LONGEST_COMMIT: Duration = Duration::from_secs(5);
+/// An embedder that has been deposed leaves the log to the other for this long.
+pub const WRITERS_TURN: Duration = Duration::from_secs(2);
 /// How long a body may stay silent.
 pub const BODY_SILENCE: Duration = Duration::from_secs(10);
 /// A group costs a few milliseconds of work however small it is, so groups begin at least this far apart.

@@ -47,8 +47,8 @@ pub(crate) struct Head {
     /// batches without what makes up for them.
     pub repairs_from: Option<u64>,
     pub parts: Vec<Part>,
-    /// The commits that were under way beside this one, as the highest position in each of their streams. Only a batch
-    /// that was [claimed](crate::log::claims) can tell. Fields are stored by their order, so only the last may be left out.
+    /// The commits that may have been under way beside this one, as the highest position in each of their streams. Only a
+    /// batch of submissions tells. Fields are stored by their order, so only the last may be left out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub overlapped: Option<BTreeMap<StreamId, u64>>,
 }
@@ -222,7 +222,7 @@ impl Head {
         self.had_no_sign_of(other.id, other.position)
     }
 
-    /// Whether its writer surely found no sign of the batch with this name and position, nor of its claim.
+    /// Whether its writer surely found no sign of the batch with this name and position, nor of its intent.
     pub fn had_no_sign_of(&self, other: BatchId, position: u64) -> bool {
         let misses = |overlapped: &BTreeMap<_, u64>| overlapped.get(&other.stream) < Some(&position);
         self.id.stream != other.stream

@@ -23,8 +23,6 @@ use crate::{
     surroundings::work,
 };
 
-/// Beyond this size, the oldest files go early.
-pub(crate) const JOURNAL_BYTES: usize = 512 << 20;
 /// A file is closed once it is this large or this old, so that it can expire.
 const FILE_BYTES: usize = 16 << 20;
 const FILE_AGE: Duration = Duration::from_hours(24);
@@ -35,6 +33,8 @@ pub(crate) struct Journal {
     disk: Arc<dyn Disk>,
     clock: Arc<dyn Clock>,
     pub kept_for: Duration,
+    /// Beyond this size, the oldest files go early.
+    pub most_bytes: usize,
     /// For how long this disk's embedder had run before this process.
     earlier_uptime: Duration,
     files: BTreeMap<u64, JournalFile>,
@@ -94,11 +94,12 @@ struct Note {
 
 impl Journal {
     /// What cannot be read yet is left alone, and [`Self::tend`] tries it again.
-    pub async fn open(disk: Arc<dyn Disk>, clock: Arc<dyn Clock>, kept_for: Duration) -> Self {
+    pub async fn open(disk: Arc<dyn Disk>, clock: Arc<dyn Clock>, kept_for: Duration, most_bytes: usize) -> Self {
         let mut journal = Self {
             disk,
             clock,
             kept_for,
+            most_bytes,
             earlier_uptime: Duration::ZERO,
             files: BTreeMap::new(),
             unread: None,
@@ -258,7 +259,7 @@ impl Journal {
         let mut bytes: usize = self.files.values().map(|file| file.bytes).sum();
         let mut doomed = Vec::new();
         for (&number, file) in self.files.range(..self.last_file) {
-            let is_due = bytes > JOURNAL_BYTES || file.filled + self.kept_for < now;
+            let is_due = bytes > self.most_bytes || file.filled + self.kept_for < now;
             if file.batches.is_empty() || is_due && file.is_settled(seen, now) {
                 bytes -= file.bytes;
                 self.expired.add(&file.batches);

@@ -1,8 +1,8 @@
 //! A member's log of updates: the rows that have changed since its files were written, and the bank's erasures.
 //!
-//! The log is a set of *batches* in the member's own store. Each embedder process writes one *stream* of them, under
-//! names that nobody else makes, so writers never contend and recovery is a union of sets. A *position* gives order
-//! only. Which row is served is [a pure function](rule) of the set.
+//! The log is a set of *batches* in the member's own store. One embedder at a time is its [writer](commit::writer). Each
+//! process writes *streams* of batches under names that nobody else makes, so recovery is a union of sets. A *position*
+//! gives order only. Which row is served is [a pure function](rule) of the set.
 //!
 //! An embedder holds an [`UpdateLog`], and everyone else reads a [`LogView`]. Both keep an [`Index`] in memory.
 //!
@@ -18,6 +18,7 @@ mod fetch;
 pub mod former;
 mod index;
 mod intact;
+mod intent;
 mod journal;
 mod likeness;
 mod log;
@@ -48,7 +49,7 @@ pub use self::{
     index::{Index, Known, LoggedRow, Step, StepKind, WriteOff},
     intact::{batches_in_pack, is_intact},
     likeness::Likeness,
-    log::{Looked, Settings, UpdateLog},
+    log::{Deposed, Settings, Tenure, UpdateLog},
     numbering::EPOCH_UNIX_US,
     submission::{Appended, Submission},
     surroundings::{Clock, Disk, Objects, Surroundings},

@@ -15,7 +15,7 @@ use crate::{
     batch::{Batch, Content, Head, Receipt, RowHead, RowList, compress},
     batch_set::Point,
     dating::Dating,
-    log::claims::{Claim, Rivals},
+    intent::{Attempt, Attempts},
     submission::Change,
 };
 
@@ -67,15 +67,13 @@ pub(crate) struct Start {
     pub end: Option<StreamEnd>,
     /// See [`Head::repairs_from`]. A stream is served in order, so each loss gets one of its own.
     pub repairs_from: Option<u64>,
-    /// Read before the look.
     pub unix_us: u64,
     /// The highest position that pings and tables have named.
     pub told: u64,
     /// The highest that this process has given out or seen given out, whether or not that was stored.
     pub given: u64,
     pub random: u64,
-    /// The claims to which it must give way.
-    pub rivals: Rivals,
+    pub attempts: Attempts,
 }
 
 /// Parts in a row that each have one of the same rows' lines.
@@ -117,9 +115,7 @@ impl<'a> Draft<'a> {
     pub fn new(index: &'a Index, start: Start) -> Self {
         let clock = start.unix_us.saturating_sub(EPOCH_UNIX_US).min(HIGHEST_BELIEVED);
         let believed = [clock, start.told.min(highest_shown(start.unix_us)), index.cursor().position()];
-        let claimed = start.rivals.values().flatten().map(|claim| claim.position);
-        let above =
-            believed.into_iter().chain(claimed).fold(start.given.max(index.held().position()), u64::max);
+        let above = believed.into_iter().fold(start.given.max(index.held().position()), u64::max);
         let first = (above.max(index.forgotten()) / LANES + 1) * LANES + lane(index, &start);
         let (parts, taken, erasures, unregistered) = Default::default();
         Self {
@@ -159,18 +155,18 @@ impl<'a> Draft<'a> {
     /// A batch's positions rise, so those that other attempts have given out come first.
     pub fn take_all(&mut self, group: &[Submission]) -> Vec<Appended> {
         let mut order = Vec::from_iter(0..group.len());
-        order.sort_by_key(|&at| self.claimed_position(&group[at]).unwrap_or(u64::MAX));
+        order.sort_by_key(|&at| self.intended_position(&group[at]).unwrap_or(u64::MAX));
         let taken = BTreeMap::from_iter(order.into_iter().map(|at| (at, self.take(&group[at]))));
         taken.into_values().collect()
     }
 
-    fn rivals_of(&self, submission: &Submission) -> impl Iterator<Item = &Claim> {
-        self.start.rivals.get(&submission.id).into_iter().flatten()
+    fn attempts_at(&self, submission: &Submission) -> impl Iterator<Item = &Attempt> {
+        self.start.attempts.get(&submission.id).into_iter().flatten()
     }
 
-    fn claimed_position(&self, submission: &Submission) -> Option<u64> {
+    fn intended_position(&self, submission: &Submission) -> Option<u64> {
         let is_bound = submission.repair.is_none() && !submission.erases();
-        self.rivals_of(submission).filter(|it| it.binds && is_bound).map(|it| it.position).min()
+        self.attempts_at(submission).filter(|it| it.binds && is_bound).map(|it| it.position).min()
     }
 
     fn take(&mut self, submission: &Submission) -> Appended {
@@ -179,7 +175,7 @@ impl<'a> Draft<'a> {
         match self.taken.get(&id).copied().or_else(stored) {
             Some((known, position)) if known == body => return Appended::At(position),
             Some(_) => return Appended::IdTaken,
-            None if self.rivals_of(submission).any(|it| it.body != body) => return Appended::IdTaken,
+            None if self.attempts_at(submission).any(|it| it.body != body) => return Appended::IdTaken,
             None if made_after.is_some_and(|position| position < self.ids_lost_through) => {
                 return Appended::MayBeLost { through: self.ids_lost_through };
             }
@@ -191,10 +187,10 @@ impl<'a> Draft<'a> {
             }
             None => {}
         }
-        let claimed = self.claimed_position(submission);
-        self.adopted = self.adopted.or(claimed);
+        let intended = self.intended_position(submission);
+        self.adopted = self.adopted.or(intended);
         let repaired = repair.filter(|_| !submission.erases()).map(|it| it.position);
-        let position = repaired.or(claimed).unwrap_or_else(|| self.position());
+        let position = repaired.or(intended).unwrap_or_else(|| self.position());
         let receipt = Receipt { id: Some(id), body, position, forgotten: self.index.forgotten(), likeness };
         let dating = repair.map(|it| it.dating);
         let sent_from = match dating {
@@ -220,9 +216,8 @@ impl<'a> Draft<'a> {
             }
             Change::Erasure(customers, sign) => {
                 let expired_use = self.index.last_use(id).map(|known| known.position);
-                let claimed =
-                    self.rivals_of(submission).filter(|it| it.lost.is_some()).min_by_key(|it| it.rank());
-                let lost = claimed.and_then(|it| it.lost.clone()).unwrap_or_else(|| self.index.gap_cursor());
+                let intended = self.attempts_at(submission).filter_map(|it| it.lost.as_ref());
+                let lost = intended.min_by_key(Digest::of_json).cloned().unwrap_or_else(|| self.index.gap_cursor());
                 let origin = ErasureOrigin::new(self.end().next(), lost);
                 let lost = Some(&origin.lost).filter(|it| !it.is_empty()).map(Digest::of_json);
                 for (at, customers) in customers.chunks(Erasure::MAX_CUSTOMERS).enumerate() {

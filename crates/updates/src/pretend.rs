@@ -110,6 +110,12 @@ impl Clock for PretendClock {
         *draws = Digest::of(&draws.0);
         u64::from_le_bytes(draws.0.as_chunks().0[0])
     }
+
+    fn until(&self, uptime: Duration) -> BoxFuture<'_, ()> {
+        let mut now = self.uptime.lock();
+        *now = uptime.max(*now);
+        async {}.boxed()
+    }
 }
 
 fn done<'a, T: 'a>(work: impl FnOnce() -> T + Send + 'a) -> BoxFuture<'a, Result<T>> {

@@ -97,7 +97,7 @@ impl Reader {
         bail!(KEEPS_CHANGING)
     }
 
-    /// Where a listing of the log or of the claims may begin. What has been lost may come back anywhere.
+    /// Where a listing of the log or of the intents may begin. What has been lost may come back anywhere.
     pub fn start(&self) -> u64 {
         let is_whole = self.index.read().is_whole();
         if is_whole { self.stock.lock().start } else { 0 }
@@ -222,15 +222,16 @@ impl Reader {
         Ok((!gone.calls_for_another_listing()).then(|| batches_of(&self.stock.lock().loose)))
     }
 
-    /// While its claim stands, a batch may be on only one of the store's servers, so that the next listing lacks it. It is
+    /// Until its intent is emptied, a batch may be on only one of the store's servers, so that the next listing lacks it. It is
     /// therefore put again before it counts, unless somebody who had it before has named it.
     async fn is_durable(&self, object: &Encoded) -> Result<bool> {
         let is_news = |head: &&Head| !self.index.read().cursor().contains(head.id);
         let Some(head) = object.pack.loose().filter(|_| self.finishes_puts).filter(is_news) else {
             return Ok(true);
         };
-        let is_claimed = head.overlapped.is_some() && self.store.get(&shelf::claim_of(head)).await?.is_some();
-        if is_claimed && shelf::write(&*self.store, object).await.is_err() {
+        let is_intended = head.overlapped.is_some()
+            && self.store.get_part(&shelf::intent_of(head), 0..1).await?.is_some_and(|it| !it.is_empty());
+        if is_intended && shelf::write(&*self.store, object).await.is_err() {
             let mut stock = self.stock.lock();
             stock.unfinished = stock.unfinished.max(head.position);
             return Ok(false);

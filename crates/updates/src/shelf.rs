@@ -4,13 +4,14 @@
 //! updates/log/POSITION-STREAM-NUMBER     a loose batch
 //! updates/log/POSITION-summary-DIGEST-N  says which batches have gone into packs, and how often those were thinned
 //! updates/packs/POSITION-DIGEST          many batches as one
-//! updates/claims-of-ids/POSITION-STREAM  the IDs in a batch that may be on its way
 //! updates/index                          saves reading the packs
 //! updates/owed/DIGEST                    a note of batches put back, which no batch has yet
 //! updates/missed/KEY/RANDOM              names the batches that one process has found to be lost
 //! updates/waits                          how long IDs and strangers' rows have waited
 //! updates/dead/VERSION/DIGEST            the rows that no later version can have used
 //! updates/expired                        the oldest version whose decisions can still be explained
+//! updates/writer/POSITION-STREAM         an intent: the IDs in a batch that may be on its way
+//! updates/writer/claim-CLAIM             the address of an embedder that has taken over
 //! ```
 //!
 //! No name of a batch, summary or pack is ever given other bytes, so a put that is late or repeated does no harm.
@@ -19,6 +20,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use charter::{Digest, LogCursor, StreamId};
+use commit::claim::Claim;
 
 use crate::{
     BatchSet, Objects,
@@ -29,8 +31,11 @@ use crate::{
 
 pub const LOG: &str = cluster::folders::UPDATE_LOG;
 pub const PACKS: &str = "updates/packs";
-/// Backups leave out whatever begins like [`cluster::folders::CLAIMS`].
-pub const CLAIMED_IDS: &str = "updates/claims-of-ids";
+pub const WRITER: &str = cluster::folders::WRITER;
+/// Where release 6.0.0 kept its intents.
+pub const FORMER_INTENTS: &str = "updates/claims-of-ids";
+/// The claims sort after every position, and no intent has this one.
+pub const ONLY_CLAIMS: u64 = 10_u64.pow(16) - 1;
 pub const INDEX: &str = "updates/index";
 pub const OWED: &str = "updates/owed";
 pub const MISSED: &str = "updates/missed";
@@ -44,7 +49,7 @@ pub const KEEPS_CHANGING: &str = "the log of updates keeps changing in the membe
 pub const CALLS: usize = 16;
 /// Enough for nearly every label.
 const LABEL_BYTES: usize = 4096;
-/// A commit that others have overtaken by this many positions, which is ten minutes' worth, is below the horizon.
+/// A batch that others have overtaken by this many positions, which is ten minutes' worth, is below the horizon.
 const HORIZON_LAG: u64 = 600_000_000;
 
 /// The names in [`LOG`]. Those that an earlier release wrote are left out.
@@ -59,8 +64,7 @@ impl Listing {
         self.batches.iter().chain(&self.summaries)
     }
 
-    /// The position below which no new commit may lie. It never goes back while the store loses nothing, since whatever is
-    /// deleted has been replaced by a higher summary.
+    /// How far a [start](crate::log) may move up.
     pub fn horizon(&self) -> u64 {
         let highest = |names: &[String]| names.iter().filter_map(|name| position_of(name)).max().unwrap_or(0);
         highest(&self.summaries).max(highest(&self.batches).saturating_sub(HORIZON_LAG))
@@ -92,13 +96,36 @@ pub fn position_of(name: &str) -> Option<u64> {
     name.rsplit('/').next()?.split('-').next()?.parse().ok()
 }
 
-/// The name of the claim that stands for a batch of submissions until its put has succeeded.
-pub fn claim_of(head: &Head) -> String {
-    format!("{CLAIMED_IDS}/{:016}-{}", head.position, head.id.stream)
+pub fn claim(claim: Claim) -> String {
+    format!("{WRITER}/claim-{claim}")
 }
 
-/// The stream and the position of the batch that a claim stands for.
-pub fn claimed_by(name: &str) -> Option<(StreamId, u64)> {
+pub fn intent_of(head: &Head) -> String {
+    format!("{WRITER}/{:016}-{}", head.position, head.id.stream)
+}
+
+/// The names in [`WRITER`], each lowest first.
+#[derive(Default)]
+pub struct Writers {
+    pub claims: Vec<Claim>,
+    pub intents: Vec<String>,
+}
+
+/// All the claims, and the intents from `start` on.
+pub async fn list_writers(store: &dyn Objects, start: u64) -> Result<Writers> {
+    let mut listing = Writers::default();
+    for name in store.list_from(WRITER, start).await? {
+        match name.split_once("/claim-") {
+            Some((_, claim)) => listing.claims.extend(claim.parse::<Claim>()),
+            None => listing.intents.extend(position_of(&name).is_some().then_some(name)),
+        }
+    }
+    listing.claims.sort_unstable();
+    Ok(listing)
+}
+
+/// The stream and the position of the batch that an intent stands for.
+pub fn intended_by(name: &str) -> Option<(StreamId, u64)> {
     name.rsplit('-').next()?.parse().ok().zip(position_of(name))
 }
 
@@ -181,7 +208,7 @@ pub async fn write(store: &dyn Objects, object: &Encoded) -> Result<String> {
         return write_summary(store, &object.pack.label.batches, &[], false).await.map(|_| name);
     };
     let name = format!("{LOG}/{:016}-{}-{}", head.position, head.id.stream, head.id.number);
-    store.put(&name, object.bytes.clone()).await.map(|()| name)
+    store.put_promptly(&name, object.bytes.clone()).await.map(|()| name)
 }
 
 /// Running embedders notice the pack once a summary names its batches.

@@ -27,7 +27,7 @@ pub(crate) struct Stock {
     /// The highest position of a batch that was passed over, since it could not be made durable.
     pub unfinished: u64,
     pub has_looked: bool,
-    /// The position from which the log and the claims are listed. See `log::skipping`.
+    /// The position from which the log and the intents are listed. See `log::skipping`.
     pub start: u64,
     /// That of the last look's listing, if the store is a bucket.
     pub horizon: u64,

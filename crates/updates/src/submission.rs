@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use charter::{CustomerKey, Digest, Erasure, ErasureOrigin};
+use charter::{CustomerKey, Digest, Erasure, ErasureOrigin, Version};
 use data::Rows;
 
 use crate::{
@@ -24,6 +24,7 @@ pub struct Submission {
     pub(crate) change: Change,
     pub(crate) made_after: Option<u64>,
     pub(crate) repair: Option<Repair>,
+    pub(crate) room: Option<(Version, usize)>,
 }
 
 #[derive(Clone)]
@@ -64,14 +65,14 @@ impl Submission {
             rows.iter().enumerate().map(move |(line, row)| (row.customer, piece, line))
         });
         let likeness = Likeness::of_lines(pieces, lines);
-        Self { id, body, likeness, change: Change::Rows(made.into()), made_after: None, repair: None }
+        Self { id, body, likeness, change: Change::Rows(made.into()), made_after: None, repair: None, room: None }
     }
 
     /// One line of these rows. Neighbours in a batch that are lines of the same rows are stored together.
     pub fn of_line(id: Digest, body: Digest, rows: Arc<Rows>, line: usize) -> Self {
         let row = head(&rows, line);
         let likeness = Likeness::of_lines(std::slice::from_ref(&rows), [(row.customer, 0, line)].into_iter());
-        Self { id, body, likeness, change: Change::Line(row, rows, line), made_after: None, repair: None }
+        Self { id, body, likeness, change: Change::Line(row, rows, line), made_after: None, repair: None, room: None }
     }
 
     /// Its rows are some of those in a file with this likeness.
@@ -98,6 +99,7 @@ impl Submission {
             change: Change::Erasure(customers.into(), Arc::new(sign)),
             made_after: None,
             repair: None,
+            room: None,
         }
     }
 
@@ -105,6 +107,12 @@ impl Submission {
     #[must_use]
     pub fn made_after(self, position: impl Into<Option<u64>>) -> Self {
         Self { made_after: position.into(), ..self }
+    }
+
+    /// It makes so many changes to this version's roster. A writer that takes over while it may still land keeps that room free.
+    #[must_use]
+    pub fn taking_room(self, version: Version, changes: usize) -> Self {
+        Self { room: Some((version, changes)), ..self }
     }
 
     /// It makes up for a loss. Rows take this position, and an erasure takes a new one.

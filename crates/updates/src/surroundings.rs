@@ -37,6 +37,10 @@ impl Surroundings {
 /// only one server.
 pub trait Objects: Send + Sync {
     fn put<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, Result<()>>;
+    /// See [`Store::put_promptly`].
+    fn put_promptly<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, Result<()>> {
+        self.put(name, bytes)
+    }
     fn get<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<Option<Bytes>>>;
     fn get_part<'a>(&'a self, name: &'a str, range: Range<u64>) -> BoxFuture<'a, Result<Option<Bytes>>>;
     /// Full names, sorted.
@@ -87,11 +91,17 @@ pub trait Clock: Send + Sync {
     /// For how long this process has run, by a clock that is never set.
     fn uptime(&self) -> Duration;
     fn random(&self) -> u64;
+    /// Waits until [`Self::uptime`] has come this far.
+    fn until(&self, uptime: Duration) -> BoxFuture<'_, ()>;
 }
 
 impl Objects for Store {
     fn put<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, Result<()>> {
         self.put(name, bytes).err_into().boxed()
+    }
+
+    fn put_promptly<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, Result<()>> {
+        self.put_promptly(name, bytes).err_into().boxed()
     }
 
     fn get<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<Option<Bytes>>> {
@@ -201,6 +211,10 @@ impl Clock for SystemClock {
 
     fn random(&self) -> u64 {
         getrandom::u64().expect("the system has a source of randomness")
+    }
+
+    fn until(&self, uptime: Duration) -> BoxFuture<'_, ()> {
+        tokio::time::sleep_until(self.0 + uptime).boxed()
     }
 }
 

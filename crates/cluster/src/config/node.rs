@@ -107,7 +107,14 @@ pub struct EmbedderConfig {
     /// that needs the member's own tokens. Set it if rows change or customers are erased between nights.
     /// `journal/updates-at-full-scale.md` has the figures.
     pub intake: Option<IntakeConfig>,
+    /// The most that the journal of updates keeps on this disk, or else [`JOURNAL_MEGABYTES`]. A restore of the store loses
+    /// no update that is still there.
+    pub journal_megabytes: Option<std::num::NonZeroU32>,
+    /// Where the member's other embedders reach this node's `listen`, if not where the bank does.
+    pub advertise_to_peers: Option<String>,
 }
+
+pub const JOURNAL_MEGABYTES: usize = 512;
 
 /// Where the member's own systems hand in updates.
 #[derive(Clone, Debug, Serialize, Deserialize)]

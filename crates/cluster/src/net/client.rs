@@ -90,9 +90,10 @@ impl Dialler {
     }
 
     pub(super) fn of_node(identity: &Identity, expected: Peer) -> Result<Self, NetError> {
-        // Only its own member calls a ledger or a worker.
-        let account = (!matches!(expected.role, Role::Ledger | Role::Worker))
-            .then(|| identity.accounts().of(expected.member).clone());
+        // Only its own member calls a ledger or a worker, and embedders call only their own member's.
+        let is_own = matches!(expected.role, Role::Ledger | Role::Worker)
+            || expected.role == Role::Embedder && expected == identity.peer();
+        let account = (!is_own).then(|| identity.accounts().of(expected.member).clone());
         Ok(Self { account, ..Self::new(identity.client_tls(expected.member)?, &role_name(expected.role))? })
     }
 

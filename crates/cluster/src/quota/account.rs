@@ -20,8 +20,9 @@ use crate::identity::Peer;
 /// One account for each member of the charter.
 pub struct Accounts {
     by_member: Vec<Arc<Account>>,
-    /// At an embedder, the bank's coordinators have one of their own. So do a member's workers at their employers.
-    apart: Option<(Peer, Arc<Account>)>,
+    /// At an embedder, the bank's coordinators have one of their own, and so have the member's other embedders. So do a
+    /// member's workers at their employers.
+    apart: Vec<(Peer, Arc<Account>)>,
     /// A gateway counts for its clients itself, and only their breaches are kept here.
     tokens: Mutex<Vec<Arc<Breaches>>>,
     pub(crate) counters: Counters,
@@ -36,22 +37,24 @@ impl Accounts {
             Arc::new(Account::new(charter.name(member), quota, &counters))
         };
         let apart = match role {
-            Role::Embedder => Some((charter.bank(), Role::Coordinator, Quota::ASKING)),
-            Role::Trainer | Role::Coordinator => Some((own, Role::Worker, Quota::OFFERING)),
-            _ => None,
+            Role::Embedder => {
+                vec![(charter.bank(), Role::Coordinator, Quota::ASKING), (own, Role::Embedder, Quota::OWN)]
+            }
+            Role::Trainer | Role::Coordinator => vec![(own, Role::Worker, Quota::OFFERING)],
+            _ => Vec::new(),
         };
-        let apart = apart.map(|(member, role, quota)| {
+        let apart = apart.into_iter().map(|(member, role, quota)| {
             (Peer { member, role }, Arc::new(Account::new(charter.name(member), quota, &counters)))
         });
         let by_member = charter.everyone().iter().map(open).collect();
-        Self { by_member, apart, tokens: Mutex::default(), counters }
+        Self { by_member, apart: apart.collect(), tokens: Mutex::default(), counters }
     }
 
     /// The one that pays for this peer's calls.
     pub(crate) fn of_caller(&self, peer: Peer) -> &Arc<Account> {
         self.apart
-            .as_ref()
-            .filter(|(apart, _)| *apart == peer)
+            .iter()
+            .find(|(apart, _)| *apart == peer)
             .map_or(self.of(peer.member), |(_, account)| account)
     }
 

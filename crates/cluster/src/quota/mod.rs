@@ -97,7 +97,7 @@ impl Quota {
     const ASKING: Self =
         Self { connections: 16, calls_in_flight: 8, bytes: Rate::per_second(64 << 20), ..Self::TRAINING };
 
-    /// A member's own nodes at its workers, or at the embedded ledger. Refusing them would protect nobody.
+    /// A member's own nodes at its workers, at its embedders or at the embedded ledger. Refusing them would protect nobody.
     const OWN: Self = Self {
         handshakes: Rate::UNLIMITED,
         connections: 4096,

@@ -203,7 +203,7 @@ fn log(store: &Store) -> Sequence {
 
 async fn log_of_updates(store: &Store, disk: &TempDir) -> UpdateLog {
     let settings =
-        Settings { bank_key: None, own_key: None, is_bank: true, journal_kept_for: Duration::from_hours(24) };
+        Settings { is_bank: true, ..Settings::default() };
     UpdateLog::open(Surroundings::real(store.clone(), disk.path()), settings).await
 }
 
@@ -395,8 +395,8 @@ async fn another_server_that_names_versions_still_has_its_folder_made() {
     }
 }
 
+/// S40.
 #[tokio::test]
-#[should_panic(expected = "open bug S40")]
 async fn a_commit_to_garage_walks_no_more_names_for_the_commits_before_it() {
     let ((server, store), disk) = (start_as_garage(), TempDir::new().unwrap());
     let (log, mut walks) = (log_of_updates(&store, &disk).await, Vec::new());
@@ -408,7 +408,7 @@ async fn a_commit_to_garage_walks_no_more_names_for_the_commits_before_it() {
             log.join().await.unwrap();
         }
     }
-    assert!(walks[29] <= walks[19], "open bug S40: the commits walked {walks:?} deleted names");
+    assert_eq!(walks, [0; 30]);
 }
 
 async fn put_large(store: Store) {

@@ -376,7 +376,7 @@ impl Nights {
             Surroundings::real(self.archive.store.clone(), &self.folder.path().join("journal"));
         let log = UpdateLog::open(
             surroundings,
-            Settings { is_bank: true, bank_key: None, own_key: None, journal_kept_for: DAY },
+            Settings { is_bank: true, journal_kept_for: DAY, ..Settings::default() },
         )
         .await;
         log.look().await.unwrap();

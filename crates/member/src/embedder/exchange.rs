@@ -34,9 +34,9 @@ impl Home {
     }
 
     /// A folder that is not mounted reads as a log with no news.
-    async fn read_log_if_mounted(&self) -> Result<()> {
+    async fn read_log_if_mounted(self: &Arc<Self>) -> Result<()> {
         ensure!(!self.lack.is_seen() || is_mounted(&self.store).await?, LACKS_THE_VERSION);
-        self.log.look_ahead().await.map(drop)
+        self.learn_of_erasures().await
     }
 
     /// After a new key, the bank also signs its register again here, or it would leave the exchange.

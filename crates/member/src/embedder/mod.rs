@@ -57,7 +57,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     let (enlistment, cache) = (Enlistment::new(&node, &config.enlist)?, node.cache(&config.store)?);
     let secret = config::read_secret(&config.secret)?;
     let opening = async {
-        tokio::join!(recall(cache.store().clone()), upkeep::open_log(&node, cache.store(), &secret))
+        tokio::join!(recall(cache.store().clone()), upkeep::open_log(&node, &config, cache.store(), &secret))
     };
     let Some(((head, stored, declared, _recalling), log)) = node.stopping.run_until_cancelled(opening).await
     else {
@@ -107,6 +107,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         gateways: gateways.into(),
         pinged: tokio::sync::Notify::new(),
         recorded: watch::Sender::default(),
+        questions: watch::Sender::default(),
         told: Arc::default(),
         listing: Arc::default(),
         exchanging: Arc::default(),
@@ -135,7 +136,10 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     let service = embedder_server::EmbedderServer::new(Embedder(home.clone()));
     let routes = Routes::new(service.max_decoding_message_size(wire::MAX_MESSAGE_BYTES));
     let routes = routes.add_service(crate::holdings::Holdings::server(&node, &home.store));
-    let admit = move |peer| callers.contains(&peer);
+    let intake = config.intake.map(|it| intake::Intake::new(home.clone(), it));
+    let routes = intake.iter().fold(routes, |routes, it| routes.add_service(it.for_peers()));
+    let own = node.identity.peer();
+    let admit = move |peer| callers.contains(&peer) || peer == own;
     let serve = async {
         Ok(net::serve_with_lines(listener, &node.identity, admit, routes, Some(lines), node.stopping.clone())
             .await?)
@@ -147,8 +151,8 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     };
     let take_in = async {
         let _closing = home.closed.clone().drop_guard();
-        let Some(config) = config.intake else { return Ok(()) };
-        intake::serve(home, config).await
+        let Some(intake) = intake else { return Ok(()) };
+        intake.serve().await
     };
     tokio::try_join!(serve, enlist, take_in, tend, ship).map(drop)
 }
@@ -202,6 +206,8 @@ struct Home {
     pinged: tokio::sync::Notify,
     /// See [`recorded`]. Each gateway's call wakes its watchers.
     recorded: watch::Sender<CursorSet>,
+    /// Each of the coordinator's questions wakes its watchers.
+    questions: watch::Sender<()>,
     /// Held while a question is answered, so that the bank can have only one worked on at a time.
     told: Arc<tokio::sync::Mutex<Told>>,
     /// The same, for the gateways' questions about the backlog.
@@ -334,6 +340,7 @@ impl embedder_server::Embedder for Embedder {
         request: Request<wire::ChangesRequest>,
     ) -> Result<Response<wire::ChangesReply>, Status> {
         self.0.admit(&request, Role::Coordinator, request.get_ref().versions.len())?;
+        self.0.questions.send_replace(());
         self.0.changes(request.into_inner()).await.map(Response::new)
     }
 

@@ -5,7 +5,9 @@ use std::{sync::Arc, time::Duration};
 use anyhow::Result;
 use charter::Secret;
 use cluster::{
-    Node, retry,
+    Node,
+    config::{EmbedderConfig, JOURNAL_MEGABYTES},
+    retry,
     store::{Store, StoreConfig},
 };
 use tokio::time::{sleep, timeout};
@@ -18,7 +20,7 @@ use crate::{strangers::given, timers, trainer::OWN_NOTES};
 const JOURNAL_DAYS: u32 = 7;
 
 /// An embedder that had not read the log could not tell whether a gateway lacks an update.
-pub async fn open_log(node: &Node, store: &Store, secret: &Secret) -> UpdateLog {
+pub async fn open_log(node: &Node, config: &EmbedderConfig, store: &Store, secret: &Secret) -> UpdateLog {
     let days = node.charter.explain_days.clamp(1, JOURNAL_DAYS);
     let open = async || {
         let settings = Settings {
@@ -26,6 +28,8 @@ pub async fn open_log(node: &Node, store: &Store, secret: &Secret) -> UpdateLog 
             own_key: Some(node.own_key().clone()),
             is_bank: node.identity.peer().member == node.charter.bank(),
             journal_kept_for: Duration::from_hours(24) * days,
+            journal_bytes: config.journal_megabytes.map_or(JOURNAL_MEGABYTES, |it| it.get() as usize) << 20,
+            address: config.advertise_to_peers.as_ref().unwrap_or(&config.enlist.advertise).clone(),
         };
         let journal = node.data_dir.join("updates");
         crate::upgrade::convert_log(node, store, secret, Some(&journal)).await?;
@@ -91,6 +95,15 @@ impl Home {
             repeat(timers::TEND_EVERY, "tell whether the store has the served version", check_store),
             self.report_on_log(),
         );
+    }
+
+    /// Brings the index as far as every erasure that was stored before this call. A busy writer needs no store for that.
+    pub async fn learn_of_erasures(self: &Arc<Self>) -> Result<()> {
+        if self.log.should_renew_lease() {
+            let home = self.clone();
+            tokio::spawn(async move { home.log.find_writer().await });
+        }
+        if self.log.knows_every_erasure() { Ok(()) } else { self.log.look_ahead().await }
     }
 
     async fn report_on_log(&self) {

@@ -206,11 +206,6 @@ impl Index {
         unnamed.map(|(_, &position)| position).filter(|&position| position > self.forgotten)
     }
 
-    /// All that a new batch is told of the losses.
-    pub(crate) fn known_losses(&self) -> (u64, Option<Loss>, LogCursor) {
-        (self.ids_lost_through(), self.gap(), self.gap_cursor())
-    }
-
     pub(crate) fn require_stored(&self, rows: &[LoggedRow]) -> Result<(), Loss> {
         let is_lost = rows.iter().any(|row| self.losses.is_absent(row.batch));
         self.losses.absent.positions().filter(|_| is_lost).map_or(Ok(()), Err)

@@ -311,6 +311,17 @@ impl Index {
         customers
     }
 
+    /// Whether the batch has been read that reaches this position in a stream.
+    pub(crate) fn holds(&self, stream: StreamId, position: u64) -> bool {
+        self.held.spans().any(|it| it.stream == stream && it.positions().contains(position))
+    }
+
+    /// Every batch whose position is at least this.
+    pub(crate) fn heads_from_position(&self, position: u64) -> impl Iterator<Item = &Head> {
+        let streams = self.named.marks().filter(move |(_, mark)| mark.position >= position);
+        streams.flat_map(move |(stream, mark)| self.heads_reaching(stream, mark, position)).map(|it| &*it.head)
+    }
+
     /// A stream's batches, from the first whose position is at least this.
     fn heads_reaching(
         &self,

@@ -9,7 +9,7 @@ use super::UpdateLog;
 use crate::{
     BatchSet,
     batch_set::{Point, Span},
-    journal::{JOURNAL_BYTES, Journal},
+    journal::Journal,
     pack::Encoded,
     shelf::Read,
     waits::Waits,
@@ -64,8 +64,8 @@ impl UpdateLog {
     /// Submissions need the journal, so it is not locked while the store is read.
     pub(super) async fn copy_some(&self) -> Result<()> {
         let Ok(mut unreadable) = self.copying.try_lock() else { return Ok(()) };
-        let (lacking, kept_for) = match self.journal.try_lock() {
-            Ok(journal) if !journal.is_failing => (journal.lacks(self.index().held()), journal.kept_for),
+        let (lacking, kept_for, most_bytes) = match self.journal.try_lock() {
+            Ok(journal) if !journal.is_failing => (journal.lacks(self.index().held()), journal.kept_for, journal.most_bytes),
             _ => return Ok(()),
         };
         if lacking.is_empty() {
@@ -82,7 +82,7 @@ impl UpdateLog {
         let (mut objects, mut expired, mut bytes) = (Vec::new(), BatchSet::default(), 0);
         for (name, stored) in holders {
             newer -= stored.bytes;
-            if newer > JOURNAL_BYTES || stored.label.batches.position() <= too_old {
+            if newer > most_bytes || stored.label.batches.position() <= too_old {
                 expired.add(&stored.label.batches);
             } else if bytes < BYTES_PER_LOOK && !unreadable.contains_key(&name) {
                 match self.reader.object(&name).await {

@@ -1,10 +1,9 @@
 //! An embedder's hold on its member's log: following it, and the group commit.
 //!
-//! It starts no task and sets no timer, so its owner decides when anything happens. Any call may be dropped at any
+//! It starts no task, so its owner decides when anything happens. Any call may be dropped at any
 //! point, which is no worse than a crash.
 
 mod checking;
-pub(crate) mod claims;
 mod copying;
 mod joining;
 mod mending;
@@ -12,6 +11,7 @@ mod skipping;
 mod storeless;
 mod thinning;
 mod tidying;
+mod writing;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,16 +22,18 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, bail};
-use charter::{BatchId, Digest, Erasure, LogCursor, PublicKey, Register, StreamId};
+use anyhow::{Result, bail, ensure};
+use charter::{BatchId, Digest, Erasure, LogCursor, PublicKey, Register};
+use commit::{claim::Claim, writer::Seat};
 use futures::future::{BoxFuture, try_join_all};
 use parking_lot::{Mutex, RwLockReadGuard};
 use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
 
-use self::claims::{Claimed, Claims, Rivals};
+pub use self::writing::{Deposed, Tenure};
 use crate::{
     Appended, BatchSet, Clock, Fetched, Index, LoggedRow, Loss, Submission, Surroundings,
     batch::{Batch, Content},
+    intent::{Attempts, Unfinished},
     journal::Journal,
     numbering::{Draft, NOTES, Start, StreamEnd, has_only_notes, highest_shown},
     pack::{Encoded, Pack},
@@ -39,8 +41,6 @@ use crate::{
     shelf::{self, ATTEMPTS, CALLS, KEEPS_CHANGING},
     surroundings::work,
 };
-
-const LOOK_SERVES_FOR: Duration = Duration::from_secs(1);
 
 type Guard = dyn Fn() -> BoxFuture<'static, bool> + Send + Sync;
 
@@ -52,6 +52,22 @@ pub struct Settings {
     pub own_key: Option<PublicKey>,
     pub is_bank: bool,
     pub journal_kept_for: Duration,
+    pub journal_bytes: usize,
+    /// Where the member's other embedders reach this one.
+    pub address: String,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            bank_key: None,
+            own_key: None,
+            is_bank: false,
+            journal_kept_for: Duration::from_hours(7 * 24),
+            journal_bytes: cluster::config::JOURNAL_MEGABYTES << 20,
+            address: String::new(),
+        }
+    }
 }
 
 /// Whoever needs several of its locks takes them in the order of the fields.
@@ -65,7 +81,20 @@ pub struct UpdateLog {
     /// Held while the journal is brought forward. It has the uptime at which each read for that last failed.
     copying: AsyncMutex<BTreeMap<String, Duration>>,
     journal: AsyncMutex<Journal>,
+    /// Held while intents are cleared away, so that none is emptied after it has been deleted.
+    clearing: AsyncMutex<()>,
+    /// Held while the claims are listed. It has the number of the last listing that succeeded.
+    finding: AsyncMutex<u64>,
+    finds_begun: AtomicU64,
+    /// The last claim that was read.
+    writers_address: AsyncMutex<(Claim, String)>,
     reader: Reader,
+    unfinished: Mutex<Unfinished>,
+    leftovers: Mutex<writing::Leftovers>,
+    seat: Mutex<Seat>,
+    /// The highest claim in the latest listing, and the uptime at which that began.
+    confirmed: Mutex<Option<(Tenure, Duration)>>,
+    address: String,
     /// What the journal has. A look must not wait for a disk that hangs.
     at_hand: Mutex<BatchSet>,
     /// What the first look found, which may be too old for the journal.
@@ -90,12 +119,6 @@ pub struct UpdateLog {
     changes: watch::Sender<()>,
 }
 
-/// Since a submission arrived, the clock has been read, and then the store.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Looked {
-    unix_us: u64,
-}
-
 #[derive(Default)]
 struct Writer {
     /// It is taken out for each put, and comes back only if that succeeds. So a put that failed or was dropped ends
@@ -112,16 +135,18 @@ struct Writer {
     has_read_owed: bool,
     /// The object in which this process names the gaps, and what it has named there.
     missed: Option<(String, LogCursor)>,
-    /// The claims of other commits that the last listing had, by their names.
-    claims: BTreeMap<String, Claims>,
-    /// How far each stream was claimed, as the last commit knew it. A restore may take the claims, and yet their batches land.
-    overlapped: BTreeMap<StreamId, u64>,
+    /// The highest position that was stored or intended when this tenure began.
+    began_above: u64,
+    /// The uptime at which this tenure's claim had been put.
+    claimed_at: Duration,
+    /// The name of the intent for this tenure's last batch.
+    last_intent: Option<String>,
 }
 
 /// A group of submissions, just before its put.
 struct Numbered {
-    /// The batch of those that are new, and the name of its claim.
-    claimed: Option<(Batch, String)>,
+    /// The batch of those that are new, and the lowest position that it gives out anew.
+    batch: Option<(Batch, u64)>,
     appended: Vec<Appended>,
     /// The batches that have the others.
     repeated: BTreeSet<BatchId>,
@@ -130,7 +155,7 @@ struct Numbered {
 impl UpdateLog {
     /// Reads the journal. The store is first read by [`Self::look`].
     pub async fn open(Surroundings { store, disk, clock }: Surroundings, settings: Settings) -> Self {
-        let journal = Journal::open(disk, clock.clone(), settings.journal_kept_for).await;
+        let journal = Journal::open(disk, clock.clone(), settings.journal_kept_for, settings.journal_bytes).await;
         let own_key = Digest::of_json(&settings.own_key);
         let register = settings.bank_key.map(Register::new).unwrap_or_default();
         Self {
@@ -140,6 +165,15 @@ impl UpdateLog {
             writer: AsyncMutex::default(),
             looking: AsyncMutex::default(),
             copying: AsyncMutex::default(),
+            clearing: AsyncMutex::default(),
+            finding: AsyncMutex::default(),
+            finds_begun: AtomicU64::default(),
+            confirmed: Mutex::default(),
+            writers_address: AsyncMutex::default(),
+            unfinished: Mutex::default(),
+            leftovers: Mutex::default(),
+            seat: Seat::new(clock.random()).into(),
+            address: settings.address,
             reader: Reader {
                 finishes_puts: true,
                 ..Reader::new(store, Index::new(register, settings.is_bank))
@@ -242,9 +276,13 @@ impl UpdateLog {
         if *last_good == 0 {
             self.recall_gaps().await?;
         }
-        let shown = std::mem::take(&mut *self.shown.lock());
+        // A commit must find these names either here or in the index.
+        let shown = self.shown.lock().clone();
         if !self.index().has_named(&shown) {
             self.reader.index.write().name(&shown);
+        }
+        if let Some(mut taken_in) = Some(self.shown.lock()).filter(|it| **it == shown) {
+            *taken_in = LogCursor::EMPTY;
         }
         let (held, last_look) = (self.index().held().clone(), *self.followed.lock());
         let at_hand = self.at_hand.lock().clone();
@@ -260,104 +298,81 @@ impl UpdateLog {
         Ok(())
     }
 
-    /// For a submission that has arrived, so that its look need not wait for the commit before it.
-    pub async fn look_ahead(&self) -> Result<Looked> {
-        let unix_us = self.clock.unix_us();
-        self.follow(Depth::Quick).await.map(|()| Looked { unix_us })
+    /// Reads all that was stored before this call, and writes nothing of its own.
+    pub async fn look_ahead(&self) -> Result<()> {
+        self.follow(Depth::Quick).await
+    }
+
+    /// Like [`Self::append_in`], but it takes over as often as it must.
+    pub async fn append(&self, submissions: &[Submission]) -> Result<Vec<Appended>> {
+        for _ in 0..ATTEMPTS {
+            match async { self.append_in(self.take_over().await?, submissions).await }.await {
+                Err(error) if error.is::<Deposed>() => {}
+                appended => {
+                    self.clear_intents().await;
+                    return appended;
+                }
+            }
+        }
+        bail!(Deposed)
     }
 
     /// One group commit. Each submission that gets a position is in the store and in the journal. After an error, any
-    /// of them may yet be applied.
-    pub async fn append(&self, submissions: &[Submission]) -> Result<Vec<Appended>> {
-        self.append_after(None, submissions).await
-    }
-
-    /// The same. If each of them has [looked ahead](Self::look_ahead), pass the latest of those looks.
-    pub async fn append_after(
-        &self,
-        looked: Option<Looked>,
-        submissions: &[Submission],
-    ) -> Result<Vec<Appended>> {
+    /// of them may yet be applied. Call [`Self::clear_intents`] afterwards.
+    pub async fn append_in(&self, tenure: Tenure, submissions: &[Submission]) -> Result<Vec<Appended>> {
         let mut writer = self.writer.lock().await;
         self.require_journal().await?;
-        // After an old look, the rows would know of fewer erasures than they could.
-        let is_recent = self.unfollowed_for().is_some_and(|it| it < LOOK_SERVES_FOR);
-        let Looked { unix_us } = match looked.filter(|_| is_recent) {
-            Some(looked) => looked,
-            None => self.look_ahead().await?,
-        };
+        if self.may_be_behind() {
+            self.follow(Depth::Quick).await?;
+        }
         self.mend(&mut writer).await?;
-        let (mut acknowledged, mut claims) = (BTreeSet::new(), Vec::new());
+        let mut acknowledged = BTreeSet::new();
         let mut outcomes = Vec::with_capacity(submissions.len());
         for group in submissions.chunk_by(|a, b| a.repair.is_some() == b.repair.is_some()) {
-            let Numbered { claimed, appended, repeated } = self.number(&mut writer, group, unix_us).await?;
+            ensure!(self.tenure() == Some(tenure), Deposed);
+            let Numbered { batch, appended, repeated } = self.number(&writer, group).await;
+            match batch {
+                Some(numbered) => {
+                    acknowledged.insert(numbered.0.head.id);
+                    let room = group.iter().filter_map(|it| Some((it.id, it.room?))).collect();
+                    self.put_as_writer(&mut writer, tenure, numbered, room).await?;
+                }
+                None => self.confirm(&writer, None).await?,
+            }
             self.put_again(&writer, &repeated).await?;
             acknowledged.extend(repeated);
-            if let Some((batch, claim)) = claimed {
-                acknowledged.insert(batch.head.id);
-                self.put(&mut writer, batch).await?;
-                claims.push(claim);
-            }
             outcomes.extend(appended);
         }
         let batches = self.index().batch_set(&acknowledged);
-        futures::join!(self.copy_news_and(acknowledged), self.release(&claims)).0?;
+        self.copy_news_and(acknowledged).await?;
         writer.acknowledged.add(&batches);
         *self.last_appended.lock() = Some(self.clock.uptime());
         Ok(outcomes)
     }
 
-    /// Makes a batch of those that are new, and [claims](claims) their IDs.
-    ///
-    /// A loss may have been named, and not yet looked for, when the batch is made. So the batch stands only if the claim's
-    /// look leaves the losses as they were.
-    async fn number(&self, writer: &mut Writer, group: &[Submission], unix_us: u64) -> Result<Numbered> {
-        let mut rivals = Rivals::new();
-        // A repair brings its own positions.
-        let mut is_above_the_earlier = group[0].repair.is_some();
-        for _ in 0..ATTEMPTS {
-            let repairs_from = self.index().gap().filter(|_| group[0].repair.is_some()).map(|gap| gap.first);
-            let start = Start { rivals: rivals.clone(), ..self.start(writer, unix_us, repairs_from) };
-            let (index, group) = (self.reader.index.clone(), group.to_vec());
-            let (first, losses, batch, appended, repeated) =
-                work(group.iter().map(Submission::work).sum(), move || {
-                    let index = index.read();
-                    let mut draft = Draft::new(&index, start);
-                    let appended = draft.take_all(&group);
-                    // A retry's first attempt may be a peer's, or may have failed at the journal.
-                    let repeated = BTreeSet::from_iter(
-                        group.iter().filter_map(|it| Some(index.submission(it.id)?.batch)),
-                    );
-                    (
-                        draft.first(),
-                        index.known_losses(),
-                        (!draft.is_empty()).then(|| draft.finish()),
-                        appended,
-                        repeated,
-                    )
-                })
-                .await;
-            let Some(mut batch) = batch else { return Ok(Numbered { claimed: None, appended, repeated }) };
-            writer.given = batch.head.position;
-            match self.claim(writer, &batch.head).await? {
-                Claimed::Won { name, overlapped } => {
-                    let highest = overlapped.values().copied().max().unwrap_or(0);
-                    // Whatever a second listing adds was still under way when these submissions had arrived.
-                    let is_too_low = highest >= first && !std::mem::replace(&mut is_above_the_earlier, true);
-                    let horizon = self.reader.stock.lock().horizon;
-                    if is_too_low || batch.head.position < horizon || self.index().known_losses() != losses {
-                        self.number_above(highest.max(horizon));
-                        self.reader.store.discard(&name).await?;
-                        continue;
-                    }
-                    writer.overlapped.insert(batch.head.id.stream, batch.head.position);
-                    Arc::make_mut(&mut batch.head).overlapped = Some(overlapped);
-                    return Ok(Numbered { claimed: Some((batch, name)), appended, repeated });
-                }
-                Claimed::GaveWay(found) => rivals.extend(found),
-            }
+    /// Makes a batch of those that are new.
+    async fn number(&self, writer: &Writer, group: &[Submission]) -> Numbered {
+        let (repairs_from, forgotten) = {
+            let index = self.index();
+            (index.gap().filter(|_| group[0].repair.is_some()).map(|gap| gap.first), index.forgotten())
+        };
+        let attempts = self.unfinished.lock().attempts(group.iter().map(Submission::id), forgotten);
+        let start = Start { attempts, ..self.start(writer, repairs_from) };
+        let (index, group) = (self.reader.index.clone(), group.to_vec());
+        let mut numbered = work(group.iter().map(Submission::work).sum(), move || {
+            let index = index.read();
+            let mut draft = Draft::new(&index, start);
+            let (appended, first) = (draft.take_all(&group), draft.first());
+            // A retry's first attempt may be an earlier writer's, or may have failed at the journal.
+            let repeated = group.iter().filter_map(|it| Some(index.submission(it.id)?.batch)).collect();
+            Numbered { batch: (!draft.is_empty()).then(|| (draft.finish(), first)), appended, repeated }
+        })
+        .await;
+        if let Some((batch, _)) = &mut numbered.batch {
+            let overlapped = self.unfinished.lock().overlapped_by(&batch.head, forgotten);
+            Arc::make_mut(&mut batch.head).overlapped = Some(overlapped);
         }
-        bail!("other embedders keep taking the same IDs")
+        numbered
     }
 
     /// A first attempt whose put was cut short may be on only one of the store's servers. A summary follows only a pack
@@ -424,42 +439,36 @@ impl UpdateLog {
         bail!(KEEPS_CHANGING)
     }
 
-    fn start(&self, writer: &Writer, unix_us: u64, repairs_from: Option<u64>) -> Start {
+    fn start(&self, writer: &Writer, repairs_from: Option<u64>) -> Start {
         let end = if repairs_from.is_some() { writer.repairs.clone() } else { writer.stream.clone() };
         let unfinished = self.reader.stock.lock().unfinished;
         Start {
             end,
             repairs_from,
-            unix_us,
+            unix_us: self.clock.unix_us(),
             told: self.told.load(SeqCst),
             given: writer.given.max(unfinished),
             random: self.clock.random() % NOTES,
-            rivals: Rivals::new(),
+            attempts: Attempts::new(),
         }
     }
 
     fn start_of_notes(&self, writer: &Writer) -> Start {
-        let start = self.start(writer, self.clock.unix_us(), None);
+        let start = self.start(writer, None);
         Start { end: writer.notes.clone(), random: start.random | NOTES, ..start }
     }
 
-    /// Stores a batch that acknowledges no submission, and so does not fail with the journal.
+    /// Stores a batch that acknowledges no submission, and so does not fail with the journal. It takes over for that, or
+    /// else the writer's next rows would know nothing of an erasure in it.
     async fn commit(&self, writer: &mut Writer, contents: Vec<Content>) -> Result<()> {
         let is_put_back = contents.iter().any(|it| matches!(it, Content::Found { by_journal: true, .. }));
-        let batch = {
-            let index = self.index();
-            // The bank's copy of an erasure may be the last, and its write-off may give one up.
-            let is_last = |it: &Content| matches!(it, Content::Erasure { .. } | Content::WrittenOff { .. });
-            let start = match index.is_banks() && contents.iter().any(is_last) {
-                true => self.start(writer, self.clock.unix_us(), None),
-                false => self.start_of_notes(writer),
-            };
-            let mut draft = Draft::new(&index, start);
-            contents.into_iter().for_each(|content| draft.add(content));
-            draft.finish()
+        let mut attempts = 1..ATTEMPTS;
+        let object = loop {
+            match self.try_to_commit(writer, &contents).await {
+                Err(error) if error.is::<Deposed>() && attempts.next().is_some() => {}
+                object => break object?,
+            }
         };
-        let position = batch.head.position;
-        let object = self.put(writer, batch).await?;
         // A look must not wait for a disk that hangs, unless it is putting batches back from that disk anyway.
         let journal =
             if is_put_back { Some(self.journal.lock().await) } else { self.journal.try_lock().ok() };
@@ -467,12 +476,30 @@ impl UpdateLog {
         if let Some(mut journal) = journal.filter(|it| !it.is_failing) {
             self.copy(&mut journal, vec![object]).await.ok();
         }
-        self.name_if_passed(writer, position).await
+        self.clear_intents().await;
+        Ok(())
+    }
+
+    async fn try_to_commit(&self, writer: &mut Writer, contents: &[Content]) -> Result<Arc<Encoded>> {
+        let tenure = self.become_writer(writer).await?;
+        let numbered = {
+            let index = self.index();
+            // The bank's copy of an erasure may be the last, and its write-off may give one up.
+            let is_last = |it: &Content| matches!(it, Content::Erasure { .. } | Content::WrittenOff { .. });
+            let start = match index.is_banks() && contents.iter().any(is_last) {
+                true => self.start(writer, None),
+                false => self.start_of_notes(writer),
+            };
+            let mut draft = Draft::new(&index, start);
+            contents.iter().cloned().for_each(|content| draft.add(content));
+            let first = draft.first();
+            (draft.finish(), first)
+        };
+        self.put_as_writer(writer, tenure, numbered, BTreeMap::new()).await
     }
 
     async fn put(&self, writer: &mut Writer, batch: Batch) -> Result<Arc<Encoded>> {
         let end = StreamEnd::of(&batch.head);
-        writer.given = batch.head.position;
         let stream = match batch.head.repairs_from {
             Some(_) => &mut writer.repairs,
             None if has_only_notes(batch.head.id.stream) => &mut writer.notes,
@@ -480,7 +507,7 @@ impl UpdateLog {
         };
         *stream = None;
         let object = Encoded::of(Pack::of([batch])).await;
-        // A peer may acknowledge a retry as soon as the batch has landed, however late this put is answered.
+        // A successor may acknowledge a retry as soon as the batch has landed, however late this put is answered.
         let began = self.clock.uptime();
         let name = shelf::write(&*self.reader.store, &object).await?;
         self.reader.add_loose(vec![(name, object.clone())], Some(began)).await?;

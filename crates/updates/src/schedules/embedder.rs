@@ -80,6 +80,8 @@ pub struct LineState {
     pub puts: Vec<(Put, bool)>,
     /// Listings leave out these names.
     pub overlooked: BTreeSet<String>,
+    /// If there is a set, listings show no other claim or intent than those that this line has put.
+    pub own_claims: Option<BTreeSet<String>>,
     /// Puts of these names are dropped.
     pub dropped: BTreeSet<String>,
 }
@@ -89,11 +91,7 @@ impl Embedder {
         let surroundings =
             Surroundings { store: self.line.clone(), disk: self.disk.clone(), clock: self.clock.clone() };
         let settings = Settings {
-            bank_key: None,
-            own_key: None,
-            is_bank: self.party == BANK,
-            journal_kept_for: JOURNAL_KEPT,
-        };
+is_bank: self.party == BANK, journal_kept_for: JOURNAL_KEPT, ..Settings::default()        };
         self.process.get_or_insert_with(|| Process {
             log: UpdateLog::open(surroundings, settings).now_or_never().unwrap().into(),
             queue: Vec::new(),
@@ -115,7 +113,7 @@ impl Embedder {
     /// What a process would find in the journal if it started now.
     pub fn journalled(&self) -> crate::BatchSet {
         let copy = PretendDisk { files: self.disk.files.lock().clone().into(), ..PretendDisk::default() };
-        let journal = Journal::open(Arc::new(copy), self.clock.clone(), JOURNAL_KEPT);
+        let journal = Journal::open(Arc::new(copy), self.clock.clone(), JOURNAL_KEPT, usize::MAX);
         journal.now_or_never().unwrap().batches().clone()
     }
 }
@@ -153,6 +151,9 @@ impl Objects for Line {
                 ensure!(verdict.await, "the put timed out");
                 return Ok(());
             }
+            if let Some(own) = &mut self.state.lock().own_claims {
+                own.insert(name.into());
+            }
             let lands = !self.falters();
             if self.state.lock().dropped.contains(name) {
                 return Ok(());
@@ -173,7 +174,9 @@ impl Objects for Line {
     fn list<'a>(&'a self, folder: &'a str) -> BoxFuture<'a, Result<Vec<String>>> {
         self.call(Box::pin(async {
             let mut names = self.store.list(folder).await?;
-            names.retain(|name| !self.state.lock().overlooked.contains(name));
+            let state = self.state.lock();
+            let own = state.own_claims.as_ref().filter(|_| folder == shelf::WRITER);
+            names.retain(|name| !state.overlooked.contains(name) && own.is_none_or(|it| it.contains(name)));
             Ok(names)
         }))
     }

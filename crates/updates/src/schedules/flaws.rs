@@ -15,7 +15,7 @@ use crate::{
 pub enum Flaw {
     /// Two processes may give a batch the same name.
     ReuseNames,
-    /// Number a batch without looking at the store.
+    /// Take over without reading the log.
     NoLook,
     /// Positions ignore the clock.
     NoClock,
@@ -87,15 +87,18 @@ pub enum Flaw {
     NoClaims,
     /// A member's row passes an erasure by the two clocks.
     AfterByClock,
+    /// A writer overlooks the claims and intents of others.
+    NoCheck,
 }
 
 /// Each with a story that shows it.
 pub const FLAWS: &[(Flaw, &str)] = &[
-    (Flaw::ReuseNames, "send M0 0; step M0 1; send M1 0; step M1 1"),
+    (Flaw::ReuseNames, "send M0 277; finish M0 70; collect B0 411; erase M0 907; finish B0 421; collect M0 806"),
+    (Flaw::NoCheck, "send M0 0; finish M0 1; send M1 0; finish M1 1; retry M0 0; finish M0 1"),
     (Flaw::NoClaims, "send M0 0; step M0 1; retry M1 0; finish M1 1"),
     (Flaw::AfterByClock, "leap M0 4; send M0 0; finish M0 1; erase B0 0; finish B0 1"),
-    (Flaw::NoLook, "leap M1 350"),
-    (Flaw::NoClock, "collect B1 387; thin B0 22; send B0 947; finish B0 232; old_site M1 952"),
+    (Flaw::NoLook, "send B1 436; retry B0 979"),
+    (Flaw::NoClock, "send B0 679; retry B1 78; churn B0 664; hide B0 978"),
     (Flaw::IgnoreShown, "send B0 256; finish B0 339; collect B1 555; old_site B0 466"),
     (Flaw::NoJournal, "send M0 0; finish M0 1"),
     (Flaw::NoPutBack, "send M0 912; finish M0 485; hide M0 403"),

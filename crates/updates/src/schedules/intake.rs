@@ -152,7 +152,7 @@ impl World {
             self.stores[party]
                 .0
                 .lock()
-                .contains_key(&shelf::claim_of(&self.oracle.batches[party][&batch].head))
+                .contains_key(&shelf::intent_of(&self.oracle.batches[party][&batch].head))
         };
         let claimed = self.oracle.batches_that(party, has_claim);
         let process = self.embedders[at].process();

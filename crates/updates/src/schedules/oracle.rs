@@ -17,7 +17,7 @@ use super::{
 use crate::{
     LoggedRow,
     batch::{Content, Head, Keep},
-    log::claims::Claims,
+    intent::Intent,
     pack::{Heads, decode},
     shelf,
 };
@@ -157,8 +157,8 @@ impl Oracle {
 
     /// An embedder that has heard of these batches has sent a put on its way.
     pub fn written(&mut self, party: Party, (name, bytes): &Put, heard: &BTreeSet<BatchId>) -> Outcome {
-        if name.starts_with(shelf::CLAIMED_IDS) {
-            for (id, claim) in decode::<Claims>(bytes).unwrap() {
+        if name.starts_with(shelf::WRITER) {
+            for (id, claim) in decode::<Intent>(bytes).unwrap_or_default().ids {
                 let stored_before = self.batches_that(party, |it| self.batches[party][&it].is_stored);
                 let claimed = self.submissions[submission_of(id)].claims.entry(claim.position);
                 claimed

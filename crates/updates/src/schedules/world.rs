@@ -19,11 +19,11 @@ use super::{
 };
 use crate::{
     BatchSet, EPOCH_UNIX_US, LoggedRow, UpdateLog,
-    log::claims::{Claim, Claims},
-    pack::{Heads, encode},
+    intent::{Attempt, Intent},
+    pack::{Heads, decode, encode},
     pretend::{PretendClock, PretendStore},
     rule::Contains,
-    shelf::CLAIMED_IDS,
+    shelf::WRITER,
 };
 
 pub type Party = usize;
@@ -48,7 +48,7 @@ pub enum Answer {
 
 pub struct World {
     pub flaw: Option<Flaw>,
-    /// The claims have no IDs, so a retry often gets a second position. And erasures let a member's row pass by its position.
+    /// The intents have no IDs, so a retry often gets a second position. And erasures let a member's row pass by its position.
     pub is_former: bool,
     pub now: u64,
     pub stores: [Arc<PretendStore>; 2],
@@ -78,6 +78,7 @@ impl World {
                 disk_images: vec![BTreeMap::new()],
                 ..Embedder::default()
             };
+            embedder.line.state.lock().own_claims = (flaw == Some(Flaw::NoCheck)).then(BTreeSet::new);
             embedder.start();
             embedder
         };
@@ -105,13 +106,12 @@ impl World {
         self.now += 1;
         if self.is_former || self.has(Flaw::NoClaims) {
             // Their names stay, or every two commits that overlapped would pass for parted ones.
-            static BLANK: LazyLock<Bytes> = LazyLock::new(|| {
-                let claim = Claim { position: u64::MAX, body: Digest::default(), binds: false, lost: None };
-                encode(&Claims::from([(Digest::default(), claim)]))
-            });
+            let attempt = Attempt { position: u64::MAX, body: Digest::default(), binds: false, lost: None };
             for store in &self.stores {
-                for (_, bytes) in store.0.lock().iter_mut().filter(|it| it.0.starts_with(CLAIMED_IDS)) {
-                    bytes.clone_from(&BLANK);
+                for (_, bytes) in store.0.lock().iter_mut().filter(|it| it.0.starts_with(WRITER)) {
+                    if let Ok(intent) = decode::<Intent>(bytes) {
+                        *bytes = encode(&Intent { ids: [(Digest::default(), attempt.clone())].into(), ..intent });
+                    }
                 }
             }
         }

@@ -38,12 +38,12 @@ async fn a_retry_changes_nothing_and_another_body_is_refused() {
     let group = [rows("ann,1"), rows("ann,2"), rows("ann,1"), other_body];
     let first = log.append(&group).await.unwrap();
     assert_eq!([first[2], first[3]], [first[0], Appended::IdTaken]);
-    let stored = member.backup();
+    let stored = member.contents();
     for log in [log, peer, member.embedder().await] {
         assert_eq!(log.append(&group).await.unwrap(), first);
         assert_eq!(served(&log, "ann").await.map(Appended::At), Some(first[1]));
     }
-    assert!(member.backup() == stored);
+    assert!(member.contents() == stored);
 }
 
 #[tokio::test]
@@ -91,15 +91,14 @@ async fn nothing_is_acknowledged_until_the_journal_has_it() {
 async fn a_commit_makes_the_same_few_calls_however_long_the_log_is() {
     let member = Member::default();
     let (log, peer) = (member.embedder().await, member.embedder().await);
+    log.take_over().await.unwrap();
     for at in 0..1000 {
         member.store.calls.lock().clear();
         send(&log, rows(&format!("c{at},1"))).await;
-        let mut calls = std::mem::take(&mut *member.store.calls.lock());
-        calls.retain(|call| !call.contains("-summary-"));
-        let claim = ["put", "list updates/claims-of-ids", "list updates/log"];
-        assert_eq!(calls, [&["list updates/log"][..], &claim, &["put"]].concat(), "commit {at}");
+        let calls = std::mem::take(&mut *member.store.calls.lock());
+        assert_eq!(calls, ["put intent", "list updates/writer", "put", "put intent"], "commit {at}");
         peer.look().await.and(peer.tend().await).unwrap();
-        assert!(member.names(shelf::LOG).len() <= 256);
+        assert!(member.names(shelf::LOG).len() <= 256 && member.names(shelf::WRITER).len() == 2);
     }
 }
 

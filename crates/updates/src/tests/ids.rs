@@ -37,7 +37,7 @@ async fn of_two_bodies_under_one_id_only_one_is_stored_and_only_its_sender_hears
             [served(&fresh, "ann").await.is_some(), served(&fresh, "bob").await.is_some(), is_erased];
         assert!(applied.iter().filter(|&&it| it).count() <= 1, "seed {seed}: {applied:?}");
         assert!(appended.iter().map(|&it| it != Appended::IdTaken).eq(applied), "seed {seed}: {appended:?}");
-        assert_eq!(member.names("updates/claims"), [""; 0]);
+        assert_eq!(member.intents(), [""; 0]);
         won += u64::from(applied.contains(&true));
     }
     assert!(won > SEEDS * 9 / 10, "all were refused in {} races", SEEDS - won);
@@ -78,7 +78,7 @@ async fn it_changes_nothing_that_a_first_attempt_lands_after_its_retry() {
         member.copy_in(&late);
     }
     send(&peer, rows("dan,2")).await;
-    assert_eq!(member.names("updates/claims"), [""; 0]);
+    assert_eq!(member.intents(), [""; 0]);
 }
 
 #[tokio::test]
@@ -105,5 +105,5 @@ async fn a_retry_is_taken_although_two_dead_attempts_disagree_or_a_claim_is_dama
     let position = send(&log, rows("ann,1")).await;
     assert_eq!(served(&log, "ann").await, Some(position));
     send(&log, rows("bob,1")).await;
-    assert_eq!(member.names("updates/claims"), [""; 0]);
+    assert_eq!(member.intents(), [""; 0]);
 }

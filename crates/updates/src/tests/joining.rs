@@ -137,6 +137,6 @@ async fn joining_waits_while_a_backup_holds_the_store() {
     for (is_held, objects) in [(true, 256), (false, 2)] {
         *member.store.is_held.lock() = is_held;
         log.tend().await.unwrap();
-        assert_eq!(member.backup().len(), objects);
+        assert_eq!(member.contents().len(), objects);
     }
 }

@@ -8,7 +8,7 @@ async fn a_journal_that_could_not_be_read_at_first_loses_nothing() {
     for fails_listings in [true, false] {
         let (member, disk) = (Member::default(), Arc::<PretendDisk>::default());
         send(&member.on(&disk).await, rows("ann,1")).await;
-        let open = || Journal::open(disk.clone(), Arc::new(PretendClock::default()), DAY);
+        let open = || Journal::open(disk.clone(), Arc::new(PretendClock::default()), DAY, usize::MAX);
         let batches = open().await.batches().clone();
         assert!(!batches.is_empty());
 

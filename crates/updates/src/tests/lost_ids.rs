@@ -15,19 +15,20 @@ async fn wake_after_a_loss(member: &Member) -> (UpdateLog, LogCursor, Erasure) {
 
 /// E80.
 #[tokio::test]
-async fn a_retry_is_refused_if_the_loss_is_named_between_its_look_and_its_numbering() {
+async fn a_retry_is_refused_if_the_loss_is_named_between_the_takeover_and_its_numbering() {
     for (is_bank, is_handed_back) in [(true, true), (true, false), (false, true), (false, false)] {
         let member = Member { is_bank, ..Member::default() };
         let (log, lost, erasure) = wake_after_a_loss(&member).await;
-        let looked = log.look_ahead().await.unwrap();
+        log.take_over().await.unwrap();
         log.store_erasures(Vec::from_iter(is_handed_back.then_some(erasure))).await.unwrap();
         log.show(&lost);
         let group = [rows("ann,1").made_after(0), rows("bob,1")];
-        let appended = log.append_after(Some(looked), &group).await.unwrap();
+        let appended = log.append_in(log.tenure().unwrap(), &group).await.unwrap();
         assert_eq!(served(&log, "ann").await, None, "the erased row is back");
         let new = Appended::At(served(&log, "bob").await.unwrap());
         assert_eq!(appended, [Appended::MayBeLost { through: lost.position() }, new]);
-        assert_eq!(member.names("updates/claims"), [""; 0]);
+        log.clear_intents().await;
+        assert_eq!(member.intents(), [""; 0]);
     }
 }
 

@@ -15,6 +15,7 @@ mod restores;
 mod settling;
 mod skipping;
 mod storeless;
+mod takeovers;
 mod tally;
 mod thinning;
 mod waiting;
@@ -53,9 +54,10 @@ struct TestStore {
     calls: Mutex<Vec<String>>,
     is_held: Mutex<bool>,
     is_unreadable: Mutex<bool>,
+    keeps_intents: Mutex<bool>,
     /// A read of a whole pack waits for this lock, and then fails if it holds `true`.
     packs_fail: tokio::sync::Mutex<bool>,
-    /// After so many more puts and deletes, all of them fail. Claims do not count.
+    /// After so many more puts and deletes, all of them fail. Claims and intents do not count.
     writes_left: Mutex<Option<usize>>,
     /// Each put of a batch succeeds, and the batch is gone at once.
     loses_batches: Mutex<bool>,
@@ -79,7 +81,7 @@ impl TestStore {
     async fn write(&self, name: &str) -> Result<()> {
         self.delay().await;
         match &mut *self.writes_left.lock() {
-            _ if name.starts_with(cluster::folders::CLAIMS) => {}
+            _ if name.starts_with(shelf::WRITER) => {}
             Some(0) => bail!("the store is away"),
             Some(left) => *left -= 1,
             None => {}
@@ -90,7 +92,7 @@ impl TestStore {
 
 impl Objects for TestStore {
     fn put<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, Result<()>> {
-        self.calls.lock().push("put".into());
+        self.calls.lock().push(if name.starts_with(shelf::WRITER) { "put intent" } else { "put" }.into());
         async move {
             self.write(name)
                 .await
@@ -133,6 +135,7 @@ impl Objects for TestStore {
     fn delete<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<()>> {
         async move {
             self.write(name).await?;
+            anyhow::ensure!(!*self.keeps_intents.lock(), "the deletion has failed");
             self.objects.delete(name).await
         }
         .boxed()
@@ -170,10 +173,10 @@ impl Member {
         let surroundings =
             Surroundings { store: self.store.clone(), disk: disk.clone(), clock: self.clock.clone() };
         let settings = Settings {
-            bank_key: None,
             own_key: self.key.clone(),
             is_bank: self.is_bank,
             journal_kept_for: 7 * DAY,
+..Settings::default()
         };
         UpdateLog::open(surroundings, settings).await
     }
@@ -197,6 +200,11 @@ impl Member {
         self.store.objects.0.lock().clone()
     }
 
+    /// The same without the claims and intents.
+    fn contents(&self) -> Backup {
+        self.backup().into_iter().filter(|(name, _)| !name.starts_with(shelf::WRITER)).collect()
+    }
+
     fn restore(&self, backup: &Backup) {
         self.store.objects.0.lock().clone_from(backup);
     }
@@ -209,14 +217,20 @@ impl Member {
         self.backup().into_keys().filter(|name| name.starts_with(folder)).collect()
     }
 
+    /// Those that still have IDs.
+    fn intents(&self) -> Vec<String> {
+        let is_open = |(name, bytes): &(String, Bytes)| !bytes.is_empty() && !name.contains("/claim-");
+        self.backup().into_iter().filter(|it| it.0.starts_with(shelf::WRITER) && is_open(it)).map(|it| it.0).collect()
+    }
+
     fn wait(&self, time: Duration) {
         *self.clock.uptime.lock() += time;
     }
 
-    /// Like [`Self::cut_short`], but its claim is lost, as in a restore. So a retry gets another position.
+    /// Like [`Self::cut_short`], but its intent is lost, as in a restore. So a retry gets another position.
     async fn hold_up(&self, log: &UpdateLog, submission: Submission) -> Backup {
         let late = self.cut_short(log, submission).await;
-        self.store.objects.0.lock().retain(|name, _| !name.starts_with(cluster::folders::CLAIMS));
+        self.store.objects.0.lock().retain(|name, _| !name.starts_with(shelf::WRITER));
         late
     }
 

@@ -35,13 +35,13 @@ async fn a_file_is_refused_if_the_loss_comes_back_between_the_choice_of_its_posi
 
 /// E80.
 #[tokio::test]
-async fn a_file_is_refused_if_the_loss_comes_back_after_the_look_for_its_commit() {
+async fn a_file_is_refused_if_the_loss_comes_back_after_its_writer_took_over() {
     let member = Member::default();
     let (journal, log) = lose(&member, vec![rows("ann,1"), rows("ann,2")]).await;
-    let (looked, loss) = (log.look_ahead().await.unwrap(), log.index().gap().unwrap());
+    let (_, loss) = (log.take_over().await.unwrap(), log.index().gap().unwrap());
     member.on(&journal).await;
     let file = rows("ann,0").repaired_about(loss.last).while_lost_from(Some(loss.first));
-    assert_eq!(log.append_after(Some(looked), &[file]).await.unwrap(), [Appended::GapHasMoved]);
+    assert_eq!(log.append(&[file]).await.unwrap(), [Appended::GapHasMoved]);
 }
 
 /// E10.
@@ -247,8 +247,8 @@ async fn an_erasure_is_taken_beside_a_claim_that_does_not_say_which_batches_were
     let retry = erasure_of_ann("only", true);
     let claims = BTreeMap::from([(retry.id, (17_u64, retry.body, false))]);
     let bytes = pack::encode(&claims);
-    assert_eq!(pack::decode::<log::claims::Claims>(&bytes).unwrap().len(), 1);
-    bank.copy_in(&[(format!("{}/0", shelf::CLAIMED_IDS), bytes)].into());
+    assert_eq!(intent::Intent::of_release_6(&bytes).ids.len(), 1);
+    bank.copy_in(&[(format!("{}/0", shelf::FORMER_INTENTS), bytes)].into());
     let log = bank.embedder().await;
     send(&log, retry).await;
     assert!(!life_of_ann(&log).is_empty());

@@ -19,7 +19,7 @@ async fn a_journal_puts_back_what_was_lost_under_the_same_names_positions_and_id
             positions.push(send(&writer, rows(&format!("ann,{at}"))).await);
         }
         log.look().await.unwrap();
-        let whole = member.backup();
+        let whole = member.contents();
         member.restore(&backup);
         if restarts {
             log = member.on(&disk).await;

@@ -64,7 +64,7 @@ impl Member {
             disk: Arc::<PretendDisk>::default(),
             clock: self.clock.clone(),
         };
-        let settings = Settings { bank_key: None, own_key: None, is_bank: false, journal_kept_for: 7 * DAY };
+        let settings = Settings::default();
         let log = UpdateLog::open(surroundings, settings).await;
         log.look().await.unwrap();
         (store, log)
@@ -96,8 +96,7 @@ async fn a_commit_walks_no_name_that_was_deleted_before_the_last_join() {
 
 #[tokio::test]
 async fn a_commit_that_a_join_overtakes_is_found_by_a_peers_next_look() {
-    // A commit that is overtaken before its first claim is numbered again anyway.
-    for (stalls_in, times) in [(shelf::CLAIMED_IDS, 2), (shelf::LOG, 1)] {
+    for (stalls_in, times) in [(shelf::WRITER, 2), (shelf::LOG, 1)] {
         let member = Member::default();
         let ((store, slow), peer) = (member.on_versioned().await, member.embedder().await);
         *store.stalls_in.lock() = Some(stalls_in);

@@ -9,7 +9,7 @@ async fn a_change_has_waited_since_its_put_began_however_late_that_is_answered()
     let store = Arc::new(LateReplies { objects: PretendStore::default(), clock: member.clock.clone() });
     let surroundings =
         Surroundings { store, disk: Arc::<PretendDisk>::default(), clock: member.clock.clone() };
-    let settings = Settings { bank_key: None, own_key: None, is_bank: false, journal_kept_for: 7 * DAY };
+    let settings = Settings::default();
     let log = UpdateLog::open(surroundings, settings).await;
     send(&log, rows("ann,1")).await;
     assert_eq!(log.waited(&LogCursor::EMPTY), Some(PAUSE), "an overdue change is fresh again");

@@ -292,7 +292,8 @@ async fn as_of_one_moment(store: &Store) -> Result<BTreeMap<String, Listed>> {
     let mut listed = store.survey("").await?;
     let latest = listed.values().map(|it| it.written).max();
     listed.extend(store.survey("").await?.into_iter().filter(|(_, it)| Some(it.written) <= latest));
-    listed.retain(|name, _| top_folder(name) != hold::FOLDER && !name.starts_with(folders::CLAIMS));
+    let is_a_claim = |name: &str| [folders::WRITER, folders::CLAIMS].iter().any(|it| name.starts_with(it));
+    listed.retain(|name, _| top_folder(name) != hold::FOLDER && !is_a_claim(name));
     // A restore may go to a store whose log lies elsewhere.
     listed.remove(LOG_POINTER);
     Ok(listed)

@@ -3,50 +3,67 @@
 use std::sync::Arc;
 
 use axum::http::StatusCode;
-use tokio::sync::oneshot;
-use updates::{Appended, Looked, Submission};
+use parking_lot::Mutex;
+use tokio::{sync::oneshot, time::Instant};
+use updates::{Appended, Submission, Tenure};
 
 use super::{
     Intake,
     headroom::{NoRoom, Reservation},
     line::Line,
-    request::{Posted, Refusal, conflict, unavailable},
+    request::{Posted, Refusal, conflict, deposed, refusal_of, unavailable},
 };
-use crate::embedder::Home;
+use crate::{embedder::Home, timers};
 
 /// A submission with the room that is held for it. They travel together, since a write outlasts a caller that hangs up.
 type Admitted = (Submission, Option<Reservation>);
-type Waiting = (Vec<Admitted>, Option<Looked>, oneshot::Sender<Result<Vec<Appended>, String>>);
+type Waiting = (Vec<Admitted>, Tenure, oneshot::Sender<Result<Vec<Appended>, Refusal>>);
 
-pub struct Committer(Arc<Line<Waiting>>);
+#[derive(Clone, Default)]
+pub struct Committer {
+    line: Arc<Line<Waiting>>,
+    /// When the commit began that is under way.
+    began: Arc<Mutex<Option<Instant>>>,
+}
 
 impl Committer {
     pub fn start(home: Arc<Home>) -> Self {
-        let line = Arc::new(Line::default());
-        tokio::spawn(cluster::vital(commit(home, line.clone())));
-        Self(line)
+        let committer = Self::default();
+        tokio::spawn(cluster::vital(committer.clone().commit(home)));
+        committer
     }
-}
 
-async fn commit(home: Arc<Home>, line: Arc<Line<Waiting>>) {
-    loop {
-        let group = line.take(usize::MAX).await;
-        let looks: Option<Vec<_>> = group.iter().map(|&(_, looked, _)| looked).collect();
-        let looked = looks.and_then(|it| it.into_iter().max());
-        let (mut admitted, mut replies) = (Vec::new(), Vec::new());
-        for (some, _, reply) in group {
-            replies.push((admitted.len()..admitted.len() + some.len(), reply));
-            admitted.extend(some);
-        }
-        let (submissions, reservations): (Vec<_>, Vec<_>) = admitted.into_iter().unzip();
-        let appended =
-            home.log.append_after(looked, &submissions).await.map_err(|error| format!("{error:#}"));
-        drop(reservations);
-        // The bank may already have been told how far this embedder came.
-        let appended =
-            if home.closed.is_cancelled() { Err("this embedder is stopping".into()) } else { appended };
-        for (own, reply) in replies {
-            reply.send(appended.as_ref().map(|all| all[own].to_vec()).map_err(Clone::clone)).ok();
+    pub fn is_stuck(&self) -> bool {
+        self.began.lock().is_some_and(|began| began.elapsed() > timers::LONGEST_COMMIT)
+    }
+
+    async fn commit(self, home: Arc<Home>) {
+        loop {
+            let (group, tenure) = (self.line.take(usize::MAX).await, home.log.tenure());
+            let (mut admitted, mut replies) = (Vec::new(), Vec::new());
+            for (some, admitted_in, reply) in group {
+                // Another writer may have taken its room since.
+                if Some(admitted_in) != tenure {
+                    reply.send(Err(deposed())).ok();
+                    continue;
+                }
+                replies.push((admitted.len()..admitted.len() + some.len(), reply));
+                admitted.extend(some);
+            }
+            let Some(tenure) = tenure.filter(|_| !replies.is_empty()) else { continue };
+            let (submissions, reservations): (Vec<_>, Vec<_>) = admitted.into_iter().unzip();
+            *self.began.lock() = Some(Instant::now());
+            let appended = home.log.append_in(tenure, &submissions).await.map_err(|error| refusal_of(&error));
+            *self.began.lock() = None;
+            drop(reservations);
+            // The bank may already have been told how far this embedder came.
+            let appended =
+                if home.closed.is_cancelled() { Err(unavailable("this embedder is stopping")) } else { appended };
+            for (own, reply) in replies {
+                reply.send(appended.as_ref().map(|all| all[own].to_vec()).map_err(Clone::clone)).ok();
+            }
+            let home = home.clone();
+            tokio::spawn(async move { home.log.clear_intents().await });
         }
     }
 }
@@ -57,11 +74,10 @@ impl Intake {
         &self,
         posted: &Posted<'_>,
         submission: Submission,
-        looked: Option<Looked>,
+        tenure: Tenure,
     ) -> Result<u64, Refusal> {
-        let reservation = self.reserve(&submission).await?;
-        let admitted = (submission.made_after(posted.made_after), reservation);
-        let position = self.append(vec![admitted], looked).await.remove(0)?;
+        let admitted = self.admit(submission.made_after(posted.made_after)).await?;
+        let position = self.append(vec![admitted], tenure).await.remove(0)?;
         self.require_record_of(posted).await.map(|()| position)
     }
 
@@ -71,17 +87,17 @@ impl Intake {
         self.home.until_recorded(unless_repair).await.map_err(unavailable)
     }
 
-    /// The result must be [appended](Self::append) with the submission.
-    pub(super) async fn reserve(&self, submission: &Submission) -> Result<Option<Reservation>, Refusal> {
-        match self.headroom.reserve(&self.home, submission.id(), submission).await {
-            Ok(reservation) => Ok(Some(reservation)),
+    /// Holds the submission's room. That is counted from the writer's memory, so this must follow the takeover.
+    pub(super) async fn admit(&self, submission: Submission) -> Result<Admitted, Refusal> {
+        match self.headroom.reserve(&self.home, &submission).await {
+            Ok(reservation) => Ok((reservation.noted_in(submission), Some(reservation))),
             // A repeat takes no room.
             Err(error) if error.is::<NoRoom>() => match self.known(submission.id()).await? {
-                Some(_) => Ok(None),
+                Some(_) => Ok((submission, None)),
                 None => Err(conflict(error)),
             },
             // An erasure needs no version, which a store that is an old copy may lack.
-            Err(_) if submission.erases() => Ok(None),
+            Err(_) if submission.erases() => Ok((submission, None)),
             Err(error) => Err(unavailable(error)),
         }
     }
@@ -90,13 +106,13 @@ impl Intake {
     pub(super) async fn append(
         &self,
         submissions: Vec<Admitted>,
-        looked: Option<Looked>,
+        tenure: Tenure,
     ) -> Vec<Result<u64, Refusal>> {
         let rows = Vec::from_iter(submissions.iter().map(|(it, _)| it.rows()));
         let (reply, appended) = oneshot::channel();
-        let _place = self.committer.0.join((submissions, looked, reply));
-        let appended = appended.await.unwrap_or_else(|error| Err(error.to_string()));
-        let outcome = |(at, rows): (usize, usize)| match appended.as_ref().map_err(unavailable)?[at] {
+        let _place = self.committer.line.join((submissions, tenure, reply));
+        let appended = appended.await.unwrap_or_else(|error| Err(unavailable(error)));
+        let outcome = |(at, rows): (usize, usize)| match appended.as_ref().map_err(Clone::clone)?[at] {
             Appended::At(position) => {
                 self.home.metrics.rows_accepted.inc_by(rows as u64);
                 Ok(position)

@@ -42,7 +42,7 @@ impl Named {
 }
 
 impl Intake {
-    pub async fn take_erasures(&self, posted: Posted<'_>) -> Result<Value, Refusal> {
+    pub async fn take_erasures(&self, posted: &Posted<'_>) -> Result<Value, Refusal> {
         if !self.home.is_bank {
             return Err(Refusal(StatusCode::FORBIDDEN, "only the bank can erase a customer".into()));
         }
@@ -51,7 +51,7 @@ impl Intake {
         if self.home.served_version().is_none() && !is_urgent {
             return Err(self.no_version().await);
         }
-        self.require_fit_to_write(posted.repair_after.is_some()).await?;
+        let tenure = self.prepare_to_write(posted.repair_after.is_some()).await?;
         let form = self.description().await?.id_rewriter();
         let (body, parser) = (posted.body.clone(), self.parsers.clone().acquire_owned().await);
         let (ids, keys, digest) = blocking(move || {
@@ -67,7 +67,7 @@ impl Intake {
         let Some(after) = posted.repair_after else {
             let rows = ids.len();
             let position =
-                self.commit(&posted, self.erasure([posted.id, digest], keys, bounds, None), None).await?;
+                self.commit(posted, self.erasure([posted.id, digest], keys, bounds, None), tenure).await?;
             return Ok(json!({ "rows": rows, "position": position, "unknown": self.unknown(ids).await }));
         };
         // It was first made long ago, so the rows that have been served since may be later.
@@ -85,7 +85,7 @@ impl Intake {
         {
             if !keys.is_empty() {
                 position = self
-                    .commit(&posted, self.erasure([id, digest], keys, bounds.clone(), made_by), None)
+                    .commit(posted, self.erasure([id, digest], keys, bounds.clone(), made_by), tenure)
                     .await?;
             }
         }

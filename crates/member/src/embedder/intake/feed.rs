@@ -13,7 +13,7 @@ use tokio::{
     sync::oneshot,
     time::{Instant, sleep_until},
 };
-use updates::{Looked, Submission};
+use updates::{Submission, Tenure};
 
 use super::{
     Intake,
@@ -71,37 +71,34 @@ impl Intake {
         loop {
             let group = self.feed.take(MAX_GROUP).await;
             let began = Instant::now();
-            if let Some((read, looked)) = self.read_group(group).await {
+            if let Some((read, tenure)) = self.read_group(group).await {
                 // The next group is read while this one is being stored.
-                tokio::spawn(self.clone().commit_group(read, looked));
+                tokio::spawn(self.clone().commit_group(read, tenure));
             }
             sleep_until(began + timers::GROUP_SPACING).await;
         }
     }
 
-    async fn read_group(&self, group: Vec<Waiting>) -> Option<(Vec<(Waiting, Read)>, Option<Looked>)> {
+    async fn read_group(&self, group: Vec<Waiting>) -> Option<(Vec<(Waiting, Read)>, Tenure)> {
         let version = self.home.served_version()?;
-        let (looked, description) =
+        let (tenure, description) =
             tokio::try_join!(self.prepare_to_write(false), self.description()).ok()?;
         let (sealed, is_bank) = (self.home.versions.get(&version).await.ok()?, self.home.is_bank);
         self.home.may_embed(&sealed).then_some(())?;
         self.home.log.number_above(sealed.highest_position);
         let read = move |rows: &[&LoneRow]| description.lone_rows(rows, is_bank, &sealed.binner);
-        Some((blocking(move || read_together(group, read)).await, looked))
+        Some((blocking(move || read_together(group, read)).await, tenure))
     }
 
-    async fn commit_group(self: Arc<Self>, group: Vec<(Waiting, Read)>, looked: Option<Looked>) {
+    async fn commit_group(self: Arc<Self>, group: Vec<(Waiting, Read)>, tenure: Tenure) {
         let submissions = group.iter().map(|(it, read)| {
             Submission::of_line(it.id, it.body, read.rows.clone(), read.line).made_after(it.made_after)
         });
-        let submissions = Vec::from_iter(submissions);
-        let reservations = join_all(submissions.iter().map(|it| self.reserve(it))).await;
+        let admissions = join_all(submissions.map(|it| self.admit(it))).await;
         let (mut admitted, mut replies) = (Vec::new(), Vec::new());
-        for ((submission, reservation), (waiting, read)) in
-            submissions.into_iter().zip(reservations).zip(group)
-        {
-            if let Ok(reservation) = reservation {
-                admitted.push((submission, reservation));
+        for (admission, (waiting, read)) in admissions.into_iter().zip(group) {
+            if let Ok(admission) = admission {
+                admitted.push(admission);
                 replies.push((waiting.reply, read));
             }
         }
@@ -112,7 +109,7 @@ impl Intake {
             }
         };
         let positions = tokio::select! {
-            positions = self.append(admitted, looked) => positions,
+            positions = self.append(admitted, tenure) => positions,
             () = all_have_left => return,
         };
         let committed = ids.into_iter().zip(&positions).filter(|(_, it)| it.is_ok()).map(|(id, _)| id);

@@ -4,8 +4,8 @@
 //! The intake therefore refuses it. Additions and withdrawals may use only three quarters of the room, which keeps the rest
 //! for erasures.
 //!
-//! Another embedder may be taking a submission at the same moment. That reserve absorbs a small one. A large one first
-//! [claims](super::room_claims) its room.
+//! The writer counts the room in its memory. An earlier writer's submission may still be on its way to the store. That
+//! reserve absorbs a small one, and a large one has noted its room in [its intent](commit::writer).
 
 use std::sync::{
     Arc,
@@ -17,14 +17,13 @@ use bundle::entries::Shelf;
 use charter::{Digest, LogCursor, SignedVersion, Version};
 use cluster::on_own_thread;
 use tokio::sync::Mutex;
-use updates::{Index, Made, Submission, Tally, version_table::VersionTable};
+use updates::{Index, Made, Submission, Tally};
 
-use super::room_claims::{RoomClaim, RoomClaims};
 use crate::embedder::{Home, changes::MAX_ROSTER_CHANGES};
 
 const MAX_WITH_ADDITIONS: usize = MAX_ROSTER_CHANGES / 4 * 3;
-/// The most room that one embedder holds without a claim.
-const MAX_UNCLAIMED: usize = 1 << 16;
+/// The most room that is held without being counted.
+const MAX_UNCOUNTED: usize = 1 << 16;
 
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -43,14 +42,14 @@ pub struct Headroom {
     reading: Mutex<Option<Arc<Reading>>>,
     /// The room that is held for submissions on their way to the log.
     reserved: Arc<AtomicUsize>,
-    pub claims: Arc<RoomClaims>,
 }
 
 /// Holds room until it is dropped.
 pub struct Reservation {
     all: Arc<AtomicUsize>,
     own: usize,
-    claim: Option<RoomClaim>,
+    /// The version in which it was counted, if it was.
+    counted_in: Option<Version>,
 }
 
 /// What a version had made of the log, by the bank's store.
@@ -64,25 +63,22 @@ struct Reading {
 
 impl Headroom {
     /// It fails with [`NoRoom`], or because the changes so far cannot be counted.
-    pub async fn reserve(
-        &self,
-        home: &Arc<Home>,
-        id: Digest,
-        submission: &Submission,
-    ) -> Result<Reservation> {
+    pub async fn reserve(&self, home: &Arc<Home>, submission: &Submission) -> Result<Reservation> {
         let Some(version) = home.served_version().filter(|_| home.is_bank) else {
             return Ok(Reservation::new(&self.reserved, 0));
         };
         // Nothing need be counted while there would be ample room even if every row in the log were a change.
         let rough = Reservation::new(&self.reserved, submission.rows());
-        let reading = self.reading(home, &version).await?;
+        let reading = self.reading(home, &version, usize::MAX).await?;
         let most = reading.made.changes + reading.rows + home.log.index().taken_in() - reading.taken_in;
-        if self.reserved.load(SeqCst) <= MAX_UNCLAIMED && most <= MAX_WITH_ADDITIONS / 2 {
+        let in_flight = home.log.room_in_flight(submission.id(), version.version);
+        if self.reserved.load(SeqCst) <= MAX_UNCOUNTED && most + in_flight <= MAX_WITH_ADDITIONS / 2 {
             return Ok(rough);
         }
         drop(rough);
+        let reading = self.reading(home, &version, MAX_UNCOUNTED).await?;
         let (home, submission) = (home.clone(), submission.clone());
-        let (tally, reserved, claims) = (self.tally.clone(), self.reserved.clone(), self.claims.clone());
+        let (tally, reserved) = (self.tally.clone(), self.reserved.clone());
         on_own_thread(async move {
             let (_, table) = home.versions.with_table(&version).await?;
             let (manifest, tally) = &mut *tally.lock().await;
@@ -90,17 +86,13 @@ impl Headroom {
                 (*manifest, *tally) = (version.manifest, Tally::default());
             }
             // Room that is held is read before the log, so a submission that lands meanwhile is counted at least once.
-            let mut held = reserved.load(SeqCst);
-            catch_up(tally, &home, &table).await?;
+            let held = reserved.load(SeqCst) + home.log.room_in_flight(submission.id(), version.version);
+            while tally.count_next(&home.log.index(), &table) {}
             let erases = submission.erases();
             let is_a_change = |index: &Index, it| tally.is_a_change(&table, index.register(), it).then_some(());
             let needed = home.with_index(submission.effects(), is_a_change).count();
             let mut reservation = Reservation::new(&reserved, needed);
-            if !erases && needed > 0 && held + needed > MAX_UNCLAIMED {
-                let (claim, by_others) = claims.claim(&home, version.version, needed, id).await?;
-                (reservation.claim, held) = (Some(claim), held + by_others);
-                catch_up(tally, &home, &table).await?;
-            }
+            reservation.counted_in = Some(version.version);
             let changes = tally.changes(&reading.made);
             let room = if erases { MAX_ROSTER_CHANGES } else { MAX_WITH_ADDITIONS }.saturating_sub(changes);
             ensure!(needed <= room, NoRoom { room, needed });
@@ -114,15 +106,22 @@ impl Headroom {
         .await
     }
 
-    /// It may be behind by no more rows than the reserve absorbs.
-    async fn reading(&self, home: &Home, version: &SignedVersion) -> Result<Arc<Reading>> {
+    /// So that a version's first submission need not wait for the store.
+    pub async fn read_ahead(&self, home: &Home) {
+        if let Some(version) = home.served_version().filter(|_| home.is_bank) {
+            self.reading(home, &version, usize::MAX).await.ok();
+        }
+    }
+
+    /// It may be behind by so many rows.
+    async fn reading(&self, home: &Home, version: &SignedVersion, rows_behind: usize) -> Result<Arc<Reading>> {
         let mut last = self.reading.lock().await;
         // Before the store, since a row leaves the index only once its change has been made.
         let (rows, taken_in) = {
             let index = home.log.index();
             (index.len(), index.taken_in())
         };
-        last.take_if(|it| it.manifest != version.manifest || taken_in - it.taken_in > MAX_UNCLAIMED);
+        last.take_if(|it| it.manifest != version.manifest || taken_in - it.taken_in > rows_behind);
         if let Some(reading) = &*last {
             return Ok(reading.clone());
         }
@@ -134,7 +133,14 @@ impl Headroom {
 impl Reservation {
     fn new(all: &Arc<AtomicUsize>, own: usize) -> Self {
         all.fetch_add(own, SeqCst);
-        Self { all: all.clone(), own, claim: None }
+        Self { all: all.clone(), own, counted_in: None }
+    }
+
+    pub fn noted_in(&self, submission: Submission) -> Submission {
+        match self.counted_in {
+            Some(version) => submission.taking_room(version, self.own),
+            None => submission,
+        }
     }
 }
 
@@ -142,12 +148,6 @@ impl Drop for Reservation {
     fn drop(&mut self) {
         self.all.fetch_sub(self.own, SeqCst);
     }
-}
-
-async fn catch_up(tally: &mut Tally, home: &Home, table: &VersionTable) -> Result<()> {
-    home.log.look().await?;
-    while tally.count_next(&home.log.index(), table) {}
-    Ok(())
 }
 
 /// By the newest entry in the bank's store.

@@ -6,38 +6,40 @@ mod committer;
 mod description;
 mod erasures;
 mod feed;
+mod forwarding;
 mod headroom;
 mod line;
 mod repairs;
 mod request;
-mod room_claims;
 mod rows;
 mod served;
 
-use std::{path::PathBuf, sync::Arc};
+use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 
 use anyhow::Result;
 use axum::{
     Json,
     body::Body,
-    http::{Request, StatusCode, header},
+    http::{Request, header},
     response::{IntoResponse, Response},
 };
 use charter::Digest;
 use cluster::{
     config::IntakeConfig,
     net::{self, Caller, Owner, PublicListener, Site, Tls},
+    wire::writer::writer_server::WriterServer,
 };
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::{runtime::Handle, sync::Semaphore, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
-use updates::{Known, Looked};
+use updates::{Known, Tenure};
 
 use self::{
     committer::Committer,
+    forwarding::{Forwarded, Forwarding},
     headroom::Headroom,
-    request::{Refusal, conflict, id_of, unavailable},
+    request::{Call, Refusal, conflict, unavailable},
 };
 use super::{Home, lack::LACKS_THE_VERSION};
 use crate::signed;
@@ -46,7 +48,8 @@ const MAX_CONNECTIONS: usize = 4096;
 /// How many bodies are parsed at once.
 const PARSERS: usize = 2;
 
-struct Intake {
+pub struct Intake {
+    listen: SocketAddr,
     added: served::Added,
     home: Arc<Home>,
     data: PathBuf,
@@ -58,37 +61,8 @@ struct Intake {
     good_token: Mutex<Option<(Digest, Instant)>>,
     feed: line::Line<feed::Waiting>,
     committer: Committer,
+    forwarding: Forwarding,
     headroom: Headroom,
-}
-
-pub async fn serve(home: Arc<Home>, config: IntakeConfig) -> Result<()> {
-    let IntakeConfig { listen, data, tokens, .. } = config;
-    let node = home.node.clone();
-    let listener = PublicListener {
-        socket: net::listen(listen)?,
-        tls: node.https.clone().map(|key| Tls::new(key, Handle::current())).transpose()?,
-        max_connections: MAX_CONNECTIONS,
-        runtimes: vec![Handle::current()],
-        runtime_for_floods: None,
-    };
-    let intake = Arc::new(Intake {
-        feed: <_>::default(),
-        good_token: Mutex::default(),
-        committer: Committer::start(home.clone()),
-        home,
-        data,
-        tokens,
-        owner: Owner::new(node.identity.accounts().of_token("updates")),
-        buffers: body::Buffers::default(),
-        added: Default::default(),
-        parsers: Semaphore::new(PARSERS).into(),
-        headroom: Headroom::default(),
-    });
-    let _feeding = AbortOnDropHandle::new(tokio::spawn(cluster::vital(intake.clone().take_feed())));
-    let tidying = intake.headroom.claims.clone().keep_tidy(intake.home.clone());
-    let _tidying = AbortOnDropHandle::new(tokio::spawn(cluster::vital(tidying)));
-    listener.serve(Calls(intake), node.stopping.clone()).await;
-    Ok(())
 }
 
 struct Calls(Arc<Intake>);
@@ -106,21 +80,60 @@ impl Site for Calls {
 }
 
 impl Intake {
+    pub(super) fn new(home: Arc<Home>, IntakeConfig { listen, data, tokens, .. }: IntakeConfig) -> Arc<Self> {
+        Arc::new(Self {
+            listen,
+            feed: <_>::default(),
+            good_token: Mutex::default(),
+            committer: Committer::start(home.clone()),
+            owner: Owner::new(home.node.identity.accounts().of_token("updates")),
+            home,
+            data,
+            tokens,
+            buffers: body::Buffers::default(),
+            added: Default::default(),
+            parsers: Semaphore::new(PARSERS).into(),
+            forwarding: Forwarding::default(),
+            headroom: Headroom::default(),
+        })
+    }
+
+    pub fn for_peers(self: &Arc<Self>) -> WriterServer<Forwarded> {
+        WriterServer::new(Forwarded(self.clone()))
+    }
+
+    pub async fn serve(self: Arc<Self>) -> Result<()> {
+        let node = self.home.node.clone();
+        let listener = PublicListener {
+            socket: net::listen(self.listen)?,
+            tls: node.https.clone().map(|key| Tls::new(key, Handle::current())).transpose()?,
+            max_connections: MAX_CONNECTIONS,
+            runtimes: vec![Handle::current()],
+            runtime_for_floods: None,
+        };
+        let _feeding = AbortOnDropHandle::new(tokio::spawn(cluster::vital(self.clone().take_feed())));
+        let _writing = AbortOnDropHandle::new(tokio::spawn(cluster::vital(self.clone().write_while_asked())));
+        listener.serve(Calls(self), node.stopping.clone()).await;
+        Ok(())
+    }
+
     async fn route(&self, request: Request<Body>, caller: &Arc<Caller>) -> Result<Value, Refusal> {
         self.authorize(request.headers().get(header::AUTHORIZATION).cloned()).await?;
         caller.vouch_for(&self.owner);
-        let position =
-            request.uri().path().strip_prefix("/v1/served/").and_then(|number| number.parse().ok());
-        match (request.method().as_str(), request.uri().path(), position) {
-            ("POST", "/v1/updates", _) => self.take_rows(self.receive(request, caller).await?).await,
-            ("POST", "/v1/erasures", _) => self.take_erasures(self.receive(request, caller).await?).await,
-            ("POST", "/v1/repairs", _) => self.end_repair(self.receive(request, caller).await?).await,
-            ("GET", "/v1/position", _) => self.position().await,
-            ("GET", "/v1/lost", _) => self.lost().await,
-            ("POST", "/v1/lost", _) => self.begin_repair().await,
-            ("GET", "/v1/new-customers", _) => self.new_customers().await,
-            ("GET", _, Some(position)) => self.served(position, id_of(&request)).await,
-            _ => Err(Refusal(StatusCode::NOT_FOUND, "there is no such call; see docs/updates.md".into())),
+        match (request.method().as_str(), request.uri().path()) {
+            ("GET", "/v1/position") => return self.position().await,
+            ("GET", "/v1/lost") => return self.lost().await,
+            ("POST", "/v1/lost") => return self.begin_repair().await,
+            ("GET", "/v1/new-customers") => return self.new_customers().await,
+            (method, path) if method == Call::at(path)?.method() => {}
+            _ => return Err(request::no_such_call()),
+        }
+        let mut random_id = Digest::default();
+        getrandom::fill(&mut random_id.0).map_err(unavailable)?;
+        let posted = self.receive(request, random_id, |bytes| caller.note_read(bytes)).await?;
+        match posted.call {
+            Call::Served(position) => self.served_anywhere(&posted, position).await,
+            _ => self.submit(&posted).await,
         }
     }
 
@@ -140,19 +153,19 @@ impl Intake {
         Ok(self.home.log.index().submission(id))
     }
 
-    /// A repair is the operator's word that this is the member's store, even if it lacks the served version.
-    async fn require_fit_to_write(&self, is_repair: bool) -> Result<(), Refusal> {
+    /// Makes this embedder the writer, if it is fit to be. A repair is the operator's word that this is the member's store,
+    /// even if it lacks the served version. A writer need not ask, since its commit fails in any store but its own.
+    async fn prepare_to_write(&self, is_repair: bool) -> Result<Tenure, Refusal> {
         self.require_contact()?;
-        if !is_repair {
+        let tenure = self.home.log.tenure().filter(|_| !self.home.lack.is_seen());
+        if !is_repair && tenure.is_none() {
             self.require_served_version_in_store().await?;
         }
-        self.require_stay_in_store().await
-    }
-
-    /// The same, alongside the look that a commit needs. One that fails is left for the commit to report.
-    async fn prepare_to_write(&self, is_repair: bool) -> Result<Option<Looked>, Refusal> {
-        let look = async { Ok(self.home.log.look_ahead().await.ok()) };
-        Ok(tokio::try_join!(self.require_fit_to_write(is_repair), look)?.1)
+        self.require_stay_in_store().await?;
+        match tenure {
+            Some(tenure) => Ok(tenure),
+            None => Box::pin(self.take_over()).await,
+        }
     }
 
     async fn require_stay_in_store(&self) -> Result<(), Refusal> {

@@ -12,13 +12,13 @@ use data::{CustomerList, Rows};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use updates::{
-    EPOCH_UNIX_US, Index, Likeness, LoggedRow, Loss, Submission,
+    EPOCH_UNIX_US, Index, Likeness, LoggedRow, Loss, Submission, Tenure,
     rule::{Contains, Verdict},
 };
 
 use super::{
     Intake,
-    request::{Posted, Refusal, conflict, malformed, unavailable},
+    request::{Posted, Refusal, conflict, malformed, refusal_of, unavailable},
 };
 
 #[derive(Deserialize)]
@@ -94,14 +94,14 @@ impl Intake {
     }
 
     /// Writes the gaps off. An empty body stands for all of them.
-    pub async fn end_repair(&self, posted: Posted<'_>) -> Result<Value, Refusal> {
+    pub async fn end_repair(&self, posted: &Posted<'_>) -> Result<Value, Refusal> {
         let Repair { lost, in_table } = match posted.body.is_empty() {
             true => Repair { lost: Loss { first: 0, last: u64::MAX }, in_table: false },
             false => serde_json::from_slice(&posted.body).map_err(malformed)?,
         };
         self.require_contact()?;
         self.require_stay_in_store().await?;
-        let position = self.home.log.write_off(lost, in_table).await.map_err(unavailable)?;
+        let position = self.home.log.write_off(lost, in_table).await.map_err(|it| refusal_of(&it))?;
         Ok(json!({ "rows": 0, "position": position }))
     }
 
@@ -112,6 +112,7 @@ impl Intake {
         after: u64,
         digest: Digest,
         pieces: Vec<Rows>,
+        tenure: Tenure,
     ) -> Result<u64, Refusal> {
         self.home.log.look().await.map_err(unavailable)?;
         if after > self.home.log.index().cursor().position() {
@@ -149,7 +150,7 @@ impl Intake {
         });
         match submission.await {
             submission if submission.rows() == 0 => Ok(position),
-            submission => self.commit(posted, submission, None).await,
+            submission => self.commit(posted, submission, tenure).await,
         }
     }
 

@@ -9,17 +9,53 @@ use charter::Digest;
 use cluster::{
     blocking,
     config::{Permission, Tokens},
-    net::Caller,
+    wire::{self, writer::Piece},
 };
 use tokio::time::Instant;
+use updates::Deposed;
 
 use super::{Intake, body::Room, repairs::FirstAt};
 use crate::timers;
 
+/// No client is told this. The embedder is not the writer, and has applied nothing.
+pub const DEPOSED: StatusCode = StatusCode::MISDIRECTED_REQUEST;
+const FORWARDED_HEADERS: [&str; 4] = ["idempotency-key", "made-after", "repair-after", "first-at"];
+
+#[derive(Clone)]
 pub struct Refusal(pub StatusCode, pub String);
 
-/// A submission as it was sent.
+/// The calls that concern the writer.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Call {
+    Rows,
+    Erasures,
+    EndRepair,
+    Served(u64),
+}
+
+impl Call {
+    pub fn at(path: &str) -> Result<Self, Refusal> {
+        let position = || path.strip_prefix("/v1/served/")?.parse().ok();
+        match path {
+            "/v1/updates" => Ok(Self::Rows),
+            "/v1/erasures" => Ok(Self::Erasures),
+            "/v1/repairs" => Ok(Self::EndRepair),
+            _ => position().map(Self::Served).ok_or_else(no_such_call),
+        }
+    }
+
+    pub fn method(self) -> &'static str {
+        if let Self::Served(_) = self { "GET" } else { "POST" }
+    }
+}
+
+/// A call as it was sent.
 pub struct Posted<'a> {
+    pub call: Call,
+    /// All of it but the body, for the writer.
+    pub head: Piece,
+    /// The submission's ID, if its sender gave it one.
+    pub named: Option<Digest>,
     pub id: Digest,
     /// The sender vouches that it first sent this ID after the log had reached this position. Nothing but a named
     /// submission outside a repair has one, since no other can be the retry of one whose ID is lost.
@@ -63,24 +99,26 @@ impl Intake {
         Ok(())
     }
 
-    pub async fn receive(&self, request: Request<Body>, caller: &Caller) -> Result<Posted<'_>, Refusal> {
-        let named = id_of(&request);
-        let mut id = named.unwrap_or_default();
-        if named.is_none() {
-            getrandom::fill(&mut id.0).map_err(unavailable)?;
-        }
+    /// `note_read` is told of each piece of the body.
+    pub async fn receive(
+        &self,
+        request: Request<Body>,
+        random_id: Digest,
+        note_read: impl Fn(usize),
+    ) -> Result<Posted<'_>, Refusal> {
+        let (call, path) = (Call::at(request.uri().path())?, request.uri().path().to_owned());
+        let named = request.headers().get("idempotency-key").map(|key| Digest::of(key.as_bytes()));
+        let header = |&name| Some((String::from(name), Bytes::copy_from_slice(request.headers().get(name)?.as_bytes())));
+        let headers = FORWARDED_HEADERS.iter().filter_map(header).collect();
+        let head = Piece { path, headers, random_id: wire::bytes(random_id), body: Bytes::new() };
         let made_after = position_in(&request, "made-after")?.unwrap_or(0);
         let repair_after = position_in(&request, "repair-after")?;
         let first_at =
             request.headers().get("first-at").map(|it| FirstAt::read(it, repair_after)).transpose()?;
-        let (body, _room) = self.buffers.read(request, |bytes| caller.note_read(bytes)).await?;
+        let (body, _room) = self.buffers.read(request, note_read).await?;
         let made_after = (named.is_some() && repair_after.is_none()).then_some(made_after);
-        Ok(Posted { id, made_after, repair_after, first_at, body, _room })
+        Ok(Posted { call, head, named, id: named.unwrap_or(random_id), made_after, repair_after, first_at, body, _room })
     }
-}
-
-pub fn id_of(request: &Request<Body>) -> Option<Digest> {
-    request.headers().get("idempotency-key").map(|key| Digest::of(key.as_bytes()))
 }
 
 fn position_in(request: &Request<Body>, header: &str) -> Result<Option<u64>, Refusal> {
@@ -88,6 +126,19 @@ fn position_in(request: &Request<Body>, header: &str) -> Result<Option<u64>, Ref
     position
         .map(|it| it.ok_or_else(|| malformed(format!("the header {header} must be a position"))))
         .transpose()
+}
+
+pub fn no_such_call() -> Refusal {
+    Refusal(StatusCode::NOT_FOUND, "there is no such call; see docs/updates.md".into())
+}
+
+pub fn deposed() -> Refusal {
+    Refusal(DEPOSED, Deposed.to_string())
+}
+
+/// For an error of the log's.
+pub fn refusal_of(error: &anyhow::Error) -> Refusal {
+    if error.is::<Deposed>() { deposed() } else { unavailable(error) }
 }
 
 pub fn malformed(error: impl ToString) -> Refusal {

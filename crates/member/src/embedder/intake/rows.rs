@@ -35,8 +35,8 @@ struct Parsed {
 }
 
 impl Intake {
-    pub async fn take_rows(&self, posted: Posted<'_>) -> Result<Value, Refusal> {
-        if let Some(taken) = self.take_lone_row(&posted).await {
+    pub async fn take_rows(&self, posted: &Posted<'_>) -> Result<Value, Refusal> {
+        if let Some(taken) = self.take_lone_row(posted).await {
             return taken;
         }
         let is_repair = posted.repair_after.is_some();
@@ -47,10 +47,10 @@ impl Intake {
             }
             None => return Err(self.no_version().await),
         };
-        let looked = self.prepare_to_write(is_repair).await?;
-        let Parsed { digest, pieces, sent, warnings, parser } = match self.parse(&posted, &version).await {
+        let tenure = self.prepare_to_write(is_repair).await?;
+        let Parsed { digest, pieces, sent, warnings, parser } = match self.parse(posted, &version).await {
             Ok(parsed) => parsed,
-            Err(refusal) => return self.refuse(&posted, &version, refusal).await,
+            Err(refusal) => return self.refuse(posted, &version, refusal).await,
         };
 
         let (id, rows) = (posted.id, sent.len());
@@ -58,7 +58,7 @@ impl Intake {
             Some(after) => {
                 // A repair waits for the store, and no erasure may wait behind it for a parser.
                 drop(parser);
-                self.repair_rows(&posted, after, digest, pieces).await?
+                self.repair_rows(posted, after, digest, pieces, tenure).await?
             }
             None => {
                 let submission = blocking(move || {
@@ -66,7 +66,7 @@ impl Intake {
                     Submission::of_rows(id, digest, &pieces)
                 })
                 .await;
-                self.commit(&posted, submission, looked).await?
+                self.commit(posted, submission, tenure).await?
             }
         };
         if !is_repair {

@@ -12,7 +12,7 @@ use cluster::blocking;
 use data::CustomerList;
 use serde::Serialize;
 use serde_json::{Value, json};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 use updates::{
     Index, LoggedRow,
     rule::{Logged, Verdict},
@@ -23,12 +23,9 @@ use super::{
     Intake,
     request::{Refusal, unavailable},
 };
-use crate::{
-    embedder::{
-        Home,
-        changes::{Contribution, Told},
-    },
-    timers,
+use crate::embedder::{
+    Home,
+    changes::{Contribution, Told},
 };
 
 /// A reply names at most this many customers whose rows are withheld.
@@ -69,8 +66,11 @@ enum Fate {
 
 impl Intake {
     /// With an ID, it also checks that the log still has that submission.
-    pub async fn served(&self, mut position: u64, id: Option<Digest>) -> Result<Value, Refusal> {
-        self.home.log.look().await.map_err(unavailable)?;
+    pub async fn served(&self, mut position: u64, id: Option<Digest>, until: Instant) -> Result<Value, Refusal> {
+        let is_known = |index: &Index| id.is_none_or(|id| index.submission(id).is_some()) && position <= index.cursor().position();
+        if self.home.log.tenure().is_none() || !is_known(&self.home.log.index()) {
+            self.home.log.look().await.map_err(unavailable)?;
+        }
         let mut own_position = position;
         if let Some(id) = id {
             let known = self.home.log.index().submission(id);
@@ -91,12 +91,12 @@ impl Intake {
                 }
             }
         };
-        let Ok(revision) = timeout(timers::GATEWAYS_AWAITED_FOR, served).await else {
+        let Ok(revision) = timeout_at(until, served).await else {
             return Ok(json!({ "revision": null }));
         };
         // A peer may have stored an erasure that these rows crossed, just before they were declared served.
         if !self.home.is_bank {
-            self.home.log.look_ahead().await.map_err(unavailable)?;
+            self.home.learn_of_erasures().await.map_err(unavailable)?;
         }
         let mut reply = json!(self.outcome(own_position, None).await.map_err(unavailable)?);
         reply["revision"] = json!(revision);

@@ -48,13 +48,52 @@ async fn new_customers_are_refused_before_they_leave_no_room_for_erasures() {
     success(consortium.command(&["erase", "c2"]).await);
 }
 
+/// A store in which no batch lands.
+struct Unfinishing(Store);
+
+impl Objects for Unfinishing {
+    fn put<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, anyhow::Result<()>> {
+        match name.starts_with(cluster::folders::UPDATE_LOG) {
+            true => Box::pin(async { anyhow::bail!("the writer has died") }),
+            false => Objects::put(&self.0, name, bytes),
+        }
+    }
+    fn get<'a>(&'a self, name: &'a str) -> BoxFuture<'a, anyhow::Result<Option<Bytes>>> {
+        Objects::get(&self.0, name)
+    }
+    fn get_part<'a>(&'a self, name: &'a str, range: Range<u64>) -> BoxFuture<'a, anyhow::Result<Option<Bytes>>> {
+        Objects::get_part(&self.0, name, range)
+    }
+    fn list<'a>(&'a self, folder: &'a str) -> BoxFuture<'a, anyhow::Result<Vec<String>>> {
+        Objects::list(&self.0, folder)
+    }
+    fn delete<'a>(&'a self, name: &'a str) -> BoxFuture<'a, anyhow::Result<()>> {
+        Objects::delete(&self.0, name)
+    }
+    fn lists_in_order(&self) -> bool {
+        false
+    }
+}
+
+/// Another writer takes over, and dies in the put of a submission that takes this much room in the first version.
+async fn leave_room_taken(store: &Store, id: &str, body: &[u8], room: usize) {
+    let journal = tempfile::tempdir().unwrap();
+    let dying = Arc::new(Unfinishing(store.clone()));
+    let surroundings = Surroundings { store: dying, ..Surroundings::real(store.clone(), journal.path()) };
+    let log = UpdateLog::open(surroundings, Settings { is_bank: true, ..Settings::default() }).await;
+    let submission = Submission::of_rows(Digest::of(id.as_bytes()), Digest::of(body), &[]);
+    let error = log.append(&[submission.taking_room(Version(1), room)]).await.unwrap_err();
+    assert_eq!(error.to_string(), "the writer has died");
+}
+
 #[tokio::test]
-async fn room_that_another_embedder_has_claimed_is_not_given_out_again() {
+async fn room_that_a_dead_writer_may_still_take_is_not_given_out_again_until_its_submission_is_in_the_log() {
     let consortium = with_narrow_tables(1).await;
     let (intake, store) = (consortium.intake("bank"), consortium.store_of("bank"));
-    let claim = format!("updates/claims/1-{}-another", ROOM - 1000);
-    store.put(&claim, Bytes::new()).await.unwrap();
-    let (before, many) = (intake.position().await.unwrap(), rows(0..70_000));
+    intake.update("few", rows(0..10)).await.unwrap();
+    let cut_short = rows(10..2000);
+    leave_room_taken(&store, "cut short", cut_short.as_ref(), ROOM - 1000).await;
+    let (before, many) = (intake.position().await.unwrap(), rows(2000..72_000));
     let embedder = consortium.nodes("bank-embedder").remove(0);
     let refused = async || embedder.metric("tribunal_embedder_requests_refused_total").await;
     let refused_before = refused().await;
@@ -62,10 +101,9 @@ async fn room_that_another_embedder_has_claimed_is_not_given_out_again() {
         eventually("it is put off", async || refused().await > refused_before).await;
         assert_eq!(intake.position().await.unwrap(), before);
         success(consortium.command(&["erase", "c2"]).await);
-        store.delete(&claim).await.unwrap();
+        intake.update("cut short", cut_short).await.unwrap();
     };
     tokio::join!(intake.update("many", many), release).0.unwrap();
-    eventually("its own claim goes", async || store.list("updates/claims").await.unwrap().is_empty()).await;
 }
 
 /// N25.
@@ -82,51 +120,39 @@ async fn two_embedders_together_take_no_more_new_customers_than_there_is_room_fo
     intakes[0].erase("erasure", &["c2".parse().unwrap()]).await.unwrap();
 }
 
-#[tokio::test]
-async fn a_claim_that_a_crash_has_left_ends_with_its_embedders_restart_or_its_submissions_commit() {
-    let mut consortium = with_narrow_tables(1).await;
-    let (intake, store) = (consortium.intake("bank"), consortium.store_of("bank"));
-    intake.update("landed", rows(0..10)).await.unwrap();
-    consortium.kill("bank-embedder").await;
-    for owner in [["abandoned", "bank-embedder-0"], ["landed", "dead"], ["retried", "dead"]] {
-        let [id, node] = owner.map(|it| charter::Digest::of(it.as_bytes()));
-        store.put(&format!("updates/claims/1-{ROOM}-{id}-{node:.16}-0"), Bytes::new()).await.unwrap();
-    }
-    consortium.start("bank-embedder");
-    consortium.ready("bank-embedder").await;
-    eventually("its own claim goes", async || store.list("updates/claims").await.unwrap().len() == 2).await;
-    intake.update("retried", rows(0..70_000)).await.unwrap();
-}
-
 /// E93.
 #[tokio::test]
 async fn room_is_held_while_a_batch_is_written_although_its_caller_has_hung_up() {
     let consortium = with_narrow_tables(1).await;
     let (intake, store) = (consortium.intake("bank"), consortium.store_of("bank"));
     intake.update("few", rows(0..10)).await.unwrap();
-    store.put(&format!("updates/claims/1-{}-another", ROOM - 100_000), Bytes::new()).await.unwrap();
-    // A commit reads the other claims to IDs, so it waits for as long as this pipe is open.
-    let claims = consortium.cluster.store("bank").join("updates/claims-of-ids");
-    let pipe = claims.join("silent");
-    fs::create_dir_all(claims).unwrap();
+    leave_room_taken(&store, "cut short", b"", ROOM - 100_000).await;
+    intake.update("a few more", rows(10..20)).await.unwrap();
+    // While another's batch may still land, each commit reads the log first. So it waits for as long as this pipe is open.
+    let pipe = consortium.cluster.store("bank").join(format!("updates/log/{:016}-{:032}-1", 1, 0));
     mkfifoat(CWD, &pipe, Mode::RWXU).unwrap();
     let writer = OnceLock::new();
     let is_read = async || {
         open(&pipe, OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())
             .is_ok_and(|it| writer.set(it).is_ok())
     };
-    tokio::select! {
-        reply = intake.update("abandoned", rows(0..70_000)) => panic!("the commit did not wait: {reply:?}"),
-        () = eventually("the commit has begun", is_read) => drop(intake),
-    }
-
-    let (intake, embedder) = (consortium.intake("bank"), consortium.nodes("bank-embedder").remove(0));
+    eventually("the log is being read", is_read).await;
+    // Whichever of the two has its room first waits in its commit, and the other is put off.
+    let embedder = consortium.nodes("bank-embedder").remove(0);
     let refused = async || embedder.metric("tribunal_embedder_requests_refused_total").await;
     let before = refused().await;
+    tokio::select! {
+        reply = intake.update("one", rows(20..70_000)) => panic!("the commit did not wait: {reply:?}"),
+        reply = intake.update("another", rows(140_000..210_000)) => panic!("the commit did not wait: {reply:?}"),
+        () = eventually("one is put off", async || refused().await > before) => {}
+    }
+    drop(intake);
+    // Long enough for the embedder to see that both have hung up.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+
+    let (intake, before) = (consortium.intake("bank"), refused().await);
     tokio::select! {
         reply = intake.update("other", rows(70_000..140_000)) => panic!("it was not put off: {reply:?}"),
         () = eventually("it is put off", async || refused().await > before) => {}
     }
-    let abandoned = charter::Digest::of(b"abandoned").to_string();
-    assert!(store.list("updates/claims").await.unwrap().iter().any(|it| it.contains(&abandoned)));
 }

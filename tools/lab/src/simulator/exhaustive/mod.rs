@@ -3,6 +3,7 @@
 mod claims;
 mod rollout;
 mod training;
+mod writers;
 
 use std::{
     fmt::Debug,

@@ -25,7 +25,7 @@ impl Consortium {
         let (store, journal) =
             (cluster::store::Store::open(&store).unwrap(), self.cluster.dir.join("journal"));
         let journal_kept_for = std::time::Duration::MAX;
-        let settings = updates::Settings { bank_key: None, own_key: None, is_bank: false, journal_kept_for };
+        let settings = updates::Settings { journal_kept_for, ..Default::default() };
         let log = UpdateLog::open(Surroundings::real(store, &journal), settings).await;
         let [table, file] =
             [self.file("payroll"), self.lend("payroll", rows)].map(|it| data::Source::at(&it).unwrap());

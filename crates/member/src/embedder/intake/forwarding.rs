@@ -1,0 +1,260 @@
+//! Bringing each submission to [the member's writer](commit::writer), whichever embedder it was sent to.
+//!
+//! This only saves time. An embedder that cannot reach the writer, or that is told it cannot help, takes over.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    body::Body,
+    http::{Request, StatusCode, Version},
+};
+use cluster::{
+    identity::Peer,
+    net::{self, Channel},
+    wire::{
+        self,
+        writer::{Answer, Nothing, Piece, writer_client::WriterClient, writer_server},
+    },
+};
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use serde_json::Value;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tonic::{Response, Status, Streaming};
+use updates::Tenure;
+
+use super::{
+    Intake,
+    request::{Call, DEPOSED, Posted, Refusal, deposed, refusal_of, unavailable},
+};
+use crate::timers;
+
+const PIECE_BYTES: usize = 1 << 20;
+/// How often one call may find that the writer has changed.
+const TURNS: usize = 6;
+
+#[derive(Default)]
+pub struct Forwarding {
+    /// Held while the way is sought, so that all the calls that wait share one search.
+    way: tokio::sync::Mutex<Way>,
+    deposed_at: Mutex<Option<Instant>>,
+}
+
+#[derive(Default)]
+struct Way {
+    writer: Option<Arc<OtherWriter>>,
+    /// When the store last named no writer that could be reached.
+    given_up_at: Option<Instant>,
+}
+
+struct OtherWriter {
+    address: String,
+    client: WriterClient<Channel>,
+    /// When the last probe ended, and whether it was answered.
+    probed: tokio::sync::Mutex<Option<(Instant, bool)>>,
+}
+
+impl OtherWriter {
+    async fn is_well(&self) -> bool {
+        let mut probed = self.probed.lock().await;
+        if probed.is_none_or(|(at, _)| at.elapsed() >= timers::PROBE_WRITER_EVERY) {
+            let mut client = self.client.clone();
+            let answer = timeout(timers::WRITER_SILENCE, client.probe(Nothing {})).await;
+            *probed = Some((Instant::now(), matches!(answer, Ok(Ok(_)))));
+        }
+        probed.is_some_and(|(_, is_well)| is_well)
+    }
+
+    async fn forward(&self, posted: &Posted<'_>) -> Result<Value, Refusal> {
+        let body = posted.body.clone();
+        let parts = (0..body.len()).step_by(PIECE_BYTES);
+        let mut parts = parts.map(move |at| body.slice(at..body.len().min(at + PIECE_BYTES)));
+        let first = Piece { body: parts.next().unwrap_or_default(), ..posted.head.clone() };
+        let pieces = std::iter::once(first).chain(parts.map(|body| Piece { body, ..Piece::default() }));
+        let until_unwell = async {
+            while self.is_well().await {
+                sleep(timers::PROBE_WRITER_EVERY).await;
+            }
+        };
+        let mut client = self.client.clone();
+        let Answer { status, text } = tokio::select! {
+            answer = client.forward(stream::iter(pieces)) => answer.map_err(unavailable)?.into_inner(),
+            () = until_unwell => return Err(unavailable("the writer has fallen silent")),
+        };
+        match u16::try_from(status).ok().and_then(|it| StatusCode::from_u16(it).ok()) {
+            Some(StatusCode::OK) => serde_json::from_str(&text).map_err(unavailable),
+            status => Err(Refusal(status.unwrap_or(StatusCode::SERVICE_UNAVAILABLE), text)),
+        }
+    }
+}
+
+impl Intake {
+    /// Has a submission taken by the writer, which this embedder may have to become.
+    pub async fn submit(&self, posted: &Posted<'_>) -> Result<Value, Refusal> {
+        // A repair is the operator's word on this embedder's store.
+        let may_forward = posted.repair_after.is_none() && posted.call != Call::EndRepair;
+        let mut may_be_applied = None;
+        for _ in 0..TURNS {
+            if may_forward && let Some(writer) = self.other_writer().await {
+                match writer.forward(posted).await {
+                    Err(Refusal(DEPOSED, _)) => {
+                        self.home.log.find_writer().await.map_err(unavailable)?;
+                        continue;
+                    }
+                    Err(refusal @ Refusal(StatusCode::SERVICE_UNAVAILABLE, _)) => may_be_applied = Some(refusal),
+                    answer => return unless_in_doubt(answer, may_be_applied),
+                }
+            }
+            match self.take(posted).await {
+                Err(Refusal(DEPOSED, _)) => {}
+                answer => return unless_in_doubt(answer, may_be_applied),
+            }
+        }
+        Err(unavailable("this member's embedders keep taking the log of updates from each other; send this again"))
+    }
+
+    /// The writer knows of a submission without asking the store. But it may be the one that no gateway reaches.
+    pub async fn served_anywhere(&self, posted: &Posted<'_>, position: u64) -> Result<Value, Refusal> {
+        let until = Instant::now() + timers::GATEWAYS_AWAITED_FOR;
+        if let Some(writer) = self.other_writer().await
+            && let Ok(reply) = writer.forward(posted).await
+            && !reply["revision"].is_null()
+        {
+            return Ok(reply);
+        }
+        self.served(position, posted.named, until).await
+    }
+
+    /// `None` if this embedder is the writer, or had better become it.
+    async fn other_writer(&self) -> Option<Arc<OtherWriter>> {
+        if self.home.log.tenure().is_some() {
+            return None;
+        }
+        let mut way = self.forwarding.way.lock().await;
+        let mut writer = self.reach(&mut way).await;
+        let is_settled = way.given_up_at.is_some_and(|at| at.elapsed() < timers::PROBE_WRITER_EVERY);
+        if writer.is_none() && !is_settled && self.home.log.tenure().is_none() {
+            self.home.log.find_writer().await.ok();
+            writer = self.reach(&mut way).await;
+            way.given_up_at = writer.is_none().then(Instant::now);
+        }
+        writer
+    }
+
+    async fn reach(&self, way: &mut Way) -> Option<Arc<OtherWriter>> {
+        let address = timeout(timers::WRITER_SILENCE, self.home.log.other_writer()).await.ok()?.ok()??;
+        if way.writer.as_ref().is_none_or(|it| it.address != address) {
+            let identity = &self.home.node.identity;
+            let client = WriterClient::new(net::channel(identity, &address, identity.peer()).ok()?);
+            way.writer = Some(OtherWriter { address, client, probed: None.into() }.into());
+        }
+        let writer = way.writer.clone()?;
+        writer.is_well().await.then_some(writer)
+    }
+
+    /// Two embedders that cannot reach each other take turns, each long enough to commit something.
+    pub(super) async fn take_over(&self) -> Result<Tenure, Refusal> {
+        let (log, deposed_at) = (&self.home.log, *self.forwarding.deposed_at.lock());
+        if let Some(tenure) = log.tenure() {
+            return Ok(tenure);
+        }
+        let turn_ends = deposed_at.map(|at| at + timers::WRITERS_TURN).filter(|&it| it > Instant::now());
+        if let Some(turn_ends) = turn_ends
+            && log.other_writer().await.map_err(unavailable)?.is_some()
+        {
+            sleep_until(turn_ends).await;
+        }
+        log.take_over().await.map_err(|error| refusal_of(&error))
+    }
+
+    /// Takes a submission here.
+    async fn take(&self, posted: &Posted<'_>) -> Result<Value, Refusal> {
+        let taken = match posted.call {
+            Call::Erasures => Box::pin(self.take_erasures(posted)).await,
+            Call::EndRepair => Box::pin(self.end_repair(posted)).await,
+            _ => self.take_rows(posted).await,
+        };
+        if matches!(taken, Err(Refusal(DEPOSED, _))) {
+            *self.forwarding.deposed_at.lock() = Some(Instant::now());
+        }
+        taken
+    }
+
+    async fn take_forwarded(&self, posted: &Posted<'_>) -> Result<Value, Refusal> {
+        if let Call::Served(position) = posted.call {
+            return self.served(position, posted.named, Instant::now() + timers::GATEWAYS_AWAITED_FOR).await;
+        }
+        let log = &self.home.log;
+        if log.tenure().is_none() {
+            log.find_writer().await.map_err(unavailable)?;
+            if log.other_writer().await.map_err(unavailable)?.is_some() {
+                return Err(deposed());
+            }
+        }
+        self.take(posted).await
+    }
+
+    /// The embedder that the coordinator turns to takes over, so that rows reach the bank without being read from the store.
+    pub(super) async fn write_while_asked(self: Arc<Self>) {
+        let (mut questions, mut is_due) = (self.home.questions.subscribe(), true);
+        loop {
+            match timeout(timers::ASKED_WITHIN, questions.changed()).await {
+                Err(_) => is_due = true,
+                Ok(_) if self.home.served_version().is_none() => {}
+                Ok(_) => {
+                    if is_due && !self.home.lack.is_seen() {
+                        is_due = self.prepare_to_write(false).await.is_err();
+                        sleep(if is_due { timers::WRITERS_TURN } else { Duration::ZERO }).await;
+                    }
+                    self.headroom.read_ahead(&self.home).await;
+                }
+            }
+        }
+    }
+}
+
+/// A 4xx says that nothing was applied, which is not known once the writer has failed with the submission in its hands.
+fn unless_in_doubt(answer: Result<Value, Refusal>, doubt: Option<Refusal>) -> Result<Value, Refusal> {
+    answer.map_err(|refusal| doubt.filter(|_| refusal.0.is_client_error()).unwrap_or(refusal))
+}
+
+/// What the member's other embedders call.
+pub struct Forwarded(pub(super) Arc<Intake>);
+
+impl Forwarded {
+    fn admit<T>(&self, request: &tonic::Request<T>) -> Result<(), Status> {
+        match Peer::of(request)? == self.0.home.node.identity.peer() {
+            true => Ok(()),
+            false => Err(Status::permission_denied("only this member's own embedders may ask this")),
+        }
+    }
+}
+
+#[tonic::async_trait]
+impl writer_server::Writer for Forwarded {
+    async fn probe(&self, request: tonic::Request<Nothing>) -> Result<Response<Nothing>, Status> {
+        self.admit(&request)?;
+        match self.0.committer.is_stuck() || self.0.home.node.stopping.is_cancelled() {
+            true => Err(Status::unavailable("this embedder is stopping, or waits for its store or its disk")),
+            false => Ok(Response::new(Nothing {})),
+        }
+    }
+
+    async fn forward(&self, request: tonic::Request<Streaming<Piece>>) -> Result<Response<Answer>, Status> {
+        self.admit(&request)?;
+        let mut pieces = request.into_inner();
+        let first = pieces.message().await?.ok_or_else(|| Status::invalid_argument("the call is empty"))?;
+        let body = stream::iter([Ok(first.body.clone())]).chain(pieces.map_ok(|it| it.body));
+        let mut call = Request::builder().uri(&first.path).version(Version::HTTP_2);
+        for (name, value) in &first.headers {
+            call = call.header(name, &value[..]);
+        }
+        let call = call.body(Body::from_stream(body)).map_err(|it| Status::invalid_argument(it.to_string()))?;
+        let random_id = wire::digest(&first.random_id)?;
+        let taken = async { self.0.take_forwarded(&self.0.receive(call, random_id, |_| ()).await?).await };
+        Ok(Response::new(match Box::pin(taken).await {
+            Ok(reply) => Answer { status: StatusCode::OK.as_u16().into(), text: reply.to_string() },
+            Err(Refusal(status, text)) => Answer { status: status.as_u16().into(), text },
+        }))
+    }
+}

@@ -1,0 +1,269 @@
+//! Drives [the protocol](commit::writer) by which one embedder at a time writes the log.
+//!
+//! Claims and intents share a folder, so one listing checks both. A writer empties an intent once its batch is stored, and
+//! leaves the name until its next commit. A store that lacks that name has been put back, and is read anew.
+//!
+//! A new writer stores no erasure until its claim is [`LEASE`] old. So for that long after a listing has confirmed its
+//! claim, a writer can say from memory which erasures there are.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::SeqCst},
+    time::Duration,
+};
+
+use anyhow::Result;
+use bytes::Bytes;
+use charter::{Digest, Version};
+use commit::{
+    claim::Claim,
+    writer::{Check, Seat},
+};
+use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
+
+use super::{UpdateLog, Writer};
+use crate::{
+    batch::{Batch, Content},
+    intent::Intent,
+    pack::{Encoded, decode, encode},
+    reader::Depth,
+    shelf::{self, CALLS, FORMER_INTENTS, WRITER},
+};
+
+/// A listing is taken to miss fewer new claims than this.
+const CLAIMS_KEPT: usize = 4;
+const LEASE: Duration = Duration::from_secs(1);
+
+/// Nothing has been put that a reader counts. Call the writer, or take over and try again.
+#[derive(Debug, thiserror::Error)]
+#[error("another embedder has taken over the log of updates, or the member's store has been put back")]
+pub struct Deposed;
+
+/// One process's time as the writer. What was decided from its memory holds only in that time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tenure(Claim);
+
+/// The intents that commits have finished with.
+#[derive(Default)]
+pub(super) struct Leftovers {
+    pub to_empty: Option<String>,
+    pub to_delete: Vec<String>,
+}
+
+/// Ends the tenure unless it is forgotten, so that a commit which fails or is dropped does.
+struct Resigning<'a>(&'a Mutex<Seat>);
+
+impl Drop for Resigning<'_> {
+    fn drop(&mut self) {
+        self.0.lock().resign();
+    }
+}
+
+impl UpdateLog {
+    /// If this process is the writer, for all that it knows.
+    pub fn tenure(&self) -> Option<Tenure> {
+        self.seat.lock().tenure().map(Tenure)
+    }
+
+    /// Asks the store who writes. Calls that wait for one listing share the next.
+    pub async fn find_writer(&self) -> Result<()> {
+        let begun_before = self.finds_begun.load(SeqCst);
+        let mut last_good = self.finding.lock().await;
+        if *last_good <= begun_before {
+            let number = self.finds_begun.fetch_add(1, SeqCst) + 1;
+            let highest = self.list_writers(shelf::ONLY_CLAIMS).await?.claims.pop();
+            self.seat.lock().hear(highest);
+            *last_good = number;
+        }
+        Ok(())
+    }
+
+    async fn list_writers(&self, start: u64) -> Result<shelf::Writers> {
+        let began = self.clock.uptime();
+        let listing = shelf::list_writers(&*self.reader.store, start).await?;
+        let mut confirmed = self.confirmed.lock();
+        if confirmed.is_none_or(|(_, last)| last <= began) {
+            *confirmed = listing.claims.last().map(|&highest| (Tenure(highest), began));
+        }
+        Ok(listing)
+    }
+
+    fn is_confirmed_within(&self, time: Duration) -> bool {
+        let (tenure, confirmed) = (self.tenure(), *self.confirmed.lock());
+        confirmed.is_some_and(|(highest, at)| Some(highest) == tenure && self.clock.uptime() < at + time)
+    }
+
+    /// Whether the index has every erasure that any embedder has stored.
+    pub fn knows_every_erasure(&self) -> bool {
+        // The margin is for clocks that run at different rates.
+        self.is_confirmed_within(LEASE * 9 / 10) && !self.may_be_behind()
+    }
+
+    /// Whether [`Self::find_writer`] would keep [`Self::knows_every_erasure`] true for longer.
+    pub fn should_renew_lease(&self) -> bool {
+        self.tenure().is_some() && !self.is_confirmed_within(LEASE / 2) && self.finding.try_lock().is_ok()
+    }
+
+    /// The [address](super::Settings::address) of another embedder that was the writer when the store was last asked.
+    pub async fn other_writer(&self) -> Result<Option<String>> {
+        let seat = *self.seat.lock();
+        let Some(claim) = seat.listed().filter(|_| seat.tenure().is_none()) else { return Ok(None) };
+        let mut known = self.writers_address.lock().await;
+        if known.0 != claim {
+            let bytes = self.reader.store.get(&shelf::claim(claim)).await?.unwrap_or_default();
+            *known = (claim, decode(&bytes).unwrap_or_default());
+        }
+        Ok(Some(known.1.clone()).filter(|it| !it.is_empty() && *it != self.address))
+    }
+
+    /// Makes this process the writer, unless it is. It fails with [`Deposed`] if another has been quicker.
+    pub async fn take_over(&self) -> Result<Tenure> {
+        match self.tenure() {
+            Some(tenure) => Ok(tenure),
+            None => self.become_writer(&mut *self.writer.lock().await).await,
+        }
+    }
+
+    pub(super) async fn become_writer(&self, writer: &mut Writer) -> Result<Tenure> {
+        if let Some(tenure) = self.tenure() {
+            return Ok(tenure);
+        }
+        let store = &*self.reader.store;
+        self.find_writer().await?;
+        if self.seat.lock().listed().is_none() {
+            self.copy_former_intents().await?;
+        }
+        let bid = self.seat.lock().bid();
+        store.put_promptly(&shelf::claim(bid), encode(&self.address)).await?;
+        writer.claimed_at = self.clock.uptime();
+        let listing = self.list_writers(self.reader.start()).await?;
+        self.seat.lock().hear(listing.claims.last().copied());
+        anyhow::ensure!(listing.claims.last() == Some(&bid), Deposed);
+        let intents = self.read_intents(&listing.intents).await?;
+        // After the intents, since one that has gone or is empty has left its batch.
+        self.follow(Depth::Quick).await?;
+
+        let highest = listing.intents.iter().filter_map(|name| shelf::position_of(name)).max();
+        (writer.given, writer.last_intent) = (writer.given.max(highest.unwrap_or(0)), None);
+        writer.began_above = writer.given.max(self.index().held().position());
+        let void = {
+            let index = self.index();
+            self.unfinished.lock().replace(intents, &index)
+        };
+        let outbid = listing.claims.iter().rev().skip(CLAIMS_KEPT).map(|&claim| shelf::claim(claim));
+        self.leftovers.lock().to_delete.extend(void.into_iter().chain(outbid));
+        self.seat.lock().begin(bid);
+        Ok(self.tenure().ok_or(Deposed)?)
+    }
+
+    async fn read_intents(&self, names: &[String]) -> Result<BTreeMap<String, Intent>> {
+        let mut intents = BTreeMap::new();
+        for names in names.chunks(CALLS) {
+            let read = try_join_all(names.iter().map(|name| self.reader.store.get(name))).await?;
+            for (name, bytes) in names.iter().zip(read) {
+                // A damaged intent cannot say which IDs it had, and must not stop all the others for good.
+                let decode = |bytes: Bytes| decode(&bytes).inspect_err(|_| tracing::warn!("{name} is damaged")).ok();
+                intents.insert(name.clone(), bytes.filter(|it| !it.is_empty()).and_then(decode).unwrap_or_default());
+            }
+        }
+        Ok(intents)
+    }
+
+    /// It comes before a store's first claim, so no later takeover need look for them.
+    async fn copy_former_intents(&self) -> Result<()> {
+        let store = &*self.reader.store;
+        let names = store.list(FORMER_INTENTS).await?;
+        for name in &names {
+            if let Some(bytes) = store.get(name).await? {
+                let copy = name.replacen(FORMER_INTENTS, WRITER, 1);
+                store.put(&copy, encode(&Intent::of_release_6(&bytes))).await?;
+            }
+        }
+        let room_claims = store.list(cluster::folders::CLAIMS).await?;
+        self.leftovers.lock().to_delete.extend(names.into_iter().chain(room_claims));
+        Ok(())
+    }
+
+    /// Whether the store may have something that the writer's memory lacks.
+    pub(super) fn may_be_behind(&self) -> bool {
+        let shown = self.shown.lock().clone();
+        let index = self.index();
+        let mut unfinished = self.unfinished.lock();
+        self.leftovers.lock().to_delete.extend(unfinished.spent(&index));
+        !(unfinished.is_empty()
+            && index.is_whole()
+            && index.has_named(&shown)
+            && index.examined().covers(index.cursor()))
+    }
+
+    /// The room that earlier writers' submissions, other than this one, may still take in a version.
+    pub fn room_in_flight(&self, besides: Digest, version: Version) -> usize {
+        let index = self.index();
+        self.unfinished.lock().room_besides(besides, version, &index)
+    }
+
+    /// Puts the intent, checks the claim, and puts the batch. `first` is the lowest position that it gives out anew.
+    pub(super) async fn put_as_writer(
+        &self,
+        writer: &mut Writer,
+        Tenure(claim): Tenure,
+        (batch, first): (Batch, u64),
+        room: BTreeMap<Digest, (Version, usize)>,
+    ) -> Result<Arc<Encoded>> {
+        let (store, name, head) = (&*self.reader.store, shelf::intent_of(&batch.head), batch.head.clone());
+        if head.contents().any(|it| matches!(it, Content::Erasure { .. })) {
+            self.clock.until(writer.claimed_at + LEASE).await;
+        }
+        let resigning = Resigning(&self.seat);
+        writer.given = head.position;
+        store.put_promptly(&name, encode(&Intent { claim, first, ids: Intent::ids_of(&head), room })).await?;
+        if let Err(error) = self.confirm(writer, Some(&name)).await {
+            store.discard(&name).await.ok();
+            return Err(error);
+        }
+        self.unfinished.lock().reach((head.id.stream, head.position));
+        let object = self.put(writer, batch).await?;
+        std::mem::forget(resigning);
+        let mut leftovers = self.leftovers.lock();
+        leftovers.to_delete.extend(writer.last_intent.replace(name.clone()));
+        leftovers.to_empty = Some(name);
+        Ok(object)
+    }
+
+    /// Fails unless this process is still the writer, and the store has no intent since its last one but this.
+    pub(super) async fn confirm(&self, writer: &Writer, intent: Option<&String>) -> Result<()> {
+        let own = Vec::from_iter(writer.last_intent.iter().chain(intent).cloned());
+        let last = writer.last_intent.as_ref().and_then(|it| shelf::position_of(it));
+        let since = last.unwrap_or(writer.began_above + 1);
+        let listing = self.list_writers(since).await?;
+        let check = Check { highest: listing.claims.last().copied(), is_as_left: listing.intents == own };
+        anyhow::ensure!(self.seat.lock().confirm(check), Deposed);
+        Ok(())
+    }
+
+    /// Clears away the intents of the commits that have ended. No submission need wait for this, and if it fails, the next
+    /// takeover does it.
+    pub async fn clear_intents(&self) {
+        let (store, _turn) = (&*self.reader.store, self.clearing.lock().await);
+        let Leftovers { to_empty, to_delete } = std::mem::take(&mut *self.leftovers.lock());
+        let empty = join_all(to_empty.iter().map(|name| store.put_promptly(name, Bytes::new())));
+        let delete = async {
+            for names in to_delete.chunks(CALLS) {
+                join_all(names.iter().map(|name| store.discard(name))).await;
+            }
+        };
+        futures::join!(empty, delete);
+    }
+
+    /// A put that was repeated may land after its intent was deleted. These are the names that a listing has just shown.
+    pub(super) async fn clear_stray_intents(&self, listed: &[String]) {
+        let Some(last) = self.writer.try_lock().ok().and_then(|it| it.last_intent.clone()) else { return };
+        let is_stray = |name: &&String| {
+            **name < last && shelf::intended_by(name).is_some_and(|(stream, at)| self.index().holds(stream, at))
+        };
+        let strays = Vec::from_iter(listed.iter().filter(is_stray).cloned());
+        self.leftovers.lock().to_delete.extend(strays);
+        self.clear_intents().await;
+    }
+}
