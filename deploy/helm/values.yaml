@@ -85,6 +85,8 @@ sites:
 updates:
   # A Secret with tokens.toml, tls.crt, tls.key and ca.crt. Without one, no updates are taken.
   secret: ""
+  # How much of the newest updates each embedder's disk keeps, to put back after a restore. See docs/recovery.md.
+  journalMegabytes: 512
   # The name in that certificate. The default is that of the Service.
   host: ""
   # No other organisation should be able to reach it.

@@ -1,6 +1,6 @@
 //! One node, on its own machine, whether or not it is running.
 
-use std::{net::TcpListener, path::Path};
+use std::{net::TcpListener, path::Path, time::Duration};
 
 use charter::Role;
 use cluster::{
@@ -8,10 +8,16 @@ use cluster::{
     config::{self, NodeConfig, RoleConfig, WatchedNode},
     identity::{Identity, Peer},
     ledger::Ledger,
+    net,
+    store::Store,
 };
 use futures::future::{OptionFuture, join_all};
+use tokio::time::timeout;
 
 use crate::{Check, Finding, Report, Severity, consent, data_files, identity, ledger, reach, stores};
+
+/// A store that takes longer fails its own check.
+const STORE_AWAITED_FOR: Duration = Duration::from_secs(5);
 
 /// Relative paths in `file` are taken from the current folder, which must be the one that holds it.
 pub async fn node(file: &Path) -> Report {
@@ -19,17 +25,18 @@ pub async fn node(file: &Path) -> Report {
     let Some((config, identity)) = on_disk(file, &mut findings) else { return Report::new(findings) };
     let (charter, role) = (identity.charter(), &config.role);
     let member = charter.name(identity.peer().member);
-    let (consent, data, store, version, ledger, superiors, itself) = tokio::join!(
+    let (consent, data, store, version, ledger, superiors, writer, itself) = tokio::join!(
         consent::check(role, &identity),
         data_files::check(charter, role.data().map(|folder| (member.to_owned(), folder.to_owned()))),
         OptionFuture::from(role.store().map(|store| stores::works(member, store))),
         served_version(role, &identity),
         OptionFuture::from(role.ledger().map(|config| ledger::servers(config, &identity))),
         superiors(role, &identity),
+        writer(role, &identity),
         itself(&config, &identity),
     );
     findings.extend([data, ledger.unwrap_or_default().0, superiors, itself].concat());
-    findings.extend(store.into_iter().chain(version).chain(consent));
+    findings.extend(store.into_iter().chain(version).chain(consent).chain(writer));
     Report::new(findings)
 }
 
@@ -101,6 +108,27 @@ async fn superiors(role: &RoleConfig, identity: &Identity) -> Vec<Finding> {
         findings.iter_mut().for_each(|finding| finding.severity = finding.severity.min(Severity::Warning));
     }
     findings
+}
+
+/// The embedder to which this one forwards submissions. It is only a warning, since this one would take over.
+async fn writer(role: &RoleConfig, identity: &Identity) -> Option<Finding> {
+    let RoleConfig::Embedder(embedder @ config::EmbedderConfig { intake: Some(_), .. }) = role else {
+        return None;
+    };
+    let store = Store::open_even_if_away(&embedder.store).ok()?;
+    let address = timeout(STORE_AWAITED_FOR, updates::writers_address(&store)).await.ok()?.ok()??;
+    if address == embedder.address_for_peers() {
+        return None;
+    }
+    let subject = Check::Reachability.of(format!("the writer of updates at {address}"));
+    Some(match net::probe(identity, &address, identity.peer()).await {
+        Ok(_) => subject.ok("submissions can be forwarded to it"),
+        Err(error) => subject.warning(
+            error,
+            "if it runs, open that port to this member's other embedders, or give it `advertise_to_peers`. Until \
+             then they take turns, and a submission may wait some seconds",
+        ),
+    })
 }
 
 async fn itself(config: &NodeConfig, identity: &Identity) -> Vec<Finding> {

@@ -310,7 +310,14 @@ impl<'a> Founding<'a> {
                     (self.update_tokens(&post.member), self.tls().then(|| self.https(post)).transpose()?);
                 let intake = post.intake.map(|listen| IntakeConfig { listen, data, tokens, tls });
                 (
-                    RoleConfig::Embedder(EmbedderConfig { secret, store, enlist, intake, journal_megabytes: None, advertise_to_peers: None }),
+                    RoleConfig::Embedder(EmbedderConfig {
+                        secret,
+                        store,
+                        enlist,
+                        intake,
+                        journal_megabytes: None,
+                        advertise_to_peers: None,
+                    }),
                     (cores / 8).clamp(1, 2),
                 )
             }

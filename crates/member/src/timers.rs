@@ -32,11 +32,16 @@ pub const START_RETRY: Duration = Duration::from_secs(1);
 pub const RECALL_EVERY: Duration = Duration::from_secs(3);
 /// An embedder that has had no word from its store for this long may lack what the others have taken.
 pub const FOLLOWED_WITHIN: Duration = Duration::from_secs(5);
-/// How often the store is asked for the other embedders' batches, unless a ping names one first. A store wakes nobody,
-/// and embedders do not call each other. So it is asked more often for a while after it has had one.
+/// How often a folder is listed for the writer's batches, unless a ping names one first. A store wakes nobody, so it is asked
+/// more often for a while after it has had one.
 pub const LOOK_FOR_BATCHES_EVERY: Duration = Duration::from_millis(200);
 pub const BUSY_LOOK_EVERY: Duration = Duration::from_millis(20);
 pub const BUSY_FOR: Duration = Duration::from_secs(1);
+/// In a bucket, an embedder that has nothing to do gets its newest batch this often in place of that listing. It lists the
+/// packs, and the folders of its other chores, only this often.
+pub const IDLE_GET_EVERY: Duration = Duration::from_secs(1);
+pub const IDLE_CHECK_EVERY: Duration = Duration::from_mins(3);
+pub const IDLE_CHORES_EVERY: Duration = Duration::from_mins(2);
 /// An embedder is taking the member's submissions if it has had one within this long.
 pub const FED_WITHIN: Duration = Duration::from_secs(2);
 pub const TEND_EVERY: Duration = Duration::from_secs(2);

@@ -62,6 +62,6 @@ pub async fn remembered(store: &Store) -> Result<Link, StoreError> {
     Ok(newest(&store.series(Chain::HEADS).list().await?))
 }
 
-fn newest(heads: &[(u64, Digest)]) -> Link {
+pub fn newest(heads: &[(u64, Digest)]) -> Link {
     heads.last().map(|&(height, digest)| Link { height, digest }).unwrap_or_default()
 }

@@ -95,7 +95,8 @@ impl Unfinished {
             let is_known = |(&id, attempt): (&Digest, &Attempt)| {
                 attempt.position <= index.forgotten() || index.submission(id).is_some()
             };
-            let has_ended = |(stream, position)| position <= index.forgotten() || index.holds(stream, position);
+            let has_ended =
+                |(stream, position)| position <= index.forgotten() || index.holds(stream, position);
             // A batch of notes has no IDs, and an emptied or damaged intent has no claim either.
             let is_of_notes = intent.ids.is_empty() && intent.claim != Claim::default();
             !is_of_notes && intent.ids.iter().all(is_known) || shelf::intended_by(name).is_some_and(has_ended)

@@ -94,7 +94,12 @@ struct Note {
 
 impl Journal {
     /// What cannot be read yet is left alone, and [`Self::tend`] tries it again.
-    pub async fn open(disk: Arc<dyn Disk>, clock: Arc<dyn Clock>, kept_for: Duration, most_bytes: usize) -> Self {
+    pub async fn open(
+        disk: Arc<dyn Disk>,
+        clock: Arc<dyn Clock>,
+        kept_for: Duration,
+        most_bytes: usize,
+    ) -> Self {
         let mut journal = Self {
             disk,
             clock,

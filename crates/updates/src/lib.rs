@@ -51,6 +51,7 @@ pub use self::{
     likeness::Likeness,
     log::{Deposed, Settings, Tenure, UpdateLog},
     numbering::EPOCH_UNIX_US,
+    shelf::writers_address,
     submission::{Appended, Submission},
     surroundings::{Clock, Disk, Objects, Surroundings},
     tally::{Effect, Made, Tally},

@@ -217,7 +217,8 @@ impl<'a> Draft<'a> {
             Change::Erasure(customers, sign) => {
                 let expired_use = self.index.last_use(id).map(|known| known.position);
                 let intended = self.attempts_at(submission).filter_map(|it| it.lost.as_ref());
-                let lost = intended.min_by_key(Digest::of_json).cloned().unwrap_or_else(|| self.index.gap_cursor());
+                let lost =
+                    intended.min_by_key(Digest::of_json).cloned().unwrap_or_else(|| self.index.gap_cursor());
                 let origin = ErasureOrigin::new(self.end().next(), lost);
                 let lost = Some(&origin.lost).filter(|it| !it.is_empty()).map(Digest::of_json);
                 for (at, customers) in customers.chunks(Erasure::MAX_CUSTOMERS).enumerate() {

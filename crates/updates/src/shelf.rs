@@ -124,6 +124,20 @@ pub async fn list_writers(store: &dyn Objects, start: u64) -> Result<Writers> {
     Ok(listing)
 }
 
+/// Where the embedder that made this claim is reached. There is none if the claim has gone or is damaged.
+pub async fn address_in(store: &dyn Objects, made: Claim) -> Result<Option<String>> {
+    let bytes = store.get(&claim(made)).await?.unwrap_or_default();
+    Ok(decode(&bytes).ok().filter(|address: &String| !address.is_empty()))
+}
+
+/// Where the embedder is reached that last took over.
+pub async fn writers_address(store: &dyn Objects) -> Result<Option<String>> {
+    match list_writers(store, ONLY_CLAIMS).await?.claims.pop() {
+        Some(highest) => address_in(store, highest).await,
+        None => Ok(None),
+    }
+}
+
 /// The stream and the position of the batch that an intent stands for.
 pub fn intended_by(name: &str) -> Option<(StreamId, u64)> {
     name.rsplit('-').next()?.parse().ok().zip(position_of(name))

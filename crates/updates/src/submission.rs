@@ -65,14 +65,30 @@ impl Submission {
             rows.iter().enumerate().map(move |(line, row)| (row.customer, piece, line))
         });
         let likeness = Likeness::of_lines(pieces, lines);
-        Self { id, body, likeness, change: Change::Rows(made.into()), made_after: None, repair: None, room: None }
+        Self {
+            id,
+            body,
+            likeness,
+            change: Change::Rows(made.into()),
+            made_after: None,
+            repair: None,
+            room: None,
+        }
     }
 
     /// One line of these rows. Neighbours in a batch that are lines of the same rows are stored together.
     pub fn of_line(id: Digest, body: Digest, rows: Arc<Rows>, line: usize) -> Self {
         let row = head(&rows, line);
         let likeness = Likeness::of_lines(std::slice::from_ref(&rows), [(row.customer, 0, line)].into_iter());
-        Self { id, body, likeness, change: Change::Line(row, rows, line), made_after: None, repair: None, room: None }
+        Self {
+            id,
+            body,
+            likeness,
+            change: Change::Line(row, rows, line),
+            made_after: None,
+            repair: None,
+            room: None,
+        }
     }
 
     /// Its rows are some of those in a file with this likeness.

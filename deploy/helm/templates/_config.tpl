@@ -39,6 +39,12 @@ advertise = {{ quote .pod.address }}
 {{ $role }}s = {{ toJson $addresses }}
 {{- end }}
 {{- end }}
+{{- if eq .role "embedder" }}
+journal_megabytes = {{ dig "journalMegabytes" 512 $values.updates | int64 }}
+{{- if not $values.sites.own }}
+advertise_to_peers = {{ quote .pod.address }}
+{{- end }}
+{{- end }}
 {{- if and (eq .role "embedder") $values.updates.secret }}
 intake.listen = "0.0.0.0:7006"
 intake.data = "/srv/tribunal/data"

@@ -116,6 +116,12 @@ pub struct EmbedderConfig {
 
 pub const JOURNAL_MEGABYTES: usize = 512;
 
+impl EmbedderConfig {
+    pub fn address_for_peers(&self) -> &str {
+        self.advertise_to_peers.as_ref().unwrap_or(&self.enlist.advertise)
+    }
+}
+
 /// Where the member's own systems hand in updates.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -47,7 +47,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub use self::{
     hold::{Hold, UPDATES},
     sequence::{Sequence, SequenceFolders, Vote},
-    series::Series,
+    series::{Series, SeriesReader},
     settling::SETTLING,
 };
 use crate::{

@@ -4,8 +4,11 @@
 //! the empty ones for minutes and walk them all, and a listing then takes tens of seconds. A walk can also
 //! miss both an object that is deleted meanwhile and the newer one that replaced it.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use charter::Digest;
+use tokio::time::Instant;
 
 use super::{Store, StoreError, digest, unless_lost};
 
@@ -34,6 +37,10 @@ impl Series {
 
     pub async fn load(&self, number: u64, digest: Digest) -> Result<Bytes, StoreError> {
         self.store.get_checked(self.name(number, digest), digest).await
+    }
+
+    pub async fn has(&self, number: u64, digest: Digest) -> Result<bool, StoreError> {
+        Ok(self.store.get_part(&self.name(number, digest), 0..1).await?.is_some())
     }
 
     /// Lowest first. A number may have more than one object.
@@ -82,6 +89,53 @@ impl Series {
 
     fn name(&self, number: u64, digest: Digest) -> String {
         format!("{}/{number}-{digest}", self.folder)
+    }
+}
+
+/// Reads a series again and again, whose writers delete what they replace. A bucket's listing costs twelve times as much as a
+/// get, so there it lists only once the one object that it knows of has gone.
+pub struct SeriesReader {
+    series: Series,
+    /// The last listing, and until when it may be used.
+    listed: Option<(Vec<(u64, Digest)>, Instant)>,
+}
+
+impl SeriesReader {
+    /// In case a writer has died before its deletion.
+    const LIST_EVERY: Duration = Duration::from_mins(1);
+    /// The first object replaces none.
+    const LIST_EMPTY_EVERY: Duration = Duration::from_secs(20);
+
+    pub fn new(series: Series) -> Self {
+        Self { series, listed: None }
+    }
+
+    pub async fn list(&mut self) -> Result<Vec<(u64, Digest)>, StoreError> {
+        if let Some((listed, _)) = self.listed.as_ref().filter(|(_, until)| Instant::now() < *until) {
+            match listed[..] {
+                [] => return Ok(Vec::new()),
+                [(number, digest)] if self.series.has(number, digest).await? => return Ok(listed.clone()),
+                _ => {}
+            }
+        }
+        let listed = self.series.list().await?;
+        let until =
+            Instant::now() + if listed.is_empty() { Self::LIST_EMPTY_EVERY } else { Self::LIST_EVERY };
+        self.listed = self.series.store.is_bucket().then(|| (listed.clone(), until));
+        Ok(listed)
+    }
+
+    /// See [`Series::newest`].
+    pub async fn newest(&mut self) -> Result<Option<Bytes>, StoreError> {
+        let listed = self.list().await?;
+        self.series.newest_of(listed).await
+    }
+
+    /// Saves an object in place of those with lower numbers.
+    pub async fn replace(&mut self, number: u64, bytes: Bytes) -> Result<(), StoreError> {
+        self.listed = None;
+        self.series.save(number, bytes).await?;
+        self.series.delete_below(number).await
     }
 }
 

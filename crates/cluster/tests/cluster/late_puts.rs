@@ -202,8 +202,7 @@ fn log(store: &Store) -> Sequence {
 }
 
 async fn log_of_updates(store: &Store, disk: &TempDir) -> UpdateLog {
-    let settings =
-        Settings { is_bank: true, ..Settings::default() };
+    let settings = Settings { is_bank: true, ..Settings::default() };
     UpdateLog::open(Surroundings::real(store.clone(), disk.path()), settings).await
 }
 

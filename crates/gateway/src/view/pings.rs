@@ -190,7 +190,7 @@ async fn ping(
         floor: reply.served.take().map(|floor| floor.parse(&views.node.charter)),
     };
     let cursor = told.cursor.cursor().clone();
-    let Timers { staleness, recovery, .. } = views.timers;
+    let Timers { staleness, .. } = views.timers;
     let waits = Vec::from_iter(reply.waited_ms.iter().map(|&ms| Duration::from_millis(ms)));
     let overdue = asked
         .iter()
@@ -207,7 +207,9 @@ async fn ping(
         head: cursor.clone(),
     }));
     let unseen = Duration::from_millis(reply.unseen_ms);
-    let waited = waits.first().copied().max(Some(unseen).filter(|&it| it > recovery)).unwrap_or_default();
+    // An idle embedder lists a bucket only four times within the staleness.
+    let waited =
+        waits.first().copied().max(Some(unseen).filter(|&it| it > staleness / 3)).unwrap_or_default();
     views.metrics.of(member).update_wait_seconds.set(waited.as_secs_f64());
     views.tell(|viewer, now| {
         if let Some(stays) = &stays {

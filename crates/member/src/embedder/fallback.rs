@@ -4,7 +4,7 @@
 //! and the marks which show that the log has dropped none of them. So an embedder keeps the version before the served one
 //! loaded, and keeps reading the marks for it. The rows are in its journal.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use charter::{SignedVersion, Version};
@@ -12,7 +12,7 @@ use cluster::folders::SIGNED;
 use tokio::time::{Instant, sleep};
 use updates::tables::{self, TableError};
 
-use super::{Home, sealed::Sealed};
+use super::{Home, idle::Chore, sealed::Sealed};
 use crate::timers;
 
 /// A reading of the marks, by which the log had all that a version needs.
@@ -26,10 +26,14 @@ pub struct Clearance {
 impl Home {
     /// No rollback does without the bank's store.
     pub async fn keep_fallback(self: Arc<Self>, takes_updates: bool) {
+        let chore = Chore::default();
         loop {
             sleep(timers::PREPARE_FALLBACK_EVERY).await;
             let is_needed = !self.is_bank && (takes_updates || !self.log.index().cursor().is_empty());
-            if is_needed && let Err(error) = self.prepare_fallback().await {
+            let (served, latest) = (self.served_version(), self.gateways().latest_version());
+            let prepared =
+                chore.run(&self.store, (served, latest, self.rows_let_go()), self.prepare_fallback());
+            if is_needed && let Err(error) = prepared.await {
                 tracing::debug!("cannot prepare for a rollback: {error:#}");
             }
         }
@@ -60,8 +64,9 @@ impl Home {
     /// A mark is written before any row goes, so the reading holds for as long as the index lets go of none.
     pub fn is_cleared(&self, sealed: &Sealed) -> bool {
         let clearance = *sealed.clearance.lock();
+        let rest = if self.store.is_bucket() { timers::IDLE_CHORES_EVERY } else { Duration::ZERO };
         clearance.zip(self.log.unfollowed_for()).is_some_and(|(it, away)| {
-            it.began.elapsed() < away + 3 * timers::PREPARE_FALLBACK_EVERY
+            it.began.elapsed() < away + rest + 3 * timers::PREPARE_FALLBACK_EVERY
                 && it.rows_let_go == self.rows_let_go()
         })
     }

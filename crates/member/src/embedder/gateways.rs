@@ -7,7 +7,7 @@ use charter::{CursorSet, Revision, SignedVersion, Version};
 use cluster::{
     FloorFile,
     retry::Failures,
-    store::{Store, StoreError},
+    store::{SeriesReader, Store, StoreError},
     wire,
 };
 use commit::{Declaration, Floor, presence::LONGEST_ISOLATION};
@@ -197,17 +197,16 @@ impl Gateways {
     pub fn share_declarations(&self, store: &Store, bank: &str) -> impl Future<Output = Infallible> + use<> {
         let (floor, store, bank) = (self.floor.clone(), store.clone(), bank.to_owned());
         async move {
-            let (mut floors, series) = (floor.subscribe(), store.series(DECLARED));
+            let (mut floors, mut series) = (floor.subscribe(), SeriesReader::new(store.series(DECLARED)));
             loop {
                 let share = async {
-                    let stored = stored_declaration(&store).await?;
+                    let stored = series.newest().await?.and_then(|json| wire::document(&json).ok());
                     floor.send_if_modified(|floor| floor.take_if_later(stored.clone()));
                     let own = floor.borrow().declaration.clone();
                     let Some(own) = own.filter(|it| is_news(Some(it), stored.as_ref(), &bank)) else {
                         return Ok(stored);
                     };
-                    series.save(number_of(&own, &bank), wire::json(&own)).await?;
-                    series.delete_below(number_of(&own, &bank)).await?;
+                    series.replace(number_of(&own, &bank), wire::json(&own)).await?;
                     Ok::<_, StoreError>(Some(own))
                 };
                 let shared =

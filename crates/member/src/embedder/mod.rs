@@ -12,6 +12,7 @@ mod consent;
 mod exchange;
 mod fallback;
 mod gateways;
+mod idle;
 mod intake;
 mod lack;
 mod mirror;
@@ -31,14 +32,18 @@ use cluster::{
     config::{self, EmbedderConfig},
     identity::Peer,
     net, on_own_thread, retry,
-    store::{Store, StoreError},
+    store::{SeriesReader, Store, StoreError},
     wire::{self, PresenceReply, PresenceRequest, embedder_server},
 };
-use commit::{Declaration, Floor, Link};
+use commit::{Chain, Declaration, Floor, Link};
 use futures::future::try_join3;
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
-use tokio::{net::TcpListener, sync::watch, time::sleep};
+use tokio::{
+    net::TcpListener,
+    sync::watch,
+    time::{Instant, sleep},
+};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use tonic::{Request, Response, Status, service::Routes};
 use updates::{Index, UpdateLog};
@@ -100,6 +105,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         last_signed: Mutex::default(),
         store: cache.store().clone(),
         log,
+        rested: Mutex::default(),
         lack,
         consent,
         stay: stay.into(),
@@ -173,10 +179,11 @@ async fn recall(store: Store) -> (watch::Receiver<Link>, Floor, Option<Declarati
         retry::until_ok_warning(AWAITING_THE_STORE, timers::START_RETRY, read).await;
     let (latest, head) = watch::channel(first);
     let recalling = tokio::spawn(cluster::vital(async move {
+        let mut heads = SeriesReader::new(store.series(Chain::HEADS));
         loop {
             sleep(timers::RECALL_EVERY).await;
-            if let Ok(link) = witness::remembered(&store).await {
-                latest.send_replace(link);
+            if let Ok(heads) = heads.list().await {
+                latest.send_replace(witness::newest(&heads));
             }
         }
     }));
@@ -197,6 +204,8 @@ struct Home {
     last_signed: Mutex<[SignedCursor; 2]>,
     store: Store,
     log: UpdateLog,
+    /// When a get last [stood in](idle) for a look at the log.
+    rested: Mutex<Option<Instant>>,
     lack: StoreCheck,
     consent: ConsentNote,
     stay: Mutex<StayState>,
@@ -206,8 +215,8 @@ struct Home {
     pinged: tokio::sync::Notify,
     /// See [`recorded`]. Each gateway's call wakes its watchers.
     recorded: watch::Sender<CursorSet>,
-    /// Each of the coordinator's questions wakes its watchers.
-    questions: watch::Sender<()>,
+    /// When the coordinator's last question came.
+    questions: watch::Sender<Option<Instant>>,
     /// Held while a question is answered, so that the bank can have only one worked on at a time.
     told: Arc<tokio::sync::Mutex<Told>>,
     /// The same, for the gateways' questions about the backlog.
@@ -267,10 +276,6 @@ impl Home {
     /// Just longer than an update may wait.
     fn overdue(&self) -> Duration {
         self.node.charter.serving.staleness() + Duration::from_millis(1)
-    }
-
-    fn follows_log(&self) -> bool {
-        self.log.unfollowed_for().is_some_and(|it| it < timers::FOLLOWED_WITHIN)
     }
 
     /// For how long another embedder's batches may have gone unseen. With the wrong store, any of them may be overdue.
@@ -340,7 +345,7 @@ impl embedder_server::Embedder for Embedder {
         request: Request<wire::ChangesRequest>,
     ) -> Result<Response<wire::ChangesReply>, Status> {
         self.0.admit(&request, Role::Coordinator, request.get_ref().versions.len())?;
-        self.0.questions.send_replace(());
+        self.0.questions.send_replace(Some(Instant::now()));
         self.0.changes(request.into_inner()).await.map(Response::new)
     }
 

@@ -7,13 +7,14 @@ use charter::Secret;
 use cluster::{
     Node,
     config::{EmbedderConfig, JOURNAL_MEGABYTES},
+    folders::SIGNED,
     retry,
     store::{Store, StoreConfig},
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use updates::{Settings, Surroundings, UpdateLog};
 
-use super::{Home, lack::is_mounted};
+use super::{Home, idle::Chore, lack::is_mounted};
 use crate::{strangers::given, timers, trainer::OWN_NOTES};
 
 /// How long the journal keeps a batch, unless the charter lets members keep old rows for fewer days.
@@ -29,7 +30,8 @@ pub async fn open_log(node: &Node, config: &EmbedderConfig, store: &Store, secre
             is_bank: node.identity.peer().member == node.charter.bank(),
             journal_kept_for: Duration::from_hours(24) * days,
             journal_bytes: config.journal_megabytes.map_or(JOURNAL_MEGABYTES, |it| it.get() as usize) << 20,
-            address: config.advertise_to_peers.as_ref().unwrap_or(&config.enlist.advertise).clone(),
+            idle_check_every: store.is_bucket().then_some(timers::IDLE_CHECK_EVERY),
+            address: config.address_for_peers().into(),
         };
         let journal = node.data_dir.join("updates");
         crate::upgrade::convert_log(node, store, secret, Some(&journal)).await?;
@@ -76,20 +78,22 @@ pub async fn repeat<F: Future<Output = Result<()>>>(
 impl Home {
     pub async fn follow_log(self: Arc<Self>) {
         let look = async || {
-            if self.log.since_a_peers_batch() > timers::BUSY_FOR {
-                timeout(
-                    timers::LOOK_FOR_BATCHES_EVERY - timers::BUSY_LOOK_EVERY,
-                    self.log.until_shown_more(),
-                )
-                .await
-                .ok();
-            }
+            self.until_a_look_is_due().await;
             if self.lack.is_seen() {
                 self.store_lacks_version().await?;
             }
             self.log.look().await
         };
-        let check_store = async || Ok(self.store_lacks_version().await.map(drop)?);
+        let check_store = async || {
+            let has_it = match self.served_version().filter(|_| !self.lack.is_seen()) {
+                Some(served) => self.store.series(SIGNED).has(served.version.0, served.manifest).await?,
+                None => false,
+            };
+            if !has_it {
+                self.store_lacks_version().await?;
+            }
+            Ok(())
+        };
         tokio::join!(
             repeat(timers::BUSY_LOOK_EVERY, "follow the log of updates", look),
             repeat(timers::TEND_EVERY, "tell whether the store has the served version", check_store),
@@ -121,11 +125,16 @@ impl Home {
     }
 
     pub async fn tend_log(self: Arc<Self>) {
-        let level_additions = async || match &self.versions.own_notes {
+        let level = async || match &self.versions.own_notes {
             Some(disk) if !self.is_bank && is_mounted(&self.store).await? => {
                 Ok(given::level_additions(&self.store, disk).await?)
             }
             _ => Ok(()),
+        };
+        let chore = Chore::default();
+        let level_additions = || {
+            let served = self.gateways().served().map(|(revision, _)| revision);
+            chore.run(&self.store, (served, self.lack.is_seen(), self.log.index().recovered()), level())
         };
         tokio::join!(
             repeat(timers::LEVEL_NOTES_EVERY, "compare this disk's notes with the store's", level_additions),

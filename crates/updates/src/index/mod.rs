@@ -319,7 +319,9 @@ impl Index {
     /// Every batch whose position is at least this.
     pub(crate) fn heads_from_position(&self, position: u64) -> impl Iterator<Item = &Head> {
         let streams = self.named.marks().filter(move |(_, mark)| mark.position >= position);
-        streams.flat_map(move |(stream, mark)| self.heads_reaching(stream, mark, position)).map(|it| &*it.head)
+        streams
+            .flat_map(move |(stream, mark)| self.heads_reaching(stream, mark, position))
+            .map(|it| &*it.head)
     }
 
     /// A stream's batches, from the first whose position is at least this.

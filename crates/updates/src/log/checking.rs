@@ -26,6 +26,8 @@ pub(super) struct Checks {
     reread: String,
     /// What has been read beyond the allowance.
     debt: usize,
+    /// The uptime at the last that listed the packs, and what the index held then.
+    listed: (Duration, BatchSet),
 }
 
 impl UpdateLog {
@@ -44,20 +46,39 @@ impl UpdateLog {
 
     /// Returns whether it was.
     pub(super) async fn check_if_due(&self) -> Result<bool> {
-        let is_due = self.checks.lock().last + CHECK_EVERY <= self.clock.uptime();
+        let (now, held) = (self.clock.uptime(), self.index().held().clone());
+        let mut is_due = self.checks.lock().last + CHECK_EVERY <= now;
         if is_due {
-            self.reread_some().await?;
+            let are_all_there = self.reread_some().await?;
+            let (listed_at, held_then) = self.checks.lock().listed.clone();
+            let is_idle = are_all_there && held == held_then;
+            is_due = self.idle_check_every.is_none_or(|every| !is_idle || listed_at + every <= now);
         }
         let packed = self.reader.stock.lock().packed.clone();
         if is_due || !self.index().is_whole() || !batches_of(&self.packs()).covers(&packed) {
             self.check().await?;
+            self.checks.lock().listed = (now, held);
         }
         Ok(is_due)
     }
 
+    /// Whether nothing is amiss, and the store still has the newest object of the log. It costs one get.
+    pub async fn seems_unchanged(&self) -> bool {
+        let (newest, is_sound) = {
+            let stock = self.reader.stock.lock();
+            (stock.loose.keys().next_back().max(stock.summaries.last()).cloned(), stock.damaged.is_empty())
+        };
+        let got = self.reader.store.get_part(newest.as_deref().unwrap_or(shelf::INDEX), 0..1).await;
+        let is_there = got.is_ok_and(|bytes| newest.is_none() || bytes.is_some_and(|it| !it.is_empty()));
+        let lacks_copies = self.journal.try_lock().is_ok_and(|it| !it.lacks(self.index().held()).is_empty());
+        let index = self.index();
+        is_there && is_sound && !lacks_copies && index.is_whole() && index.examined().covers(index.cursor())
+    }
+
     /// An embedder may never need a batch again that it has read. A run would then be the first to find it damaged,
-    /// perhaps after the journals had let it go.
-    async fn reread_some(&self) -> Result<()> {
+    /// perhaps after the journals had let it go. It returns whether all that it has read was sound.
+    async fn reread_some(&self) -> Result<bool> {
+        let mut are_sound = true;
         let Checks { mut reread, debt, .. } = self.checks.lock().clone();
         let mut debt = debt.saturating_sub(REREAD_BYTES);
         let mut objects = self.reader.holders(|_| true);
@@ -67,12 +88,13 @@ impl UpdateLog {
             if debt >= REREAD_BYTES {
                 break;
             }
-            self.reader.read_afresh(&name).await?;
+            are_sound &= matches!(self.reader.read_afresh(&name).await?, Read::Found(_));
             debt += stored.bytes.max(LEAST_BYTES);
             reread = name;
         }
-        *self.checks.lock() = Checks { last: self.clock.uptime(), reread, debt };
-        Ok(())
+        let mut checks = self.checks.lock();
+        (checks.last, checks.reread, checks.debt) = (self.clock.uptime(), reread, debt);
+        Ok(are_sound)
     }
 
     /// A put that a full disk spoilt, and that was given up, leaves a name without bytes, which every look would try to read.

@@ -65,7 +65,9 @@ impl UpdateLog {
     pub(super) async fn copy_some(&self) -> Result<()> {
         let Ok(mut unreadable) = self.copying.try_lock() else { return Ok(()) };
         let (lacking, kept_for, most_bytes) = match self.journal.try_lock() {
-            Ok(journal) if !journal.is_failing => (journal.lacks(self.index().held()), journal.kept_for, journal.most_bytes),
+            Ok(journal) if !journal.is_failing => {
+                (journal.lacks(self.index().held()), journal.kept_for, journal.most_bytes)
+            }
             _ => return Ok(()),
         };
         if lacking.is_empty() {

@@ -53,6 +53,8 @@ pub struct Settings {
     pub is_bank: bool,
     pub journal_kept_for: Duration,
     pub journal_bytes: usize,
+    /// While no batch comes, the packs are listed only this often.
+    pub idle_check_every: Option<Duration>,
     /// Where the member's other embedders reach this one.
     pub address: String,
 }
@@ -65,6 +67,7 @@ impl Default for Settings {
             is_bank: false,
             journal_kept_for: Duration::from_hours(7 * 24),
             journal_bytes: cluster::config::JOURNAL_MEGABYTES << 20,
+            idle_check_every: None,
             address: String::new(),
         }
     }
@@ -87,7 +90,7 @@ pub struct UpdateLog {
     finding: AsyncMutex<u64>,
     finds_begun: AtomicU64,
     /// The last claim that was read.
-    writers_address: AsyncMutex<(Claim, String)>,
+    writers_address: AsyncMutex<(Claim, Option<String>)>,
     reader: Reader,
     unfinished: Mutex<Unfinished>,
     leftovers: Mutex<writing::Leftovers>,
@@ -100,6 +103,7 @@ pub struct UpdateLog {
     /// What the first look found, which may be too old for the journal.
     found_at_start: OnceLock<BatchSet>,
     checks: Mutex<checking::Checks>,
+    idle_check_every: Option<Duration>,
     looks_begun: AtomicU64,
     /// The uptime at which the last look began that succeeded.
     followed: Mutex<Option<Duration>>,
@@ -155,13 +159,15 @@ struct Numbered {
 impl UpdateLog {
     /// Reads the journal. The store is first read by [`Self::look`].
     pub async fn open(Surroundings { store, disk, clock }: Surroundings, settings: Settings) -> Self {
-        let journal = Journal::open(disk, clock.clone(), settings.journal_kept_for, settings.journal_bytes).await;
+        let journal =
+            Journal::open(disk, clock.clone(), settings.journal_kept_for, settings.journal_bytes).await;
         let own_key = Digest::of_json(&settings.own_key);
         let register = settings.bank_key.map(Register::new).unwrap_or_default();
         Self {
             tidying: AsyncMutex::default(),
             repacking: AsyncMutex::default(),
             checks: Mutex::default(),
+            idle_check_every: settings.idle_check_every,
             writer: AsyncMutex::default(),
             looking: AsyncMutex::default(),
             copying: AsyncMutex::default(),

@@ -111,10 +111,9 @@ impl UpdateLog {
         let Some(claim) = seat.listed().filter(|_| seat.tenure().is_none()) else { return Ok(None) };
         let mut known = self.writers_address.lock().await;
         if known.0 != claim {
-            let bytes = self.reader.store.get(&shelf::claim(claim)).await?.unwrap_or_default();
-            *known = (claim, decode(&bytes).unwrap_or_default());
+            *known = (claim, shelf::address_in(&*self.reader.store, claim).await?);
         }
-        Ok(Some(known.1.clone()).filter(|it| !it.is_empty() && *it != self.address))
+        Ok(known.1.clone().filter(|it| *it != self.address))
     }
 
     /// Makes this process the writer, unless it is. It fails with [`Deposed`] if another has been quicker.
@@ -163,8 +162,12 @@ impl UpdateLog {
             let read = try_join_all(names.iter().map(|name| self.reader.store.get(name))).await?;
             for (name, bytes) in names.iter().zip(read) {
                 // A damaged intent cannot say which IDs it had, and must not stop all the others for good.
-                let decode = |bytes: Bytes| decode(&bytes).inspect_err(|_| tracing::warn!("{name} is damaged")).ok();
-                intents.insert(name.clone(), bytes.filter(|it| !it.is_empty()).and_then(decode).unwrap_or_default());
+                let decode =
+                    |bytes: Bytes| decode(&bytes).inspect_err(|_| tracing::warn!("{name} is damaged")).ok();
+                intents.insert(
+                    name.clone(),
+                    bytes.filter(|it| !it.is_empty()).and_then(decode).unwrap_or_default(),
+                );
             }
         }
         Ok(intents)
@@ -260,7 +263,8 @@ impl UpdateLog {
     pub(super) async fn clear_stray_intents(&self, listed: &[String]) {
         let Some(last) = self.writer.try_lock().ok().and_then(|it| it.last_intent.clone()) else { return };
         let is_stray = |name: &&String| {
-            **name < last && shelf::intended_by(name).is_some_and(|(stream, at)| self.index().holds(stream, at))
+            **name < last
+                && shelf::intended_by(name).is_some_and(|(stream, at)| self.index().holds(stream, at))
         };
         let strays = Vec::from_iter(listed.iter().filter(is_stray).cloned());
         self.leftovers.lock().to_delete.extend(strays);

@@ -90,8 +90,8 @@ impl Embedder {
     pub fn start(&mut self) {
         let surroundings =
             Surroundings { store: self.line.clone(), disk: self.disk.clone(), clock: self.clock.clone() };
-        let settings = Settings {
-is_bank: self.party == BANK, journal_kept_for: JOURNAL_KEPT, ..Settings::default()        };
+        let settings =
+            Settings { is_bank: self.party == BANK, journal_kept_for: JOURNAL_KEPT, ..Settings::default() };
         self.process.get_or_insert_with(|| Process {
             log: UpdateLog::open(surroundings, settings).now_or_never().unwrap().into(),
             queue: Vec::new(),

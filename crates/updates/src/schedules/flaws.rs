@@ -93,7 +93,10 @@ pub enum Flaw {
 
 /// Each with a story that shows it.
 pub const FLAWS: &[(Flaw, &str)] = &[
-    (Flaw::ReuseNames, "send M0 277; finish M0 70; collect B0 411; erase M0 907; finish B0 421; collect M0 806"),
+    (
+        Flaw::ReuseNames,
+        "send M0 277; finish M0 70; collect B0 411; erase M0 907; finish B0 421; collect M0 806",
+    ),
     (Flaw::NoCheck, "send M0 0; finish M0 1; send M1 0; finish M1 1; retry M0 0; finish M0 1"),
     (Flaw::NoClaims, "send M0 0; step M0 1; retry M1 0; finish M1 1"),
     (Flaw::AfterByClock, "leap M0 4; send M0 0; finish M0 1; erase B0 0; finish B0 1"),

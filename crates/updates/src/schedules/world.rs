@@ -110,7 +110,8 @@ impl World {
             for store in &self.stores {
                 for (_, bytes) in store.0.lock().iter_mut().filter(|it| it.0.starts_with(WRITER)) {
                     if let Ok(intent) = decode::<Intent>(bytes) {
-                        *bytes = encode(&Intent { ids: [(Digest::default(), attempt.clone())].into(), ..intent });
+                        *bytes =
+                            encode(&Intent { ids: [(Digest::default(), attempt.clone())].into(), ..intent });
                     }
                 }
             }

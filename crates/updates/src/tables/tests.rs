@@ -63,8 +63,7 @@ impl Member {
 
     async fn embedder(&self, disk: &str) -> UpdateLog {
         let surroundings = Surroundings::real(self.store.clone(), &self.folder.path().join(disk));
-        let settings =
-            Settings { is_bank: self.is_bank, journal_kept_for: HOUR, ..Settings::default() };
+        let settings = Settings { is_bank: self.is_bank, journal_kept_for: HOUR, ..Settings::default() };
         let log = UpdateLog::open(surroundings, settings).await;
         log.show(&self.floor);
         log.look().await.unwrap();

@@ -176,7 +176,7 @@ impl Member {
             own_key: self.key.clone(),
             is_bank: self.is_bank,
             journal_kept_for: 7 * DAY,
-..Settings::default()
+            ..Settings::default()
         };
         UpdateLog::open(surroundings, settings).await
     }
@@ -220,7 +220,11 @@ impl Member {
     /// Those that still have IDs.
     fn intents(&self) -> Vec<String> {
         let is_open = |(name, bytes): &(String, Bytes)| !bytes.is_empty() && !name.contains("/claim-");
-        self.backup().into_iter().filter(|it| it.0.starts_with(shelf::WRITER) && is_open(it)).map(|it| it.0).collect()
+        self.backup()
+            .into_iter()
+            .filter(|it| it.0.starts_with(shelf::WRITER) && is_open(it))
+            .map(|it| it.0)
+            .collect()
     }
 
     fn wait(&self, time: Duration) {

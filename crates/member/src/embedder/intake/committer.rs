@@ -57,8 +57,11 @@ impl Committer {
             *self.began.lock() = None;
             drop(reservations);
             // The bank may already have been told how far this embedder came.
-            let appended =
-                if home.closed.is_cancelled() { Err(unavailable("this embedder is stopping")) } else { appended };
+            let appended = if home.closed.is_cancelled() {
+                Err(unavailable("this embedder is stopping"))
+            } else {
+                appended
+            };
             for (own, reply) in replies {
                 reply.send(appended.as_ref().map(|all| all[own].to_vec()).map_err(Clone::clone)).ok();
             }

@@ -101,7 +101,9 @@ impl Intake {
                         self.home.log.find_writer().await.map_err(unavailable)?;
                         continue;
                     }
-                    Err(refusal @ Refusal(StatusCode::SERVICE_UNAVAILABLE, _)) => may_be_applied = Some(refusal),
+                    Err(refusal @ Refusal(StatusCode::SERVICE_UNAVAILABLE, _)) => {
+                        may_be_applied = Some(refusal)
+                    }
                     answer => return unless_in_doubt(answer, may_be_applied),
                 }
             }
@@ -110,7 +112,9 @@ impl Intake {
                 answer => return unless_in_doubt(answer, may_be_applied),
             }
         }
-        Err(unavailable("this member's embedders keep taking the log of updates from each other; send this again"))
+        Err(unavailable(
+            "this member's embedders keep taking the log of updates from each other; send this again",
+        ))
     }
 
     /// The writer knows of a submission without asking the store. But it may be the one that no gateway reaches.
@@ -249,7 +253,8 @@ impl writer_server::Writer for Forwarded {
         for (name, value) in &first.headers {
             call = call.header(name, &value[..]);
         }
-        let call = call.body(Body::from_stream(body)).map_err(|it| Status::invalid_argument(it.to_string()))?;
+        let call =
+            call.body(Body::from_stream(body)).map_err(|it| Status::invalid_argument(it.to_string()))?;
         let random_id = wire::digest(&first.random_id)?;
         let taken = async { self.0.take_forwarded(&self.0.receive(call, random_id, |_| ()).await?).await };
         Ok(Response::new(match Box::pin(taken).await {

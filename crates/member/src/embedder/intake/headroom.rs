@@ -114,7 +114,12 @@ impl Headroom {
     }
 
     /// It may be behind by so many rows.
-    async fn reading(&self, home: &Home, version: &SignedVersion, rows_behind: usize) -> Result<Arc<Reading>> {
+    async fn reading(
+        &self,
+        home: &Home,
+        version: &SignedVersion,
+        rows_behind: usize,
+    ) -> Result<Arc<Reading>> {
         let mut last = self.reading.lock().await;
         // Before the store, since a row leaves the index only once its change has been made.
         let (rows, taken_in) = {

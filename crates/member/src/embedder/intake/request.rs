@@ -108,7 +108,9 @@ impl Intake {
     ) -> Result<Posted<'_>, Refusal> {
         let (call, path) = (Call::at(request.uri().path())?, request.uri().path().to_owned());
         let named = request.headers().get("idempotency-key").map(|key| Digest::of(key.as_bytes()));
-        let header = |&name| Some((String::from(name), Bytes::copy_from_slice(request.headers().get(name)?.as_bytes())));
+        let header = |&name| {
+            Some((String::from(name), Bytes::copy_from_slice(request.headers().get(name)?.as_bytes())))
+        };
         let headers = FORWARDED_HEADERS.iter().filter_map(header).collect();
         let head = Piece { path, headers, random_id: wire::bytes(random_id), body: Bytes::new() };
         let made_after = position_in(&request, "made-after")?.unwrap_or(0);
@@ -117,7 +119,17 @@ impl Intake {
             request.headers().get("first-at").map(|it| FirstAt::read(it, repair_after)).transpose()?;
         let (body, _room) = self.buffers.read(request, note_read).await?;
         let made_after = (named.is_some() && repair_after.is_none()).then_some(made_after);
-        Ok(Posted { call, head, named, id: named.unwrap_or(random_id), made_after, repair_after, first_at, body, _room })
+        Ok(Posted {
+            call,
+            head,
+            named,
+            id: named.unwrap_or(random_id),
+            made_after,
+            repair_after,
+            first_at,
+            body,
+            _room,
+        })
     }
 }
 

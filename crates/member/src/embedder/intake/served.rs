@@ -66,8 +66,15 @@ enum Fate {
 
 impl Intake {
     /// With an ID, it also checks that the log still has that submission.
-    pub async fn served(&self, mut position: u64, id: Option<Digest>, until: Instant) -> Result<Value, Refusal> {
-        let is_known = |index: &Index| id.is_none_or(|id| index.submission(id).is_some()) && position <= index.cursor().position();
+    pub async fn served(
+        &self,
+        mut position: u64,
+        id: Option<Digest>,
+        until: Instant,
+    ) -> Result<Value, Refusal> {
+        let is_known = |index: &Index| {
+            id.is_none_or(|id| index.submission(id).is_some()) && position <= index.cursor().position()
+        };
         if self.home.log.tenure().is_none() || !is_known(&self.home.log.index()) {
             self.home.log.look().await.map_err(unavailable)?;
         }

@@ -1,8 +1,16 @@
 //! More new customers than a version has room for.
 
-use std::{fmt::Write, sync::OnceLock};
+use std::{
+    fmt::Write,
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
+use charter::{Digest, Version};
+use cluster::store::Store;
+use futures::future::BoxFuture;
 use rustix::fs::{CWD, Mode, OFlags, mkfifoat, open};
+use updates::{Objects, Settings, Submission, Surroundings, UpdateLog};
 
 use super::*;
 
@@ -61,7 +69,11 @@ impl Objects for Unfinishing {
     fn get<'a>(&'a self, name: &'a str) -> BoxFuture<'a, anyhow::Result<Option<Bytes>>> {
         Objects::get(&self.0, name)
     }
-    fn get_part<'a>(&'a self, name: &'a str, range: Range<u64>) -> BoxFuture<'a, anyhow::Result<Option<Bytes>>> {
+    fn get_part<'a>(
+        &'a self,
+        name: &'a str,
+        range: Range<u64>,
+    ) -> BoxFuture<'a, anyhow::Result<Option<Bytes>>> {
         Objects::get_part(&self.0, name, range)
     }
     fn list<'a>(&'a self, folder: &'a str) -> BoxFuture<'a, anyhow::Result<Vec<String>>> {

@@ -35,6 +35,7 @@ mod unmounted;
 mod uploads;
 mod waking;
 mod worst_moments;
+mod writers;
 
 use std::{collections::HashMap, fs, path::PathBuf};
 

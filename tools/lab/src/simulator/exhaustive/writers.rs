@@ -14,7 +14,8 @@ use stateright::{Model, Property};
 use super::check;
 
 const ONE_BODY: &str = "an ID has one body at one position";
-const IN_ORDER: &str = "what was acknowledged before another was first sent is lower, or is seen to be parted from it";
+const IN_ORDER: &str =
+    "what was acknowledged before another was first sent is lower, or is seen to be parted from it";
 const NOT_PARTED: &str = "only a restore parts two batches";
 const NOT_BLIND: &str = "a writer reads the store anew if that is from before its last commit";
 
@@ -164,8 +165,10 @@ impl Member {
             return None;
         }
         let is_void = |intent: &Batch| {
-            writer::is_void(intent.position, stored.clone().map(|it| (it.position, it.knew_of(intent))))
-                && !self.skips(Shortcut::PassingOverVoidIntents)
+            writer::is_void(
+                intent.position.into(),
+                stored.clone().map(|it| (it.position.into(), it.knew_of(intent))),
+            ) && !self.skips(Shortcut::PassingOverVoidIntents)
         };
         let rank = |it: &Batch| if self.skips(Shortcut::PreferringTheHigherClaim) { claim } else { it.claim };
         let rivals = intended.clone().filter(|it| it.submission.id == submission.id && !is_void(it));
@@ -192,7 +195,8 @@ impl Member {
         let acknowledged = match process.step {
             Step::Idle => return Step::Idle,
             Step::PutClaim(bid) => {
-                (process.memory, process.last) = (batches(&process.memory).map(Object::Batch).collect(), None);
+                (process.memory, process.last) =
+                    (batches(&process.memory).map(Object::Batch).collect(), None);
                 return if reads_the_log_first { Step::ReadLog(bid) } else { Step::ReadIntents(bid) };
             }
             Step::ReadIntents(bid) => {
@@ -216,12 +220,14 @@ impl Member {
             }
             Step::PutIntent(batch) => return Step::Check(batch),
             Step::Check(batch) => {
-                let is_listed = |name| store.contains(&Object::Mark(name)) || intents(store).any(|it| it.name == name);
+                let is_listed =
+                    |name| store.contains(&Object::Mark(name)) || intents(store).any(|it| it.name == name);
                 let has_last = process.last.is_none_or(is_listed);
                 let is_as_left = self.skips(Shortcut::Intents)
                     || store.contains(&Object::Intent(batch))
                         && (has_last || self.skips(Shortcut::CheckingTheLastIntent));
-                let highest = if self.skips(Shortcut::CheckingTheClaim) { Some(batch.claim) } else { highest(store) };
+                let highest =
+                    if self.skips(Shortcut::CheckingTheClaim) { Some(batch.claim) } else { highest(store) };
                 // The intent stays, as if its deletion had failed.
                 if !process.seat.confirm(Check { highest, is_as_left }) {
                     return Step::Idle;
@@ -356,7 +362,9 @@ impl Model for Member {
             Property::always(NOT_BLIND, |_, world: &World| !world.was_blind),
             Property::sometimes("a retry follows a deposed writer's late batch", |_, world: &World| {
                 let is_followed = |late: &Batch, retry: &Batch| {
-                    late.claim < retry.claim && late.given == retry.given && late.submission == retry.submission
+                    late.claim < retry.claim
+                        && late.given == retry.given
+                        && late.submission == retry.submission
                 };
                 world.pairs().any(|(a, b)| is_followed(a, b) && world.acknowledged.contains(b))
             }),

@@ -1,0 +1,128 @@
+//! One of a member's embedders writes its log, and the other forwards to it or takes over.
+
+use std::collections::BTreeSet;
+
+use cluster::config::RoleConfig;
+use futures::future::join_all;
+use rustix::process::Signal;
+
+use super::*;
+
+impl Consortium {
+    /// A client of each of payroll's embedders alone.
+    fn each_intake(&self) -> [Intake; 2] {
+        let mut intakes: HashMap<String, cluster::config::ServersConfig> =
+            cluster::config::read(&self.cluster.dir.join("updates.toml")).unwrap();
+        let payroll = intakes.remove("payroll").unwrap();
+        let tokens = cluster::config::Tokens::read(&self.cluster.dir.join(payroll.tokens)).unwrap();
+        [0, 1].map(|at| Intake::new(vec![payroll.urls[at].clone()], tokens[0].token.clone(), None).unwrap())
+    }
+
+    /// How many rows each of payroll's embedders has committed.
+    async fn rows_written(&self) -> Vec<f64> {
+        let nodes = self.nodes("payroll-embedder");
+        join_all(
+            nodes.iter().map(async |it| it.metric("tribunal_embedder_rows_accepted_total").await.unwrap()),
+        )
+        .await
+    }
+
+    /// Sends rows to both embedders until one has committed both, and returns its number.
+    async fn payrolls_writer(&self, body: &Bytes) -> usize {
+        for round in 0.. {
+            let before = self.rows_written().await;
+            for (at, intake) in self.each_intake().iter().enumerate() {
+                intake.update(&format!("finding {round} {at}"), body.clone()).await.unwrap();
+            }
+            let after = self.rows_written().await;
+            match (0..2).find(|&at| after[at] == before[at] + 2.0) {
+                Some(writer) => return writer,
+                None => assert!(round < 5, "both embedders go on writing"),
+            }
+        }
+        unreachable!()
+    }
+}
+
+#[tokio::test]
+async fn calls_to_either_embedder_are_committed_by_one_and_answered_as_there() {
+    let consortium = Consortium::up().await;
+    consortium.train().await;
+    let [customer, donor] = consortium.customers().as_chunks().0[0];
+    let (body, intakes) = (consortium.lent("payroll", &[(customer, donor)]), consortium.each_intake());
+    let other = &intakes[1 - consortium.payrolls_writer(&body).await];
+
+    let position = other.update("first", body.clone()).await.unwrap().position;
+    assert_eq!(other.update("first", body).await.unwrap().position, position);
+    let refusal = other.update("first", consortium.lent("payroll", &[(donor, customer)])).await.unwrap_err();
+    assert!(refusal.to_string().contains("another submission has had this ID"), "{refusal}");
+    let refusal = other.update("broken", "customer_id\n1\n".into()).await.unwrap_err();
+    assert!(refusal.to_string().contains("column"), "{refusal}");
+    consortium.until_every_gateway_has("payroll", position).await;
+}
+
+#[tokio::test]
+async fn the_other_embedder_takes_over_from_a_writer_that_is_frozen_and_from_one_that_is_dead() {
+    let consortium = Consortium::up().await;
+    consortium.train().await;
+    let [customer, donor] = consortium.customers().as_chunks().0[0];
+    let (body, intakes) = (consortium.lent("payroll", &[(customer, donor)]), consortium.each_intake());
+    let first = consortium.payrolls_writer(&body).await;
+    let names = [first, 1 - first].map(|at| format!("payroll-embedder-{at}"));
+    let mut positions = vec![intakes[first].update("before", body.clone()).await.unwrap().position];
+
+    consortium.signal(&names[0], Signal::STOP);
+    let held_up = intakes[first].update("held up", body.clone());
+    let meanwhile = async {
+        for id in ["held up", "frozen"] {
+            positions.push(intakes[1 - first].update(id, body.clone()).await.unwrap().position);
+        }
+        consortium.signal(&names[0], Signal::CONT);
+    };
+    let (held_up, ()) = tokio::join!(held_up, meanwhile);
+    assert_eq!(held_up.unwrap().position, positions[1], "one ID has two positions");
+
+    consortium.kill(&names[1]).await;
+    positions.push(intakes[first].update("dead", body.clone()).await.unwrap().position);
+    assert_eq!(intakes[first].update("frozen", body).await.unwrap().position, positions[2]);
+    assert!(positions.is_sorted_by(|a, b| a < b), "{positions:?}");
+    consortium.until_every_gateway_has("payroll", positions[3]).await;
+}
+
+/// As with the firewall of release 6.0.0, whose embedders never called each other.
+#[tokio::test]
+async fn embedders_that_cannot_reach_each_other_take_turns() {
+    let mut consortium = Consortium::up().await;
+    consortium.train().await;
+    consortium.stop("payroll-embedder").await;
+    let closed = [0, 1].map(|_| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    for (node, silent) in consortium.nodes("payroll-embedder").iter().zip(&closed) {
+        edit_config(node, |config| {
+            let RoleConfig::Embedder(embedder) = &mut config.role else { panic!() };
+            embedder.advertise_to_peers = Some(silent.local_addr().unwrap().to_string());
+        });
+    }
+    consortium.start("payroll-embedder");
+    consortium.ready("payroll-embedder").await;
+    let [customer, donor] = consortium.customers().as_chunks().0[0];
+    let (body, intakes) = (consortium.lent("payroll", &[(customer, donor)]), consortium.each_intake());
+    let feed = async |at: usize| {
+        let mut positions = Vec::new();
+        for number in 0..20 {
+            positions
+                .push(intakes[at].update(&format!("{at} {number}"), body.clone()).await.unwrap().position);
+        }
+        assert!(positions.is_sorted_by(|a, b| a < b), "{positions:?}");
+        positions
+    };
+    let positions = BTreeSet::from_iter(join_all([0, 1].map(feed)).await.concat());
+    assert_eq!((positions.len(), consortium.rows_written().await), (40, vec![20.0; 2]));
+    consortium.until_every_gateway_has("payroll", *positions.last().unwrap()).await;
+
+    let mut warnings = 0;
+    for node in consortium.nodes("payroll-embedder") {
+        let report = tribunal(&["doctor", "--config", text(&node.config)]).await.stdout;
+        warnings += String::from_utf8(report).unwrap().matches("advertise_to_peers").count();
+    }
+    assert_eq!(warnings, 1, "the one that is not the writer cannot reach it");
+}
