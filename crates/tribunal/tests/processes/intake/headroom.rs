@@ -160,7 +160,7 @@ async fn room_is_held_while_a_batch_is_written_although_its_caller_has_hung_up()
     }
     drop(intake);
     // Long enough for the embedder to see that both have hung up.
-    tokio::time::sleep(Duration::from_secs(2)).await;
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
 
     let (intake, before) = (consortium.intake("bank"), refused().await);
     tokio::select! {
