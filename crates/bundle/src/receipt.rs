@@ -151,7 +151,9 @@ impl Snapshot {
         let mut authors =
             authors(&bundle.charter, &bundle.layout, &bundle.bank_keys, (version, manifest.digest()), member);
         let customers = |row| self.fingerprint(row);
-        let signed = entry.changes(version, member).find(|it| it.changes.rows.binary_search(&row).is_ok());
+        // An entry may change a row twice.
+        let signed =
+            entry.changes(version, member).filter(|it| it.changes.rows.binary_search(&row).is_ok()).last();
         let verified =
             signed.and_then(|it| authors.find_map(|author| it.clone().verify(author, customers).ok()));
         let opening = verified.map(|it| it.open(row, customers)).transpose()?.flatten();

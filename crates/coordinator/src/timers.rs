@@ -61,8 +61,6 @@ pub const LONGEST_ASK: Duration = Duration::from_secs(48);
 pub const ASK_SPACING: Duration = Duration::from_millis(25);
 /// A member is asked only so long before the next entry may be written, or its reply would grow stale in the queue.
 pub const ASK_AHEAD: Duration = Duration::from_millis(20);
-/// The longest that the next entry waits for the members that were in the last, where the store is slow.
-pub const REPLIES_GATHERED_FOR: Duration = Duration::from_millis(50);
 /// Asking the embedder that takes a member's submissions saves two reads of its store. The wait doubles with each try,
 /// since that embedder may be one that the bank cannot reach.
 pub const TURN_TO_THE_FED_EMBEDDER: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_mins(5));

@@ -59,6 +59,8 @@ pub const STORE_WRITE_SPACING: Duration = Duration::from_secs(1);
 pub const NEWS_AWAITED_FOR: Duration = Duration::from_secs(1);
 /// How long a question waits for a version to load. The version that is served shares the reply, and must not wait.
 pub const LOAD_AWAITED_FOR: Duration = Duration::from_millis(300);
+/// A question about the backlog holds up no other. The coordinator waits 3 s for the reply.
+pub const BACKLOGS_LOAD_AWAITED_FOR: Duration = Duration::from_secs(2);
 /// An embedder that has had no question for this long is not the one that the coordinator asks, or has no gateway.
 pub const ASKED_WITHIN: Duration = Duration::from_secs(3);
 

@@ -54,7 +54,7 @@ pub struct Entry {
     pub cursors: Vec<Cursor>,
     /// The members that have acknowledged updates which the version still lacks.
     pub behind: MemberSet,
-    /// The bank's come first, since the others' rows may be among those that it adds.
+    /// The bank's come first, since the others' rows may be among those that it adds. A member may have several, in order.
     pub changes: Vec<(MemberId, VerifiedChanges)>,
     /// The alerts of every added or changed row. The bank signs them as changes, with the alerts and their [`Basis`]
     /// in place of an embedding.
@@ -249,6 +249,20 @@ impl Reader {
     /// Spares it a read of the entry that this node has just written.
     pub fn hand(&mut self, entry: Stored) {
         self.at_hand = Some(entry);
+    }
+
+    /// Passes an entry that this node has just written and applied, without checking its rows again. `added` is every
+    /// customer who has been added so far. Returns `false` if the entry is not the next.
+    pub fn pass(&mut self, entry: &Stored, added: &[Fingerprint]) -> bool {
+        let (Head { revision, digest, summary }, origin) = (&entry.head, &self.base.origin);
+        let Some(&first) = summary.firsts.get(&origin.version) else { return false };
+        if self.chain.map_or(first != *revision, |chain| chain != (first, entry.previous)) {
+            return false;
+        }
+        self.added.extend(&added[self.added.len()..]);
+        (self.revision, self.chain, self.cursors) =
+            (*revision, Some((first, *digest)), summary.cursors(origin).into());
+        true
     }
 
     /// The next few entries on the way to `head`, or `None` once it is there or beyond. While the version has had

@@ -141,7 +141,7 @@ const TRAINER_REPLY_BYTES: Rate = Rate::per_second(4 << 20).with_burst(256 << 20
 
 /// The changed rows that a coordinator takes from one member, other than to catch a version up. The burst
 /// takes what a busy member has collected while no coordinator led for some minutes.
-pub const CHANGED_ROWS: Rate = Rate::per_second(50_000).with_burst(2_000_000);
+pub const CHANGED_ROWS: Rate = Rate::per_second(100_000).with_burst(2_000_000);
 
 /// One member may change as many rows under one version as there are customers, and at least this many. Gateways
 /// read them all when they start.

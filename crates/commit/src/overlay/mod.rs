@@ -11,6 +11,7 @@
 //!
 //! No update depends on an entry surviving. Each member keeps its own log, and can always be asked again.
 
+mod queue;
 mod sequencer;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -18,7 +19,7 @@ use std::{collections::BTreeMap, time::Duration};
 use charter::{Cursor, CursorSet, Digest, MemberId, MemberSet, Publication, Revision, Version};
 use serde::{Deserialize, Serialize};
 
-pub use self::sequencer::{Draft, Misconduct, Offer, Question, Sequencer, Wanted};
+pub use self::sequencer::{Draft, Judging, Misconduct, Offer, Question, Sequencer, Wanted};
 use crate::PresentKeys;
 
 /// How long the report of an addition waits for one member's answer, and for those of several.

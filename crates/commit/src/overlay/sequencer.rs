@@ -2,7 +2,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use charter::{Charter, Cursor, CursorSet, Digest, MemberId, MemberSet, Revision, Version};
 
-use super::{Head, Origin, Summary};
+use super::{
+    Head, Origin, Summary,
+    queue::{self, Queue},
+};
 use crate::{Job, Moment, Phase, PresentKeys, Record, UnchangedTimer};
 
 /// How long everyone waits for a member other than the bank to catch up, where they could go on without it.
@@ -11,6 +14,8 @@ const PATIENCE: Duration = Duration::from_secs(6);
 const PATIENCE_AFTER_EXCUSAL: Duration = Duration::from_secs(1);
 /// A switch keeps the gap between entries that it began in for this long. With a slow store it would not find another.
 const GAP_KEPT_FOR: Duration = Duration::from_secs(3);
+/// Backlogs give way for this long after an entry has had rows for the active version.
+const FRESH_FOR: Duration = Duration::from_secs(2);
 
 /// What the ledger's record asks of the overlay.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -60,7 +65,7 @@ pub struct Question {
     pub since: Cursor,
     /// How many additions and erasures the bank has made under this version.
     pub roster_changes: u64,
-    /// The member's floor. It has caught up once its cursor covers this.
+    /// The member's floor. It has caught up once its cursor covers this. In a [`Draft`], it is the floor before that entry.
     pub floor: CursorSet,
 }
 
@@ -72,6 +77,8 @@ pub struct Offer<C> {
     pub until: Cursor,
     /// If there are no changes, `since` and `until` both equal the question's `since`.
     pub changes: Option<C>,
+    /// How many rows the changes have.
+    pub rows: usize,
     /// The member has nothing more to say for now.
     pub is_all: bool,
 }
@@ -93,7 +100,16 @@ pub enum Misconduct {
     Invention,
 }
 
-/// An entry that is to be written.
+/// Where the leader's alerts stand.
+#[derive(Clone, Debug, Default)]
+pub struct Judging {
+    /// The versions that need other alerts, even if no member has sent anything.
+    pub due: Vec<Version>,
+    /// The leader has yet to load the next version, and so cannot give it an alert.
+    pub lacks_the_next: bool,
+}
+
+/// An entry that is to be written. A member's offers for one version are in order.
 #[derive(Clone, Debug)]
 pub struct Draft<C> {
     pub revision: Revision,
@@ -109,8 +125,10 @@ pub struct Sequencer<C> {
     head: Head,
     announced: Head,
     wanted: Wanted,
-    /// One reply from each member at most, by its name. It is not asked again until that has been dealt with.
-    replies: BTreeMap<String, Vec<Offer<C>>>,
+    /// By the member's name. None is empty.
+    queues: BTreeMap<(String, Version), Queue<C>>,
+    /// When an entry with rows for the active version was last drafted.
+    fresh_at: Option<Moment>,
     /// The summary of the entry that is being written.
     writing: Option<Summary>,
     has_written: bool,
@@ -139,7 +157,8 @@ impl<C> Sequencer<C> {
             head,
             announced,
             wanted: Wanted::default(),
-            replies: BTreeMap::new(),
+            queues: BTreeMap::new(),
+            fresh_at: None,
             writing: None,
             has_written: false,
             restarting: lost,
@@ -166,46 +185,64 @@ impl<C> Sequencer<C> {
         self.restarting
     }
 
+    pub fn next_version(&self) -> Option<Version> {
+        self.wanted.next.as_ref().map(|next| next.version)
+    }
+
     pub fn on_record(&mut self, wanted: Wanted) {
         self.wanted = wanted;
     }
 
-    /// What to ask this member now, which is nothing while its last reply is on its way to the store.
+    /// What to ask this member now, about every wanted version.
     pub fn questions(&self, member: &str) -> Vec<Question> {
-        let summary = &self.head.summary;
-        let question = |origin: &Origin| {
-            let (place, cursors) = (origin.place(member)?, summary.cursors(origin));
-            Some(Question {
-                version: origin.version,
-                member: place,
-                since: cursors[place.index()].clone(),
-                roster_changes: summary.roster_changes(origin),
-                floor: summary.floor(member).clone(),
-            })
-        };
-        let is_moving = |writing: &Summary| {
-            let differs = |it: &Origin, at: MemberId| {
-                writing.cursors(it)[at.index()] != summary.cursors(it)[at.index()]
-            };
-            self.wanted.origins().any(|origin| origin.place(member).is_some_and(|at| differs(origin, at)))
-        };
-        if self.restarting
-            || self.replies.contains_key(member)
-            || self.writing.as_ref().is_some_and(is_moving)
-        {
-            return Vec::new();
-        }
-        self.wanted.origins().filter_map(question).collect()
+        self.questions_about(member, |_| true)
     }
 
-    /// A reply is taken whole, or not at all.
-    pub fn on_reply(&mut self, member: &str, mut offers: Vec<Offer<C>>) -> Result<(), Misconduct> {
-        let (summary, wanted) = (&self.head.summary, &self.wanted);
-        if let Some(active) = wanted.active.as_ref().filter(|it| it.place(member) == Some(it.bank)) {
+    /// What to ask this member now about the `chosen` versions. It is nothing while too many of its changes to one of them wait.
+    pub fn questions_about(&self, member: &str, chosen: impl Fn(Version) -> bool) -> Vec<Question> {
+        let summary = &self.head.summary;
+        let question = |(origin, place): (&Origin, MemberId)| {
+            let (since, roster_changes) = (self.end(member, origin, place), summary.roster_changes(origin));
+            // The bank's embedder learns of its own roster changes only once they are stored.
+            let must_wait = self.restarting
+                || place == origin.bank && since.roster_changes > roster_changes
+                || self.queue(member, origin.version).is_some_and(Queue::is_full);
+            let (version, since, floor) = (origin.version, since.clone(), summary.floor(member).clone());
+            (!must_wait).then_some(Question { version, member: place, since, roster_changes, floor })
+        };
+        let origins = self.wanted.origins().filter(|origin| chosen(origin.version));
+        let places = origins.filter_map(|origin| Some((origin, origin.place(member)?)));
+        places.map(question).collect::<Option<_>>().unwrap_or_default()
+    }
+
+    /// Whether some of this member's changes to the version wait for an entry.
+    pub fn has_waiting(&self, member: &str, version: Version) -> bool {
+        self.queue(member, version).is_some()
+    }
+
+    fn queue(&self, member: &str, version: Version) -> Option<&Queue<C>> {
+        self.queues.get(&(member.to_owned(), version))
+    }
+
+    /// Where the member will stand in this version once all that it has sent is stored.
+    fn end<'a>(&'a self, member: &str, origin: &'a Origin, place: MemberId) -> &'a Cursor {
+        let drafted = &self.writing.as_ref().unwrap_or(&self.head.summary).cursors(origin)[place.index()];
+        self.queue(member, origin.version).and_then(Queue::end).unwrap_or(drafted)
+    }
+
+    /// Takes in the reply to a call that asked about the active version, if that could be asked about.
+    pub fn on_reply(&mut self, member: &str, offers: Vec<Offer<C>>) -> Result<(), Misconduct> {
+        if let Some(active) = self.wanted.active.as_ref().filter(|it| it.place(member) == Some(it.bank)) {
             self.is_bank_at_a_stand = offers
                 .iter()
                 .all(|offer| offer.question.version != active.version || offer.changes.is_none());
         }
+        self.on_backlog(member, offers)
+    }
+
+    /// Takes in a reply that says nothing of whether the active version is moving. If one offer is a lie, none is taken.
+    pub fn on_backlog(&mut self, member: &str, mut offers: Vec<Offer<C>>) -> Result<(), Misconduct> {
+        let (summary, wanted) = (&self.head.summary, &self.wanted);
         let has_old_floor = !summary.floor(member).iter().all(|it| wanted.keys.counts(member, it));
         offers.retain(|offer| {
             let is_news = |origin| {
@@ -227,8 +264,12 @@ impl<C> Sequencer<C> {
                 return Err(Misconduct::Invention);
             }
         }
-        if !offers.is_empty() {
-            self.replies.insert(member.to_owned(), offers);
+        for offer in offers {
+            let Question { version, member: place, .. } = offer.question;
+            // An offer that it was to follow may have been dropped since the member was asked.
+            if self.wanted.origin(version).is_some_and(|it| *self.end(member, it, place) == offer.since) {
+                self.queues.entry((member.to_owned(), version)).or_default().push(offer);
+            }
         }
         Ok(())
     }
@@ -236,15 +277,21 @@ impl<C> Sequencer<C> {
     /// The next entry, if there is anything to write. It must go to the store only if its revision is free. Then call
     /// [`Self::on_written`], or if that was taken, start afresh with a new sequencer.
     pub fn draft(&mut self, now: Moment) -> Option<Draft<C>> {
-        self.draft_for(&[], now)
+        self.draft_for(&Judging::default(), now)
     }
 
     pub fn has_replies(&self) -> bool {
-        !self.replies.is_empty()
+        !self.queues.is_empty()
     }
 
-    /// [Drafts](Self::draft) an entry even if no member has sent anything, if the leader has alerts to write for some `versions`.
-    pub fn draft_for(&mut self, versions: &[Version], now: Moment) -> Option<Draft<C>> {
+    /// [Drafts](Self::draft) an entry even if no member has sent anything, if alerts are due.
+    ///
+    /// Whatever is judged for the active version may call for an alert in the next, which may be served at any revision. So
+    /// the next version has a part in that same entry, and during a switch there is no entry without it.
+    pub fn draft_for(&mut self, judging: &Judging, now: Moment) -> Option<Draft<C>> {
+        if judging.lacks_the_next && self.wanted.is_switching && !self.restarting {
+            return None;
+        }
         if self.gap_kept_since.is_some_and(|since| now.since(since) < GAP_KEPT_FOR) {
             return None;
         }
@@ -267,17 +314,17 @@ impl<C> Sequencer<C> {
         }
         // A new leader's first entry has no rows. It claims the sequence, so that no earlier leader can take the
         // revision of an entry with rows. That would cost this leader the state of its alerts.
-        let is_claim = !self.has_written && self.head.revision > Revision(0) && !self.replies.is_empty();
-        let mut offers = Vec::new();
-        while !is_claim && let Some((member, reply)) = self.replies.pop_first() {
-            offers.extend(self.take(&member, reply, &mut summary, revision));
-        }
+        self.queues.retain(|(_, version), _| self.wanted.origin(*version).is_some());
+        let is_claim = !self.has_written && self.head.revision > Revision(0) && self.has_replies();
+        let offers = if is_claim { Vec::new() } else { self.take_offers(&mut summary, revision, now) };
         self.raise_floors(&mut summary);
-        for origin in self.wanted.origins().filter(|it| versions.contains(&it.version)) {
+        let is_judged = !judging.due.is_empty() || offers.iter().any(|offer| offer.changes.is_some());
+        let next = self.wanted.next.as_ref().filter(|_| is_judged && !judging.lacks_the_next);
+        for origin in self.wanted.origins().filter(|it| judging.due.contains(&it.version)).chain(next) {
             summary.firsts.entry(origin.version).or_insert(revision);
             summary.cursors.entry(origin.version).or_insert_with(|| origin.cursors.clone());
         }
-        if !is_claim && versions.is_empty() && summary == self.head.summary {
+        if !is_claim && judging.due.is_empty() && summary == self.head.summary {
             return None;
         }
         summary.record = self.wanted.record;
@@ -285,28 +332,66 @@ impl<C> Sequencer<C> {
         Some(Draft { revision, previous: self.head.digest, summary, offers })
     }
 
-    /// Applies to `summary` those of a member's offers that go into the entry, and returns them.
-    fn take(
-        &self,
-        member: &str,
-        mut reply: Vec<Offer<C>>,
-        summary: &mut Summary,
-        revision: Revision,
-    ) -> Vec<Offer<C>> {
-        let origin = |offer: &Offer<C>| self.wanted.origin(offer.question.version);
-        reply.retain(|offer| {
-            origin(offer).is_some_and(|it| summary.cursors(it)[offer.question.member.index()] == offer.since)
-        });
-        // Around a switch, the active version may not raise a floor that the next one has yet to reach.
-        if let Some(next) = self.imminent()
-            && let Some(place) = next.place(member).filter(|&it| !summary.behind(next).contains(it))
-        {
-            let offered = reply.iter().find(|offer| offer.question.version == next.version);
-            let reach =
-                offered.map_or(&summary.cursors(next)[place.index()], |offer| &offer.until).log.clone();
-            reply.retain(|offer| reach.covers(&offer.until.log));
+    /// Applies to `summary` the offers that go into the entry, and returns them.
+    fn take_offers(&mut self, summary: &mut Summary, revision: Revision, now: Moment) -> Vec<Offer<C>> {
+        let mut members = Vec::from_iter(self.queues.keys().map(|(member, _)| member.clone()));
+        members.dedup();
+        // The backlogs take turns at coming first.
+        let first = (revision.0 as usize).checked_rem(members.len()).unwrap_or(0);
+        members.rotate_left(first);
+        let active = self.wanted.active.as_ref().map(|it| it.version);
+        if self.queues.iter().any(|((_, version), queue)| Some(*version) == active && queue.rows() > 0) {
+            self.fresh_at = Some(now);
         }
-        for (offer, origin) in reply.iter().filter_map(|offer| Some((offer, origin(offer)?))) {
+        let is_fresh = self.fresh_at.is_some_and(|at| now.since(at) < FRESH_FOR);
+        let (mut room, mut offers) = (if is_fresh { queue::SHARE } else { queue::IDLE_SHARE }, Vec::new());
+        for member in members {
+            let mut taken = self.choose(&member, summary, &mut room);
+            self.apply(&member, &mut taken, summary, revision);
+            offers.extend(taken);
+        }
+        self.queues.retain(|_, queue| !queue.is_empty());
+        offers
+    }
+
+    /// Those of a member's offers that go into the entry. The backlogs have `room` for so many more rows.
+    fn choose(&mut self, member: &str, summary: &Summary, room: &mut usize) -> Vec<Offer<C>> {
+        let is_imminent = self.imminent().is_some();
+        let (Wanted { active, next, .. }, queues) = (&self.wanted, &mut self.queues);
+        let key = |origin: &Origin| (member.to_owned(), origin.version);
+        let take = |queues: &mut BTreeMap<_, Queue<C>>, origin: &Origin, rows| {
+            let since = &summary.cursors(origin)[origin.place(member)?.index()];
+            Some(queues.get_mut(&key(origin))?.take(since, rows))
+        };
+        let rows = |offers: &[Offer<C>]| offers.iter().map(|offer| offer.rows).sum::<usize>();
+        let mut fresh = active.as_ref().and_then(|it| take(queues, it, queue::SHARE)).unwrap_or_default();
+        let Some((next, place)) = next.as_ref().and_then(|it| Some((it, it.place(member)?))) else {
+            return fresh;
+        };
+
+        let waiting = queues.get(&key(next)).map_or(0, Queue::rows);
+        let is_backlog = !is_imminent && waiting > rows(&fresh) + queue::NO_BACKLOG;
+        let later = take(queues, next, if is_backlog { *room } else { usize::MAX }).unwrap_or_default();
+        if is_backlog {
+            *room = room.saturating_sub(rows(&later));
+        }
+        // Around a switch, the active version may not raise a floor that the next one has yet to reach.
+        if is_imminent && !summary.behind(next).contains(place) {
+            let reach = &later.last().map_or(&summary.cursors(next)[place.index()], |offer| &offer.until).log;
+            if let Some(beyond) = fresh.iter().position(|offer| !reach.covers(&offer.until.log)) {
+                queues.remove(&(member.to_owned(), fresh[beyond].question.version));
+                fresh.truncate(beyond);
+            }
+        }
+        fresh.extend(later);
+        fresh
+    }
+
+    fn apply(&self, member: &str, offers: &mut [Offer<C>], summary: &mut Summary, revision: Revision) {
+        let served = self.head.summary.floor(member);
+        for offer in offers {
+            let Some(origin) = self.wanted.origin(offer.question.version) else { continue };
+            offer.question.floor.clone_from(served);
             // A version that had no erasures to wait for does not begin to wait as the bank's floor rises.
             if offer.vets(origin) || offer.question.member == origin.bank && !summary.awaits_erasures(origin)
             {
@@ -322,7 +407,6 @@ impl<C> Sequencer<C> {
                 floor.retain(|it| self.wanted.keys.counts(member, it));
             }
         }
-        reply
     }
 
     /// The next version, if it could become the active one at any moment.
@@ -467,7 +551,7 @@ mod tests {
     }
 
     fn offer(question: Question, until: Cursor) -> Offer<()> {
-        Offer { since: question.since.clone(), question, until, changes: Some(()), is_all: true }
+        Offer { since: question.since.clone(), question, until, changes: Some(()), rows: 1, is_all: true }
     }
 
     /// The busy member sends one more change.
@@ -499,6 +583,87 @@ mod tests {
         sequencer.draft(soon);
         assert_eq!(sequencer.allow_phase(Version(2), Phase::Decided, soon), Ok(()));
         assert_eq!(sequencer.draft(soon).unwrap().offers.len(), 2, "the change is kept, for both versions");
+    }
+
+    fn rolling_out(next: Origin, is_switching: bool) -> Sequencer<()> {
+        let mut sequencer = Sequencer::new(Head::default(), Head::default(), false);
+        let (active, next, kept) = (Some(origin(1)), Some(next), vec![Version(1), Version(2)]);
+        sequencer.on_record(Wanted { active, next, kept, is_switching, ..Wanted::default() });
+        sequencer
+    }
+
+    /// The member sends one more change to one version, if it is asked.
+    fn send(sequencer: &mut Sequencer<()>, member: &str, version: u64, rows: usize) -> bool {
+        let Some(question) = sequencer.questions_about(member, |it| it.0 == version).pop() else {
+            return false;
+        };
+        let until = Cursor::converted(question.since.log.position() + 1, 0);
+        sequencer.on_backlog(member, vec![Offer { rows, ..offer(question, until) }]).is_ok()
+    }
+
+    /// The version, the member and the position of each offer in the next entry.
+    fn write(sequencer: &mut Sequencer<()>, second: u64) -> Vec<(u64, u8, u64)> {
+        let offers = sequencer.draft(Moment(Duration::from_secs(second))).unwrap().offers;
+        sequencer.on_written(Digest::default());
+        offers
+            .iter()
+            .map(|it| (it.question.version.0, it.question.member.0, it.until.log.position()))
+            .collect()
+    }
+
+    #[test]
+    fn a_row_that_only_the_active_version_is_sent_is_judged_for_the_next_in_the_same_entry() {
+        // The next version's table contains the row.
+        let next = Origin { cursors: vec![Cursor::converted(1, 0); 3], ..origin(2) };
+        let mut sequencer = rolling_out(next, true);
+        send(&mut sequencer, "busy", 1, 1);
+        let unloaded = Judging { lacks_the_next: true, ..Judging::default() };
+        assert!(sequencer.draft_for(&unloaded, Moment::default()).is_none());
+        let draft = sequencer.draft(Moment::default()).unwrap();
+        assert_eq!((draft.offers.len(), draft.summary.firsts.get(&Version(2))), (1, Some(&draft.revision)));
+
+        let mut sequencer = rolling_out(origin(2), false);
+        send(&mut sequencer, "busy", 1, 1);
+        assert!(sequencer.draft_for(&unloaded, Moment::default()).is_some(), "a long load holds up no row");
+    }
+
+    #[test]
+    fn a_member_is_asked_while_its_last_reply_is_written_until_too_much_waits() {
+        let mut sequencer = rolling_out(origin(2), false);
+        send(&mut sequencer, "busy", 1, 1);
+        sequencer.draft(Moment::default()).unwrap();
+        assert_eq!((0..100).filter(|_| send(&mut sequencer, "busy", 1, 1)).count(), 8);
+        assert_eq!((0..100).filter(|_| send(&mut sequencer, "dead", 1, 65_536)).count(), 2);
+        sequencer.on_written(Digest::default());
+        let draft = sequencer.draft(Moment::default()).unwrap();
+        let rows = |member| draft.offers.iter().filter(move |it| it.question.member.0 == member);
+        assert!(rows(1).map(|it| it.until.log.position()).eq(2..=9));
+        assert!(rows(1).all(|it| it.question.floor.position() == 1), "the first row has been served by now");
+        assert_eq!(rows(2).count(), 1, "a pay run gets only its share of an entry");
+    }
+
+    #[test]
+    fn backlogs_take_turns_while_there_are_fresh_rows_and_fill_the_entries_otherwise() {
+        let mut sequencer = rolling_out(origin(2), false);
+        for member in ["busy", "dead"] {
+            while send(&mut sequencer, member, 2, queue::SHARE) {}
+        }
+        send(&mut sequencer, "busy", 1, 1);
+        assert_eq!(write(&mut sequencer, 0), [(2, 2, 1), (1, 1, 1)]);
+        assert_eq!(write(&mut sequencer, 1), [(2, 1, 1)]);
+        assert_eq!(write(&mut sequencer, 2).len(), 6);
+    }
+
+    #[test]
+    fn a_row_that_a_switch_holds_back_is_asked_for_again_with_all_that_followed_it() {
+        let mut sequencer = rolling_out(origin(2), true);
+        for version in [1, 1, 1, 2] {
+            send(&mut sequencer, "busy", version, 1);
+        }
+        let overtaken = sequencer.questions("busy").remove(0);
+        assert_eq!(write(&mut sequencer, 0), [(1, 1, 1), (2, 1, 1)]);
+        sequencer.on_reply("busy", vec![offer(overtaken, Cursor::converted(4, 0))]).unwrap();
+        assert!(sequencer.questions("busy").iter().all(|it| it.since.log.position() == 1));
     }
 
     #[test]

@@ -49,7 +49,8 @@ fn write(sequencer: &mut Sequencer<()>) {
 fn reply(sequencer: &mut Sequencer<()>, member: &str, position: u64, roster_changes: u64) {
     let (question, until) =
         (sequencer.questions(member).remove(0), Cursor::converted(position, roster_changes));
-    let offer = Offer { since: question.since.clone(), question, until, changes: Some(()), is_all: true };
+    let offer =
+        Offer { since: question.since.clone(), question, until, changes: Some(()), rows: 1, is_all: true };
     sequencer.on_reply(member, vec![offer]).unwrap();
     write(sequencer);
 }

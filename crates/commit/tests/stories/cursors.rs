@@ -60,7 +60,7 @@ impl Leader {
     fn hear(&mut self, member: &str, log: SignedCursor, is_all: bool) -> bool {
         let (question, until) = (self.0.questions(member).remove(0), Cursor { log, roster_changes: 0 });
         let (since, changes) = (question.since.clone(), (until != question.since).then_some(()));
-        let taken = self.0.on_reply(member, vec![Offer { question, since, until, changes, is_all }]);
+        let taken = self.0.on_reply(member, vec![Offer { question, since, until, changes, rows: 1, is_all }]);
         while self.0.draft(commit::Moment::default()).is_some() {
             self.0.on_written(Digest::default());
         }

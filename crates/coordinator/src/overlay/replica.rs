@@ -34,7 +34,7 @@ pub struct Replica {
 struct Following {
     track: Arc<Track>,
     reader: Reader,
-    /// The track holds the changes up to this revision. A leader applies its own before it reads them back.
+    /// The track holds the changes up to this revision. A leader applies its own before they are stored.
     applied: Revision,
     /// Whether the track may hold changes that are in no entry, or half applied. They cannot be taken out again.
     in_doubt: bool,
@@ -187,7 +187,10 @@ impl Replica {
         self.facts.on_written(entry.head.revision, facts).await;
         for following in self.loaded.values_mut() {
             following.in_doubt = false;
-            following.reader.hand(entry.clone());
+            let Following { track, reader, applied, .. } = following;
+            if *applied != entry.head.revision || !reader.pass(entry, &track.tally().added) {
+                reader.hand(entry.clone());
+            }
         }
     }
 }

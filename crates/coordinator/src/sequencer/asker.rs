@@ -1,4 +1,7 @@
 //! Asking one member for its changes. Each has an asker and quotas of its own, so none can hold up another's.
+//!
+//! While the next version has a backlog, it has calls of its own, so that no fresh row waits for it. From then on one call
+//! asks about both versions, which keeps them in step for the switch.
 
 use std::{
     collections::BTreeMap,
@@ -26,6 +29,7 @@ use cluster::{
 };
 use commit::overlay::{Misconduct, Offer, Question};
 use futures::{FutureExt, future::Fuse};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::session::Session;
@@ -49,28 +53,57 @@ pub(super) struct Asker<'a> {
     /// In this node's charter.
     member: MemberId,
     name: &'a str,
-    embedder: Option<Embedder>,
     /// Counts the embedders that were tried, so that each is tried in turn.
     tried: AtomicUsize,
     exchanger: Exchanger<'a>,
-    patience: Backoff,
-    rows: TokenBucket,
-    relays: TokenBucket,
     /// The roster changes that have been sent and not yet charged, whether or not their calls were answered.
     relayed: AtomicUsize,
+    notes: Mutex<Notes>,
+}
+
+/// Which of a member's two series of calls.
+#[derive(Clone, Copy, PartialEq)]
+enum Lane {
+    Fresh,
+    Backlog,
+}
+
+/// What is known of the member, whichever embedder is asked.
+struct Notes {
+    /// By [`Lane`].
+    patience: [Backoff; 2],
+    rows: TokenBucket,
+    relays: TokenBucket,
     /// The versions in which the member is over its quota, and when it may next be asked about them.
     resting: BTreeMap<Version, Instant>,
+    /// The next version, if it has no backlog.
+    level: Option<Version>,
+    /// The member cannot answer for the active version, so there are no fresh rows to put first.
+    is_stuck: bool,
     had_no_backlog: Instant,
+    failing_since: Option<Instant>,
     turning: Backoff,
 }
 
 struct Embedder {
     client: EmbedderClient<Channel>,
     /// How many of each version's roster changes it last said that it holds.
-    held: BTreeMap<Version, u64>,
+    held: Mutex<BTreeMap<Version, u64>>,
     erasures: Given,
-    /// Since when its replies have said that the submissions go to another.
-    peer_fed_since: Option<Instant>,
+    /// Why its last call about the backlog failed. That is a reason to try another only when no fresh rows are coming.
+    backlogs_trouble: Mutex<Option<Arc<Trouble>>>,
+}
+
+/// What a reply has shown, besides its changes.
+struct Outcome {
+    problem: Option<Arc<Trouble>>,
+    has_changes: bool,
+    /// The embedder has yet to be sent some roster changes.
+    is_relaying: bool,
+    open_loss: String,
+    peer_is_fed: bool,
+    /// How long the quota makes the member wait.
+    rest: Duration,
 }
 
 impl<'a> Asker<'a> {
@@ -78,135 +111,248 @@ impl<'a> Asker<'a> {
         let hub = &session.leader.hub;
         let (account, quota) =
             (hub.node.identity.accounts().of(member), TokenBucket::new(EXCHANGED_BYTES).into());
+        let notes = Notes {
+            patience: [timers::ASK_TIMEOUT; 2],
+            rows: TokenBucket::new(CHANGED_ROWS),
+            relays: TokenBucket::new(RELAYED_CHANGES),
+            resting: BTreeMap::new(),
+            level: None,
+            is_stuck: false,
+            had_no_backlog: Instant::now(),
+            failing_since: None,
+            turning: timers::TURN_TO_THE_FED_EMBEDDER,
+        };
         Self {
             session,
             member,
             name: hub.charter().name(member),
-            embedder: None,
             tried: AtomicUsize::new(0),
             exchanger: Exchanger { erasures: &hub.overlay.erasures, member, account, quota },
-            patience: timers::ASK_TIMEOUT,
-            rows: TokenBucket::new(CHANGED_ROWS),
-            relays: TokenBucket::new(RELAYED_CHANGES),
             relayed: AtomicUsize::new(0),
-            resting: BTreeMap::new(),
-            had_no_backlog: Instant::now(),
-            turning: timers::TURN_TO_THE_FED_EMBEDDER,
+            notes: notes.into(),
         }
     }
 
-    pub async fn run(mut self) -> Infallible {
-        let mut failing_since = None;
+    pub async fn run(self) -> Infallible {
         loop {
-            if let Some(rest) = self.relays.charge(self.relayed.swap(0, Relaxed)) {
-                self.breach(Resource::ChangedRows);
-                sleep(rest).await;
+            let Some(embedder) = self.connect().await else {
+                // With no version to ask about, there are no updates to wait for.
+                if timeout(timers::IDLE_EXCHANGE, self.questions_other_than(Lane::Fresh, &[])).await.is_ok() {
+                    self.on_trouble(&Trouble::Silent, Instant::now()).await;
+                }
+                continue;
+            };
+            tokio::select! {
+                () = Box::pin(self.ask_for_fresh_rows(&embedder)) => {}
+                never = Box::pin(self.ask_for_backlogs(&embedder)) => match never {},
             }
-            let asked = self.exchange_until_there_are_questions().await;
+        }
+    }
+
+    /// Returns when the member's next embedder should be tried.
+    async fn ask_for_fresh_rows(&self, embedder: &Embedder) {
+        let mut peer_fed_since = None;
+        loop {
+            self.pay_for_relays().await;
+            let Some(asked) = self.exchange_until_there_are_questions(embedder).await else { return };
             let due = self.session.state.borrow().next_question;
             if due > Instant::now() {
                 sleep_until(due).await;
             }
             let began = Instant::now();
-            let Err(trouble) = self.ask(asked).await else {
-                if failing_since.take().is_some() {
-                    self.note_unanswering(false);
-                }
-                sleep_until(began + timers::ASK_SPACING).await;
-                continue;
+            let mut outcome = match self.ask(Lane::Fresh, embedder, asked).await {
+                Ok(outcome) => outcome,
+                Err(trouble) => return self.on_trouble(&trouble, began).await,
             };
-            let is_lie = trouble.is_lie();
-            if is_lie {
-                self.breach(Resource::BadChanges);
+            outcome.problem = outcome.problem.or_else(|| embedder.backlogs_trouble.lock().clone());
+            // Another embedder may do better, but must be sent every roster change from the first.
+            if let Some(problem) =
+                outcome.problem.as_ref().filter(|_| !outcome.has_changes && !outcome.is_relaying)
+            {
+                return self.on_trouble(problem, began).await;
             }
-            // One embedder's failure is no lag, if the member's next one answers.
-            if is_lie || failing_since.get_or_insert(began).elapsed() > timers::ASK_TIMEOUT.wait() {
-                self.report(Some(trouble.to_string()));
-                self.note_unanswering(!is_lie);
+            if self.notes.lock().failing_since.take().is_some() {
+                self.note_unanswering(false);
             }
-            self.embedder = None;
-            sleep(timers::ASK_RETRY).await;
+            let lag = self.lag(&outcome);
+            peer_fed_since = peer_fed_since.or(Some(Instant::now())).filter(|_| outcome.peer_is_fed);
+            let turns_away = lag.is_none() && self.turns_away(embedder, &outcome, peer_fed_since);
+            self.report(lag);
+            sleep_until((began + timers::ASK_SPACING).max(Instant::now() + outcome.rest)).await;
+            if turns_away {
+                return;
+            }
         }
     }
 
-    /// Erasures cross whichever version is served. A failure here is no lag, since there are no updates to wait for.
-    async fn exchange_until_there_are_questions(&mut self) -> Asked {
-        let (mut embedder, erasures) = (self.embedder.take(), self.exchanger.erasures);
+    async fn ask_for_backlogs(&self, embedder: &Embedder) -> Infallible {
+        loop {
+            self.pay_for_relays().await;
+            let asked = match timeout(timers::ASK_RETRY, self.questions_other_than(Lane::Backlog, &[])).await
+            {
+                Ok(asked) => asked,
+                Err(_) => {
+                    *embedder.backlogs_trouble.lock() = None;
+                    continue;
+                }
+            };
+            let began = Instant::now();
+            let (trouble, rest) = match self.ask(Lane::Backlog, embedder, asked).await {
+                Ok(Outcome { has_changes: false, is_relaying: false, problem: Some(it), .. }) => {
+                    (Some(it), timers::ASK_RETRY)
+                }
+                Ok(outcome) => (None, outcome.rest),
+                Err(trouble) => (Some(trouble.into()), timers::ASK_RETRY),
+            };
+            *embedder.backlogs_trouble.lock() = trouble;
+            sleep_until((began + timers::ASK_SPACING).max(Instant::now() + rest)).await;
+        }
+    }
+
+    async fn pay_for_relays(&self) {
+        let rest = self.notes.lock().relays.charge(self.relayed.swap(0, Relaxed));
+        if let Some(rest) = rest {
+            self.breach(Resource::ChangedRows);
+            sleep(rest).await;
+        }
+    }
+
+    /// One embedder's failure, in a call that `began` then, is no lag if the member's next one answers.
+    async fn on_trouble(&self, trouble: &Trouble, began: Instant) {
+        let failing_for = self.notes.lock().failing_since.get_or_insert(began).elapsed();
+        if trouble.is_lie() || failing_for > timers::ASK_TIMEOUT.wait() {
+            self.report(Some(trouble.to_string()));
+            self.note_unanswering(!trouble.is_lie());
+        }
+        sleep(timers::ASK_RETRY).await;
+    }
+
+    fn lag(&self, Outcome { problem, open_loss, rest, .. }: &Outcome) -> Option<String> {
+        let notes = self.notes.lock();
+        match problem {
+            Some(problem) => Some(problem.to_string()),
+            None if !open_loss.is_empty() => Some(format!("says that {open_loss}")),
+            None if !rest.is_zero() || !notes.resting.is_empty() => {
+                Some("is over its quota of changed rows".into())
+            }
+            None => (notes.had_no_backlog.elapsed() > timers::LAGGING_AFTER)
+                .then(|| "is working through a backlog".into()),
+        }
+    }
+
+    /// Whether to look for the embedder that takes the member's submissions.
+    fn turns_away(&self, embedder: &Embedder, outcome: &Outcome, peer_fed_since: Option<Instant>) -> bool {
+        let is_rolling_out = self.session.state.borrow().tracks.len() > 1;
+        let turning = &mut self.notes.lock().turning;
+        if outcome.has_changes && peer_fed_since.is_none() {
+            *turning = timers::TURN_TO_THE_FED_EMBEDDER;
+        }
+        // The next embedder must be sent every roster change, which is not worth more than one call.
+        let turns_away = peer_fed_since.is_some_and(|it| it.elapsed() > turning.wait())
+            && !is_rolling_out
+            && embedder.held.lock().values().all(|&held| held <= RELAYED_AT_ONCE as u64);
+        if turns_away {
+            *turning = turning.doubled();
+        }
+        turns_away
+    }
+
+    /// Erasures cross whichever version is served. `None` if that fails, which is no lag, since there are no updates to wait for.
+    async fn exchange_until_there_are_questions(&self, embedder: &Embedder) -> Option<Asked> {
+        let erasures = self.exchanger.erasures;
         let keep_exchanging = async {
             loop {
                 timeout(timers::IDLE_EXCHANGE, erasures.until_more_than(erasures.count())).await.ok();
-                if embedder.is_none() {
-                    embedder = self.connect().await;
-                }
-                if let Some(it) = &embedder
-                    && self.exchanger.exchange(&it.client, &it.erasures, timers::LONGEST_ASK).await.is_err()
-                {
-                    embedder = None;
-                }
+                self.exchanger
+                    .exchange(&embedder.client, &embedder.erasures, timers::LONGEST_ASK)
+                    .await
+                    .ok()?;
             }
         };
-        let asked = tokio::select! {
-            asked = self.questions_other_than(&[]) => asked,
-            never = keep_exchanging => never,
-        };
-        self.embedder = embedder;
-        asked
+        tokio::select! {
+            asked = self.questions_other_than(Lane::Fresh, &[]) => Some(asked),
+            failed = keep_exchanging => failed,
+        }
     }
 
-    async fn questions_other_than(&self, earlier: &[(Question, Arc<Track>)]) -> Asked {
+    /// A higher floor alone makes no other question. It rises with each entry, while the member is at work on the next reply.
+    async fn questions_other_than(&self, lane: Lane, earlier: &[(Question, Arc<Track>)]) -> Asked {
         let mut state = self.session.state.subscribe();
+        let gist = |(it, _): &(Question, _)| (it.version, it.since.clone(), it.roster_changes);
         loop {
-            let asked = self.questions(&state.borrow_and_update());
-            if !asked.is_empty() && !asked.iter().map(|it| &it.0).eq(earlier.iter().map(|it| &it.0)) {
+            let asked = self.questions(lane, &state.borrow_and_update());
+            if !asked.is_empty() && !asked.iter().map(gist).eq(earlier.iter().map(gist)) {
                 return asked;
             }
             timeout(timers::ASK_RETRY, state.changed()).await.ok();
         }
     }
 
-    fn questions(&self, State { sequencer, tracks, .. }: &State) -> Asked {
-        let with_track = |question: Question| {
-            let track = tracks.iter().find(|track| track.base.origin.version == question.version)?;
-            let is_resting = self.resting.get(&question.version).is_some_and(|&until| Instant::now() < until);
-            (track.signed[question.member.index()].is_some() && !is_resting)
-                .then(|| (question, track.clone()))
-        };
-        sequencer.questions(self.name).into_iter().filter_map(with_track).collect()
+    /// The versions that the member can be asked about, and the one of them that has a backlog.
+    fn askable<'s>(&self, state: &'s State) -> (Vec<&'s Arc<Track>>, Option<Version>) {
+        let notes = self.notes.lock();
+        let tracks = Vec::from_iter(state.tracks.iter().filter(|track| {
+            let origin = &track.base.origin;
+            origin.place(self.name).is_some_and(|place| track.signed[place.index()].is_some())
+                && notes.resting.get(&origin.version).is_none_or(|&until| until <= Instant::now())
+        }));
+        let next = tracks.get(1).map(|track| track.base.origin.version);
+        (tracks, next.filter(|_| !notes.is_stuck && notes.level != next))
     }
 
-    async fn ask(&mut self, asked: Asked) -> Result<(), Trouble> {
-        let mut embedder = match self.embedder.take() {
-            Some(embedder) => embedder,
-            None => self.connect().await.ok_or(Trouble::Silent)?,
+    fn questions(&self, lane: Lane, state: &State) -> Asked {
+        let (tracks, backlog) = self.askable(state);
+        let track = |version| {
+            let is_in_lane = (Some(version) == backlog) == (lane == Lane::Backlog);
+            tracks
+                .iter()
+                .find(|track| is_in_lane && track.base.origin.version == version)
+                .map(|&it| it.clone())
         };
-        let (erasures, known) = (self.exchanger.erasures, self.exchanger.erasures.count());
-        let answered = self.call_between_exchanges(&embedder, asked).await;
-        let is_slow = matches!(answered, Err(Trouble::Silent));
-        self.patience = if is_slow { self.patience.doubled() } else { timers::ASK_TIMEOUT };
-        let (asked, reply) = answered?;
+        let questions = state.sequencer.questions_about(self.name, |version| track(version).is_some());
+        questions
+            .into_iter()
+            .filter_map(|question| track(question.version).map(|it| (question, it)))
+            .collect()
+    }
 
-        embedder.peer_fed_since =
-            reply.peer_is_fed.then(|| embedder.peer_fed_since.unwrap_or_else(Instant::now));
-        let found = || asked.iter().map(|(question, _)| question.version).zip(&reply.versions);
-        embedder.held = found().map(|(version, found)| (version, found.roster_changes_held)).collect();
-        let barred = found().filter(|(_, found)| found.is_barred);
-        let barred =
-            Vec::from_iter(barred.map(|(version, found)| (version, cluster::quote(found.problem.clone()))));
-        self.session.state.send_if_modified(|state| {
-            state.barred.insert(self.name.into(), barred);
-            false
-        });
-        let problem = found().find(|(_, found)| !found.problem.is_empty());
-        let problem = problem.map(|(_, found)| Trouble::Failed(cluster::quote(found.problem.clone())));
+    async fn ask(&self, lane: Lane, embedder: &Embedder, asked: Asked) -> Result<Outcome, Trouble> {
+        let (known, patience) = (self.exchanger.erasures.count(), self.notes.lock().patience[lane as usize]);
+        let answered = self.call_between_exchanges(lane, embedder, asked, patience.wait()).await;
+        let is_slow = matches!(answered, Err(Trouble::Silent));
+        self.notes.lock().patience[lane as usize] =
+            if is_slow { patience.doubled() } else { timers::ASK_TIMEOUT };
+        let outcome = async { self.take_in(lane, embedder, answered?, known).await };
+        outcome.await.inspect_err(|trouble| {
+            if trouble.is_lie() {
+                self.breach(Resource::BadChanges);
+            }
+        })
+    }
+
+    /// The coordinator had `known` erasures before the call.
+    async fn take_in(
+        &self,
+        lane: Lane,
+        embedder: &Embedder,
+        (asked, reply): (Asked, wire::ChangesReply),
+        known: usize,
+    ) -> Result<Outcome, Trouble> {
+        self.note_versions(embedder, &asked, &reply);
+        let problem = reply.versions.iter().find(|found| !found.problem.is_empty());
+        let problem = problem.map(|found| Trouble::Failed(cluster::quote(found.problem.clone())).into());
         let is_relaying = asked.iter().zip(&reply.versions).any(|((question, _), found)| {
             found.problem.is_empty() && found.roster_changes_held < question.roster_changes
         });
         let tracks: Vec<_> = asked.iter().map(|(_, track)| track.clone()).collect();
-        let open_loss = cluster::quote(reply.open_loss.clone());
-        let charter = self.session.leader.hub.charter();
+        let (open_loss, peer_is_fed) = (cluster::quote(reply.open_loss.clone()), reply.peer_is_fed);
+        let (charter, erasures) = (self.session.leader.hub.charter(), self.exchanger.erasures);
         let key = charter.members[self.member.index()].public_key.clone();
         let had_every_erasure = reply.register == wire::bytes(erasures.digest());
-        let has_kept_up = Vec::from_iter(reply.versions.iter().map(|found| found.has_kept_up));
+        let is_stuck = reply.versions.first().is_some_and(|found| !found.problem.is_empty());
+        let is_level =
+            |found: &wire::ChangesFound| found.problem.is_empty() && (!found.has_more || found.has_kept_up);
+        let are_level = Vec::from_iter(reply.versions.iter().map(is_level));
         let offers = blocking(move || verify(asked, reply, &key, had_every_erasure)).await?;
         // An erasure that changes a roster is declared served once the members have answered that. This is for the others.
         let mut changes = offers.iter().flat_map(|offer| &offer.changes);
@@ -214,63 +360,74 @@ impl<'a> Asker<'a> {
             erasures.until_spread(known).await;
         }
 
-        let has_changes = offers.iter().any(|offer| offer.changes.is_some());
-        if offers.iter().zip(has_kept_up).all(|(offer, has_kept_up)| offer.is_all || has_kept_up) {
-            self.had_no_backlog = Instant::now();
-        }
-        let rest = self.charge(&offers, &tracks);
+        let (has_changes, rest) =
+            (offers.iter().any(|offer| offer.changes.is_some()), self.charge(&offers, &tracks));
         let mut taken = Ok(());
-        self.session.state.send_modify(|state| taken = state.sequencer.on_reply(self.name, offers));
-        taken?;
-        let lag = match problem {
-            // Another embedder may do better, but must be sent every roster change from the first.
-            Some(problem) if !has_changes && !is_relaying => return Err(problem),
-            Some(problem) => Some(problem.to_string()),
-            None if !open_loss.is_empty() => Some(format!("says that {open_loss}")),
-            None if !rest.is_zero() || !self.resting.is_empty() => {
-                Some("is over its quota of changed rows".into())
+        self.session.state.send_modify(|state| {
+            let has_a_backlog = self.askable(state).1.is_some();
+            let mut notes = self.notes.lock();
+            let next = (lane == Lane::Backlog || offers.len() > 1).then(|| offers.len() - 1);
+            if let Some((version, is_level)) = next.map(|at| (offers[at].question.version, are_level[at])) {
+                // A call about both versions would have to wait until the backlog had left the queue.
+                let is_written = lane == Lane::Fresh || !state.sequencer.has_waiting(self.name, version);
+                notes.level = Some(version).filter(|_| is_level && is_written);
             }
-            None => (self.had_no_backlog.elapsed() > timers::LAGGING_AFTER)
-                .then(|| "is working through a backlog".into()),
-        };
-        if has_changes && embedder.peer_fed_since.is_none() {
-            self.turning = timers::TURN_TO_THE_FED_EMBEDDER;
-        }
-        // The next embedder must be sent every roster change, which is not worth more than one call.
-        let turns_away = embedder.peer_fed_since.is_some_and(|it| it.elapsed() > self.turning.wait())
-            && lag.is_none()
-            && tracks.len() == 1
-            && embedder.held.values().all(|&held| held <= RELAYED_AT_ONCE as u64);
-        match turns_away {
-            true => self.turning = self.turning.doubled(),
-            false => self.embedder = Some(embedder),
-        }
-        self.report(lag);
-        sleep(rest).await;
-        Ok(())
+            if !has_a_backlog && !is_relaying && are_level.iter().all(|&it| it) {
+                notes.had_no_backlog = Instant::now();
+            }
+            taken = match lane {
+                Lane::Backlog => state.sequencer.on_backlog(self.name, offers),
+                Lane::Fresh => {
+                    notes.is_stuck = is_stuck;
+                    state.sequencer.on_reply(self.name, offers)
+                }
+            };
+        });
+        taken?;
+        Ok(Outcome { problem, has_changes, is_relaying, open_loss, peer_is_fed, rest })
+    }
+
+    /// Notes what the embedder holds of each version that it was asked about, and in which it can never catch up.
+    fn note_versions(&self, embedder: &Embedder, asked: &Asked, reply: &wire::ChangesReply) {
+        self.session.state.send_if_modified(|State { tracks, barred, .. }| {
+            let is_unasked = |version: &Version| {
+                tracks.iter().any(|it| it.base.origin.version == *version)
+                    && asked.iter().all(|(it, _)| it.version != *version)
+            };
+            let (mut held, barred) = (embedder.held.lock(), barred.entry(self.name.into()).or_default());
+            held.retain(|version, _| is_unasked(version));
+            barred.retain(|(version, _)| is_unasked(version));
+            for ((Question { version, .. }, _), found) in asked.iter().zip(&reply.versions) {
+                held.insert(*version, found.roster_changes_held);
+                barred.extend(found.is_barred.then(|| (*version, cluster::quote(found.problem.clone()))));
+            }
+            false
+        });
     }
 
     async fn connect(&self) -> Option<Embedder> {
         let tried = self.tried.fetch_add(1, Relaxed) + 1;
         Some(Embedder {
             client: embedder_in_turn(&self.session.leader.hub, self.member, tried).await?,
-            held: BTreeMap::new(),
+            held: Mutex::default(),
             erasures: Given::default(),
-            peer_fed_since: None,
+            backlogs_trouble: Mutex::default(),
         })
     }
 
     /// No reply is returned before the coordinator has every erasure that the embedder had by then.
     async fn call_between_exchanges(
         &self,
+        lane: Lane,
         embedder: &Embedder,
         asked: Asked,
+        patience: Duration,
     ) -> Result<(Asked, wire::ChangesReply), Trouble> {
         // A whole register may take many calls, so this is outside the call's timeout.
-        self.exchanger.give(&embedder.client, &embedder.erasures, self.patience.wait()).await?;
-        let (asked, reply) = self.call(embedder, asked).await?;
+        self.exchanger.give(&embedder.client, &embedder.erasures, patience).await?;
+        let (asked, reply) = self.call(lane, embedder, asked, patience).await?;
         if reply.register != wire::bytes(self.exchanger.erasures.digest()) {
-            self.exchanger.exchange(&embedder.client, &embedder.erasures, self.patience.wait()).await?;
+            self.exchanger.exchange(&embedder.client, &embedder.erasures, patience).await?;
         }
         Ok((asked, reply))
     }
@@ -279,11 +436,13 @@ impl<'a> Asker<'a> {
     /// customer before any gateway does. The first call goes on, or a distant member might never finish one.
     async fn call(
         &self,
+        lane: Lane,
         embedder: &Embedder,
         mut asked: Asked,
+        patience: Duration,
     ) -> Result<(Asked, wire::ChangesReply), Trouble> {
         let erasures = self.exchanger.erasures;
-        let call = |asked| timeout(self.patience.wait(), self.call_once(embedder, asked));
+        let call = |asked| timeout(patience, self.call_once(lane, embedder, asked, patience));
         let (mut first, mut latest) = (pin!(call(asked.clone())), pin!(Fuse::terminated()));
         loop {
             tokio::select! {
@@ -299,7 +458,7 @@ impl<'a> Asker<'a> {
                     });
                     return if is_idle && is_overtaken { latest.await? } else { Ok((earlier, reply)) };
                 }
-                changed = self.questions_other_than(&asked) => asked = changed,
+                changed = self.questions_other_than(lane, &asked) => asked = changed,
                 () = erasures.until_more_than(erasures.count()) => {}
             }
             latest.set(call(asked.clone()).fuse());
@@ -308,11 +467,16 @@ impl<'a> Asker<'a> {
 
     async fn call_once(
         &self,
+        lane: Lane,
         embedder: &Embedder,
         asked: Asked,
+        patience: Duration,
     ) -> Result<(Asked, wire::ChangesReply), Trouble> {
-        self.exchanger.give(&embedder.client, &embedder.erasures, self.patience.wait()).await?;
+        self.exchanger.give(&embedder.client, &embedder.erasures, patience).await?;
+        let has_a_backlog = self.askable(&self.session.state.borrow()).1.is_some();
         let request = wire::ChangesRequest {
+            is_for_backlog: lane == Lane::Backlog,
+            leaves_out_backlog: lane == Lane::Fresh && asked.len() == 1 && has_a_backlog,
             versions: asked
                 .iter()
                 .map(|(question, track)| embedder.wanted(question, track, &self.relayed))
@@ -323,24 +487,24 @@ impl<'a> Asker<'a> {
     }
 
     /// Charges the rows to the member's quotas, and returns how long it must then wait to be asked anything.
-    fn charge(&mut self, offers: &[Offer<VerifiedChanges>], tracks: &[Arc<Track>]) -> Duration {
-        self.resting.retain(|_, until| Instant::now() < *until);
+    fn charge(&self, offers: &[Offer<VerifiedChanges>], tracks: &[Arc<Track>]) -> Duration {
+        let mut notes = self.notes.lock();
+        notes.resting.retain(|_, until| Instant::now() < *until);
         let mut news = 0;
-        for (Offer { question, until, changes, .. }, track) in offers.iter().zip(tracks) {
-            let rows = changes.as_ref().map_or(0, |changes| changes.rows.len());
+        for (&Offer { ref question, ref until, rows, .. }, track) in offers.iter().zip(tracks) {
             let spent = track.tally().rows.get(&question.member).copied().unwrap_or(0);
             // The bank is exempt from the per-version quota, so that its erasures are never held back for long.
             let is_bank = question.member == track.base.origin.bank;
             if rows > 0 && spent > track.customers.max(CHANGED_ROWS_PER_VERSION) && !is_bank {
                 let rest = Duration::from_secs(rows as u64) / CHANGED_ROWS_TRICKLE;
-                self.resting.insert(question.version, Instant::now() + rest);
+                notes.resting.insert(question.version, Instant::now() + rest);
                 self.breach(Resource::ChangedRows);
             }
             if !question.floor.covers(&until.log) || question.since.log.covers(&until.log) {
                 news = news.max(rows);
             }
         }
-        self.rows.charge(news).inspect(|_| self.breach(Resource::ChangedRows)).unwrap_or_default()
+        notes.rows.charge(news).inspect(|_| self.breach(Resource::ChangedRows)).unwrap_or_default()
     }
 
     fn breach(&self, resource: Resource) {
@@ -386,7 +550,8 @@ pub(super) async fn embedder_in_turn(
 
 impl Embedder {
     fn wanted(&self, question: &Question, track: &Track, sent: &AtomicUsize) -> wire::ChangesWanted {
-        let first = self.held.get(&question.version).map_or(0, |&held| held.min(question.roster_changes));
+        let first =
+            self.held.lock().get(&question.version).map_or(0, |&held| held.min(question.roster_changes));
         let relayed =
             first as usize..(question.roster_changes as usize).min(first as usize + RELAYED_AT_ONCE);
         sent.fetch_add(relayed.len(), Relaxed);
@@ -416,7 +581,7 @@ fn verify(
         let is_all = is_able && had_every_erasure && !found.has_more;
         let Some(changes) = found.changes else {
             let (since, until) = (question.since.clone(), question.since.clone());
-            return Ok(Offer { question, since, until, changes: None, is_all });
+            return Ok(Offer { question, since, until, changes: None, rows: 0, is_all });
         };
         let signed = SignedChanges::try_from(changes)?;
         let changes = match track.base.verify(Some(question.member), signed, &track.tally().added) {
@@ -431,7 +596,7 @@ fn verify(
         if positions.any(|position| position >= LogCursor::POSITION_LIMIT) {
             return Err(BadChanges::Malformed("they have a position that no log can reach".into()).into());
         }
-        Ok(Offer { question, since, until, changes: Some(changes), is_all })
+        Ok(Offer { question, since, until, rows: changes.rows.len(), changes: Some(changes), is_all })
     };
     asked.into_iter().zip(reply.versions).map(offer).collect()
 }

@@ -17,7 +17,7 @@ use cluster::{
 use commit::{
     PresentKeys,
     claim::Claim,
-    overlay::{Head, Origin, Sequencer, Wanted},
+    overlay::{Head, Judging, Origin, Sequencer, Wanted},
 };
 use control::{
     clock,
@@ -182,34 +182,39 @@ impl<'a> Session<'a> {
         if !self.state.borrow().may_write {
             return Ok(());
         }
-        let Some(draft) = self.consult(|sequencer| sequencer.draft_for(&due, clock::now())) else {
+        let is_loaded = |version| replica.tracks().iter().any(|it| it.base.origin.version == version);
+        let has_work = !due.is_empty();
+        let draft = self.consult(|sequencer| {
+            let lacks_the_next = sequencer.next_version().is_some_and(|it| !is_loaded(it));
+            sequencer.draft_for(&Judging { due, lacks_the_next }, clock::now())
+        });
+        let Some(draft) = draft else {
             return Ok(());
         };
-        let rows: usize =
-            draft.offers.iter().flat_map(|offer| &offer.changes).map(|changes| changes.rows.len()).sum();
-        let (entry, facts) = replica.examine(draft, !due.is_empty(), hub.secret.clone()).await;
+        // The members whose changes it has taken may be asked for more.
+        self.state.send_modify(|_| ());
+        let (rows, began): (usize, _) = (draft.offers.iter().map(|offer| offer.rows).sum(), Instant::now());
+        let (entry, facts) = replica.examine(draft, has_work, hub.secret.clone()).await;
         let _waiting = hub.overlay.begin_to_wait();
-        let (shelf, began) = (shelf(hub), Instant::now());
+        let (shelf, judged_in) = (shelf(hub), began.elapsed());
         let write = || {
             shelf
                 .write(*claim, &entry)
                 .inspect_err(|error| tracing::warn!(%error, "cannot write the updates yet"))
         };
         *claim = Some(retry::until_ok(timers::ENTRY_RETRY, write).await.ok_or(Setback::Overtaken)?);
+        tracing::debug!(revision = entry.head.revision.0, rows, ?judged_in, stored_in = ?began.elapsed() - judged_in, "entry");
         replica.on_written(&entry, facts).await;
         hub.last_revision.raise_to(entry.head.revision);
         hub.metrics.revision.set(entry.head.revision.0 as i64);
         // Only small entries are paced. The members' quotas bound the large ones, which catching up needs.
         let rest = if rows < MAX_ROWS / 4 { pace.charge(spacing_ms(rows)) } else { None };
-        // The members in this entry are only now asked again. Those that miss the next one wait for a whole write.
-        let gathering = (began.elapsed() / 2).min(timers::REPLIES_GATHERED_FOR);
         self.state.send_modify(|state| {
-            state.next_entry = Instant::now() + rest.unwrap_or_default().max(gathering);
-            state.next_question =
-                Instant::now() + rest.unwrap_or_default().saturating_sub(timers::ASK_AHEAD.max(gathering));
+            state.next_entry = Instant::now() + rest.unwrap_or_default();
+            state.next_question = Instant::now() + rest.unwrap_or_default().saturating_sub(timers::ASK_AHEAD);
             state.sequencer.on_written(entry.head.digest);
         });
-        // This entry's facts may call for more alerts in a version that it had no part for, which no switch may miss.
+        // An entry that only claims the sequence is not judged, and may call for alerts that no switch may miss.
         self.follow(replica).await?;
         self.find_work(replica).await;
         Ok(())

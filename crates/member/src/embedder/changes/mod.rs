@@ -15,10 +15,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use charter::LogCursor;
 use cluster::{on_own_thread, store::StoreError, wire};
-use tokio::{
-    sync::OwnedMutexGuard,
-    time::{Instant, timeout},
-};
+use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 use updates::{
@@ -27,7 +24,7 @@ use updates::{
     version_table::VersionTable,
 };
 
-use self::told::{Followed, Question};
+use self::told::{Followed, Question, Scope, Turn};
 pub use self::{roster_changes::MAX_ROSTER_CHANGES, told::Told, values::Contribution};
 use super::{Home, lack::LACKS_THE_VERSION, sealed::Sealed};
 use crate::{timers, waiting::Absent};
@@ -78,6 +75,7 @@ impl Home {
         self: &Arc<Self>,
         request: wire::ChangesRequest,
     ) -> Result<wire::ChangesReply, Status> {
+        let scope = Scope::of(&request)?;
         let questions = request.versions.into_iter().map(Question::parse).collect::<Result<Vec<_>, _>>()?;
         for question in &questions {
             if !self.has_signed(&question.signed) || !question.since.log.is_believed_by(&self.key) {
@@ -89,19 +87,21 @@ impl Home {
         }
         let is_read = self.reads_as_far_as(&questions, &request.register).await;
 
-        let (mut news, mut told) = (self.log.changes(), self.told.clone().lock_owned().await);
+        let (mut news, mut turn) = (self.log.changes(), Turn::wait(&self.told, scope).await);
         let (home, asked_at) = (self.clone(), Instant::now());
         let (reply, is_idle) = on_own_thread(async move {
             let head = home.log.index().cursor().clone();
-            told.take_in(questions, asked_at, &head)?;
-            Ok::<_, Status>(home.answer(told, is_read).await)
+            turn.take_in(questions, scope, asked_at, &head)?;
+            Ok::<_, Status>(home.answer(turn, scope, is_read).await)
         })
         .await?;
-        if is_idle && timeout(timers::NEWS_AWAITED_FOR, news.changed()).await.is_ok() {
-            let told = self.told.clone().lock_owned().await;
-            // Otherwise a later question has taken this one's place.
-            if told.asked_at == Some(asked_at) {
-                return Ok(on_own_thread(self.clone().answer(told, is_read)).await.0);
+        if is_idle
+            && scope != Scope::Backlog
+            && timeout(timers::NEWS_AWAITED_FOR, news.changed()).await.is_ok()
+        {
+            let mut turn = Turn::wait(&self.told, scope).await;
+            if turn.is_for(asked_at) {
+                return Ok(on_own_thread(self.clone().answer(turn, scope, is_read)).await.0);
             }
         }
         Ok(reply)
@@ -120,13 +120,14 @@ impl Home {
     /// Also returns whether the reply says nothing new.
     async fn answer(
         self: Arc<Self>,
-        mut told: OwnedMutexGuard<Told>,
+        mut turn: Turn,
+        scope: Scope,
         is_read: bool,
     ) -> (wire::ChangesReply, bool) {
         let head = self.log.index().cursor().clone();
         let (mut versions, mut is_idle) = (Vec::new(), true);
-        for followed in &mut told.versions {
-            let found = self.find(followed, is_read).await;
+        for followed in turn.versions() {
+            let found = self.find(followed, scope, is_read).await;
             let mut found = found.unwrap_or_else(|error| wire::ChangesFound {
                 problem: cluster::quote(format!("{error:#}")),
                 is_barred: error.is::<Barred>() || error.is::<Absent>(),
@@ -146,7 +147,12 @@ impl Home {
         (wire::ChangesReply { versions, register, open_loss, peer_is_fed }, is_idle)
     }
 
-    async fn find(self: &Arc<Self>, followed: &mut Followed, is_read: bool) -> Result<wire::ChangesFound> {
+    async fn find(
+        self: &Arc<Self>,
+        followed: &mut Followed,
+        scope: Scope,
+        is_read: bool,
+    ) -> Result<wire::ChangesFound> {
         let is_read = is_read || self.log.index().accounts_for(&followed.since.log);
         ensure!(is_read, "it has not read the member's log as far as the cursor");
         let answered = followed.since.roster_changes as usize;
@@ -161,7 +167,7 @@ impl Home {
             let has_news = unanswered > 0 || may_have_erased || !since.covers(index.cursor());
             (since, has_news)
         };
-        let found = if has_news { self.draft(followed, since).await? } else { Default::default() };
+        let found = if has_news { self.draft(followed, scope, since).await? } else { Default::default() };
         if found.changes.is_none() {
             // Another embedder may have accepted updates that this one cannot see, so "no changes" could be false.
             ensure!(self.follows_log(), "it cannot read the member's log");
@@ -173,9 +179,10 @@ impl Home {
     async fn draft(
         self: &Arc<Self>,
         followed: &mut Followed,
+        scope: Scope,
         since: LogCursor,
     ) -> Result<wire::ChangesFound> {
-        let (sealed, table) = self.load(followed).await?;
+        let (sealed, table) = self.load(followed, scope).await?;
         let is_behind = !followed.floor.is_covered_by(&since);
         let limit = REPLY_ROWS.min(REPLY_BYTES / sealed.embedding_bytes);
         let is_storeless = is_behind && !self.follows_log() && self.is_cleared(&sealed);
@@ -206,11 +213,20 @@ impl Home {
         }
     }
 
-    async fn load(self: &Arc<Self>, followed: &mut Followed) -> Result<(Arc<Sealed>, Arc<VersionTable>)> {
+    async fn load(
+        self: &Arc<Self>,
+        followed: &mut Followed,
+        scope: Scope,
+    ) -> Result<(Arc<Sealed>, Arc<VersionTable>)> {
         let (home, signed) = (self.clone(), followed.signed.clone());
         let load = async move { home.versions.with_table(&signed).await };
         let loading = followed.loading.get_or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(load)));
-        let loaded = timeout(timers::LOAD_AWAITED_FOR, loading).await.ok().context("it is still loading")?;
+        let patience = if scope == Scope::Backlog {
+            timers::BACKLOGS_LOAD_AWAITED_FOR
+        } else {
+            timers::LOAD_AWAITED_FOR
+        };
+        let loaded = timeout(patience, loading).await.ok().context("it is still loading")?;
         followed.loading = None;
         loaded?.map_err(|error| match error.downcast_ref::<StoreError>() {
             Some(cause) if cause.is_lost() => Barred::Lost(cause.to_string()).into(),

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use charter::{Cursor, CursorSet, Digest, LogCursor, SignedVersion, Version};
 use cluster::wire;
 use tokio::{
-    sync::Mutex,
+    sync::{Mutex, OwnedMutexGuard},
     time::{Instant, sleep},
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -30,18 +30,40 @@ pub struct Question {
     roster_changes: Bytes,
 }
 
+/// The lock on it is held while a question about the active version is answered.
 #[derive(Default)]
 pub struct Told {
-    /// The versions of the latest question, the active one first.
-    pub(super) versions: Vec<Followed>,
-    pub(super) asked_at: Option<Instant>,
+    /// The first version of the latest question, but for those about the backlog. It is the active one, if that is asked about.
+    first: Option<Followed>,
+    /// The next version. It has a lock of its own, which is taken after the other, so that its backlog holds up no fresh row.
+    next: Arc<Mutex<Option<Followed>>>,
+    is_rolling_out: bool,
+    asked_at: Option<Instant>,
     times_asked: u64,
+}
+
+/// Which versions a call is about.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Scope {
+    /// The only one that is wanted.
+    One,
+    Both,
+    /// The active one, while the next has a backlog.
+    Active,
+    Backlog,
+}
+
+/// The right to answer for the versions of one call.
+pub struct Turn {
+    told: Option<OwnedMutexGuard<Told>>,
+    next: Option<OwnedMutexGuard<Option<Followed>>>,
 }
 
 pub struct Followed {
     pub(super) version: Version,
     pub signed: SignedVersion,
     pub(super) since: Cursor,
+    asked_at: Instant,
     pub roster_changes: RosterChanges,
     /// All of the log that any active version has had.
     pub(super) floor: CursorSet,
@@ -70,9 +92,7 @@ impl Told {
     /// The active version, if the coordinator is asking this embedder, and has sent it the roster changes.
     pub fn active(&self) -> Option<&Followed> {
         let is_asked = self.asked_at.is_some_and(|at| at.elapsed() < timers::ASKED_WITHIN);
-        self.versions
-            .first()
-            .filter(|it| is_asked && it.roster_changes.len() as u64 >= it.since.roster_changes)
+        self.first.as_ref().filter(|it| is_asked && it.roster_changes.len() as u64 >= it.since.roster_changes)
     }
 
     /// A version that has been active since this call began, or none if the coordinator has stopped asking.
@@ -83,30 +103,73 @@ impl Told {
         loop {
             let told = told.lock().await;
             let active = told.active()?;
-            if told.versions.len() == 1 || told.times_asked >= before + 2 {
+            if !told.is_rolling_out || told.times_asked >= before + 2 {
                 return Some(active.signed.clone());
             }
             drop(told);
             sleep(timers::SWITCH_POLL).await;
         }
     }
+}
 
-    pub(super) fn take_in(
+impl Scope {
+    pub fn of(request: &wire::ChangesRequest) -> Result<Self, Status> {
+        match (request.versions.len(), request.is_for_backlog, request.leaves_out_backlog) {
+            (0 | 1, false, false) => Ok(Self::One),
+            (2, false, false) => Ok(Self::Both),
+            (1, false, true) => Ok(Self::Active),
+            (1, true, false) => Ok(Self::Backlog),
+            _ => {
+                Err(Status::invalid_argument("while a backlog has its own calls, each is about one version"))
+            }
+        }
+    }
+}
+
+impl Turn {
+    /// A call about the backlog first lets the reply for the active version end.
+    pub async fn wait(told: &Arc<Mutex<Told>>, scope: Scope) -> Self {
+        let told = told.clone().lock_owned().await;
+        let next = told.next.clone();
+        let told = (scope != Scope::Backlog).then_some(told);
+        let next = if scope == Scope::Active { None } else { Some(next.lock_owned().await) };
+        Self { told, next }
+    }
+
+    /// The active one first.
+    pub fn versions(&mut self) -> impl Iterator<Item = &mut Followed> {
+        self.told.iter_mut().flat_map(|it| &mut it.first).chain(self.next.iter_mut().flat_map(|it| &mut **it))
+    }
+
+    /// Whether no other question has taken the place of those that came at this moment.
+    pub fn is_for(&mut self, asked_at: Instant) -> bool {
+        self.told.as_ref().is_none_or(|it| it.asked_at == Some(asked_at))
+            && self.versions().all(|it| it.asked_at == asked_at)
+    }
+
+    pub fn take_in(
         &mut self,
         questions: Vec<Question>,
+        scope: Scope,
         asked_at: Instant,
         head: &LogCursor,
     ) -> Result<(), Status> {
-        (self.asked_at, self.times_asked) = (Some(asked_at), self.times_asked + 1);
-        let mut before = std::mem::take(&mut self.versions);
-        for Question { version, signed, since, floor, first_roster_change: first, roster_changes } in
-            questions
-        {
+        let first = self.told.as_deref_mut().map(|told| {
+            (told.asked_at, told.times_asked) = (Some(asked_at), told.times_asked + 1);
+            told.is_rolling_out = scope != Scope::One;
+            &mut told.first
+        });
+        let mut slots = Vec::from_iter(first.into_iter().chain(self.next.as_deref_mut()));
+        let mut before = Vec::from_iter(slots.iter_mut().filter_map(|slot| slot.take()));
+        for (slot, question) in slots.into_iter().zip(questions) {
+            let Question { version, signed, since, floor, first_roster_change: first, roster_changes } =
+                question;
             let known = before.iter().position(|it| (it.version, &it.signed) == (version, &signed));
             let mut followed = known.map(|at| before.swap_remove(at)).unwrap_or_else(|| Followed {
                 version,
                 signed,
                 since: Cursor::default(),
+                asked_at,
                 roster_changes: RosterChanges::default(),
                 floor: CursorSet::default(),
                 offered: head.clone(),
@@ -123,8 +186,7 @@ impl Told {
             }
             // The version's updates are being collected anew.
             followed.vetted.take_if(|_| !since.covers(&followed.since));
-            (followed.since, followed.floor) = (since, floor);
-            self.versions.push(followed);
+            *slot = Some(Followed { since, floor, asked_at, ..followed });
         }
         Ok(())
     }
@@ -136,9 +198,7 @@ mod tests {
 
     use super::*;
 
-    /// The version that a caller gets who comes just after the first of these questions, which are 2.5 s apart.
-    async fn active_among(questions: &[&[u64]]) -> Option<u64> {
-        let told = Mutex::new(Told::default());
+    async fn ask(told: &Arc<Mutex<Told>>, scope: Scope, versions: &[u64]) -> Turn {
         let question = |&number: &u64| Question {
             version: Version(number),
             signed: SignedVersion {
@@ -151,14 +211,35 @@ mod tests {
             first_roster_change: 0,
             roster_changes: Bytes::new(),
         };
+        let mut turn = Turn::wait(told, scope).await;
+        turn.take_in(versions.iter().map(question).collect(), scope, Instant::now(), &LogCursor::default())
+            .unwrap();
+        turn
+    }
+
+    /// The version that a caller gets who comes just after the first of these questions, which are 2.5 s apart.
+    async fn active_among(questions: &[&[u64]]) -> Option<u64> {
+        let told = Arc::default();
         let coordinator = async {
             for versions in questions {
-                let asked = versions.iter().map(question).collect();
-                told.lock().await.take_in(asked, Instant::now(), &LogCursor::default()).unwrap();
+                ask(&told, if versions.len() == 1 { Scope::One } else { Scope::Both }, versions).await;
                 sleep(Duration::from_millis(2500)).await;
             }
         };
         tokio::join!(biased; coordinator, Told::active_now(&told)).1.map(|it| it.version.0)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_backlog_holds_up_no_question_about_the_active_version_and_is_remembered_after_the_switch() {
+        let (told, mark) = (Arc::default(), Some(Digest::of(b"vetted")));
+        let mut backlog = ask(&told, Scope::Backlog, &[2]).await;
+        backlog.versions().for_each(|it| it.vetted = mark);
+        let active = tokio::time::timeout(Duration::from_secs(1), ask(&told, Scope::Active, &[1])).await;
+        assert!(active.expect("it has waited for the backlog").versions().map(|it| it.version.0).eq([1]));
+        assert!(Told::active_now(&told).await.is_none(), "a switch may have ended");
+        drop(backlog);
+        assert!(ask(&told, Scope::Both, &[1, 2]).await.versions().map(|it| it.vetted).eq([None, mark]));
+        assert!(ask(&told, Scope::One, &[2]).await.versions().map(|it| it.vetted).eq([mark]));
     }
 
     #[tokio::test(start_paused = true)]

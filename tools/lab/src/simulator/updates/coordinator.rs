@@ -143,6 +143,7 @@ impl World {
                 since: question.since.clone(),
                 until: question.since.clone(),
                 changes: None,
+                rows: 0,
                 is_all: true,
             };
             self.send(Event::Reply(stint, id, questions.iter().map(nothing).collect()));

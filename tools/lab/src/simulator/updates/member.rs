@@ -74,7 +74,9 @@ impl Member {
         };
         let is_all = through == self.head && !is_owing;
         let changes = (until != since).then_some(Changes { after, through, erasures });
-        let offer = Offer { question, since, until, changes, is_all };
+        // Every other offer is large, so that entries leave some waiting.
+        let rows = usize::from(changes.is_some()) << (until.log.position() % 2 * 15);
+        let offer = Offer { question, since, until, changes, rows, is_all };
         self.said.extend(offer.changes.is_some().then(|| offer.clone()));
         offer
     }

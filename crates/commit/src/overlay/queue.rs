@@ -1,0 +1,66 @@
+//! The changes that wait for an entry, and how many of them one entry takes.
+//!
+//! A member is asked again as soon as it has replied, from the cursor at which that reply ends. So it embeds while the bank
+//! writes, and a row waits for no entry but the one that is being written.
+
+use std::collections::VecDeque;
+
+use charter::Cursor;
+
+use super::Offer;
+
+/// A member is not asked about a version while so many of its offers wait, or so many rows.
+const MOST_OFFERS: usize = 8;
+const MOST_ROWS: usize = 4 * SHARE;
+/// An entry takes no further offer for the active version once it has so many of that member's rows. All members' backlogs
+/// in the next version together get as many. The time to judge an entry is time that every fresh row waits.
+pub const SHARE: usize = 32_768;
+/// What the backlogs get while there are no fresh rows.
+pub const IDLE_SHARE: usize = 8 * SHARE;
+/// So many of a member's rows for the next version, beyond those for the active one, are no backlog.
+pub const NO_BACKLOG: usize = 4096;
+
+/// One member's offers for one version. Each begins where the one before it ends.
+#[derive(Clone, Debug)]
+pub struct Queue<C>(VecDeque<Offer<C>>);
+
+impl<C> Default for Queue<C> {
+    fn default() -> Self {
+        Self(VecDeque::new())
+    }
+}
+
+impl<C> Queue<C> {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.0.len() >= MOST_OFFERS || self.rows() >= MOST_ROWS
+    }
+
+    pub fn rows(&self) -> usize {
+        self.0.iter().map(|offer| offer.rows).sum()
+    }
+
+    pub fn end(&self) -> Option<&Cursor> {
+        self.0.back().map(|offer| &offer.until)
+    }
+
+    pub fn push(&mut self, offer: Offer<C>) {
+        self.0.push_back(offer);
+    }
+
+    /// Takes offers until it has so many `rows`. If they do not follow on from this cursor, they are all dropped.
+    pub fn take(&mut self, since: &Cursor, rows: usize) -> Vec<Offer<C>> {
+        if self.0.front().is_some_and(|first| first.since != *since) {
+            self.0.clear();
+        }
+        let (mut taken, mut count) = (Vec::new(), 0);
+        while let Some(offer) = self.0.pop_front_if(|_| count < rows) {
+            count += offer.rows;
+            taken.push(offer);
+        }
+        taken
+    }
+}
