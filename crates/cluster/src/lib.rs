@@ -33,7 +33,7 @@ use std::error::Error;
 pub use floor_file::FloorFile;
 pub use node::{Node, authority_expiry};
 pub use remembered::{LastCharter, LastRun, LastVersion, Remembered, RememberedStays};
-pub use stored_stays::StoredStays;
+pub use stored_stays::{StaysReader, StoredStays};
 pub use threads::{Ahead, blocking, give_way, in_background, on_own_thread, vital};
 
 const MAX_QUOTED_CHARS: usize = 1000;

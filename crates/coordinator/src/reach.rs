@@ -5,7 +5,10 @@
 use std::{convert::Infallible, fs::File, pin::pin, sync::atomic::Ordering::Relaxed};
 
 use charter::{MemberSet, Role};
-use cluster::delays::{Cause, Timer};
+use cluster::{
+    delays::{Cause, Timer},
+    store::StoreError,
+};
 use commit::{Job, Record};
 use control::ledger::keys::{self, PULSE, Pulse, Reach};
 use tokio::time::{sleep, timeout};
@@ -33,10 +36,11 @@ pub async fn keep(hub: &Hub) -> Infallible {
 
 /// A folder that is not mounted takes every write, so nothing else would hold such a leader up.
 pub async fn watch_store(hub: &Hub) -> Infallible {
+    let mut found = None;
     loop {
         let record = hub.record.borrow().clone();
         if let Some(record) = record {
-            hub.lacks_served.store(lacks_served(hub, &record).await, Relaxed);
+            hub.lacks_served.store(lacks_served(hub, &record, &mut found).await, Relaxed);
         }
         sleep(timers::LOOK_AT_STORE_EVERY).await;
     }
@@ -61,10 +65,20 @@ pub async fn watch_disk(hub: &Hub) -> Infallible {
 }
 
 /// A store that does not answer is given the benefit of the doubt. One that is really lost is alike for all coordinators.
-async fn lacks_served(hub: &Hub, record: &Record) -> bool {
+/// While an object that was `found` before is still there, it needs no listing.
+async fn lacks_served(hub: &Hub, record: &Record, found: &mut Option<String>) -> bool {
     let Some(active) = &record.serving.active else { return false };
     let folder = bundle::folder(active.manifest.contents.run);
-    matches!(timeout(timers::PROBE_TIMEOUT, hub.store().list(&folder)).await, Ok(Ok(names)) if names.is_empty())
+    let look = async {
+        if let Some(name) = found.as_ref().filter(|it| it.starts_with(&folder))
+            && hub.store().get_part(name, 0..1).await?.is_some()
+        {
+            return Ok(false);
+        }
+        *found = hub.store().list(&folder).await?.pop();
+        Ok::<_, StoreError>(found.is_none())
+    };
+    matches!(timeout(timers::PROBE_TIMEOUT, look).await, Ok(Ok(true)))
 }
 
 async fn measure(hub: &Hub, pulse: &Pulse) -> Option<Reach> {
@@ -77,7 +91,7 @@ async fn measure(hub: &Hub, pulse: &Pulse) -> Option<Reach> {
         pulse.pause.is_some() || hub.overlay.is_stalled() || pulse.reach.is_some_and(|it| !it.store);
     let record = hub.record.borrow().clone()?;
     let (lacks_served, store, trainers, embedders) = tokio::join!(
-        lacks_served(hub, &record),
+        async { lacks_served(hub, &record, &mut None).await },
         async { !is_in_doubt || takes_writes().await },
         probes::trainers_answering(hub, trainers),
         probes::embedders_answering(hub, embedders)

@@ -14,6 +14,8 @@ pub const LEDGER_REREAD: Duration = Duration::from_millis(500);
 /// A leader that wakes may write once before it finds its connection broken. This is too short for another to have led.
 pub const VOUCHES_FOR: Duration = Duration::from_secs(2);
 pub const SHARE_FACTS_EVERY: Duration = Duration::from_secs(2);
+/// While the record and the updates stand still, and no other coordinator has put facts back.
+pub const SHARE_IDLE_FACTS_EVERY: Duration = Duration::from_secs(30);
 pub const FILE_CHARTERS_EVERY: Duration = Duration::from_mins(1);
 pub const READ_COPIES_EVERY: Duration = Duration::from_hours(1);
 pub const LOAD_RETRY: Duration = Duration::from_secs(2);

@@ -27,6 +27,8 @@ pub const OVERLAY: &str = "overlay";
 pub const SERVED: &str = "served";
 /// It is there while a node has found entries of updates to be lost, and the leader has yet to look into that.
 pub const LOST_ENTRIES: &str = "lost-entries";
+/// It is written whenever a coordinator has put facts back in the bank's store, so that the others look there.
+pub const HANDED_FACTS: &str = "handed-facts";
 /// The latest [`commit::Order`].
 pub const ORDER: &str = "order";
 /// The [`commit::Draw`] that an operator has given up, so that the next run makes a new one.

@@ -245,14 +245,15 @@ impl Handover {
         self.known.lock().extend(taken);
     }
 
-    /// Puts back those of the `held` batches that the store lacks, and deletes the objects that are spare.
+    /// Puts back those of the `held` batches that the store lacks, and deletes the objects that are spare. Returns whether
+    /// there were any.
     pub async fn give(
         &self,
         mut held: Vec<BatchId>,
         head: &Head,
         needed: Revision,
         file: impl Fn(&BatchId) -> Option<Bytes>,
-    ) -> Result<(), StoreError> {
+    ) -> Result<bool, StoreError> {
         let handed = BTreeSet::from_iter(self.known.lock().values().flatten().copied());
         held.retain(|it| !handed.contains(&it.digest));
         // An entry from before a version's updates were collected anew may be there, and be damaged or another.
@@ -281,7 +282,7 @@ impl Handover {
         for name in names.iter().filter(|it| is_spare(it, needed, last_copy(&sealed))) {
             self.store.delete(name).await.ok();
         }
-        Ok(())
+        Ok(!held.is_empty())
     }
 }
 

@@ -148,6 +148,11 @@ impl Facts {
         }
     }
 
+    /// How many batches it holds.
+    pub fn count(&self) -> usize {
+        self.journal().iter().count()
+    }
+
     /// The highest revision that has facts, which no later entry may have.
     pub fn last_revision(&self) -> Revision {
         self.journal().iter().next_back().map_or(Revision(0), |it| it.0.revision)
@@ -177,8 +182,9 @@ impl Facts {
         Ok(())
     }
 
-    /// Trades facts with the other coordinators, and deletes the copies that no kept checkpoint needs.
-    pub async fn share(self: &Arc<Self>, serving: &Serving, head: &Head) -> Result<(), StoreError> {
+    /// Trades facts with the other coordinators, and deletes the copies that no kept checkpoint needs. Returns whether it has
+    /// put any back.
+    pub async fn share(self: &Arc<Self>, serving: &Serving, head: &Head) -> Result<bool, StoreError> {
         let needed = self.needed_from(serving).await?;
         // A coordinator that cannot load the served version still has its disk to give.
         if self.read.lock().await.is_none() {
@@ -189,9 +195,9 @@ impl Facts {
             self.journal().iter().map(|it| *it.0).filter(|it| it.revision >= needed || it.copy_of.is_some()),
         );
         let file = |id: &BatchId| self.journal().get(id).map(encode);
-        self.handover.give(ids, head, needed, file).await?;
+        let has_given = self.handover.give(ids, head, needed, file).await?;
         self.disk.delete_before(needed);
-        Ok(())
+        Ok(has_given)
     }
 }
 

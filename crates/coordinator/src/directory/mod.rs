@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Instant};
 
 use charter::{Charter, MemberId, Role, RunId};
 use cluster::{
-    Node, RememberedStays, StoredStays,
+    Node, RememberedStays, StaysReader,
     identity::Peer,
     ledger::LedgerError,
     quota::{Account, Exceeded, MAX_ADDRESSES, Resource},
@@ -155,10 +155,14 @@ async fn keep_on_disk(stays: &watch::Sender<Stays>, disk: &RememberedStays, memb
 }
 
 async fn keep_in_store(stays: &watch::Sender<Stays>, store: &Store, member: &str) -> Infallible {
-    let mut news = stays.subscribe();
+    let (mut news, mut reader) = (stays.subscribe(), StaysReader::default());
     loop {
         let own = news.borrow_and_update().clone();
-        match async { StoredStays::read(store, member).await?.merge(&own).await }.await {
+        let level = async {
+            let stored = reader.read(store, member).await?;
+            reader.merge(stored, &own).await
+        };
+        match level.await {
             Ok(stored) => _ = stays.send_if_modified(|stays| stays.merge(&stored)),
             Err(error) => tracing::debug!("cannot store the list of {member}'s embedders yet: {error}"),
         }

@@ -1,15 +1,19 @@
 //! Keeping up with the ledger, so that this coordinator is ready to lead.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use bundle::entries::ReadError;
+use bytes::Bytes;
 use commit::{Record, overlay::Head};
 use control::{
     clock,
     ledger::{keys, vouching::Watch},
 };
 use futures::TryFutureExt;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Hub;
 use crate::timers;
@@ -76,13 +80,22 @@ pub async fn updates(hub: &Hub) -> Infallible {
 
 /// Shares the facts behind the alerts with the other coordinators.
 pub async fn facts(hub: &Hub) -> Infallible {
+    let (mut shared, mut has_news) = (None, false);
     loop {
         let (record, head) = next_read(hub).await;
-        if record.serving.active.is_some()
-            && let Err(error) = hub.overlay.facts.share(&record.serving, &head).await
-        {
-            tracing::debug!(%error, "cannot share the facts behind the alerts yet");
+        let handed = hub.ledger.get(keys::HANDED_FACTS).await.ok().flatten().map(|it| it.revision);
+        let state =
+            (record.sequence, head.digest, handed, hub.overlay.facts.count(), hub.lacks_served.load(Relaxed));
+        let is_due = shared.as_ref().is_none_or(|(before, at): &(_, Instant)| {
+            *before != state || at.elapsed() > timers::SHARE_IDLE_FACTS_EVERY
+        });
+        if is_due && record.serving.active.is_some() {
+            match hub.overlay.facts.share(&record.serving, &head).await {
+                Ok(has_given) => (shared, has_news) = (Some((state, Instant::now())), has_news || has_given),
+                Err(error) => tracing::debug!(%error, "cannot share the facts behind the alerts yet"),
+            }
         }
+        has_news = has_news && hub.ledger.put(keys::HANDED_FACTS, Bytes::new(), &[]).await.is_err();
         sleep(timers::SHARE_FACTS_EVERY).await;
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 
 use charter::MemberId;
-use cluster::{RememberedStays, StoredStays};
+use cluster::{RememberedStays, StaysReader};
 use control::{
     clock,
     ledger::{directory::Directory, keys},
@@ -72,10 +72,12 @@ impl Views {
     /// Takes in the stays that the bank's store has, since the ledger may have lost some.
     async fn follow_stored_stays(&self) -> Infallible {
         let mut ticks = ticks(limits::STORED_STAYS_REFRESH);
+        let mut readers =
+            Vec::from_iter(self.node.charter.everyone().iter().map(|it| (it, StaysReader::default())));
         loop {
             ticks.tick().await;
-            for member in self.node.charter.everyone().iter() {
-                if let Ok(stored) = StoredStays::read(&self.store, self.node.charter.name(member)).await {
+            for &mut (member, ref mut reader) in &mut readers {
+                if let Ok(stored) = reader.read(&self.store, self.node.charter.name(member)).await {
                     self.tell(|viewer, now| viewer.on_stored_stays(member, &stored.stays, now));
                 }
             }
