@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use charter::{LogCursor, Version};
-use cluster::{StoredStays, clock, store::StoreError, wire};
+use cluster::{StaysReader, StoredStays, clock, store::StoreError, wire};
 use commit::{
     Moment,
     presence::{OwnStay, Stay, Stays, tag_of},
@@ -52,8 +52,9 @@ impl Home {
             }
         };
         let follow = async {
+            let mut reader = StaysReader::default();
             loop {
-                if let Err(error) = self.follow_stays().await {
+                if let Err(error) = self.follow_stays(&mut reader).await {
                     tracing::debug!("cannot follow this member's other embedders: {error}");
                 }
                 sleep(timers::READ_STAYS_EVERY).await;
@@ -67,7 +68,7 @@ impl Home {
         self.stay.lock().own.leave(&cursor);
         let tell_the_store = async {
             if self.has_the_members_store().await? {
-                self.read_stays().await?.merge(&self.stays()).await?;
+                self.read_stays(&mut StaysReader::default()).await?.merge(&self.stays()).await?;
             }
             Ok::<_, StoreError>(())
         };
@@ -80,15 +81,16 @@ impl Home {
         self.renew_stay_if_doubtful();
         let is_fresh = self.stay.lock().stored.1.elapsed() < timers::FOLLOWED_WITHIN;
         if !is_fresh || !self.stay.lock().is_stored() {
-            self.store_stays(self.read_stays().await?).await?;
+            let mut reader = StaysReader::default();
+            self.store_stays(self.read_stays(&mut reader).await?, &mut reader).await?;
         }
         ensure!(self.stay.lock().is_stored(), "this embedder has yet to record itself in its store");
         Ok(())
     }
 
-    async fn follow_stays(&self) -> Result<(), StoreError> {
+    async fn follow_stays(&self, reader: &mut StaysReader) -> Result<(), StoreError> {
         let was_stored = self.stay.lock().is_stored();
-        let stored = self.read_stays().await?;
+        let stored = self.read_stays(reader).await?;
         let cursor = (self.follows_log() && self.lack.lasted().is_none()).then(|| self.short_cursor());
         let has_just_gone = {
             let mut stay = self.stay.lock();
@@ -100,14 +102,14 @@ impl Home {
         };
         // A stay that has only just gone is left for one turn, since the store may be in the middle of a restore.
         if !has_just_gone && (stored.stays == self.stays() || self.has_the_members_store().await?) {
-            self.store_stays(stored).await?;
+            self.store_stays(stored, reader).await?;
         }
         Ok(())
     }
 
-    async fn read_stays(&self) -> Result<StoredStays<'_>, StoreError> {
+    async fn read_stays(&self, reader: &mut StaysReader) -> Result<StoredStays<'_>, StoreError> {
         let began = Instant::now();
-        let stored = StoredStays::read(&self.store, self.node.identity.name()).await?;
+        let stored = reader.read(&self.store, self.node.identity.name()).await?;
         let mut stay = self.stay.lock();
         stay.own.copy.merge(&stored.stays);
         stay.stored = (stored.stays.clone(), began);
@@ -125,9 +127,9 @@ impl Home {
         }
     }
 
-    async fn store_stays(&self, stored: StoredStays<'_>) -> Result<(), StoreError> {
+    async fn store_stays(&self, stored: StoredStays<'_>, reader: &mut StaysReader) -> Result<(), StoreError> {
         self.renew_stay_if_doubtful();
-        let merged = stored.merge(&self.stays()).await?;
+        let merged = reader.merge(stored, &self.stays()).await?;
         self.stay.lock().stored.0 = merged;
         Ok(())
     }
