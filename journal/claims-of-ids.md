@@ -1,5 +1,7 @@
 # Claims of IDs
 
+Since 7.0.0 [one writer](one-writer.md) has replaced the race that this describes.
+
 ## The problem
 
 [Streams of batches](streams-of-batches.md) let embedders write without contending, so two could each take one ID unseen. With two bodies, both applied: 11 of 20 tries. With one body, a retry got a second position, and which of them counted could depend on when the first put landed.
