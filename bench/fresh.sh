@@ -1,15 +1,25 @@
 #!/usr/bin/env bash
-# How soon one member's changed rows are served: single rows from a feed, and rows in bulk. Needs Linux and jq.
+# How soon one member's changed rows are served: single rows from a feed, and rows in bulk. Needs Linux, curl and jq.
 #
 #     bench/fresh.sh
 #
 # FEED ("50 5000") lists rates of single-row submissions, and BULK ("50000") rates of rows in ten submissions a second.
 # Each run lasts RUN_SECONDS (15). FEATURES (2000) is over all five members. TRIBUNAL and LAB name binaries to use
 # instead of building them. Each line ends with the cores that the member's embedders and the bank's hub used.
-# With STORE_MS, such as "20 300", the stores are on bench/slow_s3.py, and each call takes between those times.
+# With STORE_MS, such as "20 300", the stores are on bench/slow_s3.py, and each call takes between those times. TAIL, such
+# as "1 500 2000", gives that percentage of the calls those times instead.
+#
+# EVENTS lists what else to time. In each, all members hand in 5,000 rows a second, and after a third of the run:
+#   calm      nothing happens
+#   switch    the version is rolled back
+#   pay-run   payroll hands in PAY_RUN (60000) rows a second besides, and is timed apart from the bank
+#   freeze    the stores stand still for 3 s
+#   embedder, gateway, coordinator    one is killed, and started again after the run. The coordinator is the leader.
+#
+#     FEED= BULK= FEATURES=40 CUSTOMERS=1500000 STORE_MS="10 140" TAIL="1 500 2000" EVENTS="calm switch pay-run" bench/fresh.sh
 set -euo pipefail
 cd "$(dirname "$0")/.."
-: "${FEED=50 5000}" "${BULK=50000}" "${RUN_SECONDS:=15}" "${FEATURES:=2000}" "${CUSTOMERS:=50000}" "${TRIBUNAL:=}" "${LAB:=}"
+: "${FEED=50 5000}" "${BULK=50000}" "${EVENTS:=}" "${PAY_RUN:=60000}" "${TAIL:=}" "${RUN_SECONDS:=15}" "${FEATURES:=2000}" "${CUSTOMERS:=50000}" "${TRIBUNAL:=}" "${LAB:=}"
 
 [ -n "$TRIBUNAL" ] && [ -n "$LAB" ] || cargo build --release --quiet --workspace --bin tribunal --bin tribunal-lab
 tribunal=${TRIBUNAL:-target/release/tribunal} lab=${LAB:-target/release/tribunal-lab}
@@ -27,8 +37,10 @@ fi
   "$tribunal" synth --out "$work/data" "${world[@]}"
   "$tribunal" up --dir "$dir" --data "$work/data" --seed 1 --label-epsilon off --detach "${store[@]}"
   "$tribunal" train --dir "$dir" --epochs 1
+  [ -z "$EVENTS" ] || "$tribunal" refresh --dir "$dir"
 } >&2
 echo "$STORE_MS" >"$work/delay"
+echo "$TAIL" >"$work/tail"
 
 ticks() {
   jq -r ".nodes[] | select(.name | test(\"$1\")) | .pid" "$dir/cluster.json" |
@@ -45,3 +57,39 @@ measure() {
 
 for rate in $FEED; do measure feed --rate "$rate" --table "$work/data/payroll.parquet" --tribunal "$tribunal"; done
 for rate in $BULK; do measure churn --rate "$rate" --every-ms 100 "${world[@]}"; done
+
+churn() {
+  { "$lab" churn --dir "$dir" "${world[@]}" "${@:2}" || true; } | jq -c "{run: \"$1\"} + . + {load: $(cut -d' ' -f1 /proc/loadavg)}"
+}
+
+pid_of() { pgrep -f -- "$(jq -r ".nodes[] | select(.name == \"$1\") | .config" "$dir/cluster.json")"; }
+
+victim() {
+  local name metrics
+  jq -r ".nodes[] | select(.name | test(\"${1/#embedder/payroll-embedder}\")) | .name + \" \" + .metrics" "$dir/cluster.json" |
+    while read -r name metrics; do
+      [ "$1" != coordinator ] || curl -s "$metrics/metrics" | grep '^tribunal_coordinator_leading.* 1$' >/dev/null || continue
+      echo "$name"
+    done | sed -n 1p
+}
+
+for event in $EVENTS; do
+  killed='' timed=()
+  [ "$event" != pay-run ] || timed=(--member bank)
+  churn "$event" --rate 5000 --seconds "$RUN_SECONDS" "${timed[@]}" &
+  feed=$!
+  sleep $((RUN_SECONDS / 3))
+  case $event in
+    calm) ;;
+    switch) "$tribunal" rollback --dir "$dir" >&2 ;;
+    pay-run) churn "the pay run itself" --rate "$PAY_RUN" --every-ms 100 --seconds $((RUN_SECONDS * 2 / 3)) --member payroll ;;
+    freeze) touch "$work/frozen" && sleep 3 && rm "$work/frozen" ;;
+    embedder | gateway | coordinator)
+      killed=$(victim "$event")
+      kill -KILL "$(pid_of "$killed")"
+      ;;
+    *) echo "no event is called $event" >&2 && exit 2 ;;
+  esac
+  wait "$feed"
+  [ -z "$killed" ] || "$tribunal" start --dir "$dir" >&2
+done

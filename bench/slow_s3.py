@@ -6,9 +6,11 @@
     echo 20 300 > FOLDER/delay
 
 Each call then takes 20 to 300 ms, evenly on a logarithmic scale, and has its effect half way through.
+With `echo 1 500 2000 > FOLDER/tail`, 1% of them take 500 to 2,000 ms instead. While FOLDER/frozen exists, none has any effect.
 """
 
 import asyncio
+import bisect
 import contextlib
 import itertools
 import random
@@ -28,17 +30,26 @@ class Stored(NamedTuple):
 
 objects: dict[str, Stored] = {}
 tags = itertools.count()
-delay_ms = [0.0, 0.0]
+names: list[str] = []
+settings = {"delay": [0.0, 0.0], "tail": [0.0, 0.0, 0.0]}
+thawed = asyncio.Event()
 
 
-def listing(prefix: str) -> bytes:
+def duration() -> float:
+    percent, *tail = settings["tail"]
+    least, most = tail if random.uniform(0, 100) < percent else settings["delay"]
+    return least and least * (most / least) ** random.random() / 1000
+
+
+def listing(prefix: str, after: str) -> bytes:
     def line(name: str) -> str:
         body, tag, written = objects[name]
         date = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(written))
         return f"<Key>{name}</Key><Size>{len(body)}</Size><ETag>{tag}</ETag><LastModified>{date}</LastModified>"
 
-    names = sorted(name for name in objects if name.startswith(prefix))
-    contents = "".join(f"<Contents>{line(name)}</Contents>" for name in names)
+    first = max(bisect.bisect_left(names, prefix), bisect.bisect_right(names, after))
+    found = itertools.takewhile(lambda name: name.startswith(prefix), names[first:])
+    contents = "".join(f"<Contents>{line(name)}</Contents>" for name in found)
     return f"<ListBucketResult>{contents}</ListBucketResult>".encode()
 
 
@@ -46,11 +57,15 @@ def answer(method: str, target: str, headers: dict[str, str], body: bytes) -> tu
     url = urlsplit(target)
     name = unquote(url.path[1:].partition("/")[2])
     if not name:
-        return 200, "", listing(parse_qs(url.query).get("prefix", [""])[0])
+        query = parse_qs(url.query)
+        return 200, "", listing(query.get("prefix", [""])[0], query.get("start-after", [""])[0])
     if method == "DELETE":
-        objects.pop(name, None)
+        if objects.pop(name, None):
+            del names[bisect.bisect_left(names, name)]
         return 204, "", b""
     if method == "PUT":
+        if name not in objects:
+            bisect.insort(names, name)
         objects[name] = Stored(body, next(tags), time.time())
     if name not in objects:
         return 404, "", b"<Error><Code>NoSuchKey</Code></Error>"
@@ -70,9 +85,9 @@ async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> N
             method, target, _ = request.split()
             headers = {key.lower(): value for key, _, value in (line.partition(": ") for line in lines)}
             body = await reader.readexactly(int(headers.get("content-length", 0)))
-            least, most = delay_ms
-            half = least and least * (most / least) ** random.random() / 2000
+            half = duration() / 2
             await asyncio.sleep(half)
+            await thawed.wait()
             status, about, body = answer(method, target, headers, body)
             await asyncio.sleep(half)
             head = f"HTTP/1.1 {status} -\r\n{about}content-length: {len(body)}\r\n\r\n"
@@ -81,14 +96,19 @@ async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> N
 
 
 async def main(folder: Path) -> None:
-    server = await asyncio.start_server(serve, "127.0.0.1", 0, backlog=4096)
+    server = await asyncio.start_server(serve, "127.0.0.1", 0, backlog=4096, limit=1 << 22)
     url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
     (folder / "key.toml").write_text("access_key_id = 'a'\nsecret_access_key = 'b'\n")
     (folder / "store.toml").write_text(f"url = 's3://bucket'\nendpoints = ['{url}']\ncredentials = '{folder}/key.toml'\n")
     while True:
-        with contextlib.suppress(OSError, ValueError):
-            least, most = map(float, (folder / "delay").read_text().split())
-            delay_ms[:] = least, most
+        for name, numbers in settings.items():
+            with contextlib.suppress(OSError, ValueError):
+                read = [float(word) for word in (folder / name).read_text().split()]
+                settings[name] = read if len(read) == len(numbers) else numbers
+        if (folder / "frozen").exists():
+            thawed.clear()
+        else:
+            thawed.set()
         await asyncio.sleep(0.1)
 
 

@@ -180,10 +180,16 @@ impl Changes {
     }
 
     fn leaves(&self, customers: impl Customers) -> Result<Vec<u8>, BadChanges> {
-        let leaves = self.iter().zip(self.salts()).map(|(change, salt)| {
-            customers(change.row).map(|customer| leaf(customer, &salt, change)).ok_or(BadChanges::UnknownRow)
-        });
-        Ok(leaves.collect::<Result<Vec<_>, _>>()?.into_flattened())
+        let (mut leaves, mut buffer) = (Vec::with_capacity(self.rows.len()), Vec::new());
+        for (change, salt) in self.iter().zip(self.salts()) {
+            leaves.push(leaf(
+                customers(change.row).ok_or(BadChanges::UnknownRow)?,
+                &salt,
+                change,
+                &mut buffer,
+            ));
+        }
+        Ok(leaves.into_flattened())
     }
 
     fn salts(&self) -> Vec<Salt> {
@@ -193,10 +199,13 @@ impl Changes {
     }
 }
 
-fn leaf(customer: Fingerprint, salt: &Salt, change: Change) -> [u8; 32] {
-    let mut hasher = blake3::Hasher::new_keyed(b"tribunal: the leaf of one change");
-    hasher.update(&customer.0).update(salt).update(&change.row.0.to_le_bytes());
-    hasher.update(&[change.has_record.into()]).update(change.embedding).finalize().into()
+/// To hash one `buffer` is quicker than to feed a hasher five small parts.
+fn leaf(customer: Fingerprint, salt: &Salt, change: Change, buffer: &mut Vec<u8>) -> [u8; 32] {
+    buffer.clear();
+    let parts =
+        [&customer.0[..], salt, &change.row.0.to_le_bytes(), &[change.has_record.into()], change.embedding];
+    parts.iter().for_each(|part| buffer.extend_from_slice(part));
+    blake3::keyed_hash(b"tribunal: the leaf of one change", buffer).into()
 }
 
 impl SignedChanges {
@@ -301,7 +310,7 @@ impl ChangeOpening {
         let change = Change { row, embedding: &self.value, has_record: self.has_record, position: None };
         let holds = (statement.version, statement.manifest) == (author.version, author.manifest)
             && self.value.len() == author.embedding_bytes
-            && signed == leaf(customer, &self.salt, change)
+            && signed == leaf(customer, &self.salt, change, &mut Vec::new())
             && statement.is_signed(author.key, &self.signature);
         holds.then_some(&self.value)
     }

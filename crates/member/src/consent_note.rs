@@ -71,6 +71,13 @@ impl ConsentNote {
         Ok(stored.as_ref() == Some(&seen.newest))
     }
 
+    /// Whether the store already has all that this trainer would [state](Self::state).
+    pub async fn is_stated(&self, store: &Store, trainer: &str, consents: bool) -> Result<bool, StoreError> {
+        let is_stored = self.read(store).await?;
+        let Note { withdrawn_by, asked, .. } = &self.0.lock().newest;
+        Ok(is_stored && asked.is_empty() && withdrawn_by.contains(trainer) != consents)
+    }
+
     /// For a trainer, again and again.
     pub async fn state(&self, store: &Store, trainer: &str, consents: bool) -> Result<(), StoreError> {
         let is_stored = self.read(store).await?;

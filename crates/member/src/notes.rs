@@ -13,9 +13,12 @@ use serde::{Serialize, de::DeserializeOwned};
 use tokio::time::timeout;
 
 const PARALLEL_READS: usize = 16;
+/// It holds the digest of the latest note of any kind. A get of it shows that one has come, or that the store has gone back.
+pub const LATEST: &str = "notes/latest";
 
 #[derive(Clone)]
 pub struct Notes {
+    store: Store,
     shared: Series,
     own: Option<Series>,
 }
@@ -32,7 +35,7 @@ impl Notes {
 
     /// For a command.
     pub fn in_store(store: &Store, folder: &str) -> Self {
-        Self { shared: store.series(folder), own: None }
+        Self { store: store.clone(), shared: store.series(folder), own: None }
     }
 
     /// Gives each side what only the other has. The disk is only a second copy, so its faults stop no run.
@@ -73,7 +76,9 @@ impl Notes {
         note: &impl Serialize,
     ) -> Result<(), StoreError> {
         let json = wire::json(note);
-        self.shared.save(number, json.clone()).await?;
+        let digest = self.shared.save(number, json.clone()).await?;
+        // The other trainers look for notes now and then in any case.
+        self.store.put(LATEST, format!("{number} {digest}").into()).await.ok();
         if let Some(disk) = &self.own {
             match timeout(wait, disk.save(number, json)).await {
                 Ok(saved) => _ = saved.inspect_err(warn),

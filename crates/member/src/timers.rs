@@ -14,6 +14,8 @@ pub const ENLIST_EVERY: Duration = Duration::from_secs(2);
 
 /// How soon a trainer's disk learns of a note, and a restored store gets it back.
 pub const LEVEL_NOTES_EVERY: Duration = Duration::from_secs(10);
+/// While the store shows no new note, a trainer lists them only this often.
+pub const LEVEL_IDLE_NOTES_EVERY: Duration = Duration::from_mins(2);
 pub const READ_COLUMNS_EVERY: Duration = Duration::from_secs(5);
 /// A run that has its table needs no file, so one that hangs holds it up for no longer than this.
 pub const COLUMNS_TIMEOUT: Duration = Duration::from_secs(10);

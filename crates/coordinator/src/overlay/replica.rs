@@ -136,11 +136,7 @@ impl Replica {
     /// For each loaded version, whether its alerts call for an entry even if no member has sent anything.
     pub async fn find_work(&self, head: &Head) -> BTreeMap<Version, bool> {
         let (tracks, summary) = (self.tracks(), head.summary.clone());
-        let has_work = move |track: Arc<Track>| {
-            let (mut watch, origin) = (track.watch.lock(), &track.base.origin);
-            watch.set_behind(summary.behind(origin));
-            (origin.version, watch.has_work())
-        };
+        let has_work = move |track: Arc<Track>| (track.base.origin.version, track.has_work(&summary));
         blocking(move || tracks.into_iter().map(has_work).collect()).await
     }
 

@@ -22,7 +22,7 @@ use commit::{
 };
 use model::alerts::{Alerts, Arrival, Batch, BatchId, Change, LogStep, Watch};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 
 use crate::alerts::{
     self, Facts,
@@ -32,6 +32,9 @@ use crate::alerts::{
 /// The alerts' own threads. In the common pool, an update would wait behind whole stages of a run.
 static EXAMINERS: LazyLock<ThreadPool> =
     LazyLock::new(|| ThreadPoolBuilder::new().num_threads(4).build().expect("four threads can be started"));
+
+/// Fewer rows are not worth a second thread.
+const ROWS_IN_A_SHARE: usize = 1024;
 
 /// One version's overlay, without the embeddings.
 pub struct Track {
@@ -45,6 +48,7 @@ pub struct Track {
     pub(super) has_the_latest: bool,
     alert_bytes: usize,
     tally: RwLock<Tally>,
+    bases: Mutex<Bases>,
     pub watch: Mutex<Watch>,
 }
 
@@ -54,7 +58,6 @@ pub struct Tally {
     pub added: Vec<Fingerprint>,
     /// How many rows each member has sent.
     pub rows: BTreeMap<MemberId, u64>,
-    bases: Bases,
     /// See [`VerifiedChanges::lack_positions`].
     pub lacks_positions: bool,
 }
@@ -82,16 +85,30 @@ impl Track {
         let target = Target { roster: contents.roster, customers, members: contents.members.clone() };
         let mut past =
             Recollection::open(sources.clone(), target, serving.runs(Some(publication)), 0).await?;
-        let watch = loop {
+        let (mut watch, journal) = loop {
             let journal = facts.since(&past.coverage(), (serving, head), &base.bank_keys).await?;
             match past.watch(bundle.clone(), past.is_blind(&journal)).await? {
-                Some(watch) => break watch,
+                Some(watch) => break (watch, journal),
                 None => past = past.older().await?,
             }
         };
         if !past.is_latest() {
             tracing::warn!(version = %publication.version, "the alert history is lost, so older facts stand in for it");
         }
+        let next =
+            serving.next.as_ref().map(|it| it.publication.version).filter(|&it| it != publication.version);
+        let behind = Some(&head.summary).filter(|it| !it.firsts.contains_key(&publication.version));
+        let behind = behind.map(|it| it.behind(&base.origin));
+        // This takes as long as there have been updates since the last run. Once the track is loaded, entries would wait for it.
+        let watch = cluster::blocking(move || {
+            watch.follow(&journal, next);
+            if let Some(behind) = behind {
+                watch.set_behind(behind);
+                watch.has_work();
+            }
+            watch
+        })
+        .await;
         let signed = publication.places_in(&sources.charter).into_iter().zip(publication.signed_versions());
         Ok(Self {
             base: base.into(),
@@ -101,12 +118,20 @@ impl Track {
             has_the_latest: past.is_latest(),
             alert_bytes: bundle.layout.alert_bytes(),
             tally: RwLock::default(),
+            bases: Mutex::default(),
             watch: watch.into(),
         })
     }
 
     pub fn tally(&self) -> RwLockReadGuard<'_, Tally> {
         self.tally.read()
+    }
+
+    /// Whether its alerts call for an entry, where the last one has left things as in the `summary`. This blocks.
+    pub(super) fn has_work(&self, summary: &Summary) -> bool {
+        let watch = &mut *self.watch.lock();
+        watch.set_behind(summary.behind(&self.base.origin));
+        EXAMINERS.install(|| watch.has_work())
     }
 
     /// Takes in an entry that another coordinator has judged.
@@ -159,13 +184,13 @@ impl Track {
                 is_logged: position != TABLE,
             },
         ));
-        EXAMINERS.install(|| watch.receive(member, &arrivals, floor.is_some()));
+        let bases = &mut *self.bases.lock();
+        EXAMINERS.join(|| watch.receive(member, &arrivals, floor.is_some()), || bases.note(member, changes));
 
         let mut tally = self.tally.write();
         tally.lacks_positions |= changes.lack_positions();
         tally.roster_changes.extend(&changes.roster_changes);
         tally.added.extend(added);
-        tally.bases.note(member, changes);
         *tally.rows.entry(member).or_default() += changes.rows.len() as u64;
     }
 
@@ -184,7 +209,8 @@ impl Track {
             .for_each(|(member, changes, floor)| self.receive(&mut watch, *member, changes, Some(floor)));
         let (behind, cursors) = (summary.behind(origin), summary.cursors(origin));
         let caught_up = watch.note_progress(behind, self.owing(behind, cursors));
-        if replies.is_empty() && caught_up.is_empty() && !watch.has_work() {
+        let watch = &mut *watch;
+        if replies.is_empty() && caught_up.is_empty() && !EXAMINERS.install(|| watch.has_work()) {
             return None;
         }
         let step = |member: MemberId| {
@@ -204,7 +230,6 @@ impl Track {
             let file = alerts::encode(batch);
             stored.insert((batch.id(Digest::of(&file)), file)).0
         };
-        let watch = &mut *watch;
         let (batch, mut touched) = EXAMINERS.install(|| watch.write(revision, logs, identify));
         let (id, stored_batch) = stored.expect("the batch has been identified");
         touched.extend(
@@ -216,9 +241,10 @@ impl Track {
         );
         touched.sort_unstable();
         touched.dedup();
-        let tally = self.tally();
-        let alerts =
-            Vec::from_iter(touched.into_iter().map(|row| (row, watch.alerts(row), tally.bases.of(row))));
+        let (tally, bases) = (self.tally(), &*self.bases.lock());
+        let alerts = touched.into_par_iter().with_min_len(ROWS_IN_A_SHARE);
+        let alerts: Vec<_> =
+            EXAMINERS.install(|| alerts.map(|row| (row, watch.alerts(row), bases.of(row))).collect());
         let alerts =
             self.base.sign_alerts(revision, &alerts, self.base.customers([&tally.added, &[]]), secret);
         let part = |(member, changes, _): &Reply| wire::EntryPart {

@@ -318,10 +318,12 @@ impl<'a> Asker<'a> {
 
     async fn ask(&self, lane: Lane, embedder: &Embedder, asked: Asked) -> Result<Outcome, Trouble> {
         let (known, patience) = (self.exchanger.erasures.count(), self.notes.lock().patience[lane as usize]);
+        let began = Instant::now();
         let answered = self.call_between_exchanges(lane, embedder, asked, patience.wait()).await;
         let is_slow = matches!(answered, Err(Trouble::Silent));
         self.notes.lock().patience[lane as usize] =
             if is_slow { patience.doubled() } else { timers::ASK_TIMEOUT };
+        tracing::debug!(member = self.name, is_backlog = lane == Lane::Backlog, took = ?began.elapsed(), "reply");
         let outcome = async { self.take_in(lane, embedder, answered?, known).await };
         outcome.await.inspect_err(|trouble| {
             if trouble.is_lie() {

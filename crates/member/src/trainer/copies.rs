@@ -5,16 +5,36 @@ use std::convert::Infallible;
 
 use anyhow::Result;
 use cluster::{config::Trainings, folders::SIGNATURES};
+use tokio::time::Instant;
 
 use super::Home;
-use crate::{audit::PARTS, notes::Notes, signed, strangers::given, timers};
+use crate::{
+    audit::PARTS,
+    notes::{LATEST, Notes},
+    signed,
+    strangers::given,
+    timers,
+};
 
 impl Home {
     pub async fn keep_copying_notes(&self) -> Infallible {
+        let mut levelled: Option<(_, Instant)> = None;
         loop {
-            let is_limited = matches!(self.consent.trainings_a_year, Trainings::AtMost(_));
-            let trainings = async { if is_limited { Ok(self.trainings.level().await?) } else { Ok(()) } };
-            if let Err(error) = tokio::try_join!(trainings, self.level_the_rest()) {
+            let level = async {
+                let latest = self.cache.store().get(LATEST).await?;
+                let is_level = |(seen, at): &(_, Instant)| {
+                    *seen == latest && at.elapsed() < timers::LEVEL_IDLE_NOTES_EVERY
+                };
+                if latest.is_none() || !levelled.as_ref().is_some_and(is_level) {
+                    let is_limited = matches!(self.consent.trainings_a_year, Trainings::AtMost(_));
+                    let trainings =
+                        async { if is_limited { Ok(self.trainings.level().await?) } else { Ok(()) } };
+                    tokio::try_join!(trainings, self.level_the_rest())?;
+                    levelled = Some((latest, Instant::now()));
+                }
+                anyhow::Ok(())
+            };
+            if let Err(error) = level.await {
                 tracing::debug!("cannot compare this disk's notes with the store's yet: {error:#}");
             }
             tokio::time::timeout(timers::LEVEL_NOTES_EVERY, self.has_signed.notified()).await.ok();

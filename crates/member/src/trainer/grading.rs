@@ -58,6 +58,9 @@ impl Home {
     pub async fn keep_stating_consent(&self, address: &str, is_configured: bool) -> Infallible {
         let (store, note) = (self.cache.store(), ConsentNote::default());
         let state = async || {
+            if note.is_stated(store, address, self.consent.raw_columns).await? {
+                return Ok(());
+            }
             let highest = signed::highest(store).await?;
             // A store that has signed nothing may be a bare mount point, and has no tower to keep a row from.
             if highest.0 == 0 {

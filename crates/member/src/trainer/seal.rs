@@ -163,11 +163,13 @@ impl Session {
         }
         // A sweep that had yet to see this version may have just begun.
         require_later_updates(self.store(), &table).await?;
-        // So may a repair.
-        let log = MembersLog::read(self.store(), name, Some(self.home.node.own_key()), LogCursor::EMPTY)
-            .await
-            .map_err(TrainerError::Log)?;
-        log.require_order_with_repairs(&table)?;
+        // So may a repair. None lies around a table that contains no update, and the log may take long to read.
+        if table.highest_position() > 0 {
+            let log = MembersLog::read(self.store(), name, Some(self.home.node.own_key()), LogCursor::EMPTY)
+                .await
+                .map_err(TrainerError::Log)?;
+            log.require_order_with_repairs(&table)?;
+        }
         self.keep_profile(manifest).await?;
         let signatures = Notes::open(self.store(), &self.home.disk, folders::SIGNATURES);
         audit::note_signature(&signatures, self.run, Signed::of(version, manifest, name)).await?;

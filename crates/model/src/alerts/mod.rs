@@ -27,6 +27,7 @@ mod judge;
 mod leaps;
 mod own_head;
 mod records;
+mod row_set;
 mod rules;
 mod spread;
 mod watch;

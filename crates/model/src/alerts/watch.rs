@@ -20,6 +20,7 @@ use super::{
     judge::{Evidence, Thresholds, judge},
     leaps::{Threshold, known_fall},
     own_head::Steps,
+    row_set::RowSet,
 };
 use crate::Heads;
 
@@ -60,13 +61,11 @@ pub struct Watch {
     places: HashMap<Customer, Row>,
     /// `None` until the journal has been followed.
     reading: Option<Reading>,
-    /// The memories that the journal has changed.
-    memories: HashMap<(Customer, MemberId), Memory>,
     /// The version that is rolling out, if any of its batches have been passed over.
     passed_over: Option<Version>,
     /// The alerts that entries have put in place of the sealed ones.
     shown: HashMap<Row, Alerts>,
-    due: BTreeSet<Row>,
+    due: RowSet,
     behind: MemberSet,
     catching_up: MemberSet,
 }
@@ -77,12 +76,14 @@ struct Member {
     held: Records,
     /// The checkpoint's, in the order of the rows.
     notes: Notes,
+    /// The memories that the journal has changed.
+    memories: HashMap<Customer, Memory>,
     sent: HashMap<Row, Sent>,
     withheld: BTreeSet<Row>,
     /// The rows that are due once it is no longer behind. Until then they may not be its latest, and it counts as missing.
-    deferred: BTreeSet<Row>,
+    deferred: RowSet,
     /// The facts of the rows that have come since the last batch.
-    arrivals: Vec<Fact>,
+    arrivals: Vec<(Row, Fact)>,
     has_recorded_its_boundary: bool,
     threshold: Threshold,
     safest: Safest,
@@ -225,9 +226,10 @@ impl WatchBuilder {
             records,
             held,
             notes,
+            memories: HashMap::new(),
             sent: HashMap::new(),
             withheld: BTreeSet::new(),
-            deferred: BTreeSet::new(),
+            deferred: RowSet::default(),
             arrivals: Vec::new(),
             has_recorded_its_boundary: false,
             threshold: Threshold::new(
@@ -240,11 +242,9 @@ impl WatchBuilder {
         };
         let members = Vec::from_iter(everyone.iter().zip(self.members).map(member));
         let notes = members.iter().flat_map(|it| &it.notes);
-        let due = notes
-            .filter(|(_, it)| it.is_updated || of.is_rollback && it.is_alerted())
-            .map(|it| it.0)
-            .collect();
-        let (added, places, memories, shown) = Default::default();
+        let mut due = RowSet::default();
+        due.extend(notes.filter(|(_, it)| it.is_updated || of.is_rollback && it.is_alerted()).map(|it| it.0));
+        let (added, places, shown) = Default::default();
         let mut watch = Watch {
             heads,
             of,
@@ -256,7 +256,6 @@ impl WatchBuilder {
             added,
             places,
             reading: None,
-            memories,
             passed_over: None,
             shown,
             due,
@@ -317,19 +316,24 @@ impl Watch {
     }
 
     fn remembered(&self, id: MemberId, customer: Customer, row: Option<Row>) -> Memory {
-        self.memories.get(&(customer, id)).copied().unwrap_or_else(|| self.checkpointed(id, customer, row))
+        let memories = &self.members[id.index()].memories;
+        memories.get(&customer).copied().unwrap_or_else(|| self.checkpointed(id, customer, row))
     }
 
     fn apply(&mut self, Fact { customer, member, event }: Fact, row: Option<Row>) {
-        let mut memory = self.remembered(member, customer, row);
+        if let Some(memory) = self.members[member.index()].memories.get_mut(&customer) {
+            return memory.apply(event);
+        }
+        let mut memory = self.checkpointed(member, customer, row);
         memory.apply(event);
-        self.memories.insert((customer, member), memory);
+        self.members[member.index()].memories.insert(customer, memory);
     }
 
-    fn make_due(&mut self, customer: Customer) {
-        self.due.extend(
-            self.of.customers.rows_of(customer).into_iter().chain(self.places.get(&customer).copied()),
-        );
+    /// Returns the customer's row on the roster, if they have one.
+    fn make_due(&mut self, customer: Customer) -> Option<Row> {
+        let sealed = self.of.customers.rows_of(customer);
+        self.due.extend(sealed.iter().chain(self.places.get(&customer)).copied());
+        sealed.last().copied()
     }
 
     /// Takes in what the journal has gained. The facts of the version that is rolling out to be its `successor` are of rows that
@@ -337,7 +341,8 @@ impl Watch {
     pub fn follow(&mut self, journal: &Journal, successor: Option<Version>) {
         let is_stale = self.reading.as_mut().is_none_or(|it| it.has_missed_some(journal));
         if is_stale || self.passed_over.is_some_and(|it| Some(it) != successor) {
-            mem::take(&mut self.memories).into_keys().for_each(|(customer, _)| self.make_due(customer));
+            let memories = Vec::from_iter(self.members.iter_mut().map(|it| mem::take(&mut it.memories)));
+            memories.into_iter().flatten().for_each(|(customer, _)| _ = self.make_due(customer));
             self.reading = Some(Reading::new(self.checkpoint.clone(), self.of.members.clone(), journal));
             self.passed_over = None;
         }
@@ -365,8 +370,8 @@ impl Watch {
         for fact in
             self.reading().read(id, batch).filter(|it| !(is_later && matches!(it.event, Event::Ended { .. })))
         {
-            self.apply(fact, None);
-            self.make_due(fact.customer);
+            let row = self.make_due(fact.customer);
+            self.apply(fact, row);
         }
     }
 
@@ -398,7 +403,7 @@ impl Watch {
                 (Change::Withheld, _) => {
                     member.withheld.insert(row);
                     let event = Event::Withheld { is_catching_up };
-                    member.arrivals.extend(will_judge.then_some(Fact { customer, member: id, event }));
+                    member.arrivals.extend(will_judge.then_some((row, Fact { customer, member: id, event })));
                     continue;
                 }
             };
@@ -440,11 +445,8 @@ impl Watch {
                     towers,
                     drift,
                 };
-                self.members[id.index()].arrivals.push(Fact {
-                    customer,
-                    member: id,
-                    event: Event::Seen(seen),
-                });
+                let fact = Fact { customer, member: id, event: Event::Seen(seen) };
+                self.members[id.index()].arrivals.push((row, fact));
             }
             self.members[id.index()].sent.insert(row, sent);
         }
@@ -470,13 +472,14 @@ impl Watch {
     pub fn set_behind(&mut self, behind: MemberSet) {
         self.behind = behind;
         for (_, member) in (0..).map(MemberId).zip(&mut self.members).filter(|it| !behind.contains(it.0)) {
-            self.due.extend(mem::take(&mut member.deferred));
+            self.due.extend(member.deferred.take());
         }
     }
 
     /// Takes in the alerts that another coordinator has written.
     pub fn show(&mut self, row: Row, alerts: Alerts) {
         self.shown.insert(row, alerts);
+        self.due.insert(row);
     }
 
     /// The alerts that the version serves.
@@ -486,22 +489,23 @@ impl Watch {
 
     /// Whether some row calls for a fact or for other alerts, although no member has changed it.
     pub fn has_work(&mut self) -> bool {
-        while let Some(&row) = self.due.first() {
-            if !self.judged(row).is_empty() || self.findings(row) != self.alerts(row) {
-                return true;
-            }
-            self.finish_with(row);
-            self.due.pop_first();
-        }
-        false
+        let due = self.due.take();
+        let calls_for_work =
+            |&row: &Row| !self.judged(row).is_empty() || self.findings(row) != self.alerts(row);
+        let (work, done): (Vec<_>, Vec<_>) =
+            due.into_par_iter().with_min_len(ROWS_IN_A_SHARE).partition(calls_for_work);
+        self.finish_with(&done);
+        self.due.extend(work.iter().copied());
+        !work.is_empty()
     }
 
-    fn finish_with(&mut self, row: Row) {
+    fn finish_with(&mut self, rows: &[Row]) {
         for (id, member) in (0..).map(MemberId).zip(&mut self.members) {
-            match self.behind.contains(id) {
-                true => _ = member.deferred.insert(row),
-                false => member.sent.get_mut(&row).into_iter().for_each(|it| it.is_new = false),
+            if self.behind.contains(id) {
+                member.deferred.extend(rows.iter().copied());
+                continue;
             }
+            rows.iter().for_each(|row| member.sent.get_mut(row).into_iter().for_each(|it| it.is_new = false));
         }
     }
 
@@ -514,12 +518,13 @@ impl Watch {
         identify: impl FnOnce(&Batch) -> BatchId,
     ) -> (Batch, Vec<Row>) {
         let (version, members) = (self.of.version, self.of.members.clone());
-        let mut facts = Vec::from_iter(self.members.iter_mut().flat_map(|it| mem::take(&mut it.arrivals)));
+        let arrivals = self.members.iter_mut().flat_map(|it| mem::take(&mut it.arrivals));
+        let (rows, mut facts): (Vec<_>, Vec<_>) = arrivals.unzip();
         let places = HashMap::<_, usize>::from_iter(
             facts.iter().enumerate().map(|(at, it)| ((it.customer, it.member), at)),
         );
-        facts.iter().for_each(|&fact| self.apply(fact, None));
-        let (due, mut boundaries) = (Vec::from_iter(mem::take(&mut self.due)), Vec::new());
+        facts.iter().zip(rows).for_each(|(&fact, row)| self.apply(fact, Some(row)));
+        let (due, mut boundaries) = (self.due.take(), Vec::new());
         let judged: Vec<_> =
             due.par_iter().with_min_len(ROWS_IN_A_SHARE).map(|&row| self.judged(row)).collect();
         for (&row, judged) in due.iter().zip(judged) {
@@ -548,8 +553,8 @@ impl Watch {
                     });
                 }
             }
-            self.finish_with(row);
         }
+        self.finish_with(&due);
         let batch = Batch { revision, copy_of: None, version, members, logs, boundaries, facts };
         let doubts = self.reading().read(identify(&batch), &batch).filter(|it| it.event == Event::Doubted);
         doubts.for_each(|fact| self.apply(fact, None));

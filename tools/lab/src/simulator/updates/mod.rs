@@ -247,7 +247,10 @@ impl World {
         for (at, member) in self.members.iter_mut().enumerate() {
             let live = self.gateways.iter().filter(|gateway| gateway.head.is_some());
             let served = live.map(|gateway| {
-                let overlay = gateway.overlays.get(&version).filter(|it| !it.behind.contains(BANK));
+                // A member that is behind counts as missing, and nothing more of its log is declared served.
+                let is_served =
+                    |it: &&Applied| ![BANK, MemberId(at as u8)].iter().any(|&id| it.behind.contains(id));
+                let overlay = gateway.overlays.get(&version).filter(is_served);
                 overlay.map_or(LogCursor::EMPTY, |overlay| overlay.cursors[at].clone())
             });
             let everywhere = cursor(|stream| served.clone().map(|it| count(&it, stream)).min().unwrap_or(0));
