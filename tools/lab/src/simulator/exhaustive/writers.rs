@@ -22,7 +22,7 @@ const NOT_BLIND: &str = "a writer reads the store anew if that is from before it
 #[derive(Clone, Copy)]
 struct Member {
     processes: u8,
-    /// How many calls the clients make, with two IDs and two bodies between them.
+    /// How many calls the clients make, with up to three IDs, of which the first has two bodies.
     calls: u8,
     failed_puts: u8,
     restores: u8,
@@ -293,7 +293,7 @@ impl Model for Member {
     fn actions(&self, world: &World, moves: &mut Vec<Move>) {
         let sent = world.preceded_by.len() as u8;
         let others = (sent > 0).then_some(Submission { id: 0, body: 1 });
-        let submissions = (0..=sent.min(1)).map(|id| Submission { id, body: 0 }).chain(others);
+        let submissions = (0..=sent.min(2)).map(|id| Submission { id, body: 0 }).chain(others);
         for (at, process) in world.processes.iter().enumerate() {
             if process.step != Step::Idle {
                 moves.push(Move::Turn(at));
@@ -398,6 +398,7 @@ fn no_step_of_a_takeover_or_a_commit_can_be_left_out() {
     ] {
         let failed = check(Member { shortcut: Some(shortcut), ..member });
         let is_a_promise = |it: &&str| [ONE_BODY, IN_ORDER, NOT_PARTED, NOT_BLIND].contains(it);
+        println!("without {shortcut:?}: {failed:?}");
         assert!(failed.iter().any(is_a_promise), "{shortcut:?}");
     }
 }
