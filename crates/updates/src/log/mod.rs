@@ -23,7 +23,7 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use charter::{BatchId, Digest, Erasure, LogCursor, PublicKey, Register};
+use charter::{BatchId, Digest, Erasure, LogCursor, PublicKey, Register, StreamId};
 use commit::{claim::Claim, writer::Seat};
 use futures::future::{BoxFuture, try_join_all};
 use parking_lot::{Mutex, RwLockReadGuard};
@@ -110,7 +110,8 @@ pub struct UpdateLog {
     /// The names that the next look is to take in. A ping must not wait for the index.
     shown: Mutex<LogCursor>,
     shown_more: Notify,
-    /// The uptime at which a look last found a batch.
+    own_streams: Mutex<BTreeSet<StreamId>>,
+    /// The uptime at which a look last found another process's batch.
     last_found: Mutex<Option<Duration>>,
     /// The uptime at which this embedder last committed a submission.
     last_appended: Mutex<Option<Duration>>,
@@ -191,6 +192,7 @@ impl UpdateLog {
             shown: journal.named(own_key).into(),
             own_key,
             shown_more: Notify::new(),
+            own_streams: Mutex::default(),
             last_found: Mutex::default(),
             last_appended: Mutex::default(),
             journal: journal.into(),
@@ -226,9 +228,15 @@ impl UpdateLog {
         }
     }
 
-    /// For the one task that follows the log.
+    /// For the one task that follows the log. The writer's own batches are no news.
     pub async fn until_shown_more(&self) {
-        self.shown_more.notified().await;
+        loop {
+            self.shown_more.notified().await;
+            let shown = self.shown.lock().clone();
+            if !self.index().has_named(&shown) {
+                return;
+            }
+        }
     }
 
     pub fn since_a_peers_batch(&self) -> Duration {
@@ -293,8 +301,11 @@ impl UpdateLog {
         let (held, last_look) = (self.index().held().clone(), *self.followed.lock());
         let at_hand = self.at_hand.lock().clone();
         let looked = self.reader.look(depth, &at_hand, last_look).await;
-        if *self.index().held() != held {
-            *self.last_found.lock() = Some(began);
+        let held_now = self.index().held().clone();
+        if held_now != held {
+            if held_now.without(&held).spans().any(|it| !self.own_streams.lock().contains(&it.stream)) {
+                *self.last_found.lock() = Some(began);
+            }
             self.changes.send_replace(());
         }
         looked?;
@@ -506,6 +517,7 @@ impl UpdateLog {
 
     async fn put(&self, writer: &mut Writer, batch: Batch) -> Result<Arc<Encoded>> {
         let end = StreamEnd::of(&batch.head);
+        self.own_streams.lock().insert(batch.head.id.stream);
         let stream = match batch.head.repairs_from {
             Some(_) => &mut writer.repairs,
             None if has_only_notes(batch.head.id.stream) => &mut writer.notes,

@@ -151,6 +151,64 @@ async fn an_intent_that_lands_again_after_its_deletion_is_cleared_away() {
 }
 
 #[tokio::test]
+async fn an_idle_embedder_sees_by_one_get_that_the_store_was_put_back() {
+    for is_joined in [false, true] {
+        let member = Member::default();
+        let log = member.embedder().await;
+        send(&log, rows("ann,1")).await;
+        let backup = member.backup();
+        send(&log, rows("ann,2")).await;
+        if is_joined {
+            log.join().await.unwrap();
+        }
+        member.store.calls.lock().clear();
+        assert!(log.seems_unchanged().await);
+        assert!(matches!(&member.store.calls.lock()[..], [call] if call.starts_with("part")));
+        member.restore(&backup);
+        assert!(!log.seems_unchanged().await);
+    }
+}
+
+#[tokio::test]
+async fn only_a_peers_batch_wakes_the_task_that_follows_the_log() {
+    let member = Member::default();
+    let (log, peer) = (member.embedder().await, member.embedder().await);
+    send(&log, rows("ann,1")).await;
+    log.show(&cursor(&log));
+    assert!(log.until_shown_more().now_or_never().is_none());
+    send(&peer, rows("ann,2")).await;
+    log.show(&cursor(&peer));
+    assert!(log.until_shown_more().now_or_never().is_some());
+}
+
+#[tokio::test]
+async fn a_new_writer_stores_no_erasure_while_the_last_may_still_answer_from_memory() {
+    let member = Member::default();
+    let (old, new) = (member.embedder().await, member.embedder().await);
+    send(&old, rows("ann,1")).await;
+    send(&new, rows("bob,1")).await;
+    assert!(old.knows_every_erasure());
+    send(&new, erasure("erasure", "ann")).await;
+    assert!(!old.knows_every_erasure());
+}
+
+#[tokio::test]
+async fn a_journal_drops_its_oldest_files_beyond_its_size() {
+    for (journal_bytes, is_put_back) in [(1, false), (1 << 20, true)] {
+        let (member, disk) = (Member::default(), Arc::<PretendDisk>::default());
+        let open = async || {
+            let surroundings =
+                Surroundings { store: member.store.clone(), disk: disk.clone(), clock: member.clock.clone() };
+            UpdateLog::open(surroundings, Settings { journal_bytes, ..Settings::default() }).await
+        };
+        send(&open().await, rows("ann,1")).await;
+        open().await.tend().await.unwrap();
+        member.restore(&Backup::new());
+        assert_eq!(served(&open().await, "ann").await.is_some(), is_put_back);
+    }
+}
+
+#[tokio::test]
 async fn the_claims_stay_few() {
     let member = Member::default();
     for at in 0..10 {
