@@ -172,7 +172,7 @@ impl Objects for Line {
     }
 
     fn list<'a>(&'a self, folder: &'a str) -> BoxFuture<'a, Result<Vec<String>>> {
-        self.call(Box::pin(async {
+        self.call(Box::pin(async move {
             let mut names = self.store.list(folder).await?;
             let state = self.state.lock();
             let own = state.own_claims.as_ref().filter(|_| folder == shelf::WRITER);
