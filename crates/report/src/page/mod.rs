@@ -6,6 +6,7 @@ mod members;
 mod monitor;
 mod plots;
 mod products;
+mod vintages;
 
 use anyhow::{Context, Result};
 use charter::TopLayer;
