@@ -21,11 +21,15 @@ import pandas as pd
 
 MEMBERS = ["bank", "insurer", "payroll", "retailer", "telecom"]
 DECLINED = 150
+# Those whose columns may all be noise.
+USELESS = ["insurer", "retailer"]
 # A planted effect counts as a cause from this many log-odds.
 CAUSE = 0.2
 
 
-def plant(data: Path, customers: int, noise_columns: int, rng: np.random.Generator) -> dict[str, pd.DataFrame]:
+def plant(
+    data: Path, customers: int, noise_columns: int, rng: np.random.Generator, useless: int = 0
+) -> dict[str, pd.DataFrame]:
     """Writes the members' files, and returns their true effects on the log-odds, by customer and column."""
     files, effects = {}, {}
     for member in MEMBERS:
@@ -44,6 +48,8 @@ def plant(data: Path, customers: int, noise_columns: int, rng: np.random.Generat
                 "unstated": 0.7 * file.unstated.isna(),
             }
         )
+        if member in USELESS[:useless]:
+            effect *= 0
         files[member], effects[member] = file, (effect - effect.mean()).reindex(columns=file.columns, fill_value=0.0)
     together = 0.4 * files["payroll"].paired * files["telecom"].paired
     log_odds = sum(effect.sum(axis=1) for effect in effects.values()) + together - 3.3
