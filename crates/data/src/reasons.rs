@@ -5,8 +5,11 @@
 //!
 //! Training gives every column some effect, even one that says nothing of risk. So an effect is a reason only if it
 //! stands clear of that noise. `journal/true-reasons.md` has the measurements behind the constants.
+//!
+//! A customer against whom the score counts is owed one reason even so. If none stands clear, the likeliest is given, unless
+//! the whole model may be noise. `journal/notices-with-a-reason.md` has those measurements.
 
-use std::{f32::consts::SQRT_2, sync::Arc};
+use std::{collections::BTreeMap, f32::consts::SQRT_2, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +29,14 @@ const SPILL: f32 = 0.1;
 const SPILL_ALONE: f32 = 0.4;
 /// No number is read as lying further from the middle than about so many standard deviations.
 const EXTREME: f32 = 4.0;
+/// A model has learned something if its strongest column is this share of the noise,
+const LEARNED_BY_ONE: f32 = 0.9;
+/// or if all its columns together are this share of theirs.
+const LEARNED_BY_ALL: f32 = 0.45;
+/// A column that is so many times as strong as the noise is certainly real, and earns no more trust by being stronger.
+const CERTAIN: f32 = 2.0;
+/// The least that the likeliest reason must weigh, as a share of the noise.
+const FAINTEST: f32 = 0.05;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reason {
@@ -48,10 +59,13 @@ pub struct Precision {
 #[derive(Debug, Default, PartialEq)]
 pub struct Peers {
     rows: Vec<Vec<u8>>,
+    mean_score: f32,
     /// By column, how far each peer's score moves with the next peer's cell.
     swings: Vec<Vec<f32>>,
     /// The most that noise explains in one column, in log-odds.
     noise: f32,
+    /// By column, how far its effects are believed when none stands clear. All are 0 if the whole model may be noise.
+    trust: Vec<f32>,
 }
 
 /// Every column's effect on one customer. There are none if the row is all null.
@@ -61,6 +75,8 @@ pub struct Effects {
     peers: Arc<Peers>,
     /// Scores flatten out for the riskiest customers, which shrinks their effects, and the noise too, by this factor.
     damping: f32,
+    /// Whether the row as a whole counts against the customer.
+    is_adverse: bool,
 }
 
 fn with_cell_of(other: &[u8], at: usize, row: &[u8]) -> Vec<u8> {
@@ -82,16 +98,26 @@ impl Peers {
             own.iter().zip(swapped).map(|(own, swapped)| (own - swapped) / SQRT_2).collect()
         };
         let swings = (0..rows.first().map_or(0, Vec::len)).map(swings).collect();
-        Self::with_swings(rows, swings, precision)
+        Self::with_swings((rows, mean(&own)), swings, precision)
     }
 
-    fn with_swings(rows: Vec<Vec<u8>>, swings: Vec<Vec<f32>>, precision: Precision) -> Arc<Self> {
+    fn with_swings(
+        (rows, mean_score): (Vec<Vec<u8>>, f32),
+        swings: Vec<Vec<f32>>,
+        precision: Precision,
+    ) -> Arc<Self> {
         let strongest = swings.iter().map(|it| variance(it).sqrt()).fold(0.0, f32::max);
         let noise = match precision.standard_error {
             Some(error) => precision.roughness * (STANDARD_ERRORS * error + SPILL * strongest),
             None => precision.roughness.sqrt() * SPILL_ALONE * strongest,
         };
-        Arc::new(Self { rows, swings, noise })
+        let peers = Self { rows, mean_score, swings, noise, trust: Vec::new() };
+        let all = Vec::from_iter(0..peers.swings.len());
+        let has_learned = strongest > LEARNED_BY_ONE * noise
+            || peers.strength(&all) > LEARNED_BY_ALL * noise * (all.len() as f32).sqrt();
+        let trust =
+            |&at| if has_learned { (peers.strength(&[at]) / noise).min(CERTAIN).powi(2) } else { 0.0 };
+        Arc::new(Self { trust: all.iter().map(trust).collect(), ..peers })
     }
 
     /// The standard deviation of what these columns add together.
@@ -124,7 +150,8 @@ impl Preprocessing {
         };
         let (columns, here): (_, Vec<_>) = self.columns().enumerate().map(effect).unzip();
         let usual: f32 = peers.swings.iter().map(|it| variance(it)).sum();
-        Effects { columns, peers: peers.clone(), damping: (here.iter().sum::<f32>() / usual).sqrt().min(1.0) }
+        let damping = (here.iter().sum::<f32>() / usual).sqrt().min(1.0);
+        Effects { columns, peers: peers.clone(), damping, is_adverse: own > peers.mean_score }
     }
 }
 
@@ -140,7 +167,33 @@ impl Effects {
     /// The few columns that count most against the customer, greatest first.
     pub fn reasons(&self) -> Vec<Reason> {
         let clear = self.columns.iter().enumerate().filter(|&(at, _)| self.beyond_noise(&[at]).is_some());
-        principal(&Vec::from_iter(clear.map(|(_, it)| it.clone())), |it| it.log_odds)
+        let mut reasons = principal(&Vec::from_iter(clear.map(|(_, it)| it.clone())), |it| it.log_odds);
+        if reasons.is_empty() {
+            let likeliest = self.likeliest(|at| at).map(|at| self.columns[at].clone());
+            reasons.extend(likeliest.filter(|it| it.log_odds > NEGLIGIBLE_LOG_ODDS));
+        }
+        reasons
+    }
+
+    /// The same, for a model whose real verdict on the row is known better than from these unrounded scores.
+    #[must_use]
+    pub fn counting_against(self, is_adverse: bool) -> Self {
+        Self { is_adverse, ..self }
+    }
+
+    /// For when nothing stands clear: the group of columns that most probably counted against the customer. A large effect of
+    /// a column that hardly moves the peers is mostly chance, so each effect is weighed by its column's strength.
+    /// `group_of` gives the group of the column at each place.
+    pub fn likeliest(&self, group_of: impl Fn(usize) -> usize) -> Option<usize> {
+        let mut weights = BTreeMap::<usize, f32>::new();
+        for (at, (column, trust)) in self.columns.iter().zip(&self.peers.trust).enumerate() {
+            *weights.entry(group_of(at)).or_default() += trust * column.log_odds;
+        }
+        // A group that has every column says only that the row counted against the customer.
+        let is_whole = weights.len() == 1;
+        let (group, weight) = weights.into_iter().max_by(|a, b| a.1.total_cmp(&b.1))?;
+        (self.is_adverse && (is_whole || weight > FAINTEST * self.peers.noise * self.damping))
+            .then_some(group)
     }
 
     /// What some columns add together. Those that are too faint alone count if they stand out as one, as a year of
@@ -187,9 +240,12 @@ mod tests {
             (Reason { column: column.into(), value: String::new(), log_odds }, vec![swing, -swing])
         };
         let (columns, swings) = columns.iter().map(of_column).unzip();
-        let peers =
-            Peers::with_swings(vec![Vec::new(); 2], swings, Precision { standard_error, roughness: 1.0 });
-        Effects { columns, peers, damping: 1.0 }
+        let peers = Peers::with_swings(
+            (vec![Vec::new(); 2], 0.0),
+            swings,
+            Precision { standard_error, roughness: 1.0 },
+        );
+        Effects { columns, peers, damping: 1.0, is_adverse: false }
     }
 
     #[test]
@@ -207,6 +263,21 @@ mod tests {
         assert_eq!(named(Some(0.05)), ["rare", "strong"]);
         assert_eq!(named(None), ["rare", "strong"]);
         assert!(named(Some(0.3)).is_empty());
+    }
+
+    #[test]
+    fn if_nothing_stands_clear_a_real_columns_small_effect_beats_a_faint_ones_larger_one() {
+        let columns =
+            [("noise at an extreme", 0.12, 0.03), ("real", 0.05, 0.3), ("real, and in favour", -0.02, 0.3)];
+        let named = |error, is_adverse| {
+            let reasons = effects(Some(error), &columns).counting_against(is_adverse).reasons();
+            Vec::from_iter(reasons.into_iter().map(|it| it.column))
+        };
+        assert_eq!(named(0.05, true), ["real"]);
+        assert!(named(0.05, false).is_empty(), "nothing is owed to a customer whom the row favours");
+        assert!(named(0.5, true).is_empty(), "a model that may be all noise must not guess");
+        let unlearned = effects(Some(0.5), &columns).counting_against(true);
+        assert_eq!([unlearned.likeliest(|_| 7), unlearned.likeliest(|at| at / 2)], [Some(7), None]);
     }
 
     #[test]

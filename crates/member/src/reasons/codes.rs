@@ -50,7 +50,7 @@ pub struct Release {
 }
 
 impl Codebook {
-    /// It has the codes whose columns together counted most against the customer.
+    /// It has the codes whose columns together counted most against the customer, or the likeliest if none stands clear.
     pub fn release(
         &self,
         slopes: &Slopes,
@@ -58,7 +58,11 @@ impl Codebook {
         row: Cited,
         effects: &Effects,
     ) -> Result<Release> {
-        let codes = self.rank_by(effects.columns(), |is_chosen| effects.together(is_chosen))?;
+        let mut codes = self.rank_by(effects.columns(), |is_chosen| effects.together(is_chosen))?;
+        if codes.is_empty() {
+            let groups = Vec::from_iter(effects.columns().filter_map(|column| self.group_of(column)));
+            codes.extend(effects.likeliest(|at| groups[at]).map(|group| self.groups[group].code()));
+        }
         let no_record = codes.is_empty().then_some(effects.is_empty());
         Ok(Release {
             member: slopes.member.clone(),
@@ -85,16 +89,23 @@ impl Codebook {
         let mut groups = HashMap::new();
         for column in columns {
             let advice = || format!("the column `{column}` has no code; list it, or end with a code for `*`");
-            groups.insert(column, self.groups.iter().position(|it| it.has(column)).with_context(advice)?);
+            groups.insert(column, self.group_of(column).with_context(advice)?);
         }
         let total = |(at, group)| (group, together(&|column| groups[column] == at));
         let totals = Vec::from_iter(self.groups.iter().enumerate().map(total));
-        let code = |(group, _): (&Group, f32)| Code { code: group.code.clone(), text: group.text.clone() };
-        Ok(principal(&totals, |&(_, total)| total).into_iter().map(code).collect())
+        Ok(principal(&totals, |&(_, total)| total).into_iter().map(|(group, _)| group.code()).collect())
+    }
+
+    fn group_of(&self, column: &str) -> Option<usize> {
+        self.groups.iter().position(|group| group.has(column))
     }
 }
 
 impl Group {
+    fn code(&self) -> Code {
+        Code { code: self.code.clone(), text: self.text.clone() }
+    }
+
     fn has(&self, column: &str) -> bool {
         self.columns
             .iter()

@@ -171,8 +171,10 @@ impl Scales {
 
     fn notice(&self, customer: CustomerId, cells: &[u8], record: Option<&Record>) -> Notice {
         let preprocessing = &self.snapshot.preprocessing;
-        let effects =
-            preprocessing.effects((cells, record), &self.peers, |rows| self.push(&self.unrounded, rows));
+        let push = self.push(&self.towers, &[cells.to_vec()])[0];
+        let effects = preprocessing
+            .effects((cells, record), &self.peers, |rows| self.push(&self.unrounded, rows))
+            .counting_against(push > 0.0);
         let differs =
             |&(at, _): &(usize, &str)| record.map_or(MISSING, |record| record.cells[at]) != cells[at];
         let changed: Vec<_> =
@@ -185,7 +187,7 @@ impl Scales {
             version: self.slopes.version,
             member: self.slopes.member.clone(),
             row: Cited::default(),
-            log_odds: passed_on(self.push(&self.towers, &[cells.to_vec()])[0]),
+            log_odds: passed_on(push),
             reasons: effects.reasons().into_iter().map(reason).collect(),
             no_record: effects.is_empty(),
             effects,

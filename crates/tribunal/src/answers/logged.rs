@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Context;
-use charter::{Charter, CustomerId, FormerPositions, Version};
+use charter::{Charter, CustomerId, CustomerKey, FormerPositions, MemberId, Version};
 use clap::Args;
 use client::Answer;
 use cluster::store::Store;
-use control::blanks::Blanks;
+use control::blanks::{Blanks, Lookalikes};
 use decisions::{Coverage, Day, DecisionId, Gap, Loss, Search, Stream};
 use gateway::auditor::Auditor;
 use member::reasons::Cited;
@@ -45,8 +45,8 @@ pub struct Decision {
     pub time: String,
     /// The row that each member was scored on.
     pub rows: BTreeMap<String, Cited>,
-    /// The members that are known to have held a record.
-    pub holders: BTreeSet<String>,
+    /// Whether each member held a record, where the bank can tell.
+    pub holders: BTreeMap<String, bool>,
 }
 
 /// What it takes to work out one version's decisions.
@@ -54,6 +54,7 @@ pub struct Reviewer {
     charter: Charter,
     auditor: Auditor,
     blanks: Blanks,
+    lookalikes: Vec<Option<Lookalikes>>,
 }
 
 impl Decision {
@@ -65,11 +66,40 @@ impl Decision {
 impl Reviewer {
     pub async fn of(store: &Store, version: Version) -> anyhow::Result<Self> {
         let (charter, heads) = control::models::load(store, version).await?;
-        Ok(Self {
-            auditor: Auditor::new(charter.clone(), &heads)?,
-            charter,
-            blanks: Blanks::load(store, version).await?,
-        })
+        let blanks = Blanks::load(store, version).await?;
+        let lookalikes = blanks.load_lookalikes(store).await?;
+        Ok(Self { auditor: Auditor::new(charter.clone(), &heads)?, charter, blanks, lookalikes })
+    }
+
+    fn holders(&self, record: &Record, answer: &Answer) -> anyhow::Result<BTreeMap<String, bool>> {
+        let positions: Vec<Option<u64>> = serde_json::from_value(record["positions"].clone())?;
+        let are_rows = record.get("positions_are_cursors") != Some(&Value::Bool(true));
+        let position = |member: MemberId| positions.get(member.index()).copied().filter(|_| are_rows);
+        let blanks = self.blanks.among(&hex::decode(record["contributions"].as_str().unwrap_or_default())?);
+        // Only the anchored layer logs this.
+        let unknown_to = record.get("unknown_to").and_then(Value::as_array);
+        let holds = |member: MemberId| {
+            let name = self.charter.name(member);
+            let lookalikes = self.lookalikes.get(member.index()).and_then(Option::as_ref);
+            match (blanks.get(member.index()), position(member), unknown_to) {
+                // Its values may be zeros, which stood in for a row that it had yet to send.
+                (_, Some(None) | None, _) if answer.missing.iter().any(|it| it == name) => None,
+                (Some(false), ..) => Some(true),
+                (.., Some(unknown_to)) => Some(unknown_to.iter().all(|it| it != name)),
+                (_, Some(None), _) => Some(false),
+                (_, Some(Some(1..)), _) => Some(true),
+                (_, Some(Some(0)), _) if lookalikes?.contains(CustomerKey::of(&answer.customer_id)) => {
+                    Some(true)
+                }
+                // A customer whom the bank has added is on no list.
+                (Some(true), Some(Some(0)), _) if position(self.charter.bank()) == Some(Some(0)) => {
+                    Some(false)
+                }
+                _ => None,
+            }
+        };
+        let known = |member| Some((self.charter.name(member).to_owned(), holds(member)?));
+        Ok(self.charter.everyone().iter().filter_map(known).collect())
     }
 
     /// Fails unless the outcome is as logged.
@@ -80,14 +110,12 @@ impl Reviewer {
             serde_json::from_value(answer.context("the record is not what its version gives")?)?;
         Ok(Decision {
             customer: answer.customer_id.parse()?,
+            holders: self.holders(record, &answer)?,
             answer,
             version,
             application_id: text("application_id").map(String::from),
             time: text("time").unwrap_or_default().into(),
             rows: scored_rows(record, &self.charter)?,
-            holders: self
-                .blanks
-                .holders(&self.charter, &hex::decode(text("contributions").unwrap_or_default())?),
         })
     }
 }

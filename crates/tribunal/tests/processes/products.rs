@@ -290,7 +290,8 @@ async fn products_are_introduced_launched_retired_and_rolled_back() {
 #[tokio::test]
 async fn the_report_gives_each_products_figures_and_judges_each_loan_at_its_own_cutoff() {
     let world = synth::Settings { months: Some(18), applying: Some(0.3), ..three_members() };
-    let terms = [PRODUCTS, "held_out = 0.4", "held_out_months = 2", "gates = { min_auc = 0.5, max_drift = 5.0 }"];
+    let terms =
+        [PRODUCTS, "held_out = 0.4", "held_out_months = 2", "gates = { min_auc = 0.5, max_drift = 5.0 }"];
     let consortium = Consortium::under(world, &terms).await;
     consortium.train().await;
     success(consortium.command(&["refresh", "--refit"]).await);
@@ -298,8 +299,14 @@ async fn the_report_gives_each_products_figures_and_judges_each_loan_at_its_own_
     let mut sums = [0.0; 5];
     let counts = |report: &Report| {
         let figures = report.figures.as_ref().unwrap();
-        let shares = [1.0, figures.at_cutoff.approvals, figures.at_cutoff.certified(), figures.as_served().unwrap().refer];
-        let [loans, approvals, certified, referred] = shares.map(|it| (it * figures.customers as f64).round());
+        let shares = [
+            1.0,
+            figures.at_cutoff.approvals,
+            figures.at_cutoff.certified(),
+            figures.as_served().unwrap().refer,
+        ];
+        let [loans, approvals, certified, referred] =
+            shares.map(|it| (it * figures.customers as f64).round());
         [loans, approvals, certified, referred, report.out_of_time.as_ref().unwrap().loans as f64]
     };
     let mut rates = Vec::new();
@@ -341,7 +348,13 @@ async fn a_small_product_whose_actions_change_is_not_hidden_by_a_large_one() {
 
     // The log has the cut-off that applied, but the candidate must be tried at its own.
     restart_under(&mut consortium, "products.auto.cutoff = 0.5").await;
-    assert_fails_naming(consortium.command(&["refresh"]).await, &["for the product `auto`", "max_changed_actions"]);
+    assert_fails_naming(
+        consortium.command(&["refresh"]).await,
+        &["for the product `auto`", "max_changed_actions"],
+    );
     let swap_set = consortium.json::<Report>(&["report", "--run", "3"]).await.swap_set.unwrap();
-    assert!(swap_set.changed() < Some(0.1) && swap_set.products["card"].changed() == Some(0.0), "{swap_set:?}");
+    assert!(
+        swap_set.changed() < Some(0.1) && swap_set.products["card"].changed() == Some(0.0),
+        "{swap_set:?}"
+    );
 }

@@ -7,6 +7,7 @@ use client::Application;
 use control::reports::Report;
 use local::Records;
 use serde_json::Value;
+use serde_json::Value;
 
 use crate::support::*;
 
@@ -36,7 +37,13 @@ async fn a_notice_claims_no_information_from_a_member_that_has_no_record() {
         success(consortium.command(&[&write, releases].concat()).await)
     };
     let unasked = notice(strangers[0], &[]).await;
-    assert!(unasked.contains("The record at telecom, or the lack of one"), "{unasked}");
+    assert!(unasked.contains(". No record at telecom\n"), "{unasked}");
+    // The list that tells a stranger from a record with the same values goes with its version.
+    for run in fs::read_dir(consortium.cluster.store("bank").join("sealed")).unwrap() {
+        fs::remove_dir_all(run.unwrap().path().join("lookalikes")).ok();
+    }
+    let unsure = notice(strangers[0], &[]).await;
+    assert!(unsure.contains("The record at telecom, or the lack of one"), "{unsure}");
 
     fs::write(&codes, "reason = [{ code = 'T', text = 'Your phone account', columns = ['*'] }]").unwrap();
     success(consortium.command(&["export", "slopes", "--member", "telecom", "--out", text(&slopes)]).await);
@@ -53,6 +60,53 @@ async fn a_notice_claims_no_information_from_a_member_that_has_no_record() {
     let worst = (0..500).max_by(|a, b| banks(a).total_cmp(&banks(b))).unwrap();
     let held = notice(known[worst], &[]).await;
     assert!(held.contains("Information from bank"), "{held}");
+}
+
+#[tokio::test]
+async fn a_days_notices_give_reasons_and_ask_each_member_about_its_own_customers_alone() {
+    let world = data::synth::Settings { members: 3, absent: 0.3, absence_signal: Some(0.8), ..small_world() };
+    let mut consortium =
+        Consortium::under(world, &["privacy.label_epsilon = 'off'", "policy.min_records = 1"]).await;
+    for node in consortium.nodes("trainer") {
+        fs::write(
+            node.config.with_file_name("codes.toml"),
+            "reason = [{ code = 'A', text = 'All', columns = ['*'] }]",
+        )
+        .unwrap();
+        let consent = "\n[role.trainer.reason_codes]\ncodes = 'codes.toml'\ndaily_limit = 9000\n";
+        fs::write(&node.config, fs::read_to_string(&node.config).unwrap() + consent).unwrap();
+    }
+    consortium.kill("trainer").await;
+    consortium.start("trainer");
+    consortium.train().await;
+    let seconds_left = || 86_400 - std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() % 86_400;
+    eventually("midnight is not near", async || seconds_left() > 300).await;
+    consortium.client().score_all(&consortium.customers(), false).await.unwrap();
+    let day = report::day_of(control::clock::unix_ms()).to_string();
+    let write = ["notice", "write", "--day", &day, "--actions", "decline,refer"];
+
+    let withheld: Value = consortium.json(&[&write[..], &["--withhold-from", "bank"]].concat()).await;
+    let written: Value = consortium.json(&write).await;
+    assert!(withheld["vague_share"].as_f64() > Some(0.3) && written["vague_share"].as_f64() < Some(0.05));
+    assert_eq!(written["complete"], written["written"]);
+    let mut strangers = 0;
+    for node in consortium.nodes("trainer") {
+        let held = Records::read(&consortium.file(&node.member)).unwrap().customers().unwrap();
+        let held = HashSet::<_>::from_iter(held.iter().map(CustomerId::as_str));
+        let holds = |it: &Value| held.contains(it["customer_id"].as_str().unwrap());
+        let audit = success(tribunal(&["audit", "--json", "--config", text(&node.config)]).await);
+        let asked = serde_json::from_str::<Value>(&audit).unwrap()["releases"].as_array().unwrap().clone();
+        assert!(asked.len() > 100 && asked.iter().all(holds), "{}", node.member);
+        for notice in written["notices"].as_array().unwrap() {
+            for reason in
+                notice["reasons"].as_array().unwrap().iter().filter(|it| it["member"] == node.member)
+            {
+                assert_eq!(reason["no_record"] == true, !holds(notice), "{notice}");
+                strangers += usize::from(!holds(notice));
+            }
+        }
+    }
+    assert!(strangers > 100, "{strangers}");
 }
 
 #[tokio::test]

@@ -15,7 +15,7 @@ use cluster::{
     work::{Blob, Task},
 };
 use commit::Reply;
-use control::blanks::Blanks;
+use control::blanks::{Blanks, Lookalikes};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use model::{
     Heads,
@@ -50,6 +50,7 @@ struct Sent {
     sealer: Sealer,
     boundary: Boundary,
     blank: Bytes,
+    lookalikes: Option<Digest>,
 }
 
 impl Attempt<'_> {
@@ -131,7 +132,10 @@ impl Attempt<'_> {
         let (contents, customers) = (contents.clone(), roster.len() as u32);
         let manifest =
             Manifest { contents, customers, seals, alerts: seal.embeddings, alerts_root: seal.root };
-        let blanks = Blanks(sent.iter().map(|it| it.blank.to_vec()).collect());
+        let blanks = Blanks {
+            values: sent.iter().map(|it| it.blank.to_vec()).collect(),
+            lookalikes: Some((self.run, sent.iter().map(|it| it.lookalikes).collect())),
+        };
         tokio::try_join!(
             store.save_index(&folder, &index),
             attachments::save(store, checkpoint::KIND, &manifest, history.to_bytes()),
@@ -186,7 +190,7 @@ impl Attempt<'_> {
         let (heads, secret, customers) =
             (heads.clone(), self.leader.hub.secret.clone(), pinned.customers.clone());
         let sealer = Sealer::new(contents, Subject::Embeddings(member), &Secret::new(salt_key.0), width);
-        let (sent, digest, warnings) = blocking(move || {
+        let (mut sent, digest, warnings, lookalikes) = blocking(move || {
             let digest = Digest::of(&embeddings);
             // This seeds the sample that outliers are measured against. It is secret, and follows from the seal.
             let sample = secret.derive(&format!("alerts on {digest}"));
@@ -195,13 +199,29 @@ impl Attempt<'_> {
                 heads.boundary(member, rows, |row| embeddings[row * width..][..width].into(), seed);
             let sameness = member_checks::sameness(&embeddings, width, &records).map(String::from);
             let warnings = [sameness, member_checks::unmatched_kind(&customers, &records)];
-            (Sent { embeddings, width, records, sealer, boundary, blank }, digest, warnings)
+            let rows = embeddings.chunks_exact(width).enumerate();
+            let rows = rows.filter(|&(row, values)| values == blank && records.holds(row));
+            let rows = Vec::from_iter(rows.map(|(row, _)| Row(row as u32)).take(Lookalikes::MOST + 1));
+            let lookalikes = (rows.len() <= Lookalikes::MOST)
+                .then(|| Lookalikes::of(rows.into_iter().map(|row| customers.key(row))));
+            (
+                Sent { embeddings, width, records, sealer, boundary, blank, lookalikes: None },
+                digest,
+                warnings,
+                lookalikes,
+            )
         })
         .await;
         for warning in warnings.into_iter().flatten() {
             self.warn(member, warning).await;
         }
         self.pin(member, Reply::Seal, digest.then(salt_key).then(records_digest)).await?;
+        if let Some(lookalikes) = lookalikes {
+            match lookalikes.save(self.store(), self.run).await {
+                Ok(digest) => sent.lookalikes = Some(digest),
+                Err(error) => return Ok(Err(error.into())),
+            }
+        }
         Ok(Ok(sent))
     }
 

@@ -35,6 +35,9 @@ struct Summary<'a> {
     written: usize,
     /// How many of those lack no member's codes.
     complete: usize,
+    /// How many name a member without saying what about it counted, and their share.
+    vague: usize,
+    vague_share: f64,
     /// By member and then by cause, how many lack its codes.
     lacking: BTreeMap<String, BTreeMap<String, usize>>,
     /// Parts of the log that are lost, and may have had more decisions.
@@ -111,7 +114,10 @@ impl Writing {
         };
         let notices = Vec::from_iter(decisions.iter().map(&mut write));
         let complete = notices.iter().filter(|it| it.lacks.is_empty()).count();
-        let mut summary = Summary { day, written: notices.len(), complete, lacking, gaps, notices: None };
+        let (written, vague) = (notices.len(), notices.iter().filter(|it| it.is_vague()).count());
+        let vague_share = vague as f64 / written.max(1) as f64;
+        let mut summary =
+            Summary { day, written, complete, vague, vague_share, lacking, gaps, notices: None };
         let mut words = String::new();
         match &self.out {
             Some(out) => write_whole(out, Readers::Owner, async |file| write_lines(file, &notices)).await?,
@@ -189,8 +195,11 @@ impl Writing {
             Some("you chose not to ask it")
         } else if decision.answer.missing.contains(member) {
             Some("it was missing from the decision")
+        } else if decision.rows[member].as_of.is_some() {
+            Some("the decision is from before release 5.0.0")
         } else {
-            decision.rows[member].as_of.map(|_| "the decision is from before release 5.0.0")
+            let is_holder = decision.holders.get(member) == Some(&true);
+            (!is_holder).then_some("it was not asked, since it may hold no record of the customer")
         }
     }
 
@@ -235,10 +244,15 @@ fn write_lines(file: &std::fs::File, notices: &[Notice]) -> Result<()> {
 
 impl Summary<'_> {
     fn in_words(&self) -> String {
-        let Self { day, written, complete, lacking, gaps, .. } = self;
+        let Self { day, written, complete, vague, vague_share, lacking, gaps, .. } = self;
         let mut lines = vec![format!("{written} notices for {day}, of which {complete} lack no codes.")];
         if *written == 0 {
             lines.push("What the operator's token asks, as `tribunal score` does, is no application.".into());
+        } else {
+            lines.push(format!(
+                "{:.1}% are vague: {vague} name a member, and not what counted there.",
+                100.0 * vague_share
+            ));
         }
         for (member, causes) in lacking {
             lines.extend(

@@ -4,7 +4,7 @@ mod asking;
 mod day;
 
 use std::{
-    collections::BTreeSet,
+    collections::BTreeMap,
     fmt,
     io::{self, Write},
     path::{Path, PathBuf},
@@ -30,6 +30,9 @@ use crate::{
 
 /// A member's words go into a letter, and it may be hostile.
 const MAX_WORDS_CHARS: usize = 200;
+/// A member that added less than this share of what all the adverse ones did is no principal reason. A member whose
+/// columns say nothing gets such a driver by chance. See `journal/notices-with-a-reason.md`.
+const LEAST_SHARE: f64 = 0.05;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -141,7 +144,7 @@ struct Notice {
     cutoff: Option<f64>,
     action: Action,
     reasons: Vec<Reason>,
-    /// The members among the reasons that have released nothing.
+    /// The members among the reasons that may have held a record, and have released nothing.
     lacks: Vec<String>,
 }
 
@@ -153,7 +156,8 @@ impl Notice {
             reasons.extend(rule_behind(answer));
         }
         reasons.truncate(most);
-        let lacks = reasons.iter().filter_map(|reason| reason.member.clone());
+        let lacks =
+            reasons.iter().filter(|reason| !reason.no_record).filter_map(|reason| reason.member.clone());
         Self {
             customer_id: answer.customer_id.clone(),
             application_id: application_id.clone(),
@@ -167,6 +171,11 @@ impl Notice {
             reasons,
         }
     }
+
+    /// Whether it names a member without saying what about that member counted.
+    fn is_vague(&self) -> bool {
+        self.reasons.iter().any(|it| it.member.is_some() && it.code.is_none() && !it.no_record)
+    }
 }
 
 #[derive(Serialize)]
@@ -176,7 +185,7 @@ struct Reason {
     /// None unless the member released one.
     code: Option<String>,
     text: String,
-    /// The member has said that it had no record, so there is no code to wait for.
+    /// The member had no record, so there is no code to wait for.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     no_record: bool,
 }
@@ -231,29 +240,26 @@ fn release_for(answer: &Answer, file: &Path) -> anyhow::Result<Release> {
 }
 
 /// Members give an order and no sizes. So a member's nth code weighs an nth of that member's driver, as
-/// in D'Hondt's method, and no member can promote its own codes by what it releases. `holders` are the members that
-/// the bank knows to have held a record.
-fn rank(answer: &Answer, releases: &[Release], holders: &BTreeSet<String>) -> Vec<Reason> {
+/// in D'Hondt's method, and no member can promote its own codes by what it releases. `holders` says whether each
+/// member held a record, where the bank knows.
+fn rank(answer: &Answer, releases: &[Release], holders: &BTreeMap<String, bool>) -> Vec<Reason> {
     let mut weighed = Vec::new();
     for driver in answer.field_drivers.iter().flatten() {
         let text = format!("The {} that was asked for", driver.field);
         weighed.push((driver.log_odds, Reason { member: None, code: None, text, no_record: false }));
     }
-    // A missing member's values may be zeros, which stood in for a row that it had yet to send.
-    let is_holder = |member: &String| holders.contains(member) && !answer.missing.contains(member);
-    for driver in answer.drivers.iter().flatten() {
+    let adverse: f64 = answer.drivers.iter().flatten().map(|driver| driver.log_odds.max(0.0)).sum();
+    for driver in answer.drivers.iter().flatten().filter(|it| it.log_odds >= LEAST_SHARE * adverse) {
         let reason =
             |code, text| Reason { member: Some(driver.member.clone()), code, text, no_record: false };
         let release = releases.iter().find(|it| it.member == driver.member);
         let codes = release.map_or(&[][..], |it| &it.codes);
         if codes.is_empty() {
             let member = &driver.member;
-            let reason = match (is_holder(member), release.and_then(|it| it.no_record)) {
-                (true, _) | (false, Some(false)) => reason(None, format!("Information from {member}")),
-                (false, Some(true)) => {
-                    Reason { no_record: true, ..reason(None, format!("No record at {member}")) }
-                }
-                (false, None) => reason(None, format!("The record at {member}, or the lack of one")),
+            let reason = match holders.get(member).copied().or(release.and_then(|it| Some(!it.no_record?))) {
+                Some(true) => reason(None, format!("Information from {member}")),
+                Some(false) => Reason { no_record: true, ..reason(None, format!("No record at {member}")) },
+                None => reason(None, format!("The record at {member}, or the lack of one")),
             };
             weighed.push((driver.log_odds, reason));
         }
