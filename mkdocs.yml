@@ -34,6 +34,7 @@ nav:
   - Call it from a loan system:
       - docs/interfaces.md
       - docs/application-fields.md
+      - docs/products.md
       - docs/serving.md
   - Set it up:
       - docs/installing.md

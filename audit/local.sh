@@ -13,7 +13,8 @@ echo "A failure leaves the record and the nodes' logs in $PWD"
 world=(--tribunal "$(command -v tribunal)" --customers 20000 --seed "$seed")
 # Small steps make a training long enough to be struck.
 charter=(--seed "$seed" --set learning.step_rows=32 --set learning.commit_steps=8 --set gates.min_auc=0.7
-  --set 'policy.cutoff_range=[0.11,0.3]' --set "top_layer=\"$layer\"")
+  --set 'policy.cutoff_range=[0.11,0.3]' --set "top_layer=\"$layer\""
+  --cutoff 0.5 --set 'products={auto={cutoff=0.2},card={cutoff=0.12}}')
 members=(bank insurer payroll retailer telecom)
 
 strike() { tribunal-lab strike --dir trial "$@" >>faults.jsonl; }

@@ -3,7 +3,7 @@
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, de::IgnoredAny};
 
-use crate::verdict::Layer;
+use crate::verdict::{CUTOFF, Layer, PRODUCT};
 use crate::world::{MEMBERS, customer_id, mix};
 
 /// The `application` of a reply to one of the clients that never fail over.
@@ -31,6 +31,7 @@ pub struct Answer {
     pub risk: f64,
     pub risk_bounds: [f64; 2],
     pub offer: Offer,
+    /// The request's own, or 0 for its product's.
     pub cutoff: f64,
     pub holds_against: u64,
     /// A digest of the panels, if they came.
@@ -60,6 +61,7 @@ pub struct Written<'a> {
     pub customer_id: &'a str,
     pub application_id: Option<&'a str>,
     decision_id: Option<&'a str>,
+    product: Option<&'a str>,
     cutoff: Option<f64>,
     holds_against: Option<u64>,
     version: Option<u64>,
@@ -162,6 +164,9 @@ impl Written<'_> {
         if (status == REFUSED) != self.reason.is_some() || !names_its_data || !self.drivers_add_up() {
             return None;
         }
+        if self.product != Some(PRODUCT) || self.version.is_some() && self.cutoff.is_none() {
+            return None;
+        }
         let of_kind = |kind| self.alerts.iter().filter(move |alert| alert.kind == kind);
         let alerted = |kind| set(of_kind(kind).map(|alert| alert.member.unwrap_or_default()));
         let (replay, anomaly) = (alerted("replay")?, alerted("anomaly")?);
@@ -175,7 +180,7 @@ impl Written<'_> {
             risk: self.risk.unwrap_or_default(),
             risk_bounds: self.risk_bounds.unwrap_or_default(),
             offer: self.offer.unwrap_or_default(),
-            cutoff: self.cutoff.unwrap_or_default(),
+            cutoff: self.cutoff.filter(|&cutoff| cutoff != CUTOFF).unwrap_or_default(),
             holds_against: self.holds_against.unwrap_or_default(),
             panels: digest(self.panels()?),
             version: self.version.unwrap_or_default(),

@@ -19,6 +19,7 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use crate::answer::application_id;
 use crate::reply::Reply;
+use crate::verdict::PRODUCT;
 use crate::world::customer_id;
 
 /// Longer than any fault, so that what a frozen gateway says on waking is heard.
@@ -82,12 +83,12 @@ impl Gateway {
         if let Some(id) = application_id(asked.application) {
             body["application_id"] = id.into();
         }
-        self.post("/v1/score", with_cutoff(body, asked.cutoff))
+        self.post("/v1/score", with_terms(body, asked.cutoff))
     }
 
     pub fn batch(&self, customers: &[u32], explain: bool, cutoff: f64) -> Result<Request<Body>> {
         let ids: Vec<String> = customers.iter().copied().map(customer_id).collect();
-        self.post("/v1/score/batch", with_cutoff(json!({"customer_ids": ids, "explain": explain}), cutoff))
+        self.post("/v1/score/batch", with_terms(json!({"customer_ids": ids, "explain": explain}), cutoff))
     }
 
     pub fn infer(&self, customers: &[u32], cutoff: f64) -> Result<Request<Body>> {
@@ -95,7 +96,8 @@ impl Gateway {
         let input = json!({"name": "customer_id", "datatype": "BYTES", "shape": [ids.len()], "data": ids});
         let cutoffs = vec![(cutoff != 0.0).then_some(cutoff); ids.len()];
         let cutoffs = json!({"name": "cutoff", "datatype": "FP64", "shape": [ids.len()], "data": cutoffs});
-        self.post("/v2/models/tribunal/infer", json!({"inputs": [input, cutoffs]}).to_string())
+        let products = json!({"name": "product", "datatype": "BYTES", "shape": [ids.len()], "data": vec![PRODUCT; ids.len()]});
+        self.post("/v2/models/tribunal/infer", json!({"inputs": [input, cutoffs, products]}).to_string())
     }
 
     pub fn post(&self, path: &str, body: impl Into<Bytes>) -> Result<Request<Body>> {
@@ -150,8 +152,9 @@ impl Gateway {
     }
 }
 
-/// A cut-off of 0 is left out.
-fn with_cutoff(mut body: Value, cutoff: f64) -> String {
+/// Adds the product, and the cut-off unless it is 0.
+fn with_terms(mut body: Value, cutoff: f64) -> String {
+    body["product"] = PRODUCT.into();
     if cutoff != 0.0 {
         body["cutoff"] = cutoff.into();
     }

@@ -22,6 +22,7 @@ pub fn as_batch(body: &[u8], customers: &[u32]) -> Option<Vec<u8>> {
             "customer_id": customer_id(*customer),
             "version": version,
             "revision": cell("revision", row),
+            "product": word("product"),
             "cutoff": cell("cutoff", row),
             "holds_against": cell("holds_against", row),
             "status": word("status"),

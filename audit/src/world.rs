@@ -152,7 +152,7 @@ impl World {
 
     fn write_table(self, member: usize, night: u8, lies: bool, path: &Path) -> Result<()> {
         let mut file = BufWriter::new(File::create(path)?);
-        writeln!(file, "{}{}", header(), if member == BANK { ",default" } else { "" })?;
+        writeln!(file, "{}{}", header(), if member == BANK { ",product,default" } else { "" })?;
         for customer in (0..self.customers).chain(cast::APPLICANTS) {
             let is_one_in_fifty = self.draw([1, member as u64, customer.into()]).is_multiple_of(50);
             let stock = cast::filed(customer).map(|rows| rows[member]);
@@ -173,9 +173,10 @@ impl World {
                 }
             };
             write!(file, "{}{cells}", customer_id(customer))?;
+            let product = ["auto", "card"][self.draw([5, 0, customer.into()]) as usize % 2];
             match member {
-                BANK if is_one_in_fifty || stock.is_some() => writeln!(file, ",")?,
-                BANK => writeln!(file, ",{}", u8::from(self.defaults(customer)))?,
+                BANK if is_one_in_fifty || stock.is_some() => writeln!(file, ",,")?,
+                BANK => writeln!(file, ",{product},{}", u8::from(self.defaults(customer)))?,
                 _ => writeln!(file)?,
             }
         }

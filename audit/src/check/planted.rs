@@ -396,15 +396,19 @@ fn anchored_answers_are_held_to_the_documented_rule() {
 }
 
 #[test]
-fn an_answer_about_another_customer_is_garbled() {
+fn an_answer_about_another_customer_or_product_is_garbled() {
     let text = format!(
         r#"{{"customer_id": "{}", "version": 3, "revision": 0, "status": "flagged", "prediction": "approve", "action": "refer",
-        "risk": 0.081, "risk_bounds": [0.052, 0.139], "could_flip": ["telecom"], "missing": [], "alerts": []}}"#,
+        "risk": 0.081, "risk_bounds": [0.052, 0.139], "could_flip": ["telecom"], "missing": [], "alerts": [],
+        "product": "card", "cutoff": 0.12}}"#,
         customer_id(42)
     );
     let written: Written = serde_json::from_str(&text).unwrap();
     assert_eq!((written.about(42, NOT_LOAD).status, written.about(43, NOT_LOAD).status), (FLAGGED, GARBLED));
     assert_eq!(written.about(42, 7).status, GARBLED);
+    for other in [text.replace("card", "auto"), text.replace(r#", "cutoff": 0.12"#, "")] {
+        assert_eq!(serde_json::from_str::<Written>(&other).unwrap().about(42, NOT_LOAD).status, GARBLED);
+    }
 }
 
 #[test]
@@ -415,6 +419,7 @@ fn drivers_that_do_not_add_up_are_garbled() {
             "customer_id": "0", "version": 3, "revision": 0, "status": "flagged", "prediction": "decline", "action": "refer",
             "risk": 0.2, "could_flip": ["bank"], "missing": [], "alerts": [],
             "panels": [{"members": MEMBERS, "risk": 0.2}], "base_risk": 0.2, "drivers": drivers,
+            "product": "card", "cutoff": 0.12,
         });
         serde_json::from_str::<Written>(&text.to_string()).unwrap().about(0, NOT_LOAD).status
     };

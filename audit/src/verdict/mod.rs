@@ -10,8 +10,10 @@ use bytemuck::{Pod, Zeroable};
 use crate::answer::{self, ANCHORED, APPROVE, Answer, CERTIFIED, DECLINE, DEGRADED, FLAGGED, Offer, REFER};
 use crate::reply::Reply;
 
-/// The charter's defaults.
-const CUTOFF: f64 = 0.12;
+/// The product that every request names, and its cut-off, which is neither the other product's nor the charter's.
+pub const PRODUCT: &str = "card";
+pub const CUTOFF: f64 = 0.12;
+/// The charter's default.
 const REDUCED_LIMIT: f64 = 0.25;
 /// What a request may name. The first and the last are the charter's `policy.cutoff_range`.
 pub const OWN_CUTOFFS: [f64; 4] = [0.11, 0.137, 0.2, 0.3];

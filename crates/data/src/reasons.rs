@@ -29,10 +29,10 @@ const SPILL: f32 = 0.1;
 const SPILL_ALONE: f32 = 0.4;
 /// No number is read as lying further from the middle than about so many standard deviations.
 const EXTREME: f32 = 4.0;
-/// A model has learned something if its strongest column is this share of the noise,
-const LEARNED_BY_ONE: f32 = 0.9;
-/// or if all its columns together are this share of theirs.
-const LEARNED_BY_ALL: f32 = 0.45;
+/// By chance alone, a column's strength is about this share of the most that noise explains.
+const USUAL_NOISE: f32 = 0.4;
+/// All of a model's columns together may be stronger than chance makes them by this share of that, however many they are.
+const NOISE_SPREAD: f32 = 0.5;
 /// A column that is so many times as strong as the noise is certainly real, and earns no more trust by being stronger.
 const CERTAIN: f32 = 2.0;
 /// The least that the likeliest reason must weigh, as a share of the noise.
@@ -113,8 +113,8 @@ impl Peers {
         };
         let peers = Self { rows, mean_score, swings, noise, trust: Vec::new() };
         let all = Vec::from_iter(0..peers.swings.len());
-        let has_learned = strongest > LEARNED_BY_ONE * noise
-            || peers.strength(&all) > LEARNED_BY_ALL * noise * (all.len() as f32).sqrt();
+        let by_chance = noise * (USUAL_NOISE * (all.len() as f32).sqrt() + NOISE_SPREAD);
+        let has_learned = strongest > noise || peers.strength(&all) > by_chance;
         let trust =
             |&at| if has_learned { (peers.strength(&[at]) / noise).min(CERTAIN).powi(2) } else { 0.0 };
         Arc::new(Self { trust: all.iter().map(trust).collect(), ..peers })

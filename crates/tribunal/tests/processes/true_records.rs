@@ -7,7 +7,6 @@ use client::Application;
 use control::reports::Report;
 use local::Records;
 use serde_json::Value;
-use serde_json::Value;
 
 use crate::support::*;
 
