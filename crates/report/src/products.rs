@@ -131,6 +131,7 @@ mod tests {
                 served_version: Version(1),
                 customers: loans,
                 outcomes: [loans / 2; 2],
+                has_same_risks: false,
                 auc: worse,
                 certified: worse,
                 drift: 1.0,
