@@ -17,6 +17,7 @@ import random
 import sys
 import time
 from email.utils import formatdate
+from http import HTTPStatus
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import parse_qs, unquote, urlsplit
@@ -75,6 +76,8 @@ def answer(method: str, target: str, headers: dict[str, str], body: bytes) -> tu
         return 200, about, b"" if method == "PUT" else body
     first, _, last = headers["range"].removeprefix("bytes=").partition("-")
     start, end = int(first), min(int(last or len(body)) + 1, len(body))
+    if start >= len(body):
+        return 416, "", b"<Error><Code>InvalidRange</Code></Error>"
     return 206, f"{about}content-range: bytes {start}-{end - 1}/{len(body)}\r\n", body[start:end]
 
 
@@ -90,7 +93,7 @@ async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> N
             await thawed.wait()
             status, about, body = answer(method, target, headers, body)
             await asyncio.sleep(half)
-            head = f"HTTP/1.1 {status} -\r\n{about}content-length: {len(body)}\r\n\r\n"
+            head = f"HTTP/1.1 {status} {HTTPStatus(status).phrase}\r\n{about}content-length: {len(body)}\r\n\r\n"
             writer.write(head.encode() + (b"" if method == "HEAD" else body))
             await writer.drain()
 

@@ -230,7 +230,7 @@ impl Reader {
             return Ok(true);
         };
         let is_intended = head.overlapped.is_some()
-            && self.store.get_part(&shelf::intent_of(head), 0..1).await?.is_some_and(|it| !it.is_empty());
+            && self.store.get(&shelf::intent_of(head)).await?.is_some_and(|it| !it.is_empty());
         if is_intended && shelf::write(&*self.store, object).await.is_err() {
             let mut stock = self.stock.lock();
             stock.unfinished = stock.unfinished.max(head.position);

@@ -40,7 +40,7 @@ impl Series {
     }
 
     pub async fn has(&self, number: u64, digest: Digest) -> Result<bool, StoreError> {
-        Ok(self.store.get_part(&self.name(number, digest), 0..1).await?.is_some())
+        Ok(self.store.get(&self.name(number, digest)).await?.is_some())
     }
 
     /// Lowest first. A number may have more than one object.

@@ -59,7 +59,7 @@ impl Clearance {
 
     pub async fn keep_clearing(&self, leader: &Leader) -> Infallible {
         let (hub, mut pending) = (&*leader.hub, BTreeMap::<String, Pending>::new());
-        let mut bank = BanksEmbedders { hub, client: None, tried: 0 };
+        let mut bank = BanksEmbedders { hub, client: None, tried: 0, followed: 0 };
         loop {
             let has_arrived =
                 |member: &String, it: &mut Pending| hub.overlay.erasures.stored_by(member) >= it.erasures;
@@ -83,6 +83,7 @@ impl Clearance {
                 }
                 continue;
             }
+            bank.follow(state.borrow().banks_turn);
             let erasures = bank.fetch_erasures().await;
             pending.extend(due.into_iter().map(|(member, floor)| (member, Pending { floor, erasures })));
         }
@@ -94,9 +95,17 @@ struct BanksEmbedders<'a> {
     /// The one that answered last.
     client: Option<EmbedderClient<Channel>>,
     tried: usize,
+    followed: usize,
 }
 
 impl BanksEmbedders<'_> {
+    /// Turns to the one that is asked for changes. It writes the log, so it knows every erasure without asking the store.
+    fn follow(&mut self, turn: usize) {
+        if std::mem::replace(&mut self.followed, turn) != turn {
+            (self.client, self.tried) = (None, turn.saturating_sub(1));
+        }
+    }
+
     /// Returns once the coordinator has every erasure that was acknowledged before this call, with how many it then has.
     async fn fetch_erasures(&mut self) -> usize {
         let mut patience = timers::ASK_TIMEOUT;
