@@ -30,6 +30,11 @@ impl Series {
         self.store.put(&self.name(number, digest), bytes).await.map(|()| digest)
     }
 
+    /// For an object that may safely [come back](Store::put_promptly) after it has been deleted.
+    pub async fn save_promptly(&self, number: u64, bytes: Bytes) -> Result<(), StoreError> {
+        self.store.put_promptly(&self.name(number, digest(bytes.clone()).await), bytes).await
+    }
+
     /// Files an empty object, whose name says all.
     pub async fn note(&self, number: u64, digest: Digest) -> Result<(), StoreError> {
         self.store.put(&self.name(number, digest), Bytes::new()).await

@@ -16,7 +16,7 @@ pub const STALE_LEDGER: &str = "the ledger is behind the copy in the bank's stor
 
 pub async fn write(store: &Store, record: &Record) -> Result<(), StoreError> {
     let (copies, sequence) = (store.series(LEDGER_COPIES), record.sequence);
-    copies.save(sequence, wire::json(record)).await?;
+    copies.save_promptly(sequence, wire::json(record)).await?;
     if sequence.is_multiple_of(SWEEP_EVERY) {
         tokio::spawn(async move { copies.delete_below(sequence.saturating_sub(1)).await });
     }

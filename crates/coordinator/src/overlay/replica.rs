@@ -125,6 +125,7 @@ impl Replica {
         let Some(loaded) = loading.now_or_never() else { return };
         self.loading.remove(&version);
         if let Ok(track) = loaded {
+            tracing::info!(version = version.0, "taking updates to a version");
             let (reader, track) = (Reader::new(cache.store(), track.base.clone()), track.into());
             self.loaded.insert(
                 version,

@@ -8,6 +8,7 @@ mod consent;
 mod cut_short;
 mod disputes;
 mod doubts;
+mod entries;
 mod far_positions;
 mod faults;
 mod feeds;
