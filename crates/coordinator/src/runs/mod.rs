@@ -13,9 +13,11 @@ mod label_checks;
 mod labels;
 mod last_served;
 mod lesson;
+mod loans;
 mod member_checks;
 mod mounted;
 mod opening;
+mod origins;
 mod pace;
 mod schedule;
 mod steps;
@@ -471,6 +473,9 @@ async fn retire(hub: Arc<Hub>, record: Arc<Record>) -> Retired {
         if copies.iter().any(|copy| copy.serving.version() > record.serving.version()) {
             tracing::warn!("the bank's store has a record of a later version, so nothing is deleted from it");
             return Ok(Retired::Done);
+        }
+        if let Err(error) = origins::keep(&hub, &record).await {
+            tracing::warn!(%error, "cannot file the served weights yet");
         }
         hub.crew.retire(retirement.through);
         let (own, draws, reports) = tokio::join!(

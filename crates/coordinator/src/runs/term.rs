@@ -31,7 +31,7 @@ use super::{
     labels::{self, Pinned},
     last_served,
     opening::{self, Reading},
-    steps,
+    origins, steps,
     trainers::{TrainerQueues, Trainers},
 };
 use crate::{error::RunError, hub::probes, leader::Leader, timers};
@@ -211,9 +211,18 @@ struct Served {
 
 /// Fails if the heads are lost or no longer fit the charter, before any member has read a file for them.
 async fn served(leader: &Leader, record: &Record) -> Result<Served, RunError> {
-    let Candidate { manifest, heads } = record.weights().ok_or(RunError::NoSuchVersion)?;
-    let unblinded = heads.towers;
-    let heads = leader.hub.store().load(&bundle::folder(manifest.contents.run), heads.digest).await;
+    let (hub, weights_of) = (&leader.hub, record.active_run().and_then(|run| run.weights_of));
+    if let Some(version) = weights_of {
+        origins::require_usable(hub, record, version).await?;
+    }
+    let borrowed = origins::borrowed(hub, record).await?.map(|it| it.candidate);
+    let active = record.serving.active.as_ref().map(Publication::candidate);
+    let Candidate { manifest, heads } = borrowed.or(active).ok_or(RunError::NoSuchVersion)?;
+    let folder = match weights_of {
+        Some(_) => control::models::OBJECTS.into(),
+        None => bundle::folder(manifest.contents.run),
+    };
+    let (unblinded, heads) = (heads.towers, hub.store().load(&folder, heads.digest).await);
     let heads =
         Heads::from_bytes(&Layout::of(leader.hub.charter()), &heads.map_err(RunError::irreplaceable)?)?;
     Ok(Served { contents: manifest.contents, heads, unblinded })
@@ -315,7 +324,7 @@ impl Attempt<'_> {
         let (mut lesson, mut unblinded) = (self.lesson(pinned, &plan).await?, None);
         if Lesson::is_due(&self.layout, &plan) {
             let retrained;
-            (retrained, lesson) = self.retrain_bank(lesson, rate).await?;
+            (retrained, lesson) = self.retrain_bank(lesson, pinned.fitted_loans(), rate).await?;
             towers[self.charter().bank().index()] = retrained.blinded;
             unblinded = Some(retrained.unblinded);
         }
@@ -361,9 +370,11 @@ impl Attempt<'_> {
 
     /// The refit's rows: every member's pinned embeddings, and the true labels.
     async fn lesson(&self, pinned: &Pinned, plan: &Plan) -> Result<Lesson, RunError> {
-        let defaulted = pinned.labels.truth(&plan.refit_positions());
+        let defaulted = pinned.refit_rows(plan).1;
         Ok(Lesson {
-            embeddings: self.embeddings(Reply::RefitEmbeddings, &[], defaulted.len()).await?,
+            embeddings: self
+                .embeddings(Reply::RefitEmbeddings, pinned.fitted_loans(), defaulted.len())
+                .await?,
             defaulted,
         })
     }
@@ -371,8 +382,7 @@ impl Attempt<'_> {
     /// The towers are frozen and nothing goes back to the members, so this may use the true labels.
     async fn refit(&self, heads: Heads, pinned: &Pinned, plan: &Plan, lesson: Lesson) -> Heads {
         let Lesson { embeddings, defaulted: labels } = lesson;
-        let (positions, fields) = (plan.refit_positions(), self.charter().application.clone());
-        let rows = pinned.labelled.rows(&positions);
+        let (rows, fields) = (pinned.refit_rows(plan).0, self.charter().application.clone());
         let (customers, values) = (pinned.training().0.stable_keys(&rows), pinned.loan_terms.pick(&rows));
         let seed = self.charter().seed;
         let (heads, suspects) = blocking(move || {
