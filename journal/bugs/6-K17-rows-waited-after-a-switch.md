@@ -14,3 +14,6 @@
 No row was wrong, and none waited as at full size. So the wait needs a larger size or the busy store of that run.
 
 **What is left.** Both releases missed applications and shed submissions. The five members' refreshes took the same cores, but we did not record when the misses fell, so we cannot say how many the switch cost.
+
+**Since 7.0.0.** Three things that could hold every row up around a switch [have gone](../replies-and-entries.md): the next version's backlog shared a reply with the fresh rows, the leader read all the day's facts into that version between two entries, and one slow call to the store was waited out.
+None is shown to be the cause, since the wait came after the switch, and the full size has not been run again. On Garage before 2.6 an entry's put is still not repeated.
