@@ -62,14 +62,14 @@ churn() {
   { "$lab" churn --dir "$dir" "${world[@]}" "${@:2}" || true; } | jq -c "{run: \"$1\"} + . + {load: $(cut -d' ' -f1 /proc/loadavg)}"
 }
 
-pid_of() { pgrep -f -- "$(jq -r ".nodes[] | select(.name == \"$1\") | .config" "$dir/cluster.json")"; }
-
+# The process of this trial's first such node that has never been killed. Of the coordinators, it is the leader.
 victim() {
-  local name metrics
-  jq -r ".nodes[] | select(.name | test(\"${1/#embedder/payroll-embedder}\")) | .name + \" \" + .metrics" "$dir/cluster.json" |
-    while read -r name metrics; do
-      [ "$1" != coordinator ] || curl -s "$metrics/metrics" | grep '^tribunal_coordinator_leading.* 1$' >/dev/null || continue
-      echo "$name"
+  local pid metrics
+  jq -r ".nodes[] | select(.name | test(\"${1/#embedder/payroll-embedder}\")) | \"\\(.pid) \\(.metrics)\"" "$dir/cluster.json" |
+    while read -r pid metrics; do
+      grep -qsF "$dir" "/proc/$pid/cmdline" || continue
+      [ "$1" != coordinator ] || curl -s --noproxy '*' "$metrics" | grep '^tribunal_coordinator_leading 1$' >/dev/null || continue
+      echo "$pid"
     done | sed -n 1p
 }
 
@@ -86,7 +86,7 @@ for event in $EVENTS; do
     freeze) touch "$work/frozen" && sleep 3 && rm "$work/frozen" ;;
     embedder | gateway | coordinator)
       killed=$(victim "$event")
-      kill -KILL "$(pid_of "$killed")"
+      kill -KILL "${killed:?no $event is left to kill}"
       ;;
     *) echo "no event is called $event" >&2 && exit 2 ;;
   esac
