@@ -87,6 +87,8 @@ impl Disk for PretendDisk {
 pub struct PretendClock {
     pub unix_us: Mutex<u64>,
     pub uptime: Mutex<Duration>,
+    /// Each millisecond of a wait lets other tasks go first.
+    pub yields: Mutex<bool>,
     draws: Mutex<Digest>,
 }
 
@@ -113,8 +115,14 @@ impl Clock for PretendClock {
 
     fn until(&self, uptime: Duration) -> BoxFuture<'_, ()> {
         let mut now = self.uptime.lock();
+        let turns = if *self.yields.lock() { uptime.saturating_sub(*now).as_millis() } else { 0 };
         *now = uptime.max(*now);
-        async {}.boxed()
+        async move {
+            for _ in 0..turns {
+                tokio::task::yield_now().await;
+            }
+        }
+        .boxed()
     }
 }
 

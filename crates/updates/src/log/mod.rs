@@ -322,9 +322,9 @@ impl UpdateLog {
 
     /// Like [`Self::append_in`], but it takes over as often as it must.
     pub async fn append(&self, submissions: &[Submission]) -> Result<Vec<Appended>> {
-        for _ in 0..ATTEMPTS {
+        for attempt in 0..ATTEMPTS {
             match async { self.append_in(self.take_over().await?, submissions).await }.await {
-                Err(error) if error.is::<Deposed>() => {}
+                Err(error) if error.is::<Deposed>() => self.give_way(attempt).await,
                 appended => {
                     self.clear_intents().await;
                     return appended;
@@ -479,10 +479,13 @@ impl UpdateLog {
     /// else the writer's next rows would know nothing of an erasure in it.
     async fn commit(&self, writer: &mut Writer, contents: Vec<Content>) -> Result<()> {
         let is_put_back = contents.iter().any(|it| matches!(it, Content::Found { by_journal: true, .. }));
-        let mut attempts = 1..ATTEMPTS;
+        let mut attempt = 0;
         let object = loop {
             match self.try_to_commit(writer, &contents).await {
-                Err(error) if error.is::<Deposed>() && attempts.next().is_some() => {}
+                Err(error) if error.is::<Deposed>() && attempt < ATTEMPTS => {
+                    self.give_way(attempt).await;
+                    attempt += 1;
+                }
                 object => break object?,
             }
         };

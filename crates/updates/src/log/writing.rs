@@ -34,6 +34,9 @@ use crate::{
 /// A listing is taken to miss fewer new claims than this.
 const CLAIMS_KEPT: usize = 4;
 const LEASE: Duration = Duration::from_secs(1);
+/// The bounds of a random wait, which double with each takeover that fails.
+const FIRST_WAIT: Duration = Duration::from_millis(100);
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
 /// Nothing has been put that a reader counts. Call the writer, or take over and try again.
 #[derive(Debug, thiserror::Error)]
@@ -154,6 +157,16 @@ impl UpdateLog {
         self.leftovers.lock().to_delete.extend(void.into_iter().chain(outbid));
         self.seat.lock().begin(bid);
         Ok(self.tenure().ok_or(Deposed)?)
+    }
+
+    /// Embedders that mend one restore at once would otherwise keep deposing each other. The first failure is no sign of
+    /// that, since it is how a process finds out that it was deposed long ago.
+    pub(super) async fn give_way(&self, attempt: usize) {
+        if attempt > 0 {
+            let longest = LONGEST_WAIT.min(FIRST_WAIT * (1 << (attempt - 1)));
+            let wait = Duration::from_micros(self.clock.random() % longest.as_micros() as u64);
+            self.clock.until(self.clock.uptime() + wait).await;
+        }
     }
 
     async fn read_intents(&self, names: &[String]) -> Result<BTreeMap<String, Intent>> {

@@ -15,6 +15,7 @@ async fn race(seed: u64, submissions: &[Submission]) -> (Member, Vec<Appended>) 
     for _ in submissions {
         logs.push(member.embedder().await);
     }
+    *member.clock.yields.lock() = true;
     *member.store.delays.lock() = Some(ChaCha8Rng::seed_from_u64(seed));
     let appends = logs.iter().zip(submissions).map(|(log, it)| log.append(std::slice::from_ref(it)));
     let appended = join_all(appends).await.into_iter().flat_map(Result::unwrap).collect();

@@ -132,6 +132,7 @@ async fn journals_that_come_back_at_once_leave_no_returned_customer_erased() {
         let bank = Member::bank();
         let (changes, log) = bank.lose(&story).await;
         leave_to_the_table(&log).await;
+        *bank.clock.yields.lock() = true;
         *bank.store.delays.lock() = Some(ChaCha8Rng::seed_from_u64(seed));
         futures::future::join_all(changes.iter().map(|it| bank.on(&it.disk))).await;
         bank.assert_is_as_before(&log, &changes, &format!("{story} with seed {seed}")).await;
@@ -211,6 +212,7 @@ async fn no_reader_that_a_thinning_overtakes_sees_an_erasure_without_the_return(
         let asleep = bank.embedder().await;
         let returned = send(&log, rows("ann,1")).await;
 
+        *bank.clock.yields.lock() = true;
         *bank.store.delays.lock() = Some(ChaCha8Rng::seed_from_u64(0));
         let mut reader = std::pin::pin!(bank.leaves_her_off(returned));
         if (0..waits).any(|_| reader.as_mut().now_or_never().is_some()) {
