@@ -12,7 +12,7 @@ use hyper::{
 };
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use rustls::{
-    ClientConfig, RootCertStore,
+    ClientConfig, NamedGroup, RootCertStore,
     pki_types::{CertificateDer, ServerName, pem::PemObject},
 };
 use tokio::{
@@ -170,7 +170,10 @@ fn connector(authority_pem: Option<&str>, http: Http) -> Result<TlsConnector> {
     }
     roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
     #[expect(deprecated, reason = "ring is the workspace's one provider")]
-    let mut config = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
+    let mut provider = rustls::crypto::ring::default_provider();
+    // A server takes the client's first choice, and the library's is P-384, which costs both ten times as much.
+    provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
+    let mut config = ClientConfig::builder_with_provider(provider.into())
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots)
         .with_no_client_auth();

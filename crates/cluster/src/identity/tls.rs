@@ -7,7 +7,7 @@ use parking_lot::RwLock;
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig, SignatureScheme,
     client::{ResolvesClientCert, Resumption, WebPkiServerVerifier},
-    crypto::CryptoProvider,
+    crypto::{CryptoProvider, ring::kx_group},
     pki_types::{CertificateDer, PrivateKeyDer, TrustAnchor, pem::PemObject},
     server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier},
     sign::CertifiedKey,
@@ -151,7 +151,9 @@ impl fmt::Debug for Key {
 /// The one source of cryptography for TLS.
 #[expect(deprecated, reason = "ring has no post-quantum key exchange, but needs only a C compiler")]
 pub fn provider() -> CryptoProvider {
-    rustls::crypto::ring::default_provider()
+    // The library would put P-384 first, which takes over ten times as long as the others.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() }
 }
 
 /// For an HTTP client that wants settings for TLS although it will use none.

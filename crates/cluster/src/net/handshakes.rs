@@ -1,17 +1,23 @@
 //! TLS for callers who have no certificate.
 //!
 //! Answering a hello takes a key exchange and a signature, and sending a recorded one again takes nothing. So the
-//! callers' addresses take turns, and a flood from one delays another by a single answer. Nobody is turned away,
-//! since thousands of honest clients come from one host when a gateway dies, and all do from behind a proxy.
+//! callers' addresses take turns, and a flood from one delays another by one answer on each thread.
+//! Nobody is turned away, since thousands of honest clients come from one host when a gateway dies, and all do from
+//! behind a proxy.
 
 use std::{
     hash::{BuildHasher, RandomState},
+    io,
     net::IpAddr,
     sync::Arc,
 };
 
 use rustls::{ServerConfig, server::Acceptor};
-use tokio::{runtime::Handle, sync::Mutex, task::yield_now};
+use tokio::{
+    runtime::{Builder, Handle},
+    sync::Semaphore,
+    task::yield_now,
+};
 use tokio_rustls::{LazyConfigAcceptor, server::TlsStream};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -28,19 +34,35 @@ pub struct Tls {
     /// Handshakes run here. One costs as much as many requests, and when a gateway dies, all its
     /// clients arrive at the others at once.
     runtime: Handle,
-    /// These locks are fair, so each is a queue.
-    queues: Arc<[Mutex<()>]>,
+    /// These semaphores are fair, so each is a queue.
+    queues: Arc<[Semaphore]>,
     hasher: RandomState,
 }
 
 impl Tls {
+    /// The runtime may have other work, so one address gets only one of its threads at a time.
     pub fn new(key: Key, runtime: Handle) -> Result<Self, rustls::Error> {
+        Self::with_turns(key, runtime, 1)
+    }
+
+    /// Starts so many threads for handshakes alone, which last as long as the process. One address may use them all.
+    pub fn on_own_threads(key: Key, threads: usize) -> io::Result<Self> {
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(threads)
+            .thread_name("handshakes")
+            .enable_all()
+            .build()?;
+        Self::with_turns(key, Box::leak(Box::new(runtime)).handle().clone(), threads)
+            .map_err(io::Error::other)
+    }
+
+    fn with_turns(key: Key, runtime: Handle, turns_at_once: usize) -> Result<Self, rustls::Error> {
         let mut config = ServerConfig::builder_with_provider(provider().into())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_cert_resolver(Arc::new(key));
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-        let queues = (0..QUEUES).map(|_| Mutex::new(())).collect();
+        let queues = (0..QUEUES).map(|_| Semaphore::new(turns_at_once)).collect();
         Ok(Self { config: config.into(), runtime, queues, hasher: RandomState::new() })
     }
 
@@ -57,7 +79,7 @@ impl Tls {
         };
         let handshake = async move {
             let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await.ok()?;
-            let turn = queues[queue as usize % QUEUES].lock().await;
+            let turn = queues[queue as usize % QUEUES].acquire().await;
             // Every other address that waits has its turn before this one has another.
             yield_now().await;
             if hello.io.peer_has_hung_up() {

@@ -235,3 +235,43 @@ fn an_endorsement_names_its_maker_even_once_the_certificate_has_expired() {
     old["certificate"] = hex::encode(expired.der()).into();
     assert_eq!(judge.endorser(statement, &serde_json::from_value(old).unwrap()), Some(GATEWAY));
 }
+
+#[test]
+fn new_keys_are_p256_and_nodes_agree_on_x25519() {
+    let consortium = Consortium::new();
+    let authority = &consortium.authorities[BANK.index()];
+    for key in [authority.key_pem(), authority.issue("node", Role::Gateway).unwrap().key_pem] {
+        assert_eq!(KeyPair::from_pem(&key).unwrap().algorithm(), &rcgen::PKCS_ECDSA_P256_SHA256);
+    }
+    let client = consortium.identity(GATEWAY).client_tls(TELECOM).unwrap();
+    assert_eq!(client.crypto_provider().kx_groups[0].name(), rustls::NamedGroup::X25519);
+}
+
+/// Releases up to 6.0.0 made P-384 keys, and a member renews its nodes' one at a time.
+#[test]
+fn a_node_with_a_p384_key_talks_to_one_with_a_new_key_under_a_p384_authority() {
+    let old_key = || KeyPair::generate_for(&rcgen::PKCS_ECDSA_P384_SHA384).unwrap();
+    let consortium = Consortium::of(NAMES.map(|name| {
+        let (mut params, key) = (CertificateParams::default(), old_key());
+        params.distinguished_name.push(DnType::CommonName, name);
+        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        Authority::from_pem(&params.self_signed(&key).unwrap().pem(), &key.serialize_pem()).unwrap()
+    }));
+    let old_node = |peer: Peer, name: &str| {
+        let (authority, key) = (&consortium.authorities[peer.member.index()], old_key());
+        let issuer_key = KeyPair::from_pem(&authority.key_pem()).unwrap();
+        let issuer = Issuer::from_ca_cert_pem(&authority.certificate_pem(), issuer_key).unwrap();
+        let certificate = CertificateParams::new([name.into()]).unwrap().signed_by(&key, &issuer).unwrap();
+        let credentials = Credentials { certificate_pem: certificate.pem(), key_pem: key.serialize_pem() };
+        Identity::new(consortium.charter.clone(), &credentials).unwrap()
+    };
+    let pairs = [
+        (old_node(GATEWAY, "gateway.tribunal"), consortium.identity(EMBEDDER)),
+        (consortium.identity(GATEWAY), old_node(EMBEDDER, "embedder.tribunal")),
+    ];
+    for (gateway, embedder) in pairs {
+        shake_hands(gateway.client_tls(TELECOM).unwrap(), embedder.server_tls().unwrap()).unwrap();
+        let statement = charter::Digest::of(b"stream");
+        assert_eq!(embedder.endorser(statement, &gateway.endorse(statement).unwrap()), Some(GATEWAY));
+    }
+}

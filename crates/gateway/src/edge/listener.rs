@@ -11,11 +11,16 @@ use tokio::{
     runtime::{Builder, Handle},
 };
 
+/// A flood of hellos can take this share of the cores, and no more.
+const CORES_PER_HANDSHAKE_THREAD: usize = 4;
+
 pub fn open(socket: TcpListener, tls: Option<Key>, max_connections: usize) -> anyhow::Result<PublicListener> {
     let cores = Handle::current().metrics().num_workers();
     Ok(PublicListener {
         socket,
-        tls: tls.map(|key| anyhow::Ok(Tls::new(key, own_thread("handshakes")?)?)).transpose()?,
+        tls: tls
+            .map(|key| Tls::on_own_threads(key, cores.div_ceil(CORES_PER_HANDSHAKE_THREAD)))
+            .transpose()?,
         max_connections,
         runtimes: (0..cores).map(|_| own_thread("clients")).collect::<Result<_, _>>()?,
         runtime_for_floods: Some(own_thread("floods")?),

@@ -33,7 +33,7 @@ async fn a_refusal_is_an_answer_and_a_bad_token_is_an_error() {
 }
 
 #[tokio::test]
-async fn https_needs_a_trusted_certificate() {
+async fn https_needs_a_trusted_certificate_and_prefers_x25519() {
     let gateway = Gateway::start(Health::Well);
     let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     let key = PrivateKeyDer::Pkcs8(identity.signing_key.serialize_der().into());
@@ -47,6 +47,8 @@ async fn https_needs_a_trusted_certificate() {
     tokio::spawn(async move {
         while let Ok((stream, _)) = listener.accept().await {
             if let Ok(mut outer) = acceptor.accept(stream).await {
+                let agreed = outer.get_ref().1.negotiated_key_exchange_group().unwrap();
+                assert_eq!(agreed.name(), rustls::NamedGroup::X25519);
                 let mut inner = TcpStream::connect(behind_tls).await.unwrap();
                 let _ = tokio::io::copy_bidirectional(&mut outer, &mut inner).await;
             }
