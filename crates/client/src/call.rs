@@ -4,12 +4,14 @@
 //! silent, as a gateway does when it is paused, is cut off or loses power.
 
 use std::{
+    future::poll_fn,
     sync::{Arc, Weak},
+    task::Poll,
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, future::join_all};
 use http::{Method, StatusCode, uri::PathAndQuery};
 use parking_lot::Mutex;
 use tokio::{
@@ -102,17 +104,17 @@ impl Shared {
 
         let checked = first.is_a_check.then_some(first.gateway);
         let mut exchange = Exchange::failed(Error::Deadline(patience));
-        let (mut tried, mut attempts, mut next) = (Vec::new(), FuturesUnordered::new(), Some(first));
+        let (mut tried, mut attempts, mut next) = (Vec::new(), Vec::new(), Some(first));
         let (give_up, mut review, mut best) = (began + patience, began, (0, 0));
         loop {
             if let Some(slot) = next.take() {
                 tried.push(slot.gateway);
                 review = slot.sent + self.options.silence();
-                attempts.push(slot.attempt(path, body.clone(), tally));
+                attempts.push(Box::pin(slot.attempt(path, body.clone(), tally)));
             }
             tokio::select! {
                 biased;
-                ended = attempts.next() => {
+                ended = first_to_end(&mut attempts) => {
                     let Some((gateway, ending, tally, reply)) = ended else { break };
                     // A refusal says more than an error does.
                     let merit = (tally.settled(), tally.full);
@@ -144,7 +146,7 @@ impl Shared {
             }
         }
         if !attempts.is_empty() {
-            tokio::spawn(timeout(LINGER, attempts.count()));
+            tokio::spawn(timeout(LINGER, join_all(attempts)));
         }
         exchange
     }
@@ -212,6 +214,19 @@ impl Shared {
             (tried.len() < MAX_ATTEMPTS).then(|| choose(&mut self.balancer.lock(), tried, sent))??;
         Some(Slot { shared: self.clone(), gateway, sent, is_a_check: false, has_ended: false })
     }
+}
+
+/// Takes it out, or gives `None` if there are none. A call has so few attempts that it is cheapest to poll them all.
+fn first_to_end<F: Future + Unpin>(attempts: &mut Vec<F>) -> impl Future<Output = Option<F::Output>> {
+    poll_fn(|context| {
+        for at in 0..attempts.len() {
+            if let Poll::Ready(ended) = attempts[at].poll_unpin(context) {
+                attempts.remove(at);
+                return Poll::Ready(Some(ended));
+            }
+        }
+        if attempts.is_empty() { Poll::Ready(None) } else { Poll::Pending }
+    })
 }
 
 /// A proxy that has lost its gateway may say so with any status, and not only with one that has a call sent elsewhere.

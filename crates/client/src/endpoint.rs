@@ -4,28 +4,15 @@ use std::{io, iter, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use http::{HeaderValue, Method, Request, Response, Uri, header, uri::PathAndQuery};
-use http_body_util::Full;
-use hyper::{
-    body::Incoming,
-    client::conn::{http1, http2},
-};
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use http::{HeaderValue, Method, Request, Uri, header, uri::PathAndQuery};
 use rustls::{
     ClientConfig, NamedGroup, RootCertStore,
     pki_types::{CertificateDer, ServerName, pem::PemObject},
 };
-use tokio::{
-    io::{AsyncRead, AsyncWrite},
-    net::TcpStream,
-};
+use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
-use crate::Gateways;
-
-/// Few enough that a busy client has a connection on each of a gateway's threads, and enough that a
-/// burst does not fill the gateway's table of connections.
-const STREAMS_PER_CONNECTION: usize = 64;
+use crate::{Gateways, lane::Lane};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Http {
@@ -35,31 +22,6 @@ pub enum Http {
     /// Many requests on each connection, which share packets and system calls
     #[value(name = "2")]
     Two,
-}
-
-/// Carries one request at a time.
-pub enum Lane {
-    Connection(http1::SendRequest<Full<Bytes>>),
-    Stream(http2::SendRequest<Full<Bytes>>),
-}
-
-impl Lane {
-    pub fn is_closed(&self) -> bool {
-        match self {
-            Self::Connection(connection) => connection.is_closed(),
-            Self::Stream(stream) => stream.is_closed(),
-        }
-    }
-
-    pub async fn send(&mut self, request: Request<Full<Bytes>>) -> hyper::Result<Response<Incoming>> {
-        match self {
-            Self::Connection(connection) => {
-                connection.ready().await?;
-                connection.send_request(request).await
-            }
-            Self::Stream(stream) => stream.send_request(request).await,
-        }
-    }
 }
 
 #[derive(Clone)]
@@ -112,14 +74,14 @@ impl Endpoint {
         match &self.tls {
             Some(tls) => {
                 let name = ServerName::try_from(self.host.clone()).map_err(io::Error::other)?;
-                speak(self.http, tls.connect(name, stream).await?).await.map_err(io::Error::other)
+                Lane::all_of(tls.connect(name, stream).await?, self.http).await
             }
-            None => speak(self.http, stream).await.map_err(io::Error::other),
+            None => Lane::all_of(stream, self.http).await,
         }
     }
 
-    pub fn request(&self, method: Method, path: PathAndQuery, body: Bytes) -> Request<Full<Bytes>> {
-        let mut request = Request::new(Full::new(body));
+    pub fn request(&self, method: Method, path: PathAndQuery, body: Bytes) -> Request<Bytes> {
+        let mut request = Request::new(body);
         *request.method_mut() = method;
         *request.uri_mut() = match self.http {
             Http::One => {
@@ -136,26 +98,6 @@ impl Endpoint {
         headers.insert(header::AUTHORIZATION, self.authorization.clone());
         headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
         request
-    }
-}
-
-/// Each driver ends with its connection, and its errors reach whoever is waiting for a reply.
-async fn speak(
-    http: Http,
-    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-) -> hyper::Result<Vec<Lane>> {
-    let stream = TokioIo::new(stream);
-    match http {
-        Http::One => {
-            let (connection, driver) = http1::handshake(stream).await?;
-            tokio::spawn(driver);
-            Ok(vec![Lane::Connection(connection)])
-        }
-        Http::Two => {
-            let (connection, driver) = http2::handshake(TokioExecutor::new(), stream).await?;
-            tokio::spawn(driver);
-            Ok(iter::repeat_n(connection, STREAMS_PER_CONNECTION).map(Lane::Stream).collect())
-        }
     }
 }
 

@@ -14,14 +14,14 @@ use bytes::Bytes;
 use charter::{CustomerId, Digest};
 use futures::future::select_ok;
 use http::{HeaderMap, HeaderValue, Method, StatusCode, header};
-use http_body_util::BodyExt;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Gateways, Http,
-    endpoint::{Endpoint, Lane},
+    endpoint::Endpoint,
+    lane::Lane,
 };
 
 /// An embedder refuses a larger body.
@@ -354,12 +354,12 @@ async fn attempt(
             embedder.endpoint.request(method.clone(), path.parse()?, body.clone().unwrap_or_default());
         request.headers_mut().remove(header::CONTENT_TYPE);
         request.headers_mut().extend(headers.clone());
-        let (head, reply) = connection.send(request).await?.into_parts();
-        let reply = serde_json::from_slice(&reply.collect().await?.to_bytes())?;
-        if head.status.is_success() {
+        let (status, reply) = connection.send(|| request).await?;
+        let reply = serde_json::from_slice(&reply)?;
+        if status.is_success() {
             embedder.idle().push((Instant::now(), connection));
         }
-        anyhow::Ok((head.status, reply))
+        anyhow::Ok((status, reply))
     };
     let idle = embedder.idle().pop();
     // The embedder may have closed it since.

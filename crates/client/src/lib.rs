@@ -13,7 +13,7 @@
 //! | `call.rs` | one call, from the queue through its attempts to a reply |
 //! | `balancer.rs` | which gateway to ask, how much to ask of it, and the retry budget, with no I/O |
 //! | `tally.rs` | how many of a reply's answers are full, degraded or refused |
-//! | `pool.rs`, `endpoint.rs` | the connections to one gateway |
+//! | `pool.rs`, `endpoint.rs`, `lane.rs` | the connections to one gateway |
 //! | `intake.rs` | a member's updates, which go to its own embedders |
 
 mod answer;
@@ -22,6 +22,7 @@ mod call;
 mod endpoint;
 mod error;
 mod intake;
+mod lane;
 mod pool;
 mod tally;
 

@@ -15,7 +15,6 @@ use std::{
 use bytes::Bytes;
 use futures::future::try_join_all;
 use http::{Method, Request, StatusCode, uri::PathAndQuery};
-use http_body_util::{BodyExt, Full, Limited};
 use parking_lot::Mutex;
 use tokio::{
     sync::{AcquireError, Semaphore, SemaphorePermit},
@@ -24,10 +23,10 @@ use tokio::{
 
 use crate::{
     Error,
-    endpoint::{Endpoint, Lane},
+    endpoint::Endpoint,
+    lane::Lane,
 };
 
-const MAX_REPLY_BYTES: usize = 64 << 20;
 const OPENED_AT_ONCE: usize = 4;
 /// An attempt that was lost on the way must not keep its turn for long.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -80,7 +79,7 @@ impl Pool {
         let request = || self.endpoint.request(method.clone(), path.clone(), body.clone());
         let turn = tokio::select! {
             biased;
-            lane = self.take_idle() => match self.exchange(lane, request()).await {
+            lane = self.take_idle() => match self.exchange(lane, request).await {
                 Ok(reply) => return Ok(reply),
                 // A gateway may close an idle connection at any moment, so only a new one's failure counts.
                 Err(_) => self.opening.acquire().await,
@@ -88,7 +87,7 @@ impl Pool {
             turn = self.opening.acquire() => turn,
         };
         // Boxed because a TLS handshake's state would otherwise make every request's future larger.
-        let afresh = Box::pin(async { self.exchange(self.open(turn).await?, request()).await });
+        let afresh = Box::pin(async { self.exchange(self.open(turn).await?, request).await });
         afresh
             .await
             .map_err(|cause| Error::Connection { url: self.endpoint.url.clone(), cause: cause.to_string() })
@@ -150,12 +149,11 @@ impl Pool {
     async fn exchange(
         &self,
         (number, mut lane): Numbered,
-        request: Request<Full<Bytes>>,
+        request: impl FnOnce() -> Request<Bytes>,
     ) -> io::Result<Reply> {
-        let (head, body) = lane.send(request).await.map_err(io::Error::other)?.into_parts();
-        let body = Limited::new(body, MAX_REPLY_BYTES).collect().await.map_err(io::Error::other)?;
+        let reply = lane.send(request).await?;
         self.give_back((number, lane));
-        Ok((head.status, body.to_bytes()))
+        Ok(reply)
     }
 
     async fn take_idle(&self) -> Numbered {
@@ -163,14 +161,13 @@ impl Pool {
             self.available.acquire().await.map(SemaphorePermit::forget).ok();
             let mut idle = self.idle.lock();
             let next = idle.range(self.next.load(Relaxed)..).chain(&*idle).next().map(|(&number, _)| number);
-            match next.and_then(|number| idle.remove_entry(&number)) {
-                Some((number, lane)) if !lane.is_closed() => {
-                    if matches!(lane, Lane::Stream(_)) {
-                        self.next.store(number + 1, Relaxed);
-                    }
-                    return (number, lane);
+            if let Some((number, mut lane)) = next.and_then(|number| idle.remove_entry(&number))
+                && !lane.is_closed()
+            {
+                if matches!(lane, Lane::Stream(_)) {
+                    self.next.store(number + 1, Relaxed);
                 }
-                _ => {}
+                return (number, lane);
             }
         }
     }

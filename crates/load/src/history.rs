@@ -89,8 +89,12 @@ impl Outcome {
 
     /// `requests` is how many the whole load has.
     pub fn line(&self, requests: usize, clock: Clock) -> Line {
+        self.line_with(&self.answer(), requests, clock)
+    }
+
+    /// For a caller that has already read the [`Self::answer`].
+    pub(crate) fn line_with(&self, answer: &Result<(Status, &str), Error>, requests: usize, clock: Clock) -> Line {
         let Self { request, exchange, .. } = self;
-        let answer = self.answer();
         Line {
             request: request.number,
             requests,
@@ -107,7 +111,7 @@ impl Outcome {
             hedges: exchange.hedges,
             error: answer.as_ref().err().map(Error::to_string),
             // In JSON a line break can only be white space, and here it would split the line.
-            answer: answer.ok().and_then(|(_, text)| RawValue::from_string(text.replace('\n', " ")).ok()),
+            answer: answer.as_ref().ok().and_then(|(_, text)| RawValue::from_string(text.replace('\n', " ")).ok()),
         }
     }
 }

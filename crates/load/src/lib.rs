@@ -1,9 +1,10 @@
 //! An open-loop load generator: requests fall due on a schedule that ignores how the gateways are
 //! doing, and each is timed from when it was due.
 //!
-//! The calling thread keeps the schedule and deals the requests to senders. A sender is a thread
+//! The calling thread keeps the schedule, and wakes the senders in turn to take what is due. A sender is a thread
 //! with a [`client::Client`] of its own, which does all the failing over. One more thread keeps the record.
 
+mod due;
 mod history;
 mod keys;
 mod report;
@@ -20,13 +21,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, anyhow, ensure};
 use client::{Fields, Gateways, Http};
 
 pub use history::{Clock, History, Line, Outcome, Request};
 pub use keys::Keys;
 pub use report::{ByStatus, Report, Second};
-use sender::{Batch, MAX_ROUND, Plan, Sender, Start};
+use due::{Due, MAX_ROUND};
+use sender::{Batch, Plan, Sender, Start};
 use tally::Tally;
 pub use traffic::Traffic;
 use traffic::{Arrival, Schedule};
@@ -38,7 +40,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// The schedule's shortest sleep. Waking for every request would cost more than sending it.
 const TICK: Duration = Duration::from_micros(200);
 /// Leaves a sender room, even over TLS, for bursts, for failing over and for catching up after a stall.
-const REQUESTS_PER_THREAD_PER_S: f64 = 8_000.0;
+const REQUESTS_PER_THREAD_PER_S: f64 = 16_000.0;
 const MAX_UNRECORDED_BATCHES: usize = 1 << 10;
 
 pub struct Load {
@@ -69,8 +71,9 @@ impl Load {
         let tally = Tally::new(schedule.seconds)?;
         let history = self.history.as_deref().map(History::create).transpose()?;
 
+        let due = Due::default();
         thread::scope(|scope| {
-            let spawn = |_| Sender::spawn(scope, &self.gateways, plan.clone());
+            let spawn = |_| Sender::spawn(scope, &self.gateways, plan.clone(), &due);
             let senders: Vec<_> = (0..threads).map(spawn).collect::<Result<_>>()?;
             senders.iter().try_for_each(Sender::wait_until_warm)?;
 
@@ -78,7 +81,7 @@ impl Load {
             let start = Start { clock, requests: schedule.arrivals.len(), recorder };
             senders.iter().try_for_each(move |sender| sender.start(start.clone()))?;
             let recorder = scope.spawn(move || record(unrecorded, clock, tally, history));
-            let dealt = deal(schedule, clock.started, senders);
+            let dealt = deal(schedule, clock.started, &due, senders);
             let report = recorder.join().map_err(|_| anyhow!("the load's recorder panicked"))??;
             dealt.map(|()| report)
         })
@@ -90,22 +93,28 @@ fn threads_for(per_second: f64) -> usize {
     ((per_second / REQUESTS_PER_THREAD_PER_S).ceil() as usize).clamp(1, cores)
 }
 
-/// Gives all that is due to one sender. Waking a sender for each request would be too much for one thread.
-fn deal(schedule: Schedule, started: Instant, senders: Vec<Sender>) -> Result<()> {
+/// Wakes one sender for all that is due. Waking a sender for each request would be too much for one thread.
+fn deal(schedule: Schedule, started: Instant, due: &Due, senders: Vec<Sender>) -> Result<()> {
     let on_clock = |(number, Arrival { due_s, customer })| Request {
         number,
         customer,
         due: started + Duration::from_secs_f64(due_s),
     };
     let mut requests = schedule.arrivals.enumerate().map(on_clock).peekable();
-    for sender in senders.iter().cycle() {
-        let Some(first) = requests.peek() else { break };
+    let (mut turns, mut round) = (senders.iter().cycle(), Vec::new());
+    while let Some(first) = requests.peek() {
         if let Some(early) = first.due.checked_duration_since(Instant::now()) {
             thread::sleep(early.max(TICK));
         }
         let now = Instant::now();
-        let round = iter::from_fn(|| requests.next_if(|request| request.due <= now)).take(MAX_ROUND);
-        sender.send(round.collect()).context("a thread of the load stopped early")?;
+        round.extend(iter::from_fn(|| requests.next_if(|request| request.due <= now)).take(MAX_ROUND));
+        due.add(&mut round);
+        // One that has yet to heed its last call is passed over.
+        for sender in turns.by_ref().take(senders.len()) {
+            if sender.wake()? {
+                break;
+            }
+        }
     }
     Ok(())
 }

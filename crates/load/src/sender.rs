@@ -9,32 +9,26 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use client::{Application, Client, Error, Exchange, Fields, Gateways, Http, Options};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
-    sync::mpsc,
+    sync::mpsc::{self, error::TrySendError},
     task::{JoinSet, yield_now},
 };
 
-use crate::{Clock, DEADLINE, Outcome, PATIENCE, Request, tally::Sample};
+use crate::{Clock, DEADLINE, Outcome, PATIENCE, Request, due::Due, tally::Sample};
 
-/// A sender that is behind starts this many, and then does all the other work that is ready. If it
-/// started all it could, they would spread over thousands of cold connections and it would slow down.
-pub const MAX_ROUND: usize = 64;
 /// Enough that the runtime runs out of ready tasks before it starts the next round.
 const POLLS_PER_ROUND: u32 = 4096;
 /// Outcomes go to the recorder in batches, since waking it costs more than recording one.
 const BATCH: usize = 256;
-const MAX_QUEUED_ROUNDS: usize = 1 << 12;
 /// A sender that is fewer requests behind than this sends them all, however late they are.
 const SHORT_BACKLOG: f64 = 1000.0;
 /// With one gateway lost, there is still room for every answer to take this long.
 const LONGEST_LATENCY_S: f64 = 0.1;
 /// Enough connections are kept open for every answer to take this long, likewise with one gateway lost.
 const WARM_LATENCY_S: f64 = 0.025;
-
-type Round = Vec<Request>;
 
 /// How each sender of one load works.
 #[derive(Clone)]
@@ -92,27 +86,27 @@ pub struct Start {
     pub recorder: blocking::SyncSender<Batch>,
 }
 
-/// The thread finishes what it was given, and ends, once this is dropped.
+/// The thread finishes what is due, and ends, once this is dropped.
 pub struct Sender {
-    requests: mpsc::Sender<Round>,
+    calls: mpsc::Sender<()>,
     warm: blocking::Receiver<Result<(), Error>>,
     start: blocking::Sender<Start>,
 }
 
 impl Sender {
-    pub fn spawn<'scope>(scope: &'scope Scope<'scope, '_>, gateways: &Gateways, plan: Plan) -> Result<Self> {
+    pub fn spawn<'scope>(scope: &'scope Scope<'scope, '_>, gateways: &Gateways, plan: Plan, due: &'scope Due) -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .event_interval(POLLS_PER_ROUND)
             .build()?;
         let client = Client::with_options(gateways, plan.options)?;
-        let (requests, queue) = mpsc::channel(MAX_QUEUED_ROUNDS);
+        let (calls, called) = mpsc::channel(1);
         let ((report_warm, warm), (start, started)) = (blocking::channel(), blocking::channel());
         scope.spawn(move || {
             report_warm.send(runtime.block_on(client.connect(plan.warm_connections))).ok()?;
-            runtime.block_on(send_all(client, plan, queue, started.recv().ok()?))
+            runtime.block_on(send_all(client, plan, due, called, started.recv().ok()?))
         });
-        Ok(Self { requests, warm, start })
+        Ok(Self { calls, warm, start })
     }
 
     pub fn wait_until_warm(&self) -> Result<()> {
@@ -123,32 +117,42 @@ impl Sender {
         Ok(self.start.send(start)?)
     }
 
-    pub fn send(&self, round: Round) -> Result<()> {
-        // Not tokio's `blocking_send`, which panics if the caller happens to be inside a runtime.
-        Ok(futures::executor::block_on(self.requests.send(round))?)
+    /// Has it take what is due. Returns false if it has yet to heed the last call, and will do so then.
+    pub fn wake(&self) -> Result<bool> {
+        match self.calls.try_send(()) {
+            Err(TrySendError::Closed(())) => bail!("a thread of the load stopped early"),
+            sent => Ok(sent.is_ok()),
+        }
     }
 }
 
 /// Returns `None` if the recorder has stopped, which then reports why.
-async fn send_all(client: Client, plan: Plan, mut queue: mpsc::Receiver<Round>, start: Start) -> Option<()> {
+async fn send_all(client: Client, plan: Plan, due: &Due, mut called: mpsc::Receiver<()>, start: Start) -> Option<()> {
     let (Start { clock, requests, recorder }, explain) = (start, plan.explain);
     let (mut in_flight, mut batch) = (JoinSet::new(), Batch::default());
     let mut record = |outcome: Outcome| {
+        let answer = outcome.answer();
         if plan.keeps_history {
-            outcome.line(requests, clock).append_to(&mut batch.lines);
+            outcome.line_with(&answer, requests, clock).append_to(&mut batch.lines);
         }
-        batch.samples.push(Sample::of(&outcome, clock));
-        if batch.samples.len() == BATCH { recorder.send(mem::take(&mut batch)).ok() } else { Some(()) }
+        batch.samples.push(Sample::of(&outcome, answer.map(|(status, _)| status), clock));
+        if batch.samples.len() < BATCH {
+            return Some(());
+        }
+        let next = Batch { samples: Vec::with_capacity(BATCH), lines: Vec::with_capacity(batch.lines.len() * 9 / 8) };
+        recorder.send(mem::replace(&mut batch, next)).ok()
     };
+    let (mut round, mut is_more_due) = (Vec::new(), false);
     loop {
         tokio::select! {
             biased;
             Some(ended) = in_flight.join_next() => {
                 record(ended.unwrap_or_else(|error| resume_unwind(error.into_panic())))?;
             }
-            Some(round) = queue.recv() => {
+            Some(()) = async { if is_more_due { Some(()) } else { called.recv().await } } => {
+                is_more_due = due.take(&mut round);
                 let sent = Instant::now();
-                for request in round {
+                for request in round.drain(..) {
                     let application = plan.application.clone();
                     if sent > request.due + plan.max_lag {
                         let exchange = Exchange::failed(Error::Shed);

@@ -20,11 +20,11 @@ pub struct Sample {
 }
 
 impl Sample {
-    pub fn of(outcome: &Outcome, clock: Clock) -> Self {
+    pub fn of(outcome: &Outcome, status: Result<Status, Error>, clock: Clock) -> Self {
         let [due, sent, received] =
             [outcome.request.due, outcome.sent, outcome.received].map(|at| clock.seconds(at));
         let (retries, hedges) = (outcome.exchange.retries, outcome.exchange.hedges);
-        Self { due, sent, received, status: outcome.answer().map(|(status, _)| status), retries, hedges }
+        Self { due, sent, received, status, retries, hedges }
     }
 }
 
