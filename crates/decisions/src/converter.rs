@@ -208,6 +208,7 @@ fn convert(
 ) -> Result<Converted> {
     let (bytes, identity) = (fs::read(path)?, Identity::of(&fs::metadata(path)?));
     let contents = Contents::read(&bytes, identity);
+    segment::settle_successor(&path.with_file_name(""), stream, *first, &contents)?;
     let (links, segments): (Vec<_>, Vec<_>) = beside(path, stream)?.partition(|it| it.link.is_some());
     let previous = links.iter().find(|link| link.first == *first).and_then(|link| link.link);
     let goes_on = segments.iter().any(|other| other.first > *first);
@@ -231,6 +232,8 @@ fn convert(
 
 fn replace_with_link(Listed { stream, path, .. }: &Listed, link: Option<(u64, Digest)>) -> Result<()> {
     let link = link.map(|(next, last)| path.with_file_name(format!("{stream}.{next:012}.{last}")));
+    // Until the next segment's name is safe, a restart could find that only through this one.
+    cluster::durable::sync_name(path)?;
     match &link {
         Some(link) => fs::rename(path, link)?,
         None => fs::remove_file(path)?,

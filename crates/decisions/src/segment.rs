@@ -3,6 +3,9 @@
 //! It is a sequence of MessagePack values, each a pair of a CRC-32 and the bytes that it covers. Those
 //! bytes are MessagePack too: an [`Entry`], followed by its decisions if it is a group. Zeros come after
 //! the last value. A writer holds a lock on its segment, so an unlocked one is finished.
+//!
+//! Each segment's successor is made ahead of time, as `.draft.<stream>.<first>` with that segment's `<first>`. It
+//! counts from the moment that the segment's mark of [continuing](End::Continued) is on the disk, named or not.
 
 use std::{
     fs::{self, File, Metadata},
@@ -53,6 +56,7 @@ enum Entry {
 }
 
 /// What each of a copy's segments begins with.
+#[derive(Clone)]
 pub struct Header {
     pub stream: Stream,
     pub origin: Origin,
@@ -76,6 +80,8 @@ impl Identity {
 
 pub struct Segment {
     path: PathBuf,
+    /// See [`Self::continue_in`].
+    due_path: Option<PathBuf>,
     appender: Appender,
     identity: Identity,
     /// Kept between entries for the sake of its memory.
@@ -85,12 +91,24 @@ pub struct Segment {
 impl Segment {
     /// No reader finds it until it is [named](Self::name).
     pub fn draft(folder: &Path, header: &Header) -> io::Result<Self> {
-        let path = folder.join(DRAFT);
+        Self::at(folder.join(DRAFT), header)
+    }
+
+    /// The successor of the segment that begins at `first`. It would survive a loss of power.
+    pub fn successor(folder: &Path, header: &Header, first: u64) -> io::Result<Self> {
+        let path = successor_path(folder, &header.stream, first);
+        fs::remove_file(&path).ok();
+        let mut segment = Self::at(path, header)?;
+        segment.sync()?;
+        cluster::durable::sync_names(folder).map(|()| segment)
+    }
+
+    fn at(path: PathBuf, header: &Header) -> io::Result<Self> {
         let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(&path)?;
         file.try_lock()?;
         file.set_len(0)?;
         let identity = Identity::of(&file.metadata()?);
-        let mut segment = Self { path, appender: Appender::new(file)?, identity, entry: Vec::new() };
+        let mut segment = Self { path, due_path: None, appender: Appender::new(file)?, identity, entry: Vec::new() };
         segment
             .add(&Entry::Header(header.origin.clone(), identity, Some(header.secret.clone()), None), &[])?;
         segment.add_standing(header.standing)?;
@@ -102,10 +120,28 @@ impl Segment {
 
     /// The name would not survive a loss of power until the folder has been synced.
     pub fn name(&mut self, stream: &Stream, first: u64) -> io::Result<()> {
-        let path = self.path.with_file_name(format!("{stream}.{first:012}.{EXTENSION}"));
-        fs::rename(&self.path, &path)?;
-        self.path = path;
+        self.due_path = Some(self.path.with_file_name(name(stream, first)));
+        self.take_due_name()
+    }
+
+    /// Ends this segment. Once that has been synced, and before this one is dropped, the successor must
+    /// [take its name](Self::take_due_name).
+    pub fn continue_in(&mut self, successor: &mut Self, stream: &Stream, next: u64) -> io::Result<()> {
+        successor.due_path = Some(self.path.with_file_name(name(stream, next)));
+        self.add(&Entry::Continued, &[])
+    }
+
+    pub fn take_due_name(&mut self) -> io::Result<()> {
+        if let Some(path) = self.due_path.take() {
+            fs::rename(&self.path, &path)?;
+            self.path = path;
+        }
         Ok(())
+    }
+
+    /// For a successor that was never needed.
+    pub fn discard(self) {
+        fs::remove_file(&self.path).ok();
     }
 
     /// The decisions are already encoded.
@@ -115,10 +151,6 @@ impl Segment {
 
     pub fn add_standing(&mut self, standing: Standing) -> io::Result<()> {
         self.add(&Entry::Standing(standing), &[])
-    }
-
-    pub fn add_continued(&mut self) -> io::Result<()> {
-        self.add(&Entry::Continued, &[])
     }
 
     pub fn add_closed(&mut self) -> io::Result<()> {
@@ -153,6 +185,27 @@ impl Segment {
         let (entry, frame) = self.entry.split_at(length);
         [frame, entry, rest].iter().for_each(|part| self.appender.add(part));
         Ok(())
+    }
+}
+
+fn name(stream: &Stream, first: u64) -> String {
+    format!("{stream}.{first:012}.{EXTENSION}")
+}
+
+fn successor_path(folder: &Path, stream: &Stream, first: u64) -> PathBuf {
+    folder.join(format!("{DRAFT}.{stream}.{first:012}"))
+}
+
+/// Deals with any successor that a finished segment's writer left unnamed. Unless the segment was continued in it, no
+/// answer has rested on what it holds.
+pub fn settle_successor(folder: &Path, stream: &Stream, first: u64, contents: &Contents) -> io::Result<()> {
+    let path = successor_path(folder, stream, first);
+    if !fs::exists(&path)? {
+        return Ok(());
+    }
+    match contents.end {
+        End::Continued => fs::rename(path, folder.join(name(stream, first + contents.rows()))),
+        _ => fs::remove_file(path),
     }
 }
 

@@ -1,14 +1,14 @@
 //! Appends what one line brings to one folder. A gateway's own disk and its mirrors all do it so.
 //!
-//! Whatever may be synced at the same time is. A new segment costs the answers two syncs' wait more: one for its
-//! header, and one for its name.
+//! Whatever may be synced at the same time is. Going on to the next segment makes no answer wait for a further sync,
+//! since its file was made ahead of time. All copies go on at the same step, so none could stand in for another.
 
 use std::{
     collections::BTreeMap,
     io, mem,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::Arc,
-    thread,
+    thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
 
@@ -44,6 +44,8 @@ pub struct Writer {
 struct OpenStream {
     header: Header,
     seat: Seat,
+    /// It is dropped first, so it is gone before anyone may take the segments for finished.
+    successor: Option<Successor>,
     segment: Segment,
     /// The segment before, which stays locked until it is released. If the store had decisions that only this copy
     /// holds, and this disk were then lost, no other copy's closing record could account for them.
@@ -52,6 +54,9 @@ struct OpenStream {
     first: u64,
     next: u64,
 }
+
+/// The next segment, which a thread of its own makes.
+struct Successor(Option<JoinHandle<io::Result<Segment>>>);
 
 impl Writer {
     /// Tries the disk first. Each line that joins costs the gateway a stream, so one that would fail must not.
@@ -73,7 +78,7 @@ impl Writer {
         for Step { stream, kind } in steps {
             self.write(stream, kind.ok_or_else(|| io::Error::other("a step is of an unknown kind"))?)?;
         }
-        self.sync(&mut [])?;
+        self.sync(None)?;
         self.open.values().try_for_each(|open| open.segment.check_in_place())
     }
 
@@ -93,15 +98,20 @@ impl Writer {
             open.next += u64::from(*rows);
             return open.segment.add_group(*unix_us, *rows, decisions);
         }
+        if matches!(step, Kind::Rotate(_)) && self.open.get(&id).is_some_and(|open| open.successor.is_none()) {
+            self.sync(None)?;
+        }
         let open = match (step, self.open.remove(&id)) {
             (Kind::Begin(begin), None) if self.open.len() < MAX_OPEN_STREAMS => self.begin(begin)?,
             (Kind::Confirm(_), Some(open)) => open.confirmed()?,
             (Kind::Rotate(_), Some(mut open)) if open.next > open.first && open.held_back.is_none() => {
                 self.disk.wait_for_room()?;
-                let segment = self.create(&open.header, open.next, Some(&mut open.segment))?;
-                // If this mark outlasted a loss of power and the new name did not, the copy would seem to lack a segment.
-                self.sync(&mut [])?;
-                open.segment.add_continued()?;
+                // The disk may have mended since it failed to take one.
+                let mut segment = match open.successor.take().and_then(|mut it| it.wait()) {
+                    Some(segment) => segment,
+                    None => Segment::successor(&self.folder, &open.header, open.first)?,
+                };
+                open.segment.continue_in(&mut segment, &open.header.stream, open.next)?;
                 OpenStream { segment, held_back: Some(open.segment), first: open.next, ..open }
             }
             (Kind::Release(_), Some(mut open)) => {
@@ -109,6 +119,7 @@ impl Writer {
                 open
             }
             (Kind::Close(_), Some(mut open)) => {
+                open.successor = None;
                 open.segment.add_closed()?;
                 self.finishing.extend(open.held_back.into_iter().chain([open.segment]));
                 return Ok(());
@@ -130,23 +141,17 @@ impl Writer {
             standing: Standing::Begun,
         };
         let seat = Seat { number: seat, of: Copies { seats, far: far_seats, store_stands_in } };
-        let segment = self.create(&header, 0, None)?;
-        Ok(OpenStream { header, seat, segment, held_back: None, first: 0, next: 0 })
-    }
-
-    /// A segment gets its name only once its header is safe, and so are all the decisions of the one `before`.
-    fn create(&mut self, header: &Header, first: u64, before: Option<&mut Segment>) -> io::Result<Segment> {
-        let mut segment = Segment::draft(&self.folder, header)?;
-        self.sync(&mut Vec::from_iter(before.into_iter().chain([&mut segment])))?;
-        segment.name(&header.stream, first)?;
+        // It gets its name only once its header is safe.
+        let mut segment = Segment::draft(&self.folder, &header)?;
+        self.sync(Some(&mut segment))?;
+        segment.name(&header.stream, 0)?;
         self.has_new_names = true;
-        Ok(segment)
+        Ok(OpenStream { header, seat, successor: None, segment, held_back: None, first: 0, next: 0 })
     }
 
-    fn sync(&mut self, others: &mut [&mut Segment]) -> io::Result<()> {
+    fn sync(&mut self, draft: Option<&mut Segment>) -> io::Result<()> {
         let open = self.open.values_mut().flat_map(|it| it.held_back.iter_mut().chain([&mut it.segment]));
-        let mut segments =
-            Vec::from_iter(others.iter_mut().map(|it| &mut **it).chain(open).chain(&mut self.finishing));
+        let mut segments = Vec::from_iter(draft.into_iter().chain(open).chain(&mut self.finishing));
         segments.retain(|segment| segment.is_dirty());
         let folder = mem::take(&mut self.has_new_names).then_some(&self.folder);
         thread::scope(|scope| {
@@ -162,6 +167,13 @@ impl Writer {
             own.map_or(Ok(()), Segment::sync)?;
             helpers.into_iter().try_for_each(|helper| helper.join().expect("syncing does not panic"))
         })?;
+        self.finishing.iter_mut().try_for_each(Segment::take_due_name)?;
+        for open in self.open.values_mut() {
+            open.segment.take_due_name()?;
+            if open.successor.is_none() && open.header.standing != Standing::Begun {
+                open.successor = Some(Successor::begin(&self.folder, open)?);
+            }
+        }
         if !self.finishing.is_empty() {
             self.finishing.drain(..).try_for_each(|segment| segment.check_in_place())?;
             self.segment_finished.notify_one();
@@ -174,6 +186,24 @@ impl OpenStream {
     fn confirmed(mut self) -> io::Result<Self> {
         self.header.standing = Standing::Confirmed(self.seat);
         self.segment.add_standing(self.header.standing).map(|()| self)
+    }
+}
+
+impl Successor {
+    fn begin(folder: &Path, open: &OpenStream) -> io::Result<Self> {
+        let (folder, header, first) = (folder.to_owned(), open.header.clone(), open.first);
+        let thread = thread::Builder::new().name("next-segment".into());
+        Ok(Self(Some(thread.spawn(move || Segment::successor(&folder, &header, first))?)))
+    }
+
+    fn wait(&mut self) -> Option<Segment> {
+        self.0.take()?.join().expect("making a segment does not panic").ok()
+    }
+}
+
+impl Drop for Successor {
+    fn drop(&mut self) {
+        self.wait().into_iter().for_each(Segment::discard);
     }
 }
 
