@@ -1,6 +1,6 @@
 //! How to reach one gateway: its address, its TLS and the token.
 
-use std::{io, iter, sync::Arc};
+use std::{io, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;

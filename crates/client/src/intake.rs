@@ -18,11 +18,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{
-    Gateways, Http,
-    endpoint::Endpoint,
-    lane::Lane,
-};
+use crate::{Gateways, Http, endpoint::Endpoint, lane::Lane};
 
 /// An embedder refuses a larger body.
 pub const MAX_UPDATE_BYTES: usize = 256 << 20;

@@ -39,7 +39,8 @@ impl Lane {
         http: Http,
     ) -> io::Result<Vec<Self>> {
         if http == Http::One {
-            let (connection, driver) = http1::handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
+            let (connection, driver) =
+                http1::handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
             tokio::spawn(driver);
             return Ok(vec![Self::Connection(connection)]);
         }

@@ -21,11 +21,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{
-    Error,
-    endpoint::Endpoint,
-    lane::Lane,
-};
+use crate::{Error, endpoint::Endpoint, lane::Lane};
 
 const OPENED_AT_ONCE: usize = 4;
 /// An attempt that was lost on the way must not keep its turn for long.
