@@ -2,9 +2,9 @@
 # Full TLS handshakes a second at one gateway, as when a site's clients all move to it. Each connection scores one
 # application. Needs Linux, python3 and h2load.
 #
-#     [CLIENTS=4000] [KEY_EXCHANGE=X25519] bench/handshakes.sh [TRIBUNAL]
+#     [CLIENTS=4000] [KEY_EXCHANGE=X25519:P-256:P-384] bench/handshakes.sh [TRIBUNAL]
 #
-# The client chooses the key exchange. Most offer X25519 first, but release 6.0.0's own offered P-384.
+# KEY_EXCHANGE is what the clients offer, by default as most do. Several offers, with spaces between, are tried in turn.
 set -euo pipefail
 tribunal=${1:-target/release/tribunal} clients=${CLIENTS:-4000} work=$(mktemp -d) && dir=$work/cluster
 trap '"$tribunal" down --dir "$dir" 2>/dev/null; rm -rf "$work"' EXIT
@@ -18,7 +18,7 @@ print(it['gateways'][0], it['token'], next(node['pid'] for node in it['nodes'] i
 echo "{\"customer_id\": \"$("$tribunal" export customers --dir "$dir" --count 1)\"}" >"$work/body"
 ticks() { awk '{ print $14 + $15 }' "/proc/$pid/stat"; }
 
-for exchange in ${KEY_EXCHANGE:-X25519}; do
+for exchange in ${KEY_EXCHANGE:-X25519:P-256:P-384}; do
   before=$(ticks)
   h2load --h1 -c "$clients" -n "$clients" -t "$(($(nproc) / 2 + 1))" --groups "$exchange" -d "$work/body" \
     -H "authorization: Bearer $token" -H 'content-type: application/json' "$url/v1/score" >"$work/out"

@@ -113,7 +113,7 @@ fn connector(authority_pem: Option<&str>, http: Http) -> Result<TlsConnector> {
     roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
     #[expect(deprecated, reason = "ring is the workspace's one provider")]
     let mut provider = rustls::crypto::ring::default_provider();
-    // A server takes the client's first choice, and the library's is P-384, which costs both ten times as much.
+    // Gateways choose X25519. A hello that guessed P-384, as the library's would, costs its key and another round trip.
     provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
     let mut config = ClientConfig::builder_with_provider(provider.into())
         .with_safe_default_protocol_versions()?

@@ -93,7 +93,12 @@ impl Outcome {
     }
 
     /// For a caller that has already read the [`Self::answer`].
-    pub(crate) fn line_with(&self, answer: &Result<(Status, &str), Error>, requests: usize, clock: Clock) -> Line {
+    pub(crate) fn line_with(
+        &self,
+        answer: &Result<(Status, &str), Error>,
+        requests: usize,
+        clock: Clock,
+    ) -> Line {
         let Self { request, exchange, .. } = self;
         Line {
             request: request.number,
@@ -111,7 +116,10 @@ impl Outcome {
             hedges: exchange.hedges,
             error: answer.as_ref().err().map(Error::to_string),
             // In JSON a line break can only be white space, and here it would split the line.
-            answer: answer.as_ref().ok().and_then(|(_, text)| RawValue::from_string(text.replace('\n', " ")).ok()),
+            answer: answer
+                .as_ref()
+                .ok()
+                .and_then(|(_, text)| RawValue::from_string(text.replace('\n', " ")).ok()),
         }
     }
 }

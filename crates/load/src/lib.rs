@@ -24,10 +24,10 @@ use std::{
 use anyhow::{Result, anyhow, ensure};
 use client::{Fields, Gateways, Http};
 
+use due::{Due, MAX_ROUND};
 pub use history::{Clock, History, Line, Outcome, Request};
 pub use keys::Keys;
 pub use report::{ByStatus, Report, Second};
-use due::{Due, MAX_ROUND};
 use sender::{Batch, Plan, Sender, Start};
 use tally::Tally;
 pub use traffic::Traffic;

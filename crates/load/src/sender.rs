@@ -94,7 +94,12 @@ pub struct Sender {
 }
 
 impl Sender {
-    pub fn spawn<'scope>(scope: &'scope Scope<'scope, '_>, gateways: &Gateways, plan: Plan, due: &'scope Due) -> Result<Self> {
+    pub fn spawn<'scope>(
+        scope: &'scope Scope<'scope, '_>,
+        gateways: &Gateways,
+        plan: Plan,
+        due: &'scope Due,
+    ) -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .event_interval(POLLS_PER_ROUND)
@@ -127,7 +132,13 @@ impl Sender {
 }
 
 /// Returns `None` if the recorder has stopped, which then reports why.
-async fn send_all(client: Client, plan: Plan, due: &Due, mut called: mpsc::Receiver<()>, start: Start) -> Option<()> {
+async fn send_all(
+    client: Client,
+    plan: Plan,
+    due: &Due,
+    mut called: mpsc::Receiver<()>,
+    start: Start,
+) -> Option<()> {
     let (Start { clock, requests, recorder }, explain) = (start, plan.explain);
     let (mut in_flight, mut batch) = (JoinSet::new(), Batch::default());
     let mut record = |outcome: Outcome| {
@@ -139,7 +150,10 @@ async fn send_all(client: Client, plan: Plan, due: &Due, mut called: mpsc::Recei
         if batch.samples.len() < BATCH {
             return Some(());
         }
-        let next = Batch { samples: Vec::with_capacity(BATCH), lines: Vec::with_capacity(batch.lines.len() * 9 / 8) };
+        let next = Batch {
+            samples: Vec::with_capacity(BATCH),
+            lines: Vec::with_capacity(batch.lines.len() * 9 / 8),
+        };
         recorder.send(mem::replace(&mut batch, next)).ok()
     };
     let (mut round, mut is_more_due) = (Vec::new(), false);

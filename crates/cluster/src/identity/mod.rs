@@ -24,6 +24,7 @@ use rustls::{
     ClientConfig, ServerConfig,
     pki_types::{CertificateDer, ServerName, TrustAnchor, UnixTime},
 };
+pub(crate) use tls::quick_provider;
 pub use tls::{Key, provider};
 use webpki::{EndEntityCert, KeyUsage};
 

@@ -113,7 +113,7 @@ impl Key {
     }
 
     pub(crate) fn server(&self, roots: Vec<TrustAnchor<'static>>) -> Result<ServerConfig, IdentityError> {
-        let provider = Arc::new(provider());
+        let provider = Arc::new(quick_provider());
         let roots = Arc::new(RootCertStore { roots });
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build();
         let mut config = ServerConfig::builder_with_provider(provider)
@@ -151,9 +151,14 @@ impl fmt::Debug for Key {
 /// The one source of cryptography for TLS.
 #[expect(deprecated, reason = "ring has no post-quantum key exchange, but needs only a C compiler")]
 pub fn provider() -> CryptoProvider {
-    // The library would put P-384 first, which takes over ten times as long as the others.
     let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
     CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() }
+}
+
+/// For servers. A key exchange over P-384 takes over ten times as long as the others, and rustls chooses it whenever
+/// both sides have it, in whatever order they list it. Certificates with such keys work all the same.
+pub(crate) fn quick_provider() -> CryptoProvider {
+    CryptoProvider { kx_groups: vec![kx_group::X25519, kx_group::SECP256R1], ..provider() }
 }
 
 /// For an HTTP client that wants settings for TLS although it will use none.

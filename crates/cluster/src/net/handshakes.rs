@@ -12,7 +12,7 @@ use std::{
     sync::Arc,
 };
 
-use rustls::{ServerConfig, server::Acceptor};
+use rustls::{NamedGroup, ServerConfig, crypto::CryptoProvider, server::Acceptor};
 use tokio::{
     runtime::{Builder, Handle},
     sync::Semaphore,
@@ -22,7 +22,7 @@ use tokio_rustls::{LazyConfigAcceptor, server::TlsStream};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    identity::{Key, provider},
+    identity::{Key, provider, quick_provider},
     quota::meter::MeteredSocket,
 };
 
@@ -30,7 +30,9 @@ use crate::{
 const QUEUES: usize = 4096;
 
 pub struct Tls {
-    config: Arc<ServerConfig>,
+    quick: Arc<ServerConfig>,
+    /// For a caller that offers none of the quick key exchanges.
+    slow: Arc<ServerConfig>,
     /// Handshakes run here. One costs as much as many requests, and when a gateway dies, all its
     /// clients arrive at the others at once.
     runtime: Handle,
@@ -57,13 +59,17 @@ impl Tls {
     }
 
     fn with_turns(key: Key, runtime: Handle, turns_at_once: usize) -> Result<Self, rustls::Error> {
-        let mut config = ServerConfig::builder_with_provider(provider().into())
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_cert_resolver(Arc::new(key));
-        config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+        let config = |provider: CryptoProvider| {
+            let mut config = ServerConfig::builder_with_provider(provider.into())
+                .with_safe_default_protocol_versions()?
+                .with_no_client_auth()
+                .with_cert_resolver(Arc::new(key.clone()));
+            config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+            Ok::<_, rustls::Error>(Arc::new(config))
+        };
+        let (quick, slow) = (config(quick_provider())?, config(provider())?);
         let queues = (0..QUEUES).map(|_| Semaphore::new(turns_at_once)).collect();
-        Ok(Self { config: config.into(), runtime, queues, hasher: RandomState::new() })
+        Ok(Self { quick, slow, runtime, queues, hasher: RandomState::new() })
     }
 
     pub(super) async fn accept(
@@ -71,7 +77,7 @@ impl Tls {
         socket: MeteredSocket,
         from: IpAddr,
     ) -> Option<TlsStream<MeteredSocket>> {
-        let (config, queues) = (self.config.clone(), self.queues.clone());
+        let (quick, slow, queues) = (self.quick.clone(), self.slow.clone(), self.queues.clone());
         let queue = match from.to_canonical() {
             IpAddr::V4(host) => self.hasher.hash_one(host),
             // One host may have a whole network of these.
@@ -85,7 +91,10 @@ impl Tls {
             if hello.io.peer_has_hung_up() {
                 return None;
             }
-            let rest = hello.into_stream(config);
+            let is_quick =
+                |group: &NamedGroup| quick.crypto_provider().kx_groups.iter().any(|it| it.name() == *group);
+            let offers_quick = hello.client_hello().named_groups().is_none_or(|all| all.iter().any(is_quick));
+            let rest = hello.into_stream(if offers_quick { quick } else { slow });
             drop(turn);
             rest.await.ok()
         };

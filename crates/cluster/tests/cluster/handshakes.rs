@@ -1,4 +1,4 @@
-//! The order in which a public listener answers hellos. The test turns both runtimes by hand, so it times nothing.
+//! How a public listener answers hellos. The test of their order turns both runtimes by hand, so it times nothing.
 
 use std::{
     io::{Read, Write},
@@ -11,6 +11,10 @@ use charter::Role;
 use cluster::{
     identity::{Authority, Key, provider},
     net::{PublicListener, Tls},
+};
+use rustls::{
+    crypto::ring::kx_group::{SECP256R1, SECP384R1, X25519},
+    pki_types::{CertificateDer, pem::PemObject},
 };
 use socket2::{Domain, Socket, Type};
 use tokio::{runtime::Builder, task::yield_now, time::sleep};
@@ -85,4 +89,39 @@ fn addresses_take_turns_and_a_caller_that_has_left_gets_no_answer() {
     assert!(ahead < FLOOD / 2, "{ahead} of the flood were answered first");
     answer_until(&|| flood.iter().all(is_answered));
     assert!(!leaver.read(&mut [0]).is_ok_and(|bytes| bytes > 0));
+}
+
+#[tokio::test]
+async fn a_caller_gets_a_quick_key_exchange_unless_it_offers_none() {
+    let authority = Authority::generate("bank").unwrap();
+    let key = Key::new(&authority.issue_for_host("gateway", "localhost").unwrap()).unwrap();
+    let (socket, server) = listen_anywhere();
+    let listener = PublicListener {
+        socket,
+        tls: Some(Tls::on_own_threads(key, 2).unwrap()),
+        max_connections: 1000,
+        runtimes: vec![tokio::runtime::Handle::current()],
+        runtime_for_floods: None,
+    };
+    tokio::spawn(listener.serve(axum::Router::new(), CancellationToken::new()));
+
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(authority.certificate_pem().as_bytes()).unwrap()).unwrap();
+    for (offered, agreed) in [
+        (vec![X25519, SECP256R1, SECP384R1], X25519),
+        (vec![SECP384R1, X25519, SECP256R1], X25519),
+        (vec![SECP384R1, SECP256R1], SECP256R1),
+        (vec![SECP384R1], SECP384R1),
+    ] {
+        let provider = rustls::crypto::CryptoProvider { kx_groups: offered, ..provider() };
+        let config = rustls::ClientConfig::builder_with_provider(provider.into())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(roots.clone())
+            .with_no_client_auth();
+        let socket = tokio::net::TcpStream::connect(server).await.unwrap();
+        let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
+        let stream = connector.connect("localhost".try_into().unwrap(), socket).await.unwrap();
+        assert_eq!(stream.get_ref().1.negotiated_key_exchange_group().unwrap().name(), agreed.name());
+    }
 }

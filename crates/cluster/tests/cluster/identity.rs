@@ -244,7 +244,14 @@ fn new_keys_are_p256_and_nodes_agree_on_x25519() {
         assert_eq!(KeyPair::from_pem(&key).unwrap().algorithm(), &rcgen::PKCS_ECDSA_P256_SHA256);
     }
     let client = consortium.identity(GATEWAY).client_tls(TELECOM).unwrap();
-    assert_eq!(client.crypto_provider().kx_groups[0].name(), rustls::NamedGroup::X25519);
+    let mut client = ClientConnection::new(client.into(), "embedder.tribunal".try_into().unwrap()).unwrap();
+    let mut server =
+        ServerConnection::new(consortium.identity(EMBEDDER).server_tls().unwrap().into()).unwrap();
+    let mut hello = Vec::new();
+    client.write_tls(&mut hello).unwrap();
+    server.read_tls(&mut &hello[..]).unwrap();
+    server.process_new_packets().unwrap();
+    assert_eq!(server.negotiated_key_exchange_group().map(|it| it.name()), Some(rustls::NamedGroup::X25519));
 }
 
 /// Releases up to 6.0.0 made P-384 keys, and a member renews its nodes' one at a time.

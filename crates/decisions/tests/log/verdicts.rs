@@ -28,7 +28,7 @@ async fn damage_that_looks_like_two_torn_writes_is_a_gap() {
     let site = Site::with_one_segment();
     let log = site.unmirrored().await;
     let (damaged, behind) = (site.join(&log, "damaged").await, site.join(&log, "behind").await);
-    let stream = stream_of(&log).to_string();
+    let stream = format!("/{}", stream_of(&log));
     let segment = |disk: &str| site.files(&format!("{disk}/decisions"), &stream).remove(0);
     let first_group = |bytes: &[u8]| bytes.windows(6).position(|it| it == b"branch");
     record(&log, 0..2).await.unwrap();
@@ -58,7 +58,7 @@ async fn a_stream_that_has_lost_nothing_stays_unclosed_if_two_of_its_three_copie
     intact.is_frozen.send_replace(true);
     record(&log, 0..2).await.unwrap();
     intact.is_frozen.send_replace(false);
-    let stream = stream_of(&log).to_string();
+    let stream = format!("/{}", stream_of(&log));
     crash(log).await;
     for disk in ["disk/decisions", "torn/decisions"] {
         let [segment] = &site.files(disk, &stream)[..] else { panic!("{disk} must have one segment") };

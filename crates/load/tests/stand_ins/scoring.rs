@@ -33,12 +33,15 @@ async fn a_refusal_is_an_answer_and_a_bad_token_is_an_error() {
 }
 
 #[tokio::test]
-async fn https_needs_a_trusted_certificate_and_prefers_x25519() {
+async fn https_needs_a_trusted_certificate_and_offers_x25519_in_its_first_hello() {
     let gateway = Gateway::start(Health::Well);
     let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     let key = PrivateKeyDer::Pkcs8(identity.signing_key.serialize_der().into());
     #[allow(deprecated, reason = "the default provider is the workspace's only one")]
-    let config = ServerConfig::builder().with_no_client_auth();
+    let mut provider = rustls::crypto::ring::default_provider();
+    provider.kx_groups.retain(|group| group.name() == rustls::NamedGroup::X25519);
+    let config = ServerConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions();
+    let config = config.unwrap().with_no_client_auth();
     let config = config.with_single_cert(vec![identity.cert.der().clone()], key).unwrap();
     let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(config));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -47,8 +50,7 @@ async fn https_needs_a_trusted_certificate_and_prefers_x25519() {
     tokio::spawn(async move {
         while let Ok((stream, _)) = listener.accept().await {
             if let Ok(mut outer) = acceptor.accept(stream).await {
-                let agreed = outer.get_ref().1.negotiated_key_exchange_group().unwrap();
-                assert_eq!(agreed.name(), rustls::NamedGroup::X25519);
+                assert_eq!(outer.get_ref().1.handshake_kind(), Some(rustls::HandshakeKind::Full));
                 let mut inner = TcpStream::connect(behind_tls).await.unwrap();
                 let _ = tokio::io::copy_bidirectional(&mut outer, &mut inner).await;
             }
