@@ -77,11 +77,10 @@ impl Cache {
         Self { is_resident: true, ..self.clone() }
     }
 
-    /// The same cache, for a disk whose syncs others wait for. It syncs joined shards as it writes them, since the
-    /// system would otherwise write gigabytes at once.
+    /// The same cache, for a disk whose syncs others wait for. All that it writes is [paced](crate::pacing).
     #[must_use]
     pub fn paced(&self) -> Self {
-        Self { is_paced: true, ..self.clone() }
+        Self { disk: self.disk.paced(), is_paced: true, ..self.clone() }
     }
 
     pub(crate) fn is_paced(&self) -> bool {

@@ -15,6 +15,7 @@ pub mod ledger;
 pub mod metrics;
 pub mod net;
 mod node;
+pub mod pacing;
 pub mod quota;
 pub mod release;
 mod remembered;

@@ -41,6 +41,8 @@ pub struct Node {
     /// What a gateway or an embedder shows its HTTP clients.
     pub https: Option<Key>,
     pub data_dir: PathBuf,
+    /// Where its part of the decision log is, if it has one.
+    pub log_dir: PathBuf,
     /// Cancelled when the node should finish what it is doing and exit.
     pub stopping: CancellationToken,
     ready: Mutex<Box<dyn Fn() -> bool + Send>>,
@@ -120,6 +122,7 @@ impl Node {
             identity,
             https,
             data_dir: config.data_dir.clone(),
+            log_dir: config.log_dir.as_ref().unwrap_or(&config.data_dir).clone(),
             stopping: CancellationToken::new(),
             ready: Mutex::new(Box::new(|| false)),
             conditions: Mutex::default(),
@@ -246,6 +249,7 @@ mod tests {
             charter,
             https: None,
             data_dir: PathBuf::new(),
+            log_dir: PathBuf::new(),
             stopping: CancellationToken::new(),
             ready: Mutex::new(Box::new(|| false)),
             conditions: Mutex::default(),

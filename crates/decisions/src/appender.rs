@@ -10,6 +10,9 @@ static ZEROS: [u8; 256 << 10] = [0; _];
 /// Zeros ahead of a write this long would spare too few syncs to be worth writing its blocks twice.
 const LONG_BYTES: usize = ZEROS.len() / 4;
 
+/// The most zeros that a file begins with. Those of 64 idle gateways must not use up a mirror's room for segments.
+const MAX_FIRST_ZEROS: u64 = 24 << 20;
+
 pub struct Appender {
     pub file: File,
     /// Where the zeros end.
@@ -19,6 +22,8 @@ pub struct Appender {
     margin: u64,
     /// Where the zeros begin.
     length: u64,
+    /// How much of that came in writes that were not long.
+    in_short_writes: u64,
     unwritten: Vec<u8>,
 }
 
@@ -26,11 +31,34 @@ impl Appender {
     /// The file must be empty.
     pub fn new(file: File) -> io::Result<Self> {
         let margin = getrandom::u64()? % (ZEROS.len() - LONG_BYTES) as u64;
-        Ok(Self { file, size: 0, margin, length: 0, unwritten: Vec::new() })
+        Ok(Self { file, size: 0, margin, length: 0, in_short_writes: 0, unwritten: Vec::new() })
     }
 
     pub fn size(&self) -> u64 {
         self.size
+    }
+
+    /// How many zeros a file should begin with, if it is likely to get what this one has.
+    pub fn zeros_for_another(&self) -> u64 {
+        if self.in_short_writes < self.length / 8 {
+            0
+        } else {
+            (self.length + self.length / 4).min(MAX_FIRST_ZEROS)
+        }
+    }
+
+    /// Writes zeros up to about this size, or until the file `is_needed`. Later writes then take no fresh memory, which
+    /// a virtual machine may wait long for, and their syncs have no new blocks to record.
+    pub fn prepare(&mut self, size: u64, is_needed: impl Fn() -> bool) -> io::Result<()> {
+        let before = self.size;
+        while self.size < size {
+            if is_needed() {
+                return Ok(());
+            }
+            cluster::pacing::write_at(&self.file, &ZEROS, self.size)?;
+            self.size += ZEROS.len() as u64;
+        }
+        if self.size > before { self.file.sync_data() } else { Ok(()) }
     }
 
     pub fn is_dirty(&self) -> bool {
@@ -47,6 +75,9 @@ impl Appender {
         self.make_room(end + 1)?;
         self.file.write_all_at(&self.unwritten, self.length)?;
         self.length = end;
+        if self.unwritten.len() < LONG_BYTES {
+            self.in_short_writes += self.unwritten.len() as u64;
+        }
         self.unwritten.clear();
         self.file.sync_data()
     }
@@ -74,6 +105,7 @@ fn the_file_has_what_was_added_and_then_zeros_whatever_the_sizes() {
         added.extend(vec![byte; count]);
         appender.add(&added[added.len() - count..]);
         appender.sync().unwrap();
+        appender.prepare(if byte == 4 { appender.zeros_for_another() } else { 0 }, || false).unwrap();
         let found = std::fs::read(named.path()).unwrap();
         let rest = found.strip_prefix(&added[..]).expect("the bytes are there");
         assert!(!rest.is_empty() && rest.iter().all(|&byte| byte == 0));

@@ -11,7 +11,10 @@ use std::{
 use charter::Digest;
 use tempfile::NamedTempFile;
 
-use crate::{appender::Appender, segment::Identity};
+use crate::{
+    appender::Appender,
+    segment::{self, Identity},
+};
 
 /// A mirror leaves this much for the rest of its embedder, or a twentieth of a smaller disk.
 const RESERVED_BYTES: u64 = 256 << 20;
@@ -20,10 +23,10 @@ const MAX_SEGMENT_BYTES: u64 = 2 << 30;
 /// From this much on, it lets nothing slow its converting down.
 const CROWDED_BYTES: u64 = MAX_SEGMENT_BYTES / 4;
 const ROOM_POLL: Duration = Duration::from_millis(50);
-/// A file of random bytes in a node's `data_dir`.
+/// A file of random bytes beside the log's folders.
 const NAME_FILE: &str = "disk-name";
 
-/// The same for every line that leads to one `data_dir`, under whichever address and in whichever process.
+/// The same for every line that leads to one node's folders, under whichever address and in whichever process.
 pub type DiskName = u64;
 
 /// Where a node keeps all its segments.
@@ -86,11 +89,13 @@ impl Disk {
     }
 }
 
+/// Drafts do not count, since no converting would free them.
 fn bytes_in(folder: &Path) -> u64 {
     let size = |entry: fs::DirEntry| {
         entry.metadata().map_or(0, |found| if found.is_dir() { bytes_in(&entry.path()) } else { found.len() })
     };
-    fs::read_dir(folder).into_iter().flatten().flatten().map(size).sum()
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    entries.filter(|entry| !segment::is_a_draft(&entry.file_name())).map(size).sum()
 }
 
 /// The bytes that are free on this folder's disk, and all that it has.

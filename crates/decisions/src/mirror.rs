@@ -67,13 +67,13 @@ struct Call {
 impl Mirror {
     /// Nothing reaches the store unless [`Self::ship`] is running.
     pub async fn open(
-        data_dir: &Path,
+        log_dir: &Path,
         store: Store,
         counts: Counts,
         stopping: CancellationToken,
     ) -> anyhow::Result<Self> {
         let (folder, outbox) =
-            (data_dir.join("decisions"), Outbox::open(&data_dir.join("outbox"), store, counts).await?);
+            (log_dir.join("decisions"), Outbox::open(&log_dir.join("outbox"), store, counts).await?);
         let converter = Converter::new(outbox, Disk::of_a_mirror(&folder))?;
         Ok(Self { folder, converter, calls: Arc::default(), stopping })
     }

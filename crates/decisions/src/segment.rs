@@ -8,6 +8,7 @@
 //! counts from the moment that the segment's mark of [continuing](End::Continued) is on the disk, named or not.
 
 use std::{
+    ffi::OsStr,
     fs::{self, File, Metadata},
     io,
     os::unix::fs::{MetadataExt, OpenOptionsExt},
@@ -108,7 +109,8 @@ impl Segment {
         file.try_lock()?;
         file.set_len(0)?;
         let identity = Identity::of(&file.metadata()?);
-        let mut segment = Self { path, due_path: None, appender: Appender::new(file)?, identity, entry: Vec::new() };
+        let mut segment =
+            Self { path, due_path: None, appender: Appender::new(file)?, identity, entry: Vec::new() };
         segment
             .add(&Entry::Header(header.origin.clone(), identity, Some(header.secret.clone()), None), &[])?;
         segment.add_standing(header.standing)?;
@@ -157,6 +159,16 @@ impl Segment {
         self.add(&Entry::Closed, &[])
     }
 
+    /// See [`Appender::zeros_for_another`].
+    pub fn zeros_for_another(&self) -> u64 {
+        self.appender.zeros_for_another()
+    }
+
+    /// See [`Appender::prepare`].
+    pub fn prepare(&mut self, zeros: u64, is_needed: impl Fn() -> bool) -> io::Result<()> {
+        self.appender.prepare(zeros, is_needed)
+    }
+
     pub fn is_dirty(&self) -> bool {
         self.appender.is_dirty()
     }
@@ -190,6 +202,10 @@ impl Segment {
 
 fn name(stream: &Stream, first: u64) -> String {
     format!("{stream}.{first:012}.{EXTENSION}")
+}
+
+pub fn is_a_draft(name: &OsStr) -> bool {
+    name.as_encoded_bytes().starts_with(DRAFT.as_bytes())
 }
 
 fn successor_path(folder: &Path, stream: &Stream, first: u64) -> PathBuf {

@@ -7,7 +7,10 @@ use std::{
     collections::BTreeMap,
     io, mem,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
@@ -46,6 +49,8 @@ struct OpenStream {
     seat: Seat,
     /// It is dropped first, so it is gone before anyone may take the segments for finished.
     successor: Option<Successor>,
+    /// How many the successor should begin with.
+    zeros: u64,
     segment: Segment,
     /// The segment before, which stays locked until it is released. If the store had decisions that only this copy
     /// holds, and this disk were then lost, no other copy's closing record could account for them.
@@ -56,7 +61,10 @@ struct OpenStream {
 }
 
 /// The next segment, which a thread of its own makes.
-struct Successor(Option<JoinHandle<io::Result<Segment>>>);
+struct Successor {
+    thread: Option<JoinHandle<io::Result<Segment>>>,
+    is_needed: Arc<AtomicBool>,
+}
 
 impl Writer {
     /// Tries the disk first. Each line that joins costs the gateway a stream, so one that would fail must not.
@@ -98,7 +106,8 @@ impl Writer {
             open.next += u64::from(*rows);
             return open.segment.add_group(*unix_us, *rows, decisions);
         }
-        if matches!(step, Kind::Rotate(_)) && self.open.get(&id).is_some_and(|open| open.successor.is_none()) {
+        if matches!(step, Kind::Rotate(_)) && self.open.get(&id).is_some_and(|open| open.successor.is_none())
+        {
             self.sync(None)?;
         }
         let open = match (step, self.open.remove(&id)) {
@@ -112,7 +121,8 @@ impl Writer {
                     None => Segment::successor(&self.folder, &open.header, open.first)?,
                 };
                 open.segment.continue_in(&mut segment, &open.header.stream, open.next)?;
-                OpenStream { segment, held_back: Some(open.segment), first: open.next, ..open }
+                let zeros = open.segment.zeros_for_another();
+                OpenStream { segment, zeros, held_back: Some(open.segment), first: open.next, ..open }
             }
             (Kind::Release(_), Some(mut open)) => {
                 self.finishing.extend(open.held_back.take());
@@ -146,7 +156,16 @@ impl Writer {
         self.sync(Some(&mut segment))?;
         segment.name(&header.stream, 0)?;
         self.has_new_names = true;
-        Ok(OpenStream { header, seat, successor: None, segment, held_back: None, first: 0, next: 0 })
+        Ok(OpenStream {
+            header,
+            seat,
+            successor: None,
+            zeros: 0,
+            segment,
+            held_back: None,
+            first: 0,
+            next: 0,
+        })
     }
 
     fn sync(&mut self, draft: Option<&mut Segment>) -> io::Result<()> {
@@ -193,11 +212,18 @@ impl Successor {
     fn begin(folder: &Path, open: &OpenStream) -> io::Result<Self> {
         let (folder, header, first) = (folder.to_owned(), open.header.clone(), open.first);
         let thread = thread::Builder::new().name("next-segment".into());
-        Ok(Self(Some(thread.spawn(move || Segment::successor(&folder, &header, first))?)))
+        let (zeros, is_needed) = (open.zeros, Arc::new(AtomicBool::new(false)));
+        let must_stop = is_needed.clone();
+        let make = move || {
+            let mut segment = Segment::successor(&folder, &header, first)?;
+            segment.prepare(zeros, || must_stop.load(Relaxed)).map(|()| segment)
+        };
+        Ok(Self { thread: Some(thread.spawn(make)?), is_needed })
     }
 
     fn wait(&mut self) -> Option<Segment> {
-        self.0.take()?.join().expect("making a segment does not panic").ok()
+        self.is_needed.store(true, Relaxed);
+        self.thread.take()?.join().expect("making a segment does not panic").ok()
     }
 }
 

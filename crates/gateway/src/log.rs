@@ -41,8 +41,8 @@ impl Log {
     pub async fn open(node: &Node, limits: &Limits, store: Store) -> anyhow::Result<(Self, JoinHandle<()>)> {
         let Counts { stored, waiting, on_one_site, damaged, syncs } = Counts::default();
         let settings = Settings {
-            folder: node.data_dir.join("decisions"),
-            outbox: node.data_dir.join("outbox"),
+            folder: node.log_dir.join("decisions"),
+            outbox: node.log_dir.join("outbox"),
             origin: Origin { gateway: node.name.clone(), members: node.charter.member_names() },
             identity: Some(node.identity.clone()),
             site: node.site.clone(),

@@ -332,6 +332,7 @@ impl<'a> Founding<'a> {
             listen: post.listen,
             metrics: post.metrics,
             data_dir: self.dir.join("disks").join(&post.name),
+            log_dir: None,
             pid_file: Some(file.with_extension("pid")),
             threads: self.machines.is_none().then_some(threads),
             site: post.site.clone(),

@@ -105,6 +105,10 @@ fn interruption() -> anyhow::Result<impl Future<Output = ()>> {
 fn main() -> ExitCode {
     let result = match Cli::parse().command {
         Command::Upkeep(upkeep::Command::Node(node)) => node.run(),
+        command @ Command::Stress(stress::Command::Load(_)) => {
+            upkeep::keep_freed_memory();
+            block_on(2, command.run())
+        }
         command => block_on(2, command.run()),
     };
     match result.and(printing::check()) {

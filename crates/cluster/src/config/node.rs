@@ -20,6 +20,9 @@ pub struct NodeConfig {
     pub metrics: SocketAddr,
     /// The node's own disk. Whatever is on it has a copy elsewhere, so one node's may be wiped while the node is down.
     pub data_dir: PathBuf,
+    /// At a gateway or one of the bank's embedders, a folder for the decision log in place of `data_dir`. On a device
+    /// of its own, the syncs that answers wait for queue behind nothing else. `journal/the-tail.md` has the figures.
+    pub log_dir: Option<PathBuf>,
     /// Holds the process ID, and is locked for as long as the node runs.
     pub pid_file: Option<PathBuf>,
     /// How many cores to use. Unset means all.
@@ -176,6 +179,25 @@ impl Default for Limits {
 }
 
 impl NodeConfig {
+    /// Refuses a `log_dir` that would leave decisions behind in `data_dir`, where nothing would send them to the store.
+    pub fn check_log_dir(&self) -> anyhow::Result<()> {
+        let Some(log_dir) = &self.log_dir else { return Ok(()) };
+        anyhow::ensure!(
+            matches!(self.role, RoleConfig::Gateway(_) | RoleConfig::Embedder(_)),
+            "only a gateway or an embedder keeps a decision log, so remove `log_dir`"
+        );
+        for name in ["decisions", "outbox", "sent"] {
+            let [former, new] = [&self.data_dir, log_dir].map(|folder| folder.join(name));
+            anyhow::ensure!(
+                !former.exists() || former.canonicalize().ok() == new.canonicalize().ok(),
+                "{} may hold decisions that the store lacks; move it to {}, since `log_dir` is set",
+                former.display(),
+                new.display()
+            );
+        }
+        Ok(())
+    }
+
     /// A gateway or an intake needs a valid file of tokens, and TLS unless only this machine can reach it.
     pub fn check_public_listener(&self) -> anyhow::Result<()> {
         let (section, listen, tokens) = match &self.role {

@@ -1,6 +1,6 @@
 //! Where an object's shards are laid end to end.
 
-use std::{fs::File, io, ops::Range, os::unix::fs::FileExt, path::Path, sync::Arc};
+use std::{fs::File, io, ops::Range, path::Path, sync::Arc};
 
 use bytes::Bytes;
 use data::Scratch;
@@ -10,8 +10,6 @@ use memmap2::{Mmap, MmapMut, MmapRaw};
 pub(super) const SMALL_BYTES: usize = Scratch::SMALL_BYTES;
 /// A piece is hashed while it is still in the processor's cache.
 const PIECE_BYTES: usize = 256 << 10;
-/// A paced file is synced whenever a slot has written this many.
-const PACED_PIECES: usize = 16;
 
 /// It is filled through its [`Slot`]s, by many threads at once.
 pub(super) struct Room(Arc<Backing>);
@@ -85,11 +83,7 @@ impl Slot {
                 range.clone().step_by(PIECE_BYTES).try_for_each(|start| {
                     let piece = &mut buffer[..PIECE_BYTES.min(range.end - start)];
                     fill(piece)?;
-                    file.write_all_at(piece, start as u64)?;
-                    if *is_paced && (start / PIECE_BYTES + 1).is_multiple_of(PACED_PIECES) {
-                        file.sync_data()?;
-                    }
-                    Ok(())
+                    Ok(crate::pacing::write_at_if(*is_paced, file, piece, start as u64)?)
                 })
             }
         }

@@ -1,11 +1,11 @@
-use std::{fs::File, io, os::unix::fs::FileExt, path::PathBuf, sync::Arc};
+use std::{fs::File, io, path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
 use charter::Digest;
 use data::Scratch;
 
 use super::{mapped, room::SMALL_BYTES};
-use crate::{blocking, cache::Cache, store::StoreError};
+use crate::{blocking, cache::Cache, pacing, store::StoreError};
 
 /// Collects something for every customer, piece by piece. Like a joined object, a large result lies in a file with no
 /// name. It falls back on memory if the disk fails.
@@ -15,6 +15,7 @@ pub struct Spool {
     written: usize,
     rest: Vec<u8>,
     has_failed: bool,
+    is_paced: bool,
     name: Option<Digest>,
     /// An earlier result of that name, and how many bytes have been pushed. So far it has the same ones.
     twin: Option<(Bytes, usize)>,
@@ -22,7 +23,7 @@ pub struct Spool {
 
 impl Spool {
     pub fn new(cache: &Cache) -> Self {
-        Self { dir: cache.spill_dir(), ..Self::in_memory() }
+        Self { dir: cache.spill_dir(), is_paced: cache.is_paced(), ..Self::in_memory() }
     }
 
     /// It writes nothing if it gets the very bytes that an earlier spool of this name did, whose result is still in use.
@@ -37,6 +38,7 @@ impl Spool {
             written: 0,
             rest: Vec::new(),
             has_failed: false,
+            is_paced: false,
             name: None,
             twin: None,
         }
@@ -74,10 +76,11 @@ impl Spool {
     async fn write(&mut self) {
         let Some(dir) = self.dir.clone().filter(|_| !self.has_failed) else { return };
         let (file, rest, at) = (self.file.clone(), std::mem::take(&mut self.rest), self.written as u64);
+        let is_paced = self.is_paced;
         let write = move || {
             let file = Scratch::require_room(&dir, rest.len())
                 .and_then(|()| file.map_or_else(|| tempfile::tempfile_in(dir).map(Arc::new), Ok));
-            (file.and_then(|file| file.write_all_at(&rest, at).map(|()| file)), rest)
+            (file.and_then(|file| pacing::write_at_if(is_paced, &file, &rest, at).map(|()| file)), rest)
         };
         match blocking(write).await {
             (Ok(file), rest) => (self.file, self.written) = (Some(file), self.written + rest.len()),

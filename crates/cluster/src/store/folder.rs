@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    io::{self, ErrorKind, Read, Seek, SeekFrom, Write},
+    io::{self, ErrorKind, Read, Seek, SeekFrom},
     ops::Range,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
@@ -22,7 +22,6 @@ const DRAFTS: &str = ".drafts";
 /// A delete elsewhere may remove an empty directory between our making it and moving into it.
 const PLACING_ATTEMPTS: usize = 64;
 const EMPTY_DRAFT_LIFETIME: Duration = Duration::from_secs(3600);
-const PIECE_BYTES: usize = 1 << 20;
 /// Far longer than the largest object takes on a slow disk.
 pub const DISK_TIMEOUT: Duration = Duration::from_secs(300);
 /// A call that hangs keeps its thread after its caller has given up. So one folder gets only a quarter of the runtime's.
@@ -34,9 +33,7 @@ pub enum Durability {
     Synced,
     /// After a loss of power, a file may hold anything.
     Unsynced,
-    /// After a loss of power, a file is whole or absent. It is synced a little at a time, since a file system
-    /// can make one file's sync wait for all of another's unwritten pages, and a gateway's answers wait for
-    /// the sync of its log.
+    /// After a loss of power, a file is whole or absent. Like a synced one, it is [paced](crate::pacing).
     Paced,
 }
 
@@ -106,16 +103,13 @@ impl Folder {
     pub fn put(&self, name: &str, bytes: &[u8]) -> io::Result<File> {
         self.sweep_drafts();
         fs::create_dir_all(self.drafts())?;
-        let mut draft = NamedTempFile::new_in(self.drafts())?;
+        let draft = NamedTempFile::new_in(self.drafts())?;
         draft.as_file().lock()?;
-        for piece in bytes.chunks(PIECE_BYTES) {
-            draft.write_all(piece)?;
-            if self.durability == Durability::Paced {
-                draft.as_file().sync_data()?;
-            }
-        }
-        if self.durability == Durability::Synced {
-            draft.as_file().sync_all()?;
+        crate::pacing::write_at_if(self.durability != Durability::Unsynced, draft.as_file(), bytes, 0)?;
+        match self.durability {
+            Durability::Synced => draft.as_file().sync_all()?,
+            Durability::Paced => draft.as_file().sync_data()?,
+            Durability::Unsynced => {}
         }
         let path = self.root.join(name);
         let file = place(draft, &path)?;

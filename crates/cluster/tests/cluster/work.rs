@@ -111,6 +111,7 @@ impl Member {
             listen: unused,
             metrics: unused,
             data_dir: path("disk"),
+            log_dir: None,
             pid_file: None,
             threads: None,
             site: None,

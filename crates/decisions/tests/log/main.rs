@@ -499,6 +499,51 @@ async fn a_segment_that_is_lost_after_a_crash_is_a_gap() {
     }
 }
 
+/// The segments of `0..2` and `2..4` as a loss of power leaves them, if the second had yet to be given its name.
+async fn with_an_unnamed_segment(site: &Site) -> [PathBuf; 2] {
+    let log = site.start(&[0..2, 2..4]).await;
+    let stream = stream_of(&log);
+    eventually(|| site.files("disk", ".msgpack").len() == 3).await;
+    crash(log).await;
+    let [first, second, third] = site.files("disk", ".msgpack").try_into().unwrap();
+    let draft = first.with_file_name(format!(".draft.{stream}.{:012}", 0));
+    fs::remove_file(third).unwrap();
+    forget_its_continuing(&second);
+    fs::rename(second, &draft).unwrap();
+    [first, draft]
+}
+
+/// Puts zeros in place of a segment's last entry, which is the mark that it was continued.
+fn forget_its_continuing(segment: &Path) {
+    let mut bytes = fs::read(segment).unwrap();
+    let mark = rmp_serde::to_vec("Continued").unwrap();
+    let entry = rmp_serde::to_vec(&(crc32fast::hash(&mark), serde_bytes::Bytes::new(&mark))).unwrap();
+    let at = bytes.windows(entry.len()).position(|it| it == entry).unwrap();
+    bytes[at..].fill(0);
+    fs::write(segment, bytes).unwrap();
+}
+
+#[tokio::test]
+async fn a_segment_counts_without_its_name_once_the_one_before_says_that_it_was_continued() {
+    let site = Site::new();
+    with_an_unnamed_segment(&site).await;
+    site.recover().await;
+    assert_eq!((site.logged().await, site.files("disk/decisions", "")), (whole(0..4), Vec::new()));
+}
+
+#[tokio::test]
+async fn an_unnamed_segment_is_dropped_if_the_one_before_was_never_continued_and_is_missed_if_that_was() {
+    let site = Site::new();
+    forget_its_continuing(&with_an_unnamed_segment(&site).await[0]);
+    site.recover().await;
+    assert_eq!((site.logged().await, site.files("disk/decisions", "")), (whole(0..2), Vec::new()));
+
+    let site = Site::new();
+    fs::remove_file(&with_an_unnamed_segment(&site).await[1]).unwrap();
+    site.recover().await;
+    assert_eq!(site.logged().await, (vec![0, 1], vec![(2, None, Loss::Unclosed)]));
+}
+
 #[tokio::test]
 async fn a_damaged_segment_gives_up_what_it_can_and_is_never_called_whole() {
     let harms: [fn(&mut Vec<u8>, usize); 2] = [|bytes, at| bytes[at] ^= 1, |bytes, at| bytes.truncate(at)];

@@ -56,6 +56,7 @@ impl Gateway {
             listen: unused,
             metrics: unused,
             data_dir: folder.path().join("disk"),
+            log_dir: None,
             pid_file: None,
             threads: None,
             site: None,

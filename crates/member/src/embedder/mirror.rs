@@ -34,7 +34,7 @@ pub async fn open(
     let counts = Counts::default();
     let help = "Gateways' answers that wait in this embedder's outbox";
     node.register("mirrored_decisions_waiting", help, counts.waiting.clone());
-    let log = decisions::Mirror::open(&node.data_dir, store, counts, node.stopping.clone()).await?;
+    let log = decisions::Mirror::open(&node.log_dir, store, counts, node.stopping.clone()).await?;
     let mirror = Mirror { node: node.clone(), log: log.into() };
     Ok((take_lines(Some(mirror.clone())), ship(Some(mirror))))
 }

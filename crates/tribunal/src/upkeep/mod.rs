@@ -11,6 +11,7 @@ mod node;
 mod relay;
 
 use clap::Subcommand;
+pub use node::keep_freed_memory;
 
 #[derive(Subcommand)]
 pub enum Command {

@@ -68,8 +68,9 @@ impl Run {
 
 /// A gateway converts a piece of its log every two seconds, and by default the memory for that goes back to the
 /// system after one. On a virtual machine, taking it afresh each time stalled answers for tens of milliseconds.
+/// The same would make `load` late.
 #[expect(unsafe_code, reason = "the allocator has no safe way to set an option")]
-fn keep_freed_memory() {
+pub fn keep_freed_memory() {
     // SAFETY: the option is a number that the allocator only reads, and no other thread has work yet.
     unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, 30_000) }
 }
@@ -85,8 +86,11 @@ async fn serve(config: NodeConfig) -> anyhow::Result<()> {
     let (node, interruption) = (Node::new(&config)?, crate::interruption()?);
     config.check_public_listener()?;
     super::logs::start(&node);
+    config.check_log_dir()?;
     let data_dir = &config.data_dir;
-    std::fs::create_dir_all(data_dir).with_context(|| format!("cannot make {}", data_dir.display()))?;
+    for folder in [data_dir, &node.log_dir] {
+        std::fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
+    }
     data::Scratch::keep_in(data_dir.clone());
     let listener = net::listen(config.listen)?;
     let last_charter = cluster::LastCharter::of(&node);
@@ -96,7 +100,7 @@ async fn serve(config: NodeConfig) -> anyhow::Result<()> {
     tokio::spawn(cluster::delays::watch_processor());
     // Coordinators and trainers have probes of their own, and no answer waits for the other roles' disks.
     if matches!(config.role, RoleConfig::Gateway(_) | RoleConfig::Embedder(_)) {
-        cluster::delays::watch_disk(data_dir.clone());
+        cluster::delays::watch_disk(node.log_dir.clone());
     }
     let stopping = node.stopping.clone();
     tokio::spawn(async move {

@@ -382,3 +382,38 @@ async fn a_stream_is_closed_although_every_copy_has_lost_its_next_segments_name(
     .await;
     assert_eq!(logged(&consortium).await, told);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_log_moves_to_a_folder_of_its_own_and_leaves_no_decision_behind() {
+    let (mut consortium, mut told) = (with_a_slow_log(1).await, Vec::new());
+    consortium.train().await;
+    mirrored_by(&consortium, 1.0).await;
+    ask(&consortium, &mut told).await;
+    let devices = tempfile::tempdir().unwrap();
+    // Both stand still first, so that neither sends the store its decisions when the other dies.
+    [GATEWAY, MIRRORS[0]].into_iter().for_each(|name| consortium.signal(name, Signal::STOP));
+    for name in [GATEWAY, MIRRORS[0]] {
+        consortium.kill(name).await;
+        let (node, log_dir) = (consortium.nodes(name).remove(0), devices.path().join(name));
+        edit_config(&node, |config| config.log_dir = Some(log_dir.clone()));
+        let refusal = config_of(&node).check_log_dir().unwrap_err().to_string();
+        assert!(refusal.contains("move it to"), "{refusal}");
+        std::fs::create_dir(&log_dir).unwrap();
+        for folder in ["decisions", "outbox", "sent"] {
+            std::fs::rename(node.data_dir.join(folder), log_dir.join(folder)).unwrap();
+        }
+    }
+    consortium.start(MIRRORS[0]);
+    consortium.start(GATEWAY);
+    mirrored_by(&consortium, 1.0).await;
+    ask(&consortium, &mut told).await;
+    eventually("the log is whole", async || {
+        consortium.command(&["decisions", "--check"]).await.status.success()
+            && logged(&consortium).await == told
+    })
+    .await;
+    for name in [GATEWAY, MIRRORS[0]] {
+        assert!(!disk::files(&devices.path().join(name).join("decisions")).unwrap().is_empty());
+        config_of(&consortium.nodes(name)[0]).check_log_dir().expect("nothing of the log is in `data_dir`");
+    }
+}

@@ -1,0 +1,64 @@
+//! Writing much to a disk without delaying the syncs that answers wait for.
+//!
+//! Left to itself, the system gathers a file's pages and then queues them all at once, and any other file's sync waits
+//! behind them. So a bulk writer sends each piece to the disk, and waits for it, before it writes the next. A sync then
+//! waits for one piece from each writer at most.
+
+use std::{fs::File, io, os::unix::fs::FileExt};
+
+/// A quarter of this gave answers no shorter a tail, and would cost more on a disk that is far away.
+pub const PIECE_BYTES: usize = 1 << 20;
+/// Less than this delays nobody, and is not worth a wait.
+const LEAST_BYTES: usize = PIECE_BYTES / 8;
+
+/// It promises nothing about a loss of power, which still takes a sync.
+pub fn write_at(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+    for (piece, at) in bytes.chunks(PIECE_BYTES).zip((offset..).step_by(PIECE_BYTES)) {
+        file.write_all_at(piece, at)?;
+        if piece.len() >= LEAST_BYTES {
+            write_out(file, at, piece.len())?;
+        }
+    }
+    Ok(())
+}
+
+/// For a file that nobody will sync. It may be gone before the system would write it, so it is paced only on a disk
+/// whose syncs others wait for.
+pub(crate) fn write_at_if(is_paced: bool, file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+    if is_paced { write_at(file, bytes, offset) } else { file.write_all_at(bytes, offset) }
+}
+
+/// Unlike a sync, this neither commits the file system's journal nor empties the disk's own cache.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "no library that we use wraps this call")]
+fn write_out(file: &File, offset: u64, bytes: usize) -> io::Result<()> {
+    use std::os::fd::AsRawFd;
+
+    let flags =
+        libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: the call is given no memory, and the descriptor is open.
+    if unsafe { libc::sync_file_range(file.as_raw_fd(), offset as _, bytes as _, flags) } == 0 {
+        return Ok(());
+    }
+    // A failure of the disk is reported only once, so a later sync would succeed.
+    let error = io::Error::last_os_error();
+    match error.raw_os_error() {
+        Some(libc::ENOSYS | libc::EINVAL | libc::EOPNOTSUPP | libc::EPERM) => file.sync_data(),
+        _ => Err(error),
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn write_out(file: &File, _offset: u64, _bytes: usize) -> io::Result<()> {
+    file.sync_data()
+}
+
+#[test]
+fn every_byte_lands_in_its_place_whatever_the_length() {
+    for length in [0, 1, LEAST_BYTES, PIECE_BYTES, 2 * PIECE_BYTES + 7] {
+        let (file, bytes) =
+            (tempfile::NamedTempFile::new().unwrap(), Vec::from_iter((0..length).map(|at| (at % 251) as u8)));
+        write_at(file.as_file(), &[9; 3], 0).and_then(|()| write_at(file.as_file(), &bytes, 3)).unwrap();
+        assert!(std::fs::read(file.path()).unwrap() == [&[9; 3], &bytes[..]].concat());
+    }
+}
