@@ -4,7 +4,7 @@
 //! nights refresh the served weights. Its data is then older than the served version's, so it is never published. Its
 //! approval instead starts a refresh that *adopts* its weights, and is a run like any other.
 
-use charter::{Digest, RunId};
+use charter::{Candidate, Digest, Publication, RunId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Job, Outcome, Record, Rejection, Run};
@@ -34,6 +34,14 @@ impl Record {
     pub fn adopted(&self) -> Option<&Run> {
         let approval = self.active_run()?.approval.as_ref()?;
         self.set_aside.as_ref().filter(|run| run.id == approval.run)
+    }
+
+    /// Where a refresh or a refit takes its weights from, unless it goes back to [earlier ones](Run::weights_of).
+    pub fn weights(&self) -> Option<Candidate> {
+        match self.adopted() {
+            Some(adopted) => adopted.candidate.clone(),
+            None => self.serving.active.as_ref().map(Publication::candidate),
+        }
     }
 
     /// Whether the active run is to publish towers that were trained after the served ones.

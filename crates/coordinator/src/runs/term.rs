@@ -212,12 +212,14 @@ struct Served {
 /// Fails if the heads are lost or no longer fit the charter, before any member has read a file for them.
 async fn served(leader: &Leader, record: &Record) -> Result<Served, RunError> {
     let (hub, weights_of) = (&leader.hub, record.active_run().and_then(|run| run.weights_of));
-    if let Some(version) = weights_of {
-        origins::require_usable(hub, record, version).await?;
-    }
-    let borrowed = origins::borrowed(hub, record).await?.map(|it| it.candidate);
-    let active = record.serving.active.as_ref().map(Publication::candidate);
-    let Candidate { manifest, heads } = borrowed.or(active).ok_or(RunError::NoSuchVersion)?;
+    let weights = match weights_of {
+        Some(version) => {
+            origins::require_usable(hub, record, version).await?;
+            origins::borrowed(hub, record).await?.map(|it| it.candidate)
+        }
+        None => record.weights(),
+    };
+    let Candidate { manifest, heads } = weights.ok_or(RunError::NoSuchVersion)?;
     let folder = match weights_of {
         Some(_) => control::models::OBJECTS.into(),
         None => bundle::folder(manifest.contents.run),
