@@ -15,7 +15,6 @@ pub struct Binned {
     ids: Ids,
     /// In a dated table, when each row held, unless it is deleted.
     pub periods: Vec<Option<Period>>,
-    dated_keys: Option<Vec<CustomerKey>>,
     /// Row after row, with a byte for each of [`Preprocessing::columns`].
     pub cells: Vec<u8>,
     /// For each column, in these rows and all before them. It is empty for what only an update can be.
@@ -23,13 +22,13 @@ pub struct Binned {
 }
 
 impl Binned {
+    /// Those by which [`Source::sample`] knows these rows. They are their customers', unless the table is dated.
     pub fn keys(&self) -> &[CustomerKey] {
         &self.ids.keys
     }
 
-    /// The keys by which [`Source::sample`] knows these rows. They are their customers', unless the table is dated.
-    pub fn row_keys(&self) -> &[CustomerKey] {
-        self.dated_keys.as_deref().unwrap_or(self.keys())
+    pub fn customers_key(&self, position: usize) -> CustomerKey {
+        self.ids.customers_key(position)
     }
 
     /// Integers if the file has them so, and otherwise strings.
@@ -66,8 +65,8 @@ impl Source {
         let binner = RowBinner::new(preprocessing.clone());
         let pieces = self.whole_rows(true, &binner, SHARD_ROWS)?;
         for rows in &pieces {
-            let (ids, (far, periods, dated_keys)) = (Ids::of(rows.customers()), Default::default());
-            visit(Binned { ids, periods, dated_keys, cells: binner.bin(rows), far })?;
+            let (ids, (far, periods)) = (Ids::of(rows.customers()), Default::default());
+            visit(Binned { ids, periods, cells: binner.bin(rows), far })?;
         }
         Ok(binner.doubts(&pieces))
     }
@@ -89,7 +88,7 @@ impl Source {
         mut visit: impl FnMut(Binned) -> Result<(), DataError> + Send,
     ) -> Result<Vec<Doubt>, DataError> {
         let mut binner = Binner::new(preprocessing, Some(self), extent);
-        self.scan(&preprocessing.columns().collect::<Vec<_>>(), |batch| {
+        self.scan_rows(&preprocessing.columns().collect::<Vec<_>>(), |batch| {
             // A grader that does not say may be reading its very table.
             if extent == Extent::Unknown && preprocessing.has_dotted_ids == Some(false) {
                 batch.refuse_dotted_ids().map_err(|problem| self.error(problem))?;
@@ -104,14 +103,7 @@ impl Source {
             let far = binner.columns.iter().map(|column| column.far).collect();
             let period = |(at, &period)| (!batch.is_deleted(at)).then_some(period);
             let periods = batch.periods.iter().enumerate().map(period).collect();
-            let dated_keys = self.is_dated().then(|| batch.row_keys().collect());
-            visit(Binned {
-                cells: transpose(&columns, batch.ids.keys.len()),
-                ids: batch.ids,
-                periods,
-                dated_keys,
-                far,
-            })
+            visit(Binned { cells: transpose(&columns, batch.ids.keys.len()), ids: batch.ids, periods, far })
         })?;
         binner.finish(&self.id_column()).map_err(|problem| self.error(problem))
     }

@@ -151,9 +151,9 @@ impl BinStretch {
                 for batch in batches {
                     binner.ids.add_all(&batch.ids);
                     let entry =
-                        |(at, Row(loan))| (entries.len() + at, Entry::new(batch.ids.keys[at], loan, false));
+                        |(at, customer, Row(loan))| (entries.len() + at, Entry::new(customer, loan, false));
                     joined.extend(join.into_iter().flat_map(|join| join.matches(batch)).map(entry));
-                    for (at, key) in batch.row_keys().enumerate() {
+                    for (at, &key) in batch.ids.keys.iter().enumerate() {
                         let row = batch.row_number(at).try_into().map_err(too_many)?;
                         entries.push(Entry::new(key, row, batch.is_deleted(at)));
                     }

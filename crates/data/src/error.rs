@@ -275,6 +275,11 @@ pub enum Problem {
     #[error("has no column `{0}`, which its description names for its dates; correct the name")]
     NoDates(String),
     #[error(
+        "is dated, and a table with one row for each customer is needed here; only a table in `history/` may have \
+         `as_of` or `valid`"
+    )]
+    Dated,
+    #[error(
         "has no `month` column, and the table that it labels is dated; give the month in which each loan began, as \
          `export labels` does"
     )]

@@ -1,11 +1,15 @@
 //! Giving each loan the row that held just before its month began.
 
-use std::ops::RangeInclusive;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
-use charter::Row;
+use charter::{CustomerKey, Row};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::{DataError, Moment, Month, Months, Period, Roster, source::Batch};
+use crate::{
+    DataError, Moment, Month, Months, Period, Roster,
+    source::{Batch, ROWS_PER_TASK},
+};
 
 /// What only the whole of a dated table shows of how long each row held.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,29 +43,54 @@ pub struct Join {
     calendar: Calendar,
     roster: Roster,
     months: Months,
+    /// Those in which any loan began, in order.
+    busy: Vec<Month>,
 }
 
 impl Join {
     /// `calendar` is the history's, and the rest is the bank's.
     pub fn new(calendar: Calendar, roster: Roster, months: Months) -> Result<Self, DataError> {
         roster.check_order()?;
-        Ok(Self { calendar, roster, months })
+        let mut busy = BTreeSet::new();
+        busy.extend((0..roster.len() as u32).map(|row| months.of(Row(row))));
+        Ok(Self { calendar, roster, months, busy: busy.into_iter().collect() })
     }
 
-    /// Each position in the batch with a loan that learns from it. A table that has passed its
+    /// Each position in the batch, with its customer and a loan that learns from it. A table that has passed its
     /// [check](crate::Source::check_dates) gives no loan twice.
-    pub(crate) fn matches(&self, batch: &Batch) -> Vec<(usize, Row)> {
-        let (mut matches, fingerprints) = (Vec::new(), self.roster.fingerprints());
-        let mut last = None;
-        for (at, (first, &period)) in batch.rows_in(&self.roster).into_iter().zip(&batch.periods).enumerate()
-        {
-            let Some(Row(first)) = first else { continue };
+    pub(crate) fn matches(&self, batch: &Batch) -> Vec<(usize, CustomerKey, Row)> {
+        let (mut wanted, mut last) = (Vec::new(), None);
+        for (at, _) in batch.live() {
+            let period = batch.periods[at];
             last.take_if(|(known, _)| *known != period);
-            let (_, months) = last.get_or_insert_with(|| (period, self.calendar.months(period)));
-            let rest = &fingerprints[first as usize..];
-            let loans = (first..).zip(rest).take_while(|(_, it)| **it == rest[0]).map(|(row, _)| Row(row));
-            matches.extend(loans.filter(|&row| months.contains(&self.months.of(row))).map(|row| (at, row)));
+            let (_, months) = last.get_or_insert_with(|| (period, self.months_served(period)));
+            wanted.extend(months.clone().map(|months| (at, months)));
         }
+        wanted.par_chunks(ROWS_PER_TASK).flat_map_iter(|rows| self.loans_of(batch, rows)).collect()
+    }
+
+    /// `None` if no loan began in any of them, so that the row's customer need not be sought.
+    fn months_served(&self, period: Period) -> Option<RangeInclusive<Month>> {
+        let months = self.calendar.months(period);
+        let first = self.busy.get(self.busy.partition_point(|it| it < months.start()))?;
+        months.contains(first).then_some(months)
+    }
+
+    fn loans_of(
+        &self,
+        batch: &Batch,
+        rows: &[(usize, RangeInclusive<Month>)],
+    ) -> Vec<(usize, CustomerKey, Row)> {
+        let (mut matches, mut rest) = (Vec::new(), rows.iter());
+        self.roster.find_each(rows.iter().map(|&(at, _)| batch.ids.customers_key(at)), |&customer, first| {
+            let Some(((at, months), Row(first))) = rest.next().zip(first) else { return };
+            let onwards = &self.roster.fingerprints()[first as usize..];
+            let loans =
+                (first..).zip(onwards).take_while(|(_, it)| **it == onwards[0]).map(|(row, _)| Row(row));
+            matches.extend(
+                loans.filter(|&row| months.contains(&self.months.of(row))).map(|row| (*at, customer, row)),
+            );
+        });
         matches
     }
 }

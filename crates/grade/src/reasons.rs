@@ -3,7 +3,7 @@
 //! The cluster can only say how much a member's grade counted against a customer. This says which columns
 //! made that grade high.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use charter::CustomerId;
 use data::{
     Record, Source, has_record,
@@ -30,10 +30,6 @@ pub struct Notice {
 
 impl Grader {
     pub fn notices(&self, table: &Source, customers: &[CustomerId]) -> Result<Vec<Notice>> {
-        ensure!(
-            !table.is_dated(),
-            "a dated history has many rows for a customer; give the table that was scored"
-        );
         let records = Record::find(table, &self.preprocessing, customers)?;
         let (peers, _) = sample::cells(table, &self.preprocessing, &table.sample(PEERS)?)?;
         let peers: Vec<_> =

@@ -22,7 +22,7 @@ pub fn cells(
     let mut cells = vec![data::MISSING; customers.len() * width];
     let doubts = table.for_each_of_table(preprocessing, |binned| {
         // A deleted row is all null, and must not replace a live one of the same customer.
-        let rows = binned.row_keys().iter().zip(binned.cells.chunks(width));
+        let rows = binned.keys().iter().zip(binned.cells.chunks(width));
         for (key, row) in rows.filter(|&(key, row)| Some(key) <= customers.last() && data::has_record(row)) {
             if let Ok(at) = customers.binary_search(key) {
                 cells[at * width..][..width].copy_from_slice(row);
@@ -44,9 +44,8 @@ pub fn cells_as_of(
         (preprocessing.columns().len(), table.check_dates(&CheckedDates::default(), &|| Ok(()))?.calendar());
     let mut cells = vec![data::MISSING; customers.len() * width];
     table.for_each_of_table(preprocessing, |binned| {
-        for ((key, period), row) in binned.keys().iter().zip(&binned.periods).zip(binned.cells.chunks(width))
-        {
-            if let Ok(at) = customers.binary_search(key)
+        for (position, (period, row)) in binned.periods.iter().zip(binned.cells.chunks(width)).enumerate() {
+            if let Ok(at) = customers.binary_search(&binned.customers_key(position))
                 && period
                     .zip(months[at])
                     .is_some_and(|(period, month)| calendar.months(period).contains(&month))

@@ -50,8 +50,8 @@ impl Gauges {
     pub fn add(&mut self, source: &Source, customers: &[CustomerKey]) -> Result<(), DataError> {
         let fitted = Preprocessing::fit(source, true)?;
         let mut readings = Vec::from_iter(fitted.columns.iter().map(|it| Reading::of(it, customers.len())));
-        source.scan(&Vec::from_iter(fitted.columns()), |batch| {
-            let places = Vec::from_iter(batch.row_keys().map(|key| customers.binary_search(&key).ok()));
+        source.scan_rows(&Vec::from_iter(fitted.columns()), |batch| {
+            let places = Vec::from_iter(batch.ids.keys.iter().map(|key| customers.binary_search(key).ok()));
             readings.par_iter_mut().zip(&batch.columns).for_each(|(it, cells)| it.add(cells, &places));
             Ok(())
         })?;

@@ -117,7 +117,7 @@ impl Sample {
         let (mut strings, names): (Vec<_>, Vec<_>) =
             columns.filter(|(column, _)| column.is_typed_as_strings && column.numbers.is_some()).unzip();
         if !names.is_empty() {
-            source.scan(&names, |batch| {
+            source.scan_rows(&names, |batch| {
                 strings.par_iter_mut().zip(&batch.columns).for_each(|(column, cells)| column.add(cells, &[]));
                 Ok(())
             })?;

@@ -5,10 +5,10 @@ use std::path::PathBuf;
 use charter::CustomerKey;
 use chrono::NaiveDate;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use super::{Batch, Cells, Description, Source, Value, YEARS, parts::Part};
-use crate::{Moment, Problem};
+use super::{Cells, Description, Source, Value, YEARS, parts::Part};
+use crate::{DataError, Moment, Problem};
 
 /// The columns of a table whose rows each held for a while.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,6 +75,10 @@ impl Source {
         self.description.is_dated()
     }
 
+    pub fn require_undated(&self) -> Result<(), DataError> {
+        if self.is_dated() { Err(self.error(Problem::Dated)) } else { Ok(()) }
+    }
+
     /// The names of the column that `as_of` names, or of the two that `valid` does.
     pub fn date_columns(&self) -> impl Iterator<Item = &str> {
         self.description.date_columns()
@@ -111,23 +115,20 @@ impl Source {
     }
 }
 
-impl Batch {
-    /// What tells a row from the table's others: its customer's key, mixed with any dates. Samples go by it, and so take
-    /// in other customers at each date.
-    #[inline]
-    pub fn row_key(&self, at: usize) -> CustomerKey {
-        let mut key = self.ids.keys[at];
-        if let Some(period) = self.periods.get(at) {
-            let mixed =
-                key.prefix() ^ xxh3_64(bytemuck::bytes_of(&[period.from.0.to_le(), period.to.0.to_le()]));
-            key.0[..8].copy_from_slice(&mixed.to_be_bytes());
-        }
-        key
-    }
+/// What stands for a dated row among [its batch's keys](super::Ids::keys), and tells it from the table's other rows.
+/// Samples go by its start, and so take in other customers at each date. A customer's own key would cost far more to
+/// work out, and most rows never need it.
+#[inline]
+pub(super) fn row_key(id: &str, Period { from, to }: Period) -> CustomerKey {
+    let (id, dates) = (xxh3_128(id.as_bytes()), [from.0.to_le_bytes(), to.0.to_le_bytes()]);
+    let [start, customer] =
+        [id as u64 ^ xxh3_64(dates.as_flattened()), (id >> 64) as u64].map(u64::to_be_bytes);
+    CustomerKey(bytemuck::cast([start, customer, dates[0], dates[1]]))
+}
 
-    pub fn row_keys(&self) -> impl ExactSizeIterator<Item = CustomerKey> {
-        (0..self.ids.keys.len()).map(|at| self.row_key(at))
-    }
+/// The part of a [`row_key`] that all of one customer's rows have alike.
+pub(super) fn customers_part(row: &CustomerKey) -> u64 {
+    u64::from_be_bytes(row.0.as_chunks().0[1])
 }
 
 /// Reads a column that holds nothing but dates, so that `20260131` and `202601` are dates too. A month stands for its

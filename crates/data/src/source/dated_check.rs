@@ -1,6 +1,6 @@
 //! Checking that a dated table has at most one row for a customer at any moment, and finding its [`Calendar`].
 //!
-//! It covers every row, and knows nothing of the loans. Only the starts of the keys are sorted, so a clash among those is
+//! It covers every row, and knows nothing of the loans. Only short hashes of the IDs are sorted, so a clash among those is
 //! a mere suspicion, which a second reading confirms and names.
 
 use std::{
@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, Period, Source, Stretch, first_error, piles::Piles};
+use super::{Batch, Period, Source, Stretch, dated::customers_part, first_error, piles::Piles};
 use crate::{Calendar, DataError, Doubt, Moment, Problem, doubt::Concern};
 
 /// How far the next period's `from` may lie after a `to` that names its own period's last microsecond, millisecond,
@@ -92,7 +92,8 @@ impl Source {
         earlier: &CheckedDates,
         carry_on: CarryOn,
     ) -> Result<CheckedDates, DataError> {
-        let (piles, record) = (Piles::default(), |batch: &Batch, at| [batch.row_key(at).prefix() as i64]);
+        let (piles, record) =
+            (Piles::default(), |batch: &Batch, at: usize| [batch.ids.keys[at].prefix() as i64]);
         let (old, new): (Vec<usize>, Vec<usize>) =
             files.keys().partition(|it| earlier.files.contains_key(&files[it]));
         let mut days = self.pile_up(&new, (&piles, record), carry_on)?;
@@ -103,7 +104,7 @@ impl Source {
 
         let repeats = piles.map(|sorted| suspects(sorted.windows(2).filter(|it| it[0] == it[1])))?;
         let checked = CheckedDates { files: by_digest(days, files), last_step: None };
-        self.refuse_clashes(&checked.calendar(), &repeats.concat(), Batch::row_key)?;
+        self.refuse_clashes(&checked.calendar(), &repeats.concat(), CustomerKey::prefix)?;
         Ok(checked)
     }
 
@@ -113,7 +114,7 @@ impl Source {
         carry_on: CarryOn,
     ) -> Result<CheckedDates, DataError> {
         let record = |batch: &Batch, at: usize| {
-            [batch.ids.keys[at].prefix() as i64, batch.periods[at].from.0, batch.periods[at].to.0]
+            [customers_part(&batch.ids.keys[at]) as i64, batch.periods[at].from.0, batch.periods[at].to.0]
         };
         let piles = Piles::default();
         let days = self.pile_up(&Vec::from_iter(files.keys().copied()), (&piles, record), carry_on)?;
@@ -134,7 +135,7 @@ impl Source {
             suspects(held.windows(2).filter(overlap))
         })?;
         let checked = CheckedDates { files: by_digest(days, files), last_step: Some(last_step) };
-        self.refuse_clashes(&checked.calendar(), &overlaps.concat(), |batch, at| batch.ids.keys[at])?;
+        self.refuse_clashes(&checked.calendar(), &overlaps.concat(), customers_part)?;
         Ok(checked)
     }
 
@@ -162,20 +163,22 @@ impl Source {
         Ok(days.into_inner())
     }
 
-    /// Reads the rows whose `key` begins like any of the `suspects`, and refuses the first that held together with another.
+    /// Reads the rows in whose keys that `part` is any of the `suspects`, and refuses the first that held together with another.
     fn refuse_clashes(
         &self,
         calendar: &Calendar,
         suspects: &[u64],
-        key: fn(&Batch, usize) -> CustomerKey,
+        part: fn(&CustomerKey) -> u64,
     ) -> Result<(), DataError> {
         if suspects.is_empty() {
             return Ok(());
         }
         let (suspects, mut rows) = (BTreeSet::from_iter(suspects), Vec::<(CustomerKey, Period, u64)>::new());
-        self.scan(&[], |batch| {
-            let live = batch.live().filter(|&(at, _)| suspects.contains(&key(&batch, at).prefix()));
-            rows.extend(live.map(|(at, &customer)| (customer, batch.periods[at], batch.row_number(at))));
+        self.scan_rows(&[], |batch| {
+            let live = batch.live().filter(|(_, key)| suspects.contains(&part(key)));
+            rows.extend(
+                live.map(|(at, _)| (batch.ids.customers_key(at), batch.periods[at], batch.row_number(at))),
+            );
             Ok(())
         })?;
         rows.retain(|&(_, period, _)| period.from < calendar.end_of(period));
@@ -205,7 +208,7 @@ impl Source {
                 .try_for_each(|it| first_error(it.par_iter().map(scan)).map(drop))
             {
                 // A row of CSV gets its true number only if all those before it have been counted.
-                Err(error) if error.is_bad_input() => self.scan(&[], |_| Ok(())).and(Err(error)),
+                Err(error) if error.is_bad_input() => self.scan_rows(&[], |_| Ok(())).and(Err(error)),
                 scanned => scanned,
             };
         }
@@ -228,7 +231,7 @@ impl Source {
     }
 }
 
-/// The starts of the keys in the first few of some pairs of records.
+/// The hashes in the first few of some pairs of records.
 fn suspects<'a, const N: usize>(pairs: impl Iterator<Item = &'a [[i64; N]]>) -> Vec<u64> {
     pairs.take(MAX_SUSPECTS).map(|pair| pair[0][0] as u64).collect()
 }

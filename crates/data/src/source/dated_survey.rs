@@ -38,10 +38,10 @@ impl Source {
         let sought = &loans[..loans.len().min(MAX_SOUGHT)];
         let files = Vec::from_iter(self.filled().filter(|_| !sought.is_empty()));
         let searched = self.scan_files(&files, |_, batch| {
-            for (at, key) in batch.live().filter(|(_, key)| sought.last().is_some_and(|last| **key <= last.0))
-            {
+            let customers = batch.live().map(|(at, _)| (at, batch.ids.customers_key(at)));
+            for (at, key) in customers.filter(|(_, key)| sought.last().is_some_and(|last| *key <= last.0)) {
                 let own =
-                    sought[sought.partition_point(|it| it.0 < *key)..].iter().take_while(|it| it.0 == *key);
+                    sought[sought.partition_point(|it| it.0 < key)..].iter().take_while(|it| it.0 == key);
                 found.fetch_add(
                     own.filter(|it| calendar.months(batch.periods[at]).contains(&it.1)).count(),
                     Relaxed,

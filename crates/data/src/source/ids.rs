@@ -2,7 +2,12 @@
 
 use std::{collections::BTreeMap, io::Write, sync::Arc};
 
-use arrow_array::{Array, ArrayRef, BinaryArray, StringArray, builder::StringBuilder, cast::AsArray};
+use arrow_array::{
+    Array, ArrayRef, BinaryArray, StringArray,
+    builder::{BinaryBuilder, StringBuilder},
+    cast::AsArray,
+    types::{ArrowPrimitiveType, Int64Type, UInt64Type},
+};
 use arrow_cast::cast;
 use arrow_schema::DataType::{self, Decimal32, Decimal64, Decimal128, Decimal256};
 use bytes::{Buf, Bytes};
@@ -10,7 +15,8 @@ use charter::{CustomerId, CustomerKey, InvalidId};
 use rayon::prelude::*;
 
 use super::{
-    Cells,
+    Cells, Period,
+    dated::row_key,
     id_form::{Decimals, IdForm, Rounded, has_lost_digits, is_name, says_total},
 };
 use crate::{CustomerList, Problem, Roster, Scratch};
@@ -23,6 +29,7 @@ pub(crate) struct Ids {
     pub text: StringArray,
     /// The column itself, if the file holds integers there.
     pub(super) integers: Option<ArrayRef>,
+    /// The customers' keys or, in a dated table, [the rows' own](row_key).
     pub keys: Vec<CustomerKey>,
     /// The position of the first that was written like `42.0`, and that the form has made into `420`.
     pub first_dotted: Option<usize>,
@@ -31,7 +38,13 @@ pub(crate) struct Ids {
 }
 
 impl Ids {
-    pub(super) fn read(column: &str, cells: &Cells, form: &IdForm, first_row: u64) -> Result<Self, Problem> {
+    /// Only a dated table has `periods`.
+    pub(super) fn read(
+        column: &str,
+        (cells, periods): (&Cells, &[Period]),
+        form: &IdForm,
+        first_row: u64,
+    ) -> Result<Self, Problem> {
         let bad =
             |at: usize, cause| Problem::BadId { column: column.into(), row: first_row + at as u64, cause };
         let bytes = as_text(column, cells, form, first_row)?;
@@ -74,13 +87,11 @@ impl Ids {
             Cells::Typed(typed) if typed.data_type().is_integer() && !is_rewritten => Some(typed.clone()),
             _ => None,
         };
-        Ok(Self {
-            keys: positions.map(|at| CustomerKey::of(text.value(at))).collect(),
-            text,
-            integers,
-            first_dotted,
-            decimals,
-        })
+        let key = |at: usize| match periods.get(at) {
+            Some(&period) => row_key(text.value(at), period),
+            None => CustomerKey::of(text.value(at)),
+        };
+        Ok(Self { keys: positions.map(key).collect(), text, integers, first_dotted, decimals })
     }
 
     pub fn of(customers: impl Iterator<Item = CustomerId>) -> Self {
@@ -95,6 +106,11 @@ impl Ids {
     /// For another file about the same customers.
     pub fn column(&self) -> ArrayRef {
         self.integers.clone().unwrap_or_else(|| Arc::new(self.text.clone()))
+    }
+
+    /// Works out the customer's key afresh, which is the only way in a dated table.
+    pub fn customers_key(&self, position: usize) -> CustomerKey {
+        CustomerKey::of(self.text.value(position))
     }
 
     pub fn customer(&self, position: usize) -> CustomerId {
@@ -123,6 +139,9 @@ fn as_text(column: &str, cells: &Cells, form: &IdForm, first_row: u64) -> Result
             None => typed,
         },
     };
+    if let Some(text) = digits_of::<Int64Type>(cells).or_else(|| digits_of::<UInt64Type>(cells)) {
+        return Ok(text);
+    }
     let kind = cells.data_type();
     let scale = match *kind {
         Decimal32(_, scale) | Decimal64(_, scale) | Decimal128(_, scale) | Decimal256(_, scale) => {
@@ -151,6 +170,14 @@ fn as_text(column: &str, cells: &Cells, form: &IdForm, first_row: u64) -> Result
             wanted: "integers or strings",
         }),
     }
+}
+
+/// What Arrow's cast gives for the usual types of IDs, in far less time.
+fn digits_of<T: ArrowPrimitiveType<Native: itoa::Integer>>(cells: &ArrayRef) -> Option<BinaryArray> {
+    let (numbers, mut digits) = (cells.as_primitive_opt::<T>()?, itoa::Buffer::new());
+    let mut text = BinaryBuilder::with_capacity(numbers.len(), 12 * numbers.len());
+    numbers.iter().for_each(|number| text.append_option(number.map(|it| digits.format(it))));
+    Some(text.finish())
 }
 
 /// IDs from one file, gathered so that they can be sorted and checked for duplicates. All but the latest wait in [`Scratch`].

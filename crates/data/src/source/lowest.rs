@@ -1,5 +1,5 @@
 //! Samples of a file's customers: those whose keys are lowest, who are the same in any order of its rows.
-//! In a dated table each row counts as a customer, by its [own key](super::Batch::row_key).
+//! In a dated table each row counts as a customer, by its [own key](super::dated::row_key).
 
 use bytes::{Buf, BufMut};
 use charter::CustomerKey;
@@ -78,7 +78,7 @@ impl Source {
 
     /// A sample of the customers who have a label, with their labels.
     pub fn sample_labels(&self, most: usize) -> Result<Vec<(CustomerKey, bool)>, DataError> {
-        self.require_labels()?;
+        self.require_undated().and_then(|()| self.require_labels())?;
         Ok(self.lowest(&[LABEL_COLUMN], most)?.kept.into_iter().map(|(key, _, label)| (key, label)).collect())
     }
 
@@ -151,7 +151,7 @@ impl Source {
                     batch.ids.decimals.keys().for_each(|it| found.ids.decimals |= it.bit());
                     found.ids.has_fractions |=
                         !batch.ids.are_integers() && ids.any(|id| without_fraction(id).is_some());
-                    for (at, key) in batch.row_keys().enumerate() {
+                    for (at, &key) in batch.ids.keys.iter().enumerate() {
                         let label = labels.as_mut().map_or(Some(false), |labels| labels.next().flatten());
                         if let Some(label) =
                             label.filter(|_| key.prefix() <= found.highest && !batch.is_deleted(at))

@@ -456,7 +456,7 @@ impl Source {
     /// the file shows that. So whether a file can be read does not depend on the order of its rows.
     pub(crate) fn look_ahead(&self, name: &str, cells: &Cells, known: Notation) -> Result<Notation, Problem> {
         let mut shown = known;
-        let scanned = self.scan(&[name], |batch| {
+        let scanned = self.scan_rows(&[name], |batch| {
             let before = shown;
             shown = batch.columns[0].parse(shown).map_or(shown, |numbers| numbers.notation);
             if shown != before && cells.numbers(shown).is_ok() { Err(DataError::Cancelled) } else { Ok(()) }
@@ -481,6 +481,7 @@ impl Source {
 
     /// The customers, and their labels if `names` has that column. Each thread reads a stretch.
     fn list(&self, names: &[&str]) -> Result<(CustomerList, Vec<Option<bool>>), DataError> {
+        self.require_undated()?;
         let take = |labels: &mut Vec<_>, stored: Stored, first_row| {
             let read = stored.cells().labels().map(|read| labels.extend(read));
             read.map_err(|Misfit(at)| Problem::BadLabel { row: first_row + at as u64 })
@@ -563,9 +564,18 @@ impl Source {
         self.columns.keys().map(String::as_str).filter(is_feature).collect()
     }
 
+    /// A [`Self::scan_rows`] for whoever takes its keys for customers', and so cannot read a dated table.
+    pub(crate) fn scan(
+        &self,
+        names: &[&str],
+        visit: impl FnMut(Batch) -> Result<(), DataError> + Send,
+    ) -> Result<(), DataError> {
+        self.require_undated().and_then(|()| self.scan_rows(names, visit))
+    }
+
     /// Visits every row in the file's order, reading each batch while the one before is being visited.
     /// Nothing seen may be relied on until this returns `Ok`.
-    pub(crate) fn scan(
+    pub(crate) fn scan_rows(
         &self,
         names: &[&str],
         mut visit: impl FnMut(Batch) -> Result<(), DataError> + Send,
@@ -624,14 +634,15 @@ impl Source {
         let mut columns = part.complete(names, stored, rows)?;
         let ids = columns.pop().ok_or(Problem::Changed)?;
         let ids = if part.has_uuids() { ids::uuids_as_text(&ids) } else { ids };
-        let mut ids = Ids::read(self.description.id(), &ids, &self.description.id_form, first_row)?;
-        ids.integers.take_if(|_| self.mixes_ids);
         let marks = columns.split_off(columns.len().checked_sub(self.marks.len()).ok_or(Problem::Changed)?);
         let changes =
             (!marks.is_empty()).then(|| Changes::read(&self.marks, marks, first_row)).transpose()?;
         let deleted = changes.as_ref().map(Changes::are_past);
         let dates = columns.len().checked_sub(self.date_columns().count()).ok_or(Problem::Changed)?;
         let periods = self.periods(part, columns.split_off(dates), deleted.as_deref(), first_row)?;
+        let (id, form) = (self.description.id(), &self.description.id_form);
+        let mut ids = Ids::read(id, (&ids, &periods), form, first_row)?;
+        ids.integers.take_if(|_| self.mixes_ids);
         for (cells, name) in columns.iter_mut().zip(names) {
             self.interpret((part, name), cells, deleted.as_deref(), first_row)?;
         }

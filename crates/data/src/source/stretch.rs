@@ -146,7 +146,7 @@ impl Source {
                 visit(states, &[batch])
             };
             if stretch.is_uncut() {
-                return self.scan(names, visit);
+                return self.scan_rows(names, visit);
             }
             return stretch.pieces.iter().try_for_each(|Piece { file, text, rows, .. }| {
                 let end = self.scan_file((*file, text.clone()), names, rows.start, &mut visit)?;
@@ -233,7 +233,7 @@ impl Source {
             return self.unless_changed(Ok(()));
         }
         if self.groups.contains(&None) || !self.marks.is_empty() {
-            return self.scan(names, |batch| {
+            return self.scan_rows(names, |batch| {
                 visit(&batch.columns, &take_within(&mut rows, batch.first_row - 1, batch.ids.keys.len()));
                 Ok(())
             });

@@ -163,7 +163,7 @@ impl Source {
         mut visit: impl FnMut(&Batch) -> Result<(), Problem> + Send,
     ) -> Result<(usize, bool), DataError> {
         let mut rows = 0;
-        let scanned = self.scan(names, |batch| {
+        let scanned = self.scan_rows(names, |batch| {
             if rows > 0 && (rows >= most || Instant::now() >= deadline) {
                 return Err(DataError::Cancelled);
             }
@@ -179,7 +179,7 @@ impl Source {
 
 /// Keeps the rows of a dated table that a run would sample, each with its position in the table.
 fn keep_lowest(kept: &mut BTreeMap<CustomerKey, u64>, batch: &Batch) {
-    for (at, key) in batch.live().map(|(at, _)| (at, batch.row_key(at))) {
+    for (at, &key) in batch.live() {
         if kept.len() < SAMPLE_ROWS || kept.last_key_value().is_some_and(|(highest, _)| key < *highest) {
             kept.insert(key, batch.row_number(at) - 1);
         }

@@ -67,7 +67,7 @@ impl Source {
     ) -> Result<Option<u64>, DataError> {
         let (mut first, mut source) = (None, self.clone());
         source.columns.insert(column.into(), column.into());
-        let scanned = source.scan(&[column], |batch| {
+        let scanned = source.scan_rows(&[column], |batch| {
             for (at, _) in batch.live() {
                 match mark.read(&batch.columns[0], at) {
                     None if how != Doubted::EachRow => return Err(DataError::Cancelled),

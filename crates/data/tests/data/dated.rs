@@ -245,6 +245,9 @@ fn bad_dates_are_refused_by_their_row_whichever_loans_are_named() {
 fn a_description_must_give_one_kind_of_dates_that_the_table_has() {
     let source = |lines: &str| csv(lines, "customer_id,month,from,to\n1,2025-01-31,2025-01-31,\n").source();
     assert_refused(source(&format!("{SNAPSHOTS}\n{PERIODS}")), &["not both"]);
+    let dated = source(SNAPSHOTS).unwrap();
+    assert_refused(dated.customers(), &["is dated"]);
+    assert_refused(dated.count_rows(), &["is dated"]);
     assert_refused(source("as_of = 'day'"), &["has no column `day`"]);
     assert_refused(source("as_of = 'month'\nignore = ['month']"), &["different columns"]);
     assert_refused(

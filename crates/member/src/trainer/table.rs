@@ -14,7 +14,7 @@ use cluster::{
     tables::watched,
     work::{Blob, Crew, Task, Workshop},
 };
-use data::{DataError, HISTORY, Helpers, Problem, Question, Source, Stretch};
+use data::{DataError, HISTORY, Helpers, Question, Source, Stretch};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -30,10 +30,8 @@ fn open(node: &Node, data: &Path, is_history: bool) -> Result<Source, DataError>
         |column: &str| (name == charter.label_holder && charter.has_field(column)) || charter.bans(column);
     let folder = if is_history { &data.join(HISTORY) } else { data };
     let source = watched::find(folder, name)?;
-    if source.is_dated() && !is_history {
-        return Err(
-            Problem::BadDescription("only a table in `history/` may have `as_of` or `valid`").at(folder)
-        );
+    if !is_history {
+        source.require_undated()?;
     }
     Ok(source.without(is_left_out).fetched_once())
 }
