@@ -114,6 +114,9 @@ async fn read(charter: &Charter, folders: Vec<(String, PathBuf)>, is_for_trainin
             let source = cluster::tables::find(&folder, &name)?;
             // With a dated history they are in the table of loans.
             source.require_fields(if source.is_dated() { &[] } else { &fields })?;
+            if has_labels && !source.is_dated() && !charter.products.is_empty() {
+                data::LoanTerms::require_product(&source)?;
+            }
             let banned = source.features(has_labels).into_iter().filter(|column| charter.bans(column));
             let banned: Vec<String> = banned.map(Into::into).collect();
             let source = source.without(|column| banned.iter().any(|it| it == column));
