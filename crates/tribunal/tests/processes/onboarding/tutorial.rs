@@ -119,7 +119,9 @@ async fn a_lender_follows_the_tutorial_through_a_year_of_dated_loans() {
     shell.args(["-euc", &script]).current_dir(&folder).env("PATH", path_with_program());
     let output = shell.output().await.unwrap();
     assert!(output.status.success(), "{output:?}");
-    let page = fs::read_to_string(folder.path().join("report.html")).unwrap();
+    let [page, notices, vintages] = ["report.html", "notices.ndjson", "monitor.html"]
+        .map(|it| fs::read_to_string(folder.path().join(it)).unwrap());
+    assert!(notices.contains("reasons") && vintages.contains("months on book"), "{output:?}");
     assert!(page.contains("<h1>Version 14</h1>") && page.contains("2026-11 to 2026-12"), "{page}");
 }
 
