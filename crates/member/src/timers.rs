@@ -14,6 +14,8 @@ pub const ENLIST_EVERY: Duration = Duration::from_secs(2);
 
 /// How soon a trainer's disk learns of a note, and a restored store gets it back.
 pub const LEVEL_NOTES_EVERY: Duration = Duration::from_secs(10);
+/// While the store shows no new note, a trainer lists them only this often.
+pub const LEVEL_IDLE_NOTES_EVERY: Duration = Duration::from_mins(2);
 pub const READ_COLUMNS_EVERY: Duration = Duration::from_secs(5);
 /// A run that has its table needs no file, so one that hangs holds it up for no longer than this.
 pub const COLUMNS_TIMEOUT: Duration = Duration::from_secs(10);
@@ -32,11 +34,16 @@ pub const START_RETRY: Duration = Duration::from_secs(1);
 pub const RECALL_EVERY: Duration = Duration::from_secs(3);
 /// An embedder that has had no word from its store for this long may lack what the others have taken.
 pub const FOLLOWED_WITHIN: Duration = Duration::from_secs(5);
-/// How often the store is asked for the other embedders' batches, unless a ping names one first. A store wakes nobody,
-/// and embedders do not call each other. So it is asked more often for a while after it has had one.
+/// How often a folder is listed for the writer's batches, unless a ping names one first. A store wakes nobody, so it is asked
+/// more often for a while after it has had one.
 pub const LOOK_FOR_BATCHES_EVERY: Duration = Duration::from_millis(200);
 pub const BUSY_LOOK_EVERY: Duration = Duration::from_millis(20);
 pub const BUSY_FOR: Duration = Duration::from_secs(1);
+/// In a bucket, an embedder that has nothing to do gets its newest batch this often in place of that listing. It lists the
+/// packs, and the folders of its other chores, only this often.
+pub const IDLE_GET_EVERY: Duration = Duration::from_secs(1);
+pub const IDLE_CHECK_EVERY: Duration = Duration::from_mins(3);
+pub const IDLE_CHORES_EVERY: Duration = Duration::from_mins(2);
 /// An embedder is taking the member's submissions if it has had one within this long.
 pub const FED_WITHIN: Duration = Duration::from_secs(2);
 pub const TEND_EVERY: Duration = Duration::from_secs(2);
@@ -59,6 +66,8 @@ pub const STORE_WRITE_SPACING: Duration = Duration::from_secs(1);
 pub const NEWS_AWAITED_FOR: Duration = Duration::from_secs(1);
 /// How long a question waits for a version to load. The version that is served shares the reply, and must not wait.
 pub const LOAD_AWAITED_FOR: Duration = Duration::from_millis(300);
+/// A question about the backlog holds up no other. The coordinator waits 3 s for the reply.
+pub const BACKLOGS_LOAD_AWAITED_FOR: Duration = Duration::from_secs(2);
 /// An embedder that has had no question for this long is not the one that the coordinator asks, or has no gateway.
 pub const ASKED_WITHIN: Duration = Duration::from_secs(3);
 
@@ -66,6 +75,13 @@ pub const ASKED_WITHIN: Duration = Duration::from_secs(3);
 
 /// For so long after the file has shown a token to be good, it is not read again for that one.
 pub const TOKEN_TRUSTED_FOR: Duration = Duration::from_millis(250);
+/// While calls are forwarded to the writer, it is probed this often. It is passed over once it takes this long to answer,
+/// or once one of its commits has taken this long.
+pub const PROBE_WRITER_EVERY: Duration = Duration::from_millis(500);
+pub const WRITER_SILENCE: Duration = Duration::from_secs(1);
+pub const LONGEST_COMMIT: Duration = Duration::from_secs(5);
+/// An embedder that has been deposed leaves the log to the other for this long.
+pub const WRITERS_TURN: Duration = Duration::from_secs(2);
 /// How long a body may stay silent.
 pub const BODY_SILENCE: Duration = Duration::from_secs(10);
 /// A group costs a few milliseconds of work however small it is, so groups begin at least this far apart.
