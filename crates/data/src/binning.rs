@@ -91,8 +91,10 @@ impl Binning {
         doubts.extend(Doubt::merge(unread.into_iter().map(|name| Concern::NewColumn.about(name))));
         doubts.extend(source.doubt_of_default(false));
         doubts.extend(source.doubts_of_unnamed()?);
+        let is_of_periods = source.has_periods();
         let rows = KeyRange::whole(self.runs, preprocessing.columns().len());
-        let profile = Profile::of(preprocessing, &self.counts, source.tolerance());
+        let profile =
+            Profile { is_of_periods, ..Profile::of(preprocessing, &self.counts, source.tolerance()) };
         Ok(UncheckedFile(SortedFile { rows, profile, doubts, is_joined: source.is_dated() }))
     }
 }

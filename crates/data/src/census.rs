@@ -78,6 +78,7 @@ impl Census {
             columns: bins.columns().zip(bins.kinds()).enumerate().map(column).collect(),
             cohort: Cohort::default(),
             has_others_rows: false,
+            is_of_periods: false,
             tolerance,
         }
     }

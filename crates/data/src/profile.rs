@@ -26,6 +26,9 @@ pub struct Profile {
     /// What [`crate::SortedFile::seek_former_rows`] found, since that takes the whole file.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) has_others_rows: bool,
+    /// Whether its rows are periods, of which a customer who often changes has more than one who does not.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_of_periods: bool,
     #[serde(default, skip_serializing_if = "Tolerance::is_default")]
     pub(crate) tolerance: Tolerance,
 }
@@ -72,6 +75,7 @@ impl Profile {
             columns,
             cohort: counts.cohort.clone(),
             has_others_rows: false,
+            is_of_periods: false,
             tolerance,
         }
     }

@@ -131,6 +131,8 @@ impl Tables {
         };
         let judge = |finding: Finding| match finding.change {
             _ if !finding.halts || finding.change.column().is_some_and(was_compared) => None,
+            // Dormant customers, who lack the most values, have the fewest periods.
+            change @ Change::FewerValues(_) if history.is_of_periods => Some(change.warning()),
             Change::FewerValues(_) | Change::FarOut(_) => Some(finding),
             change => Some(change.warning()),
         };

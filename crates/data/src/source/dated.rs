@@ -75,6 +75,10 @@ impl Source {
         self.description.is_dated()
     }
 
+    pub(crate) fn has_periods(&self) -> bool {
+        self.description.valid.is_some()
+    }
+
     pub fn require_undated(&self) -> Result<(), DataError> {
         if self.is_dated() { Err(self.error(Problem::Dated)) } else { Ok(()) }
     }

@@ -13,8 +13,8 @@ use bytes::Bytes;
 use charter::{CustomerId, Digest, Row, Secret};
 use chrono::{Days, NaiveDate, NaiveTime};
 use data::{
-    CheckedDates, CustomerList, DataError, Description, Entry, Join, MISSING, Month, Months, Preprocessing,
-    Problem, Roster, SortedFile, Source, Storage, Table,
+    CheckedDates, CustomerList, DataError, Description, Doubt, Entry, Join, MISSING, Month, Months,
+    Preprocessing, Problem, Profile, Roster, SortedFile, Source, Storage, Table, Tables,
 };
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
@@ -30,6 +30,8 @@ const PERIODS: &str = "valid = { from = 'from', to = 'to' }";
 
 /// A customer and a month of 2025, or December 2024 for 0.
 type Loan = (u64, u32);
+
+type Said = (Profile, Vec<Doubt>);
 
 fn random(seed: [u64; 3], below: u64) -> u64 {
     xxh3_64(bytemuck::bytes_of(&seed)) % below
@@ -99,7 +101,7 @@ fn parquet(rows: &[(u64, usize)], dates: Vec<Column>) -> Vec<u8> {
 }
 
 /// The loans' cells, and all that the member would say of its table.
-fn join(export: &Export, loans: &[Loan]) -> Result<(Table, Preprocessing, String), DataError> {
+fn join(export: &Export, loans: &[Loan]) -> Result<(Table, Preprocessing, Said), DataError> {
     let source = export.source()?;
     let bins = Preprocessing::fit(&source, false)?;
     let checked = source.check_dates(&CheckedDates::default(), &|| Ok(()))?;
@@ -114,7 +116,7 @@ fn join(export: &Export, loans: &[Loan]) -> Result<(Table, Preprocessing, String
         shards.push(shard);
         Ok(())
     })?;
-    let said = format!("{profile:?} {doubts:?} {:?}", source.doubt_of_dates(&checked));
+    let said = (profile, Vec::from_iter(doubts.into_iter().chain(source.doubt_of_dates(&checked))));
     Ok((Table::new(bins.clone(), shards)?, bins, said))
 }
 
@@ -197,8 +199,9 @@ fn neither_the_loans_nor_the_threads_nor_the_order_of_rows_changes_what_a_member
             )],
         )
     };
-    let said =
-        |export: &Export, loans: &[Loan]| join(export, loans).map(|(_, bins, said)| (bins, said)).unwrap();
+    let said = |export: &Export, loans: &[Loan]| {
+        join(export, loans).map(|(_, bins, said)| (bins, format!("{said:?}"))).unwrap()
+    };
     let mut rows = rows();
     let all = said(&export(&rows), &loans());
     rows.sort_unstable();
@@ -284,6 +287,34 @@ fn a_snapshot_with_under_half_the_rows_of_the_one_before_is_doubted() {
     };
     assert_eq!(doubt(5), None);
     assert!(doubt(4).unwrap().to_string().contains("snapshot 2 of 2"));
+}
+
+#[test]
+fn todays_lost_values_halt_beside_snapshots_but_dormant_customers_do_not_beside_periods() {
+    // Every other customer is dormant, with no value of `spent`, and so has one period where the rest have six.
+    let cells = |id: u64, is_blank: bool| match is_blank {
+        true => format!("{id},{},", id % 50),
+        false => format!("{id},{},{}", id % 50, random([id, 0, 6], 1000)),
+    };
+    let halts = |lines: &str, header: &str, rows: String, lacking: u64| {
+        let past = csv(lines, &format!("customer_id,age,spent,{header}\n{rows}"));
+        let (_, bins, (history, _)) = join(&past, &[(1, 3)]).unwrap();
+        let today = (0..2000).map(|id| cells(id, id % 4 < lacking) + "\n");
+        let (today, cancelled) =
+            (Export::csv(format!("customer_id,age,spent\n{}", String::from_iter(today))), false.into());
+        let file = SortedFile::read(&today.source().unwrap(), &bins, today.0.path(), &cancelled).unwrap();
+        let (current, _) = file.into_shards(&roster(2000), &cancelled, |_| Ok(())).unwrap();
+        Tables::new(bins, current, Some(history)).findings(None, true, &[]).iter().any(|it| it.1.halts)
+    };
+    let all = || (0..2000).flat_map(|id| (1..=6).map(move |month| (id, month, id % 4 < 2)));
+    let snapshots =
+        || all().map(|(id, month, is_dormant)| format!("{},20250{month}\n", cells(id, is_dormant))).collect();
+    assert_eq!([2, 3].map(|lacking| halts(SNAPSHOTS, "month", snapshots(), lacking)), [false, true]);
+    let changes = all().filter(|&(_, month, is_dormant)| month == 1 || !is_dormant);
+    let periods = changes.map(|(id, month, is_dormant)| {
+        format!("{},20250{month},20250{}\n", cells(id, is_dormant), if is_dormant { 7 } else { month + 1 })
+    });
+    assert!(!halts(PERIODS, "from,to", periods.collect(), 2));
 }
 
 /// Notes the name of each file that is read.

@@ -56,7 +56,10 @@ fn each_loan_keeps_its_own_label_and_terms_in_any_order_of_rows() {
         book.leave_out(|&customer| customer == CustomerId::from(8).key());
         assert_eq!(Vec::from_iter(book.customers().iter()), [CustomerId::from(7); 3]);
         assert_eq!(book.labels(), [false, false, true].map(Some));
-        assert_eq!(book.terms(&["amount".into()]).unwrap().pick(&[0, 1, 2].map(Row)), [100.0, 200.0, 300.0]);
+        assert_eq!(
+            book.terms(&["amount".into()], &[]).unwrap().pick(&[0, 1, 2].map(Row)),
+            [100.0, 200.0, 300.0]
+        );
     }
 }
 
