@@ -101,8 +101,8 @@ impl Source {
             }
             let columns = binner.bin(&batch).map_err(|problem| self.error(problem))?;
             let far = binner.columns.iter().map(|column| column.far).collect();
-            let period = |(at, &period)| (!batch.is_deleted(at)).then_some(period);
-            let periods = batch.periods.iter().enumerate().map(period).collect();
+            let period = |at| batch.periods.get(at).map(|period| (!batch.is_deleted(at)).then_some(period));
+            let periods = (0..batch.ids.keys.len()).map_while(period).collect();
             visit(Binned { cells: transpose(&columns, batch.ids.keys.len()), ids: batch.ids, periods, far })
         })?;
         binner.finish(&self.id_column()).map_err(|problem| self.error(problem))

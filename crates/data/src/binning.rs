@@ -150,11 +150,12 @@ impl BinStretch {
                 carry_on(cancelled)?;
                 let Slab { entries, joined } = &mut slab;
                 entries.reserve(batches.iter().map(|batch| batch.ids.keys.len()).sum());
-                for batch in batches {
+                let matches = batches.par_iter().map(|batch| join.map(|join| join.matches(batch)));
+                for (batch, matches) in batches.iter().zip(matches.collect::<Vec<_>>()) {
                     binner.ids.add_all(&batch.ids);
                     let entry =
                         |(at, customer, Row(loan))| (entries.len() + at, Entry::new(customer, loan, false));
-                    joined.extend(join.into_iter().flat_map(|join| join.matches(batch)).map(entry));
+                    joined.extend(matches.into_iter().flatten().map(entry));
                     for (at, &key) in batch.ids.keys.iter().enumerate() {
                         let row = batch.row_number(at).try_into().map_err(too_many)?;
                         entries.push(Entry::new(key, row, batch.is_deleted(at)));

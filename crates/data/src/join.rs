@@ -1,15 +1,11 @@
 //! Giving each loan the row that held just before its month began.
 
-use std::{collections::BTreeSet, ops::RangeInclusive};
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use charter::{CustomerKey, Row};
-use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    DataError, Moment, Month, Months, Period, Roster,
-    source::{Batch, ROWS_PER_TASK},
-};
+use crate::{DataError, Moment, Month, Months, Period, Roster, source::Batch};
 
 /// What only the whole of a dated table shows of how long each row held.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,54 +39,77 @@ pub struct Join {
     calendar: Calendar,
     roster: Roster,
     months: Months,
-    /// Those in which any loan began, in order.
-    busy: Vec<Month>,
+    /// For each month in which any loan began, in order. Few rows pass these, and the roster is too long for a cache.
+    sieves: Vec<(Month, Sieve)>,
+}
+
+/// A bit for each range of keys, which is set if a borrower's lies there.
+struct Sieve(Vec<u64>);
+
+impl Sieve {
+    /// With 32 bits for each loan, it passes 3% of the other customers.
+    fn for_loans(count: usize) -> Self {
+        Self(vec![0; count.div_ceil(2)])
+    }
+
+    /// The word and the bit.
+    #[inline]
+    fn place(&self, prefix: u64) -> (usize, u64) {
+        (((u128::from(prefix) * self.0.len() as u128) >> u64::BITS) as usize, 1 << (prefix % 64))
+    }
+
+    fn add(&mut self, prefix: u64) {
+        let (word, bit) = self.place(prefix);
+        self.0[word] |= bit;
+    }
+
+    #[inline]
+    fn passes(&self, prefix: u64) -> bool {
+        let (word, bit) = self.place(prefix);
+        self.0[word] & bit != 0
+    }
 }
 
 impl Join {
     /// `calendar` is the history's, and the rest is the bank's.
     pub fn new(calendar: Calendar, roster: Roster, months: Months) -> Result<Self, DataError> {
         roster.check_order()?;
-        let mut busy = BTreeSet::new();
-        busy.extend((0..roster.len() as u32).map(|row| months.of(Row(row))));
-        Ok(Self { calendar, roster, months, busy: busy.into_iter().collect() })
+        let (loans, mut counts) = ((0..roster.len() as u32).map(Row), BTreeMap::new());
+        loans.clone().for_each(|row| *counts.entry(months.of(row)).or_insert(0) += 1);
+        let mut sieves =
+            Vec::from_iter(counts.into_iter().map(|(month, count)| (month, Sieve::for_loans(count))));
+        for row in loans {
+            let at = sieves.partition_point(|it| it.0 < months.of(row));
+            sieves[at].1.add(roster.fingerprint(row).stable());
+        }
+        Ok(Self { calendar, roster, months, sieves })
     }
 
     /// Each position in the batch, with its customer and a loan that learns from it. A table that has passed its
     /// [check](crate::Source::check_dates) gives no loan twice.
     pub(crate) fn matches(&self, batch: &Batch) -> Vec<(usize, CustomerKey, Row)> {
-        let (mut wanted, mut last) = (Vec::new(), None);
+        let (mut matches, mut last) = (Vec::new(), None);
         for (at, _) in batch.live() {
             let period = batch.periods[at];
             last.take_if(|(known, _)| *known != period);
-            let (_, months) = last.get_or_insert_with(|| (period, self.months_served(period)));
-            wanted.extend(months.clone().map(|months| (at, months)));
+            let &mut (_, sieves) = last.get_or_insert_with(|| (period, self.sieves_of(period)));
+            let Some(((first, _), (latest, _))) = sieves.first().zip(sieves.last()) else { continue };
+            let customer = batch.ids.customers_key(at);
+            if sieves.iter().any(|(_, sieve)| sieve.passes(customer.prefix())) {
+                let own = customer.fingerprint(&self.roster.salt());
+                let loans =
+                    self.roster.rows_with(own.stable()).filter(|&row| self.roster.fingerprint(row) == own);
+                let loans = loans.filter(|&row| (*first..=*latest).contains(&self.months.of(row)));
+                matches.extend(loans.map(|row| (at, customer, row)));
+            }
         }
-        wanted.par_chunks(ROWS_PER_TASK).flat_map_iter(|rows| self.loans_of(batch, rows)).collect()
-    }
-
-    /// `None` if no loan began in any of them, so that the row's customer need not be sought.
-    fn months_served(&self, period: Period) -> Option<RangeInclusive<Month>> {
-        let months = self.calendar.months(period);
-        let first = self.busy.get(self.busy.partition_point(|it| it < months.start()))?;
-        months.contains(first).then_some(months)
-    }
-
-    fn loans_of(
-        &self,
-        batch: &Batch,
-        rows: &[(usize, RangeInclusive<Month>)],
-    ) -> Vec<(usize, CustomerKey, Row)> {
-        let (mut matches, mut rest) = (Vec::new(), rows.iter());
-        self.roster.find_each(rows.iter().map(|&(at, _)| batch.ids.customers_key(at)), |&customer, first| {
-            let Some(((at, months), Row(first))) = rest.next().zip(first) else { return };
-            let onwards = &self.roster.fingerprints()[first as usize..];
-            let loans =
-                (first..).zip(onwards).take_while(|(_, it)| **it == onwards[0]).map(|(row, _)| Row(row));
-            matches.extend(
-                loans.filter(|&row| months.contains(&self.months.of(row))).map(|row| (*at, customer, row)),
-            );
-        });
         matches
+    }
+
+    /// Those of the months that learn from a row.
+    fn sieves_of(&self, period: Period) -> &[(Month, Sieve)] {
+        let months = self.calendar.months(period);
+        let onwards = &self.sieves[self.sieves.partition_point(|it| it.0 < *months.start())..];
+        &onwards[..onwards.partition_point(|it| it.0 <= *months.end())]
     }
 }

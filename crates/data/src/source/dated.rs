@@ -1,6 +1,6 @@
 //! The columns that say when each of a history's rows held.
 
-use std::path::PathBuf;
+use std::{ops::Index, path::PathBuf};
 
 use charter::CustomerKey;
 use chrono::NaiveDate;
@@ -42,6 +42,26 @@ pub struct Period {
 
 impl Period {
     pub const NO_END: Moment = Moment(i64::MAX);
+}
+
+/// When each of a batch's rows held: none for an undated table, and often one for all, as in a snapshot.
+#[derive(Default)]
+pub(crate) struct Periods(Vec<Period>);
+
+impl Periods {
+    #[inline]
+    pub fn get(&self, at: usize) -> Option<Period> {
+        self.0.get(if self.0.len() == 1 { 0 } else { at }).copied()
+    }
+}
+
+impl Index<usize> for Periods {
+    type Output = Period;
+
+    #[inline]
+    fn index(&self, at: usize) -> &Period {
+        &self.0[if self.0.len() == 1 { 0 } else { at }]
+    }
 }
 
 impl Description {
@@ -92,10 +112,13 @@ impl Source {
     pub(super) fn periods(
         &self,
         part: &Part,
-        columns: Vec<Cells>,
+        mut columns: Vec<Cells>,
         deleted: Option<&[bool]>,
         first_row: u64,
-    ) -> Result<Vec<Period>, Problem> {
+    ) -> Result<Periods, Problem> {
+        if deleted.is_none() && columns.iter().all(are_all_alike) {
+            columns.iter_mut().for_each(|cells| *cells = cells.slice(0, 1));
+        }
         let read = |(name, mut cells): (&str, Cells)| {
             self.interpret((part, name), &mut cells, deleted, first_row)?;
             moments(&cells, name, first_row)
@@ -115,7 +138,17 @@ impl Source {
                 Some(to) => Ok(Period { from, to }),
             }
         };
-        columns.first().into_iter().flatten().enumerate().map(period).collect()
+        columns.first().into_iter().flatten().enumerate().map(period).collect::<Result<_, _>>().map(Periods)
+    }
+}
+
+fn are_all_alike(cells: &Cells) -> bool {
+    let Some(pairs) = cells.len().checked_sub(1) else { return false };
+    match (cells.slice(0, pairs), cells.slice(1, pairs)) {
+        (Cells::Typed(these), Cells::Typed(next)) => *these == *next,
+        // A folder gives all of its rows one value.
+        (Cells::Folder(..), _) => true,
+        (these, next) => these.text() == next.text(),
     }
 }
 

@@ -14,8 +14,10 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, Period, Source, Stretch, dated::customers_part, first_error, piles::Piles};
-use crate::{Calendar, DataError, Doubt, Moment, Problem, doubt::Concern};
+use super::{
+    Batch, Period, Source, Stretch, dated::customers_part, first_error, lowest::Lowest, piles::Piles,
+};
+use crate::{Calendar, DataError, Doubt, Moment, Problem, doubt::Concern, preprocessing::SAMPLE_ROWS};
 
 /// How far the next period's `from` may lie after a `to` that names its own period's last microsecond, millisecond,
 /// second or day. The first is for a `to` that is the next `from`.
@@ -150,16 +152,27 @@ impl Source {
         [i64; N]: Pod,
     {
         let days = Mutex::new(BTreeMap::from_iter(files.iter().map(|&file| (file, Days::new()))));
+        // Only Parquet's rows have their true numbers here. A remote table is fetched as its sample is drawn.
+        let is_whole =
+            files.len() == self.filled().count() && !self.groups.contains(&None) && !self.is_remote();
+        let sample = is_whole.then(|| Mutex::new(Lowest::new(SAMPLE_ROWS, u64::MAX)));
         self.scan_files(files, |file, batch| {
             carry_on()?;
-            let mut own = Vec::from_iter(batch.live().map(|(at, _)| batch.periods[at].from.midnight()));
+            if let Some(sample) = &sample {
+                let mut own = sample.lock().fork();
+                own.add(batch, || Some(false));
+                sample.lock().join(own);
+            }
+            let mut own = Vec::from_iter(batch.live().map(|(at, _)| batch.periods[at].from));
             own.sort_unstable();
-            let counts = Vec::from_iter(own.chunk_by(Moment::eq).map(|alike| (alike[0], alike.len() as u64)));
+            let counts =
+                Vec::from_iter(own.chunk_by(Moment::eq).map(|it| (it[0].midnight(), it.len() as u64)));
             if let Some(days) = days.lock().get_mut(&file) {
                 counts.into_iter().for_each(|(day, rows)| *days.entry(day).or_default() += rows);
             }
             piles.add(&Vec::from_iter(batch.live().map(|(at, _)| record(batch, at))))
         })?;
+        sample.into_iter().for_each(|sample| _ = self.sampled.set(sample.into_inner()));
         Ok(days.into_inner())
     }
 

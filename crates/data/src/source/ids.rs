@@ -15,8 +15,8 @@ use charter::{CustomerId, CustomerKey, InvalidId};
 use rayon::prelude::*;
 
 use super::{
-    Cells, Period,
-    dated::row_key,
+    Cells,
+    dated::{Periods, row_key},
     id_form::{Decimals, IdForm, Rounded, has_lost_digits, is_name, says_total},
 };
 use crate::{CustomerList, Problem, Roster, Scratch};
@@ -41,7 +41,7 @@ impl Ids {
     /// Only a dated table has `periods`.
     pub(super) fn read(
         column: &str,
-        (cells, periods): (&Cells, &[Period]),
+        (cells, periods): (&Cells, &Periods),
         form: &IdForm,
         first_row: u64,
     ) -> Result<Self, Problem> {
@@ -82,13 +82,15 @@ impl Ids {
         for (at, cell) in text.iter().enumerate() {
             CustomerId::check(cell.unwrap_or_default()).map_err(|cause| bad(at, cause))?;
         }
-        let positions = (0..text.len()).into_par_iter().with_min_len(ROWS_PER_TASK);
+        // A row's key costs too little to share out.
+        let least = if periods.get(0).is_some() { text.len() } else { ROWS_PER_TASK };
+        let positions = (0..text.len()).into_par_iter().with_min_len(least);
         let integers = match cells {
             Cells::Typed(typed) if typed.data_type().is_integer() && !is_rewritten => Some(typed.clone()),
             _ => None,
         };
         let key = |at: usize| match periods.get(at) {
-            Some(&period) => row_key(text.value(at), period),
+            Some(period) => row_key(text.value(at), period),
             None => CustomerKey::of(text.value(at)),
         };
         Ok(Self { keys: positions.map(key).collect(), text, integers, first_dotted, decimals })

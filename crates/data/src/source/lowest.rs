@@ -5,9 +5,10 @@ use bytes::{Buf, BufMut};
 use charter::CustomerKey;
 use rayon::prelude::*;
 
-use super::{Misfit, Source, Stretch, first_error, id_form::without_fraction};
+use super::{Batch, Misfit, Source, Stretch, first_error, id_form::without_fraction};
 use crate::{DataError, LABEL_COLUMN, Problem};
 
+#[derive(Clone)]
 pub(super) struct Lowest {
     /// Each with the number of its row, and any label.
     kept: Vec<(CustomerKey, u64, bool)>,
@@ -55,6 +56,34 @@ impl Lowest {
         Some(found)
     }
 
+    /// An empty one that takes no key which this has ruled out.
+    pub fn fork(&self) -> Self {
+        Self { kept: Vec::new(), ..*self }
+    }
+
+    /// `label` is called for each row in turn. One that has none is left out.
+    pub fn add(&mut self, batch: &Batch, mut label: impl FnMut() -> Option<bool>) {
+        let mut ids = batch.ids.text.iter().flatten();
+        self.ids.has_dotted |= batch.ids.first_dotted.is_some();
+        batch.ids.decimals.keys().for_each(|it| self.ids.decimals |= it.bit());
+        self.ids.has_fractions |= !batch.ids.are_integers() && ids.any(|id| without_fraction(id).is_some());
+        for (at, &key) in batch.ids.keys.iter().enumerate() {
+            if let Some(label) = label().filter(|_| key.prefix() <= self.highest && !batch.is_deleted(at)) {
+                self.kept.push((key, batch.row_number(at), label));
+            }
+        }
+        self.trim();
+    }
+
+    pub fn join(&mut self, other: Self) {
+        self.highest = self.highest.min(other.highest);
+        self.kept.extend(other.kept.into_iter().filter(|it| it.0.prefix() <= self.highest));
+        self.ids.has_fractions |= other.ids.has_fractions;
+        self.ids.has_dotted |= other.ids.has_dotted;
+        self.ids.decimals |= other.ids.decimals;
+        self.trim();
+    }
+
     fn trim(&mut self) {
         if self.kept.len() > self.most + self.most / 2 {
             self.highest = self.kept.select_nth_unstable(self.most).1.0.prefix();
@@ -87,7 +116,10 @@ impl Source {
         // Keys are spread evenly, so the number of rows all but settles how high the sample reaches.
         let rows = if label.is_empty() { self.stretches().iter().map(Stretch::rows).sum() } else { 0 };
         let likely = (u64::MAX / rows.max(1)).saturating_mul((most + most / 8 + 100) as u64);
-        let mut all = self.lowest_up_to(label, most, likely)?;
+        let mut all = match self.sampled.get().filter(|it| label.is_empty() && it.most == most) {
+            Some(sampled) => sampled.clone(),
+            None => self.lowest_up_to(label, most, likely)?,
+        };
         if all.kept.len() < most && likely < u64::MAX {
             all = self.lowest_up_to(label, most, u64::MAX)?;
         }
@@ -110,12 +142,7 @@ impl Source {
             let found =
                 answered.map(|(it, answer)| answer.map_or_else(|| self.lowest_in(it, label, &all), Ok));
             for found in first_error(found)? {
-                all.highest = all.highest.min(found.highest);
-                all.kept.extend(found.kept.into_iter().filter(|it| it.0.prefix() <= all.highest));
-                all.ids.has_fractions |= found.ids.has_fractions;
-                all.ids.has_dotted |= found.ids.has_dotted;
-                all.ids.decimals |= found.ids.decimals;
-                all.trim();
+                all.join(found);
             }
             Ok(())
         }))?;
@@ -129,8 +156,7 @@ impl Source {
         earlier: &Lowest,
     ) -> Result<Lowest, DataError> {
         self.fetch_ahead(stretch)?;
-        let (mut found, mut labels) =
-            (Lowest { kept: Vec::new(), ..*earlier }, vec![Vec::new(); label.len()]);
+        let (mut found, mut labels) = (earlier.fork(), vec![Vec::new(); label.len()]);
         self.scan_stretch(
             stretch,
             (label, &mut labels),
@@ -146,20 +172,8 @@ impl Source {
             |labels, batches| {
                 let mut labels = labels.first_mut().map(|labels| labels.drain(..));
                 for batch in batches {
-                    let mut ids = batch.ids.text.iter().flatten();
-                    found.ids.has_dotted |= batch.ids.first_dotted.is_some();
-                    batch.ids.decimals.keys().for_each(|it| found.ids.decimals |= it.bit());
-                    found.ids.has_fractions |=
-                        !batch.ids.are_integers() && ids.any(|id| without_fraction(id).is_some());
-                    for (at, &key) in batch.ids.keys.iter().enumerate() {
-                        let label = labels.as_mut().map_or(Some(false), |labels| labels.next().flatten());
-                        if let Some(label) =
-                            label.filter(|_| key.prefix() <= found.highest && !batch.is_deleted(at))
-                        {
-                            found.kept.push((key, batch.row_number(at), label));
-                        }
-                    }
-                    found.trim();
+                    found
+                        .add(batch, || labels.as_mut().map_or(Some(false), |labels| labels.next().flatten()));
                 }
                 Ok(())
             },

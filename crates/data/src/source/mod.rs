@@ -132,6 +132,8 @@ pub struct Source {
     marks: Vec<(String, Mark)>,
     /// Whether its files give their IDs different types.
     mixes_ids: bool,
+    /// What a [check of its dates](Self::check_dates) has drawn on the way, which spares a fit one reading of the IDs.
+    sampled: Arc<OnceLock<lowest::Lowest>>,
     helpers: Option<Arc<dyn Helpers>>,
     /// If there is any, it is also the `storage`.
     fetched: Option<Arc<Fetched>>,
@@ -153,8 +155,8 @@ pub(crate) struct Batch {
     /// Which rows a change feed has marked as deleted or as old images, if the table has such marks. Their cells are null.
     pub deleted: Option<Vec<bool>>,
     changes: Option<Changes>,
-    /// When each row held. It is empty unless the table is dated.
-    pub periods: Vec<Period>,
+    /// In a dated table, when each row held.
+    pub periods: dated::Periods,
 }
 
 impl Batch {
@@ -240,6 +242,7 @@ impl Source {
             ignored,
             marks: Vec::new(),
             mixes_ids: false,
+            sampled: Arc::default(),
             helpers: None,
             fetched: None,
             text_stretches: None,

@@ -105,6 +105,7 @@ fn join(export: &Export, loans: &[Loan]) -> Result<(Table, Preprocessing, Said),
     let source = export.source()?;
     let bins = Preprocessing::fit(&source, false)?;
     let checked = source.check_dates(&CheckedDates::default(), &|| Ok(()))?;
+    assert!(Preprocessing::fit(&source, false)? == bins, "the check has drawn another sample");
     let list = CustomerList::from_iter(loans.iter().map(|it| CustomerId::from(it.0)));
     let roster = Roster::of_loans(&list, Digest::default(), &Secret::new([1; 32]))?;
     let months = Months::new(&Vec::from_iter(loans.iter().map(|it| month(it.1))));

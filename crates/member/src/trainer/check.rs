@@ -72,7 +72,7 @@ impl Session {
         let bins = [&earlier.preprocessing, &files.preprocessing];
         let history = match &mut files.history {
             Some(History::Undated(file)) => Some(file).zip(earlier.history.as_ref()),
-            Some(History::Dated(_)) | None => None,
+            Some(History::Dated(..)) | None => None,
         };
         for (file, earlier) in
             [Some((&mut files.current, &earlier.current)), history].into_iter().flatten().collect::<Vec<_>>()

@@ -292,10 +292,11 @@ impl Session {
             (Some((History::Undated(file), roster)), None) => {
                 Some(self.shard(file, (roster, preprocessing), self.history_folder(order)).await?)
             }
-            (Some((History::Dated(table), roster)), Some(months)) => {
-                Some(Box::pin(self.join(table, (roster, months), preprocessing, order.served_run)).await?)
-            }
-            (Some((History::Dated(_), _)), None) => return Err(TrainerError::NoLoans),
+            (Some((History::Dated(table, dates), roster)), Some(months)) => Some(
+                Box::pin(self.join((table, dates), (roster, months), preprocessing, order.served_run))
+                    .await?,
+            ),
+            (Some((History::Dated(..), _)), None) => return Err(TrainerError::NoLoans),
             (_, Some(_)) => return Err(TrainerError::HistoryUndated),
             (None, None) => None,
         }

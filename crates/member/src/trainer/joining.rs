@@ -9,7 +9,7 @@ use charter::{Digest, RunId};
 use cluster::{
     blocking, folders, shards::Source as _, store::unless_lost, tables::watched, wire, work::Workshop,
 };
-use data::{Calendar, CheckedDates, Doubt, HISTORY, Join, Months, Roster};
+use data::{Calendar, CheckedDates, Doubt, HISTORY, Join, Months, Roster, Source};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
@@ -24,13 +24,6 @@ use crate::{error::TrainerError, listing::Part, tables::PARALLEL_SHARDS};
 
 /// Where the member's store has the latest [`CheckedDates`]. To lose it only costs time.
 const CHECKED_DATES: &str = "checked-dates";
-
-/// A history whose dates have passed their check.
-pub struct Dated {
-    table: Unsorted,
-    calendar: Calendar,
-    doubt: Option<Doubt>,
-}
 
 /// Where a worker finds a [`Join`].
 #[derive(Clone, Serialize, Deserialize)]
@@ -75,16 +68,16 @@ impl StoredJoin {
 }
 
 impl Home {
-    pub async fn check_dates(&self, table: Unsorted, turn: Turn) -> Result<Dated, TrainerError> {
+    pub async fn check_dates(&self, source: Source, turn: Turn) -> Result<CheckedDates, TrainerError> {
         let (store, cancel) = (self.cache.store(), CancelOnDrop::default());
         let earlier: CheckedDates = store.get_json(CHECKED_DATES).await?.unwrap_or_default();
-        let (source, known, cancelled) = (table.source.clone(), earlier.clone(), cancel.0.clone());
+        let (known, cancelled) = (earlier.clone(), cancel.0.clone());
         let check = move || (source.check_dates(&known, &|| data::carry_on(&cancelled)), turn).0;
         let checked = blocking(check).await?;
         if checked != earlier {
             store.put(CHECKED_DATES, wire::json(&checked)).await?;
         }
-        Ok(Dated { calendar: checked.calendar(), doubt: table.source.doubt_of_dates(&checked), table })
+        Ok(checked)
     }
 }
 
@@ -106,7 +99,7 @@ impl Session {
     /// version was made from the same files, loans and bins.
     pub async fn join(
         &self,
-        Dated { table, calendar, doubt }: Dated,
+        (table, dates): (Unsorted, CheckedDates),
         (roster, months): (Digest, Digest),
         preprocessing: Digest,
         served: Option<RunId>,
@@ -117,7 +110,9 @@ impl Session {
             Some(outcome) => outcome,
             None => {
                 tracing::info!(run = self.run.0, "reading the history to join it");
-                let join = self.join_of(calendar, (roster, months), table.stored_bins.is_some()).await?;
+                let join =
+                    self.join_of(dates.calendar(), (roster, months), table.stored_bins.is_some()).await?;
+                let doubt = table.source.doubt_of_dates(&dates);
                 let sorted = self.home.sort(table, Some(join), None).await?;
                 let (part, mut doubts) =
                     self.shard(sorted, (roster, preprocessing), folders::joined(self.run)).await?;

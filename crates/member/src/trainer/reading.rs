@@ -10,7 +10,7 @@ use std::{
 
 use charter::{Contents, CursorSet, Digest, RunId, Version};
 use cluster::{blocking, folders, wire, work::PileId};
-use data::{Join, Preprocessing, RowBinner, Source, Spill};
+use data::{CheckedDates, Join, Preprocessing, RowBinner, Source, Spill};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
@@ -23,7 +23,7 @@ use updates::{
 use super::{
     Home,
     binning::{Reading, Sorted, Turn},
-    joining::{Dated, StoredJoin},
+    joining::StoredJoin,
     table::{self, Sought},
 };
 use crate::{archive::TableId, described, error::TrainerError, signed, waiting};
@@ -56,7 +56,7 @@ pub struct Files {
 pub enum History {
     Undated(Sorted),
     /// Only the bank's loans can say which of its rows to sort.
-    Dated(Dated),
+    Dated(Unsorted, CheckedDates),
 }
 
 /// A table that is open, with all that sorting it takes.
@@ -139,13 +139,20 @@ impl Home {
         let last_signed = self.signed_table(signed.first()).await.map_err(TrainerError::Log)?;
         let is_label_holder = self.node.identity.name() == self.node.charter.label_holder;
         let home = self.clone();
-        let open = move || table::open_with(&home.crew, wanted.run, false).map(|current| (turn, current));
-        let (turn, current) = blocking(open).await?;
-        let home = self.clone();
-        let fit = move || {
+        let open = move || {
+            let current = table::open_with(&home.crew, wanted.run, false)?;
             current.0.stated_position()?;
             let history =
                 wanted.history.then(|| table::open_with(&home.crew, wanted.run, true)).transpose()?;
+            Ok::<_, TrainerError>((turn, current, history))
+        };
+        let (turn, current, history) = blocking(open).await?;
+        let dates = match history.as_ref().filter(|(source, _)| source.is_dated()) {
+            Some((source, _)) => Some(self.check_dates(source.clone(), turn.clone()).await?),
+            None => None,
+        };
+        let home = self.clone();
+        let fit = move || {
             let preprocessing = match earlier {
                 Some(earlier) => earlier,
                 None => Preprocessing::fit(&history.as_ref().unwrap_or(&current).0, is_label_holder)?
@@ -165,15 +172,13 @@ impl Home {
         };
         let unsorted = |(source, sought)| Unsorted { source, sought, bins: bins.clone(), stored_bins };
         let (source, current) = (current.0.clone(), self.sort(unsorted(current), None, Some(&turn)).await?);
-        let (past, history) = match history.map(unsorted) {
-            Some(table) if table.source.is_dated() => {
-                (None, Some(History::Dated(self.check_dates(table, turn.clone()).await?)))
-            }
-            Some(table) => {
+        let (past, history) = match (history.map(unsorted), dates) {
+            (Some(table), Some(dates)) => (None, Some(History::Dated(table, dates))),
+            (Some(table), None) => {
                 let (source, sorted) = (table.source.clone(), self.sort(table, None, Some(&turn)).await?);
                 (Some((source, sorted.digest)), Some(History::Undated(sorted)))
             }
-            None => (None, None),
+            (None, _) => (None, None),
         };
         let past = past.as_ref().map(|(source, digest)| (source, *digest));
         let sources = is_label_holder.then(|| data::digest_of_both((&source, current.digest), past));
