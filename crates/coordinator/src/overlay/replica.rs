@@ -34,7 +34,7 @@ pub struct Replica {
 struct Following {
     track: Arc<Track>,
     reader: Reader,
-    /// The track holds the changes up to this revision. A leader applies its own before it reads them back.
+    /// The track holds the changes up to this revision. A leader applies its own before they are stored.
     applied: Revision,
     /// Whether the track may hold changes that are in no entry, or half applied. They cannot be taken out again.
     in_doubt: bool,
@@ -136,11 +136,7 @@ impl Replica {
     /// For each loaded version, whether its alerts call for an entry even if no member has sent anything.
     pub async fn find_work(&self, head: &Head) -> BTreeMap<Version, bool> {
         let (tracks, summary) = (self.tracks(), head.summary.clone());
-        let has_work = move |track: Arc<Track>| {
-            let (mut watch, origin) = (track.watch.lock(), &track.base.origin);
-            watch.set_behind(summary.behind(origin));
-            (origin.version, watch.has_work())
-        };
+        let has_work = move |track: Arc<Track>| (track.base.origin.version, track.has_work(&summary));
         blocking(move || tracks.into_iter().map(has_work).collect()).await
     }
 
@@ -187,7 +183,10 @@ impl Replica {
         self.facts.on_written(entry.head.revision, facts).await;
         for following in self.loaded.values_mut() {
             following.in_doubt = false;
-            following.reader.hand(entry.clone());
+            let Following { track, reader, applied, .. } = following;
+            if *applied != entry.head.revision || !reader.pass(entry, &track.tally().added) {
+                reader.hand(entry.clone());
+            }
         }
     }
 }
