@@ -59,6 +59,7 @@ impl Nights {
             profile,
         };
         let listing = Listing {
+            months: None,
             position: 0,
             contains: <_>::default(),
             tags: Some(save("roster", Roster::tags(&list, &Secret::new([0; 32]))).await),
