@@ -1,7 +1,7 @@
 //! Agreement against an S3 server that looks for a name and only later writes it, as SeaweedFS does in a fault.
 //! It can also show an object that only one of its machines has, and walk deleted names, as Garage does.
 
-use std::{collections::BTreeMap, fs, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, fs, sync::Arc};
 
 use axum::{
     Router,
