@@ -31,6 +31,8 @@ struct Server {
     /// After so many more puts, one stalls between its look and its write.
     stall_after: Mutex<Option<usize>>,
     stalled_put: Mutex<Option<(String, Bytes)>>,
+    /// The name of the put that is stalled now. A prompt put is sent again meanwhile, and that must not end the stall.
+    stalling: Mutex<Option<String>>,
     /// Objects whose folder was never made. They are in no listing until a new name is put beside them.
     unlisted: Mutex<Vec<String>>,
     /// Objects of which no put has ended.
@@ -80,6 +82,7 @@ impl Drop for Stall<'_> {
         if let Some(name) = name {
             server.objects.lock().remove(name);
         }
+        *server.stalling.lock() = None;
         server.stall_ended.notify_one();
     }
 }
@@ -124,10 +127,14 @@ async fn answer(
                 let folder = |name: &str| name.rsplit_once('/').map(|(folder, _)| folder.to_owned());
                 server.unlisted.lock().retain(|it| folder(it) != folder(&name));
             }
+            if !*server.is_garage.lock() && server.stalling.lock().as_ref() == Some(&name) {
+                std::future::pending::<()>().await;
+            }
             let before = server.stall_after.lock().take();
             *server.stall_after.lock() = before.and_then(|puts| puts.checked_sub(1));
             if before == Some(0) {
                 *server.stalled_put.lock() = Some((name.clone(), body.clone()));
+                *server.stalling.lock() = Some(name.clone());
                 server.stalled.notify_one();
                 let _stall = Stall(&server, (is_plain && *server.undoes_too_much.lock()).then_some(&name));
                 server.woken.notified().await;
@@ -171,7 +178,11 @@ async fn answer(
             StatusCode::NOT_FOUND,
             "<Error><Code>NoSuchKey</Code><Message>Key not found</Message></Error>".into(),
         ),
-        (_, None) => (StatusCode::NOT_FOUND, "<Error><Code>NoSuchKey</Code></Error>".into()),
+        (_, None) => (
+            StatusCode::NOT_FOUND,
+            "<Error><Code>NoSuchKey</Code><Message>The specified key does not exist.</Message></Error>"
+                .into(),
+        ),
     };
     let headers = [("etag", "\"0\""), ("last-modified", "Tue, 01 Jan 2030 00:00:00 GMT")];
     let version = server.version.lock().clone().map(|it| [("x-amz-version-id", it)]);
@@ -325,8 +336,8 @@ async fn a_batch_that_lands_after_its_writer_has_given_up_overwrites_none_and_is
     let ((server, store), disk) = (start(), TempDir::new().unwrap());
     let log = log_of_updates(&store, &disk).await;
     let [first, second] = ["ann", "bob"].map(erasure);
-    // The first put claims the submission's ID, and the second is the batch.
-    *server.stall_after.lock() = Some(1);
+    // The writer's claim and the intent come before the batch.
+    *server.stall_after.lock() = Some(2);
     tokio::select! {
         _ = log.append(&first) => unreachable!(),
         () = server.stalled.notified() => {}
