@@ -29,7 +29,7 @@ Two rules were then taken away, one at a time, on seeds 1 to 3:
 | one random loan of each customer is listed | .754, .758, .760 | 7.9%, 7.5%, 7.5% | 5.1%, 5.1%, 4.9% | 4.6%, 4.8%, 4.2% |
 | young loans count | .757, .760, .762 | 6.2%, 6.1%, 6.1% | 3.9%, 3.9%, 4.3% | 5.1%, 5.5%, 4.7% |
 
-Fitting the bank's weights to every loan gained about .006, which is as much as two runs of one book differ by. One loan of each also raises the predicted rate by a twelfth, since a default ends a customer's borrowing and so has fewer others to be passed over for. The towers' labels have that bias, and the heads' do not.
+Fitting the bank's weights to every loan gained about .006, and two runs of one book differed by up to .004. One loan of each also raises the predicted rate by a twelfth, probably since a default ends a customer's borrowing and so has fewer others to be passed over for. The towers' labels would have that bias too, and the heads' do not.
 Counting young loans hardly changes the ranking, but understates the approvals' defaults by up to 30%.
 
 Reading the loans, drawing their labels and exporting those took 2.2 s of the coordinator's processor time for 720,000 loans, and 21 s for 7.2 million, with peaks of 0.4 and 1.1 GB. That was a test build on 8 busy cores.
