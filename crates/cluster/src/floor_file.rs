@@ -42,6 +42,13 @@ impl FloorFile<Heard> {
     }
 }
 
+impl FloorFile<Vec<u64>> {
+    /// A mirror's copy of the [`crate::dismissals`].
+    pub fn of_dismissals(data_dir: &Path, charter: &Charter) -> Self {
+        Self::at(data_dir.join("dismissed.json"), charter)
+    }
+}
+
 impl<T: Default + Serialize + DeserializeOwned> FloorFile<T> {
     pub(crate) fn at(path: PathBuf, charter: &Charter) -> Self {
         Self { path, consortium: charter.consortium(), holds: PhantomData }

@@ -5,6 +5,7 @@ pub mod clock;
 mod codec;
 pub mod config;
 pub mod delays;
+pub mod dismissals;
 pub mod durable;
 mod failover;
 pub mod files;

@@ -10,9 +10,7 @@
 //!
 //! A gateway believes what two members say, so that one liar stops nothing, and from any one member what the bank has
 //! signed. A new leader writes no entry until it has the floors of all members but one, and if the ledger and the
-//! store are behind those, revisions go on 1,000 above them. If the ledger crashes just as a switch is decided, the
-//! leader puts the new version in the floor of each of the bank's embedders, which stops any gateway that the ledger
-//! may have forgotten, and then activates it.
+//! store are behind those, revisions go on 1,000 above them.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -194,8 +192,12 @@ impl Floor {
         floors.filter(forbids).map(|it| it.version).max()
     }
 
-    /// Whether the ledger has forgotten the version in this floor.
+    /// Whether the ledger has forgotten the version in this floor. One whose switch is decided may be served already.
     pub fn is_above(&self, serving: &Serving) -> bool {
+        let decided = serving.next.as_ref().filter(|next| next.phase == Phase::Decided);
+        if decided.is_some_and(|next| self.admits(&next.publication)) {
+            return false;
+        }
         serving.active.as_ref().map_or(self.version > Version(0), |active| !self.admits(active))
     }
 

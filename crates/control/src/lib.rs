@@ -11,5 +11,6 @@ pub mod models;
 pub mod operator;
 pub mod reports;
 pub mod traffic;
+pub mod voters;
 
 pub use cluster::clock;

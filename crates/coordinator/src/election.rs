@@ -140,7 +140,7 @@ async fn lead(hub: &Arc<Hub>, seat: LedgerRevision) {
         if release.map_or(was_restored, |release| release != cluster::release::number()) {
             leader.update(|_| ()).await;
         }
-        let gateways = rollout::Gateways::new(hub.charter());
+        let gateways = rollout::Gateways::new(&leader.hub);
         let _updates = spawn_duty(&leader.deposed, sequencer::lead(leader.clone()));
         tokio::join!(
             runs::serve_orders(&leader, &gateways),

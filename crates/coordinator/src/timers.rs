@@ -132,4 +132,5 @@ pub const PREPARATION_AWAITED_FOR: Duration = Duration::from_millis(500);
 pub const ACTIVATION_HEARD_WITHIN: Duration = Duration::from_millis(50);
 /// A roll-out that waits longer, for anything but loading, is reported as paused.
 pub const USUAL_ROLLOUT: Duration = Duration::from_secs(3);
-pub const FENCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The least time between two dismissals of a gateway, or tries at one. [`cluster::dismissals::KEPT`] rests on it.
+pub const DISMISSAL_SPACING: Duration = Duration::from_secs(1);

@@ -121,7 +121,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         charter: &node.charter,
         ledger: ledger.clone().patient(limits::LEDGER_TIMEOUT),
         store: &store,
-        seniority: &seniority,
+        voters: control::voters::Voters::new(node.clone()),
     };
     let drained = CancellationToken::new();
     let drain = async {

@@ -122,6 +122,7 @@ impl Log {
         view: Arc<View>,
         token: &str,
     ) -> (Arc<Judged>, impl Future<Output = Arc<Judged>> + use<>) {
+        let dismissal = view.dismissal.clone();
         let mut records = Records::with_room_for(applications.len());
         let judged =
             Judged::new(applications, view, (token, &self.members), |decision| records.push(decision));
@@ -129,6 +130,9 @@ impl Log {
         (judged.clone(), async move {
             if let Some(ticket) = ticket {
                 match ticket.await {
+                    Ok(_) if dismissal.has_come() => {
+                        return Judged::refused(judged.applications.clone(), Refusal::CatchingUp);
+                    }
                     Ok(first) => _ = judged.first_record.set(first),
                     Err(_) => return Judged::refused(judged.applications.clone(), Refusal::LogUnavailable),
                 }

@@ -4,8 +4,9 @@
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use charter::Role;
-use cluster::{Node, net};
+use cluster::{Node, net, wire::mirror::Synced};
 use decisions::Lines;
+use futures::{TryFutureExt, TryStreamExt};
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
@@ -25,10 +26,13 @@ pub async fn keep(node: Arc<Node>, views: Arc<Views>, lines: Lines) -> Infallibl
     loop {
         let addresses = views.embedders(node.charter.bank());
         calls.retain(|address, call| addresses.contains(address) && !call.is_finished());
+        // The calls are on this very thread, so those that were dropped have ended.
+        views.name_mirrors(addresses.clone());
         for address in addresses {
             calls.entry(address).or_insert_with_key(|address| {
                 AbortOnDropHandle::new(tokio::spawn(keep_calling(
                     node.clone(),
+                    views.clone(),
                     address.clone(),
                     lines.clone(),
                 )))
@@ -41,11 +45,15 @@ pub async fn keep(node: Arc<Node>, views: Arc<Views>, lines: Lines) -> Infallibl
     }
 }
 
-async fn keep_calling(node: Arc<Node>, address: String, lines: Lines) {
+async fn keep_calling(node: Arc<Node>, views: Arc<Views>, address: String, lines: Lines) {
+    views.clear_mirrors().await;
     let mut pause = limits::MIRROR_RETRY;
     loop {
         let began = Instant::now();
-        let call = |entries| net::dial(&node.identity, &address, node.bank(Role::Embedder), entries);
+        let call = |entries| {
+            net::dial(&node.identity, &address, node.bank(Role::Embedder), entries)
+                .map_ok(|replies| replies.inspect_ok(|it: &Synced| views.heed_dismissals(&it.dismissed)))
+        };
         let ended = lines.feed(call).await;
         if began.elapsed() > limits::MIRROR_TRUSTED_AFTER {
             pause = limits::MIRROR_RETRY;

@@ -281,7 +281,7 @@ impl View {
         row: Option<Row>,
         (contributions, positions): (&mut [u8], &mut [Option<u64>]),
     ) -> Result<Found, (Refusal, MemberSet)> {
-        let Self { ref snapshot, missing, ref partly, recently_present, is_withheld } = *self;
+        let Self { ref snapshot, missing, ref partly, recently_present, is_withheld, .. } = *self;
         if is_withheld {
             return Err((Refusal::TooFewMembers, missing));
         }

@@ -1,7 +1,7 @@
 //! Finishing a switch that a leader has decided, and that nobody has activated.
 //!
 //! A gateway that starts meanwhile cannot tell that from an activation which was served and then lost, so it refuses. Scoring
-//! must outlast the coordinators, and a decision is final. So any gateway activates it, by the rule for a leader that inherits it.
+//! must outlast the coordinators, and a decision is final. So any gateway activates it, as a leader would that inherits it.
 
 use std::convert::Infallible;
 
@@ -14,14 +14,14 @@ use cluster::{
     store::Store,
     wire,
 };
-use commit::{Phase, Record, Stage, UnchangedTimer, rollout::Rollout};
+use commit::{Phase, Record, Stage, UnchangedTimer};
 use control::{
     clock,
     ledger::{
         keys::{self, RECORD},
         mirror,
-        seniority::Seniority,
     },
+    voters::Voters,
 };
 
 use crate::limits;
@@ -30,7 +30,7 @@ pub struct Finisher<'a> {
     pub charter: &'a Charter,
     pub ledger: Ledger,
     pub store: &'a Store,
-    pub seniority: &'a Seniority,
+    pub voters: Voters,
 }
 
 impl Finisher<'_> {
@@ -51,7 +51,6 @@ impl Finisher<'_> {
         let writer = decided.release.as_ref().and_then(|it| it.parse().ok());
         // This release would drop whatever a later one has added to the record.
         ensure!(writer <= Some(Release::ours()), "a later release has decided it");
-        let began = clock::now();
         let copy = mirror::newest(self.store).await?;
         ensure!(!decided.is_behind(&copy), mirror::STALE_LEDGER);
         // The store must know of the decision before any client sees the version.
@@ -59,18 +58,7 @@ impl Finisher<'_> {
             mirror::write(self.store, &decided).await?;
         }
 
-        let (connection, mut rollout) =
-            (self.ledger.unbroken_since(), Rollout::new(self.charter.serving.lease()));
-        ensure!(connection <= began, "the ledger may have been restored meanwhile");
-        self.seniority.tell(&mut rollout, connection);
-        rollout.observe(Vec::new(), connection, began);
-        if let Some(left) = rollout.forgotten_leases(&decided, began) {
-            anyhow::bail!(
-                "a lease that the ledger may have forgotten lasts another {} s",
-                left.as_secs() + 1
-            );
-        }
-
+        self.voters.close(&self.ledger, &decided).await?;
         let active = activated(decided, self.charter);
         if self.ledger.put_while(RECORD, wire::json(&active), &[], Some(entry)).await?.is_some() {
             let version = active.serving.version().unwrap_or_default();

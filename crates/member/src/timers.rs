@@ -53,6 +53,8 @@ pub const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// However often the floor rises, the bank can make this node's disk take no more writes than this allows.
 pub const FLOOR_WRITE_SPACING: Duration = Duration::from_millis(100);
+/// How long the leader's call waits for a mirror's disk to take a gateway's dismissal, which the store has too.
+pub const DISMISSAL_WRITE_AWAITED_FOR: Duration = Duration::from_millis(500);
 /// The same for the member's store, and how long a write that it has refused is put off.
 pub const STORE_WRITE_SPACING: Duration = Duration::from_secs(1);
 /// How long a question waits for news, or for a look at the store.

@@ -187,8 +187,12 @@ impl Embedder for Service {
         Ok(Response::new(reply))
     }
 
-    async fn fence(&self, request: Request<wire::Floor>) -> Result<Response<wire::FenceReply>, Status> {
-        self.changes.clone().fence(request.into_inner()).await
+    async fn vote(&self, _: Request<wire::VoteRequest>) -> Result<Response<wire::VoteReply>, Status> {
+        Err(Status::unimplemented("a liar does not vote"))
+    }
+
+    async fn dismiss(&self, request: Request<wire::DismissRequest>) -> Result<Response<wire::Empty>, Status> {
+        self.changes.clone().dismiss(request.into_inner()).await
     }
 
     async fn recall(&self, request: Request<wire::Empty>) -> Result<Response<wire::Floor>, Status> {

@@ -18,7 +18,7 @@ pub use self::{
     reports::ReportEntry,
     stage_clock::StageClock,
 };
-use crate::{Chain, Commit, Job, Order, Outcome, Run};
+use crate::{Chain, Commit, Job, Order, Outcome, Run, rollout::votes::Voter};
 
 /// How many commits are kept, so that a store restored from a recent copy rarely sends training back to step 0.
 const KEPT_COMMITS: usize = 4;
@@ -111,6 +111,9 @@ pub struct Serving {
 pub struct Next {
     pub publication: Publication,
     pub phase: Phase,
+    /// The mirrors that vote in the switch. Without them, gateways ask the ledger alone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub voters: Option<[Voter; 2]>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -120,7 +123,10 @@ pub enum Phase {
     Announced,
     /// Gateways are giving up their leases.
     Switching,
-    /// There is no way back. The bank's store has a copy of this before any client can see the version.
+    /// All have, and there is no way back. Once the bank's store has a copy of this, no restored ledger can give a lease.
+    Yielded,
+    /// That copy was made, so whoever finds this may finish the switch. The store has a copy of this too before any client
+    /// can see the version.
     Decided,
 }
 
@@ -279,12 +285,20 @@ impl Record {
     pub fn announce(&mut self, publication: Publication) {
         assert!(Some(publication.version) > self.serving.version(), "versions only rise");
         assert!(self.serving.next.is_none(), "versions roll out one at a time");
-        self.serving.next = Some(Next { publication, phase: Phase::Announced });
+        self.serving.next = Some(Next { publication, phase: Phase::Announced, voters: None });
     }
 
     pub fn enter(&mut self, phase: Phase) {
         assert!(self.phase() != Some(Phase::Decided), "a decision is final");
-        self.serving.next.as_mut().expect("a version was announced").phase = phase;
+        assert!(self.phase() != Some(Phase::Yielded) || phase == Phase::Decided, "no lease is given back");
+        let next = self.serving.next.as_mut().expect("a version was announced");
+        next.phase = phase;
+        next.voters.take_if(|_| phase == Phase::Announced);
+    }
+
+    pub fn begin_switch(&mut self, voters: Option<[Voter; 2]>) {
+        self.enter(Phase::Switching);
+        self.serving.next.as_mut().expect("a version was announced").voters = voters;
     }
 
     pub fn phase(&self) -> Option<Phase> {
@@ -292,7 +306,7 @@ impl Record {
     }
 
     pub fn is_switching(&self) -> bool {
-        matches!(self.phase(), Some(Phase::Switching | Phase::Decided))
+        matches!(self.phase(), Some(Phase::Switching | Phase::Yielded | Phase::Decided))
     }
 
     /// Makes the announced version the one that is served, which ends its run.

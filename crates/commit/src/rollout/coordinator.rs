@@ -10,6 +10,8 @@ const LEASE_SLACK_PART: u32 = 15;
 /// A gateway this quiet may not yield in time, so a switch waits for it to speak or expire. If the switch has
 /// begun it is postponed, so that the others never go a whole second without a lease on its account.
 const UNRESPONSIVE: Duration = Duration::from_millis(700);
+/// A dismissal costs a gateway that was only slow a read of the store, in which it answers nothing.
+const DISMISSED_AFTER: Duration = Duration::from_millis(1500);
 /// A gateway that takes this much longer to load than the first is left to catch up afterwards.
 const LOADING_PATIENCE: Duration = Duration::from_secs(60);
 /// A rollback is urgent, so the others get only as long again as the first took, or this if it is longer.
@@ -27,6 +29,7 @@ pub struct Sighting {
 pub enum Decision {
     Wait(Delay),
     Enter(Phase),
+    /// Once one of the [`super::votes`] has closed, if the switch has voters.
     Activate,
 }
 
@@ -54,8 +57,6 @@ pub struct Rollout {
     pub vouched_since: Option<Moment>,
     /// How long the ledger has lately taken over a write. That much of a gateway's silence is not its own.
     pub write_time: Duration,
-    /// From this moment no gateway answers from below this version, whatever lease it holds. See [`Self::on_fenced`].
-    fence: Option<(Version, Moment)>,
     /// Only rollbacks are timed.
     announced: UnchangedTimer<Option<Version>>,
     first_ready: UnchangedTimer<Option<Version>>,
@@ -64,16 +65,17 @@ pub struct Rollout {
     /// The sequence number of the record under which every gateway was last seen to have yielded, and the connection
     /// over which they were.
     yields: Option<(u64, Moment)>,
-    /// The sequence number of a decision that this leader wrote itself, to the very ledger that showed those yields.
-    /// No lease is left that could have been forgotten. A decision that it only finds there proves no such thing,
+    /// The sequence number of a [`Phase::Yielded`] that this leader wrote itself, to the very ledger that showed those yields.
+    /// No lease is left that could have been forgotten. One that it only finds there proves no such thing,
     /// since it may come from a backup, after which the switch was put off and leases were given again.
-    decided: Option<u64>,
+    yielded: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Watched {
     revision: UnchangedTimer<i64>,
     quiet: Duration,
+    holds_up: UnchangedTimer<bool>,
     registration: Registration,
 }
 
@@ -109,17 +111,13 @@ impl Rollout {
         let next = record.serving.next.as_ref()?;
         let version = Some(next.publication.version);
         Some(match (next.phase, self.forgotten_leases(record, now)) {
-            (Phase::Decided, _) if self.decided == Some(record.sequence) => Decision::Activate,
-            (Phase::Decided, _)
-                if self.fence.is_some_and(|(it, from)| Some(it) == version && from <= now) =>
-            {
-                Decision::Activate
-            }
+            (Phase::Decided, _) => Decision::Activate,
+            (Phase::Yielded, _) if self.yielded == Some(record.sequence) => Decision::Enter(Phase::Decided),
             (Phase::Switching, Some(_)) => Decision::Enter(Phase::Announced),
             (_, Some(remaining)) => Decision::Wait(Delay::ForgottenLeases(remaining)),
             (Phase::Announced, None) => self.begin(record, version, now),
             (Phase::Switching, None) => self.finish(version, record.sequence),
-            (Phase::Decided, None) => Decision::Activate,
+            (Phase::Yielded, None) => Decision::Enter(Phase::Decided),
         })
     }
 
@@ -128,22 +126,28 @@ impl Rollout {
     pub fn on_written(&mut self, record: &Record, unbroken_since: Moment) {
         let yields = self.yields.take().map(|(sequence, connection)| (sequence + 1, connection));
         let is_own =
-            record.phase() == Some(Phase::Decided) && yields == Some((record.sequence, unbroken_since));
-        self.decided = is_own.then_some(record.sequence);
+            record.phase() == Some(Phase::Yielded) && yields == Some((record.sequence, unbroken_since));
+        self.yielded = is_own.then_some(record.sequence);
     }
 
-    /// Whether a decision waits for leases that may have been forgotten, and has no fence yet. Nothing is scored meanwhile.
-    pub fn wants_a_fence(&self, record: &Record, now: Moment) -> bool {
-        let next = record.serving.next.as_ref().filter(|next| next.phase == Phase::Decided);
-        next.is_some_and(|next| self.fence.is_none_or(|(version, _)| version != next.publication.version))
-            && self.decided != Some(record.sequence)
-            && self.forgotten_leases(record, now).is_some()
-    }
-
-    /// Every one of the bank's embedders has this version in its floor. A gateway names a version only while one of
-    /// them has answered a ping sent within the `presence` limit, and from now on each answer raises its floor.
-    pub fn on_fenced(&mut self, version: Version, presence: Duration, now: Moment) {
-        self.fence = Some((version, now + with_slack(presence)));
+    /// The gateways whose [`super::dismissal`] is due, after a listing that began after `began`. Each is silent, and has
+    /// for a while been one that `holds_up` an update or a version.
+    pub fn overdue(
+        &mut self,
+        record: &Record,
+        holds_up: impl Fn(&str) -> bool,
+        began: Moment,
+        now: Moment,
+    ) -> Vec<String> {
+        // After a restore, its entry may be an old one that lacks some of its mirrors, or the only trace of a later revision.
+        let is_current = self.lists_every_lease(record, began);
+        let patience = DISMISSED_AFTER.max(2 * self.longest_silence());
+        let is_overdue = |(name, watched): (&String, &mut Watched)| {
+            let does = is_current && holds_up(name);
+            let has_for = watched.holds_up.observe(does, now);
+            (does && has_for.min(watched.quiet) > patience).then(|| name.clone())
+        };
+        self.gateways.iter_mut().filter_map(is_overdue).collect()
     }
 
     /// Whether the last listing, which began after `began`, has every gateway that holds a lease.
@@ -172,7 +176,11 @@ impl Rollout {
     }
 
     fn is_unresponsive(&self, gateway: &Watched) -> bool {
-        gateway.quiet > UNRESPONSIVE.max(RENEWAL + 3 * self.write_time)
+        gateway.quiet > self.longest_silence()
+    }
+
+    fn longest_silence(&self) -> Duration {
+        UNRESPONSIVE.max(RENEWAL + 3 * self.write_time)
     }
 
     fn begin(&mut self, record: &Record, version: Option<Version>, now: Moment) -> Decision {
@@ -205,7 +213,7 @@ impl Rollout {
         let holding = self.names(holds);
         if holding.is_empty() {
             self.yields = Some((sequence, self.unbroken_since));
-            Decision::Enter(Phase::Decided)
+            Decision::Enter(Phase::Yielded)
         } else {
             Decision::Wait(Delay::Gateways(holding))
         }
@@ -216,6 +224,7 @@ impl Rollout {
     }
 }
 
-fn with_slack(lease: Duration) -> Duration {
+/// How long another node must wait for a lease of this length to run out.
+pub fn with_slack(lease: Duration) -> Duration {
     lease.saturating_add(lease / LEASE_SLACK_PART)
 }

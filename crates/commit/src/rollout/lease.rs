@@ -1,8 +1,11 @@
-use std::time::Duration;
+use std::{borrow::Cow, time::Duration};
 
 use charter::{Digest, Version};
 
-use super::Registration;
+use super::{
+    Registration,
+    votes::{Ballot, Begun, Vote, Voter},
+};
 use crate::{Moment, Phase, Record};
 
 /// What one gateway knows about which version it may serve.
@@ -12,9 +15,14 @@ pub struct Lease {
     term: Duration,
     sequence: u64,
     active: Option<(Version, Digest)>,
-    /// No client can see a later version than `active` before this moment.
+    /// The ledger has no later version than `active` before this moment.
     until: Option<Moment>,
     yielded_at: Option<u64>,
+    is_yielded: bool,
+    /// It is there in a switch that has voters, whose next version may be served before the ledger has it.
+    ballot: Option<Ballot>,
+    /// The last version that the votes began, and when they were counted.
+    begun: Option<(Begun, Moment)>,
 }
 
 /// When a read of the record was made, by the gateway's clock.
@@ -50,17 +58,26 @@ pub enum Disbelief {
 impl Lease {
     /// A new lease lets no request be answered until the ledger has been read.
     pub fn new(term: Duration) -> Self {
-        Self { term, sequence: 0, active: None, until: None, yielded_at: None }
+        Self {
+            term,
+            sequence: 0,
+            active: None,
+            until: None,
+            yielded_at: None,
+            is_yielded: false,
+            ballot: None,
+            begun: None,
+        }
     }
 
     /// Whether a request that arrived at this moment may be answered from [`Self::version`].
     pub fn covers(&self, arrived: Moment) -> bool {
-        Some(arrived) < self.until
+        arrived < self.until()
     }
 
     /// The first moment that it does not cover.
     pub fn until(&self) -> Moment {
-        self.until.unwrap_or_default()
+        self.ballot.as_ref().map_or(self.until.unwrap_or_default(), Ballot::until)
     }
 
     pub fn remaining(&self, now: Moment) -> Duration {
@@ -73,7 +90,44 @@ impl Lease {
 
     /// Whether the last record was in a switch, so that each request needs word from after its arrival.
     pub fn is_yielded(&self) -> bool {
-        self.yielded_at == Some(self.sequence)
+        self.is_yielded
+    }
+
+    pub fn ballot(&self) -> Option<&Ballot> {
+        self.ballot.as_ref()
+    }
+
+    /// Takes in a mirror's answer to a question that was `sent` then. If that begins the next version, this returns what
+    /// to [observe](Self::observe) next.
+    pub fn on_vote(
+        &mut self,
+        voter: &Voter,
+        sent: Moment,
+        vote: Vote,
+        now: Moment,
+    ) -> Option<(Begun, Record, Reading)> {
+        let ballot = self.ballot.as_mut()?;
+        ballot.on_vote(voter, sent, vote);
+        let (begun, record, read) = ballot.outcome()?;
+        self.begun = Some((begun.clone(), now));
+        Some((begun, record, Reading { unbroken_since: Moment::default(), ..read }))
+    }
+
+    /// What to [observe](Self::observe) of a record, since the votes may be ahead of the ledger. `None` if they have overtaken
+    /// the read, which `began` then.
+    pub fn in_light_of_the_votes<'a>(&self, record: &'a Record, began: Moment) -> Option<Cow<'a, Record>> {
+        match self.begun.as_ref().filter(|(begun, _)| begun.is_of(record)) {
+            Some((begun, _)) if record.phase() == Some(Phase::Decided) => {
+                Some(Cow::Owned(begun.activate(record)))
+            }
+            Some(&(_, counted)) if began < counted => None,
+            _ => Some(Cow::Borrowed(record)),
+        }
+    }
+
+    /// Covers no request until the ledger has been read again, and compared with the bank's store.
+    pub fn forfeit(&mut self) {
+        (self.until, self.ballot) = (None, None);
     }
 
     /// How long a renewal lasts under this record.
@@ -102,22 +156,24 @@ impl Lease {
         if Some(record.sequence) < self.yielded_at || self.has_passed(record) {
             return Err(Disbelief::BehindGateway);
         }
-        let was_yielded = self.is_yielded();
+        let was_yielded = std::mem::replace(&mut self.is_yielded, record.is_switching());
+        let (term, ballot) = (self.term(record), self.ballot.take());
         self.sequence = record.sequence;
         self.active = active(record);
         if record.is_switching() {
             let confirmed = self.until.filter(|_| was_yielded);
             self.until = confirmed.max(Some(read.began));
             self.yielded_at = Some(record.sequence);
+            self.ballot = Ballot::after(ballot, record, read, term);
         } else {
-            let term = self.term(record);
             self.until = self.until.max(Some(read.began)).max(read.renewed_at.map(|at| at + term));
         }
         Ok(())
     }
 
     /// A ledger restored from a backup may have forgotten a version that clients have seen. That is ruled out if there
-    /// has been no restore since a moment when this lease, or the bank's store, showed no later version.
+    /// has been no restore since a moment when this lease, or the bank's store, showed no later version. The votes do not
+    /// count for that, since they say nothing of a decision that is about to close them.
     ///
     /// The store also judges a record that is older than the last one read. If the store lacks the lost writes too, no
     /// repair will bring them back, so the gateway goes on without them, as it would after a restart.

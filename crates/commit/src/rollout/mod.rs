@@ -3,10 +3,10 @@
 //! A gateway serves under a [`Lease`], which it renews by writing its [`Registration`] to the ledger
 //! and then reading the record. The coordinator's [`Rollout`] announces a version, waits until the
 //! gateways have loaded it, and marks the record as switching. A gateway that reads that yields
-//! its lease, and checks the ledger before each answer. When every gateway has yielded or let its
-//! lease run out, the coordinator activates the version. If one falls silent meanwhile, the switch
-//! is postponed, so that the others have their leases back while its own runs out. If the leader dies between its decision and
-//! the activation, and no other takes over, a gateway activates the version.
+//! its lease, and counts the [`votes`] before each answer. When every gateway has yielded, let its lease run out or met its
+//! [`dismissal`], the switch is decided, the votes are closed, and the version is activated. If one falls silent meanwhile,
+//! the switch is postponed, so that the others have their leases back. If the leader dies after its decision, and no other
+//! takes over, a gateway finishes the switch.
 //!
 //! A ledger that is restored from a backup forgets writes, and may show no sign of it. So neither side
 //! takes the ledger's word for what happened before its own connection to it was made. The coordinator
@@ -17,7 +17,9 @@
 
 mod attendance;
 mod coordinator;
+pub mod dismissal;
 mod lease;
+pub mod votes;
 
 use std::time::Duration;
 
@@ -27,7 +29,7 @@ use serde::{Deserialize, Serialize};
 use crate::Moment;
 
 pub use attendance::Attendance;
-pub use coordinator::{Decision, Delay, Rollout, Sighting};
+pub use coordinator::{Decision, Delay, Rollout, Sighting, with_slack};
 pub use lease::{Disbelief, Lease, Reading, StoredCopy};
 
 pub const RENEWAL: Duration = Duration::from_millis(250);

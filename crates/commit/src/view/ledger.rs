@@ -6,7 +6,11 @@ use super::{Loaded, Tenure, Viewer};
 use crate::{
     Declaration, Floor, LeaderWait, Moment, Record,
     overlay::Head,
-    rollout::{Disbelief, Lease, Reading, StoredCopy},
+    rollout::{
+        Attendance, Disbelief, Lease, Reading, StoredCopy,
+        dismissal::Dismissal,
+        votes::{Vote, Voter},
+    },
 };
 
 /// One read of the ledger's record, and what has been fetched to go with it. In a switch, reads overlap.
@@ -36,7 +40,7 @@ pub enum Need {
     StoredHead,
     /// The ledger and the bank's store have both gone back to before the version that this gateway served. The viewer
     /// has gone on as if it had restarted, so that it can register its floor, and load the version that is numbered above it.
-    /// That takes a new key in the ledger, and [`Viewer::read_again`].
+    /// Or the gateway has been dismissed. Either takes [`Viewer::on_new_key`], and [`Viewer::read_again`].
     NewKey,
     /// Another record, since this one is not believed.
     Belief(Disbelief),
@@ -75,9 +79,13 @@ impl<S: Loaded> Viewer<S> {
         unbroken_since: Moment,
         now: Moment,
     ) -> Result<(), Need> {
-        if self.tenure.is_overtaken(read, record) {
-            return Ok(());
+        if self.dismissal.has_come() {
+            return Err(Need::NewKey);
         }
+        let record = self.tenure.lease.in_light_of_the_votes(record, read.began);
+        let Some(record) = record.as_deref().filter(|it| !self.tenure.is_overtaken(read, it)) else {
+            return Ok(());
+        };
         let unbroken_since = unbroken_since.max(read.returned.unwrap_or_default());
         let reading = Reading { began: read.began, unbroken_since, renewed_at: read.renewed_at };
         let mut lease = self.tenure.lease.clone();
@@ -87,6 +95,7 @@ impl<S: Loaded> Viewer<S> {
             Err(Disbelief::BehindGateway) if lease.has_passed(record) => {
                 self.tenure = Tenure::new(self.timers, now);
                 self.versions.clear();
+                self.dismissal.announce();
                 return Err(Need::NewKey);
             }
             Err(disbelief) => return Err(Need::Belief(disbelief)),
@@ -122,6 +131,40 @@ impl<S: Loaded> Viewer<S> {
         Ok(())
     }
 
+    /// Takes in a mirror's answer to a question that was `sent` then.
+    pub fn on_vote(&mut self, voter: &Voter, sent: Moment, vote: Vote, now: Moment) {
+        let Some((begun, record, reading)) = self.tenure.lease.on_vote(voter, sent, vote, now) else {
+            return;
+        };
+        let Reading { began, renewed_at, unbroken_since } = reading;
+        self.on_head(&begun.head, sent, now);
+        let read = Read { began, renewed_at, returned: None, head: Some(begun.head), ..self.begin_read(now) };
+        // If it is not taken in, neither version is served until the ledger has been read.
+        self.on_record(&read, &record, unbroken_since, now).ok();
+    }
+
+    /// A mirror or the bank's store says that the gateway's key is dismissed, so the leader no longer waits for it.
+    pub fn on_dismissed(&mut self) {
+        self.tenure.lease.forfeit();
+        self.tenure.attendance = Attendance::default();
+        self.dismissal.announce();
+    }
+
+    /// No write under an earlier key is still awaited.
+    pub fn on_new_key(&mut self) {
+        (self.tenure.written, self.dismissal) = (None, Dismissal::default());
+    }
+
+    /// The gateway will call no other mirrors than these, and none until [`Self::has_registered_since`] now.
+    pub fn on_mirrors(&mut self, addresses: Vec<String>) {
+        self.mirrors = addresses;
+    }
+
+    /// Whether the ledger has taken a write of the registration that began after this moment.
+    pub fn has_registered_since(&self, moment: Moment) -> bool {
+        self.tenure.written > Some(moment)
+    }
+
     /// Whether the last record had an earlier version than the floor.
     pub fn is_below_floor(&self) -> bool {
         self.tenure.is_below_floor
@@ -132,9 +175,9 @@ impl<S: Loaded> Viewer<S> {
         self.tenure.has_news(now)
     }
 
-    /// The ledger has taken a write of the registration that began at this moment. Under a new key there is `None`.
-    pub fn on_registered(&mut self, began: Option<Moment>) {
-        self.tenure.written = began;
+    /// The ledger has taken a write of the registration that began at this moment.
+    pub fn on_registered(&mut self, began: Moment) {
+        self.tenure.written = Some(began);
     }
 
     /// Gives the lease up, so that the registration may be deleted.

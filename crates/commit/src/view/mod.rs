@@ -30,7 +30,7 @@ use crate::{
     Floor, Floors, LeaderWait, Moment, PresentKeys,
     overlay::Head,
     presence::{Presence, Timers},
-    rollout::{Attendance, Lease, Registration},
+    rollout::{Attendance, Lease, Registration, dismissal::Dismissal},
 };
 
 /// For this long after a read, the gateway takes the ledger to be answering.
@@ -66,6 +66,10 @@ pub struct Viewer<S> {
     announced_cursors: BTreeMap<String, CursorSet>,
     first_ready: Option<Moment>,
     is_stopping: bool,
+    /// It has come if the gateway has yet to take a new key.
+    dismissal: Dismissal,
+    /// See [`GatewayStatus::mirrors`].
+    mirrors: Vec<String>,
 }
 
 /// What rests on one history of the ledger, and is forgotten with it.
@@ -92,7 +96,7 @@ struct Tenure {
     overdue: Revision,
 }
 
-/// A gateway's registration and its floor, with what operators want to know of it. No promise rests on the last.
+/// A gateway's registration and its floor, with its mirrors, and what operators want to know of it. No promise rests on the last.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct GatewayStatus {
@@ -115,6 +119,8 @@ pub struct GatewayStatus {
     /// The members have had their say in `floor`, since the gateway started or was last away.
     pub has_heard: bool,
     pub service: Service,
+    /// The addresses of all the mirrors that it may call. A gateway that does not say cannot be dismissed.
+    pub mirrors: Option<Vec<String>>,
 }
 
 /// Whether a gateway could take over the clients of one that is stopping.
@@ -149,13 +155,19 @@ impl Tenure {
         self.read.is_some_and(|read| now.since(read) < READ_FRESH_FOR)
     }
 
+    /// A lease that is yielded covers no moment in advance, so it holds if the ledger or the votes have lately confirmed it.
+    fn holds(&self, now: Moment) -> bool {
+        let lag = if self.lease.is_yielded() { READ_FRESH_FOR } else { Duration::ZERO };
+        self.lease.covers(Moment(now.0.saturating_sub(lag)))
+    }
+
     /// Whether the gateway must refuse because its lease has run out and the ledger is not answering.
     fn has_lapsed(&self, now: Moment) -> bool {
-        !self.lease.covers(now) && !self.has_news(now)
+        !self.holds(now) && !self.has_news(now)
     }
 
     fn has_been_away(&self, now: Moment) -> bool {
-        !self.lease.covers(now) && self.read.is_some_and(|read| now.since(read) > AWAY_AFTER)
+        !self.holds(now) && self.read.is_some_and(|read| now.since(read) > AWAY_AFTER)
     }
 }
 
@@ -177,6 +189,8 @@ impl<S: Loaded> Viewer<S> {
             announced_cursors: BTreeMap::new(),
             first_ready: None,
             is_stopping: false,
+            dismissal: Dismissal::default(),
+            mirrors: Vec::new(),
             charter,
         }
     }
@@ -231,6 +245,7 @@ impl<S: Loaded> Viewer<S> {
         let prepared = decided.and_then(|(version, _)| self.versions.get(&version)?.offered());
         GatewayStatus {
             lock: None,
+            mirrors: Some(self.mirrors.clone()),
             prepared: prepared.map(|snapshot| snapshot.progress().revision),
             registration: lease.registration(*ready),
             floor: self.floors.own().clone(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use charter::{MemberId, MemberSet};
 
 use super::{Loaded, READ_FRESH_FOR, Viewer, versions::Tracked};
-use crate::{Moment, presence::Backlog};
+use crate::{Moment, presence::Backlog, rollout::dismissal::Dismissal};
 
 /// One version at one revision, and who was missing for it at one moment. All the answers of a call come from one.
 pub struct View<S> {
@@ -18,6 +18,7 @@ pub struct View<S> {
     /// No answer may name the version. Anyone's erasure may be overdue, or none of the bank's embedders, which keep the
     /// copies of each decision, has answered a ping in time, or the missing members may know of a later version.
     pub is_withheld: bool,
+    pub dismissal: Dismissal,
 }
 
 /// A member that is present at most for the customers outside its backlog.
@@ -44,7 +45,7 @@ pub enum Hold {
 
 /// What the viewer makes of all that it has been told. `V` is the form in which requests read the view.
 pub struct Outlook<S, V = View<S>> {
-    /// A request that arrived at or after this moment needs a fresh read of the ledger.
+    /// A request that arrived at or after this moment needs a fresh read of the ledger, or fresh votes.
     pub covers_until: Moment,
     /// The outlook must be made anew by then, even if nothing happens. So a gateway that was frozen finds nobody present
     /// when it wakes, with no timer needing to fire first.
@@ -70,7 +71,8 @@ impl<S, V> Outlook<S, V> {
 
     /// Whether a request that had to wait under the earlier outlook might not have to under this one.
     pub fn is_news_after(&self, earlier: &Self) -> bool {
-        self.read != earlier.read || self.view.as_ref().err() != earlier.view.as_ref().err()
+        (self.read, self.covers_until) != (earlier.read, earlier.covers_until)
+            || self.view.as_ref().err() != earlier.view.as_ref().err()
     }
 }
 
@@ -92,7 +94,7 @@ impl<S: Loaded> Viewer<S> {
     pub fn is_ready(&self, now: Moment) -> bool {
         let moment = if self.has_news(now) { Moment(now.0.saturating_sub(READ_FRESH_FOR)) } else { now };
         let is_serving = matches!(self.served(), Ok(_) | Err(Hold::NoVersion | Hold::Unremembered));
-        self.tenure.lease.covers(moment) && is_serving
+        (self.tenure.lease.covers(moment) || self.tenure.holds(now)) && is_serving
     }
 
     /// The active version, if the floors admit it, and the members whose acknowledged updates it lacks. The bank's update
@@ -186,6 +188,7 @@ impl<S: Loaded> Viewer<S> {
             until = until.min(now + grace_left);
         }
         let missing = absent.iter().chain(behind.iter()).collect();
-        Ok((View { snapshot: snapshot.clone(), missing, partly, recently_present, is_withheld }, until))
+        let (snapshot, dismissal) = (snapshot.clone(), self.dismissal.clone());
+        Ok((View { snapshot, missing, partly, recently_present, is_withheld, dismissal }, until))
     }
 }

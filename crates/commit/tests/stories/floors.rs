@@ -259,7 +259,8 @@ fn a_report_waits_for_two_members_but_never_for_any_one() {
 
 #[test]
 fn a_decided_version_on_the_disk_counts_as_served_only_after_a_restart() {
-    let next = commit::Next { publication: publication(2, BOTH), phase: commit::Phase::Decided };
+    let next =
+        commit::Next { publication: publication(2, BOTH), phase: commit::Phase::Decided, voters: None };
     let decided = Serving { next: Some(next), ..serving(1) };
     let mut running = having_served(1, &head(0, 0));
     running.on_record(&decided, "bank");

@@ -3,7 +3,11 @@ use std::time::Duration;
 use charter::{Contents, Digest, Manifest, Publication, RunId, Version};
 use commit::{
     Job, Moment, Order, Phase, Record, Run,
-    rollout::{Decision, Delay, Disbelief, Lease, Reading, Registration, Rollout, Sighting, StoredCopy},
+    overlay::Head,
+    rollout::{
+        Decision, Delay, Disbelief, Lease, Reading, Registration, Rollout, Sighting, StoredCopy,
+        votes::{Begun, Booth, Voter},
+    },
 };
 
 const LEASE: Duration = Duration::from_secs(15);
@@ -90,7 +94,7 @@ fn a_gateway_that_sleeps_through_a_switch_wakes_without_a_lease() {
 
     assert_eq!(rollout.observe(listing(4), at(0), at(17)), [seen("sleeper", 2, None)]);
     rollout.observe(vec![seen("awake", 5, awake.registration(V2).yielded_at)], at(0), at(17));
-    assert_eq!(decide(&mut rollout, &record, at(17)), Decision::Enter(Phase::Decided));
+    assert_eq!(decide(&mut rollout, &record, at(17)), Decision::Enter(Phase::Yielded));
     write(&mut record, |record| record.activate(1, LEASE));
 
     assert!(sleeper.version() == V1 && !sleeper.covers(at(17)));
@@ -121,7 +125,7 @@ fn a_gateway_that_dies_in_a_switch_costs_the_other_its_lease_only_briefly() {
     assert_eq!(decide(&mut rollout, &record, at(17)), wait_for("alive"));
     read(&mut lease, &record, at(17), Some(at(17))).unwrap();
     rollout.observe(vec![seen("alive", 5, lease.registration(V2).yielded_at)], at(0), at(17));
-    assert_eq!(decide(&mut rollout, &record, at(17)), Decision::Enter(Phase::Decided));
+    assert_eq!(decide(&mut rollout, &record, at(17)), Decision::Enter(Phase::Yielded));
 }
 
 #[test]
@@ -218,13 +222,13 @@ fn a_coordinator_that_saw_a_lost_ledger_empty_still_waits_for_the_leases_that_it
 }
 
 #[test]
-fn only_the_leader_that_saw_every_yield_and_wrote_the_decision_activates_straight_after_a_restart() {
+fn only_the_leader_that_saw_every_yield_and_wrote_that_down_decides_straight_after_a_restart() {
     let (mut record, mut rollout) = (announced(), founded());
     write(&mut record, |record| record.enter(Phase::Switching));
     let listing = vec![seen("gateway", 1, Some(record.sequence))];
     rollout.observe(listing.clone(), at(0), at(99));
-    assert_eq!(decide(&mut rollout, &record, at(99)), Decision::Enter(Phase::Decided));
-    write(&mut record, |record| record.enter(Phase::Decided));
+    assert_eq!(decide(&mut rollout, &record, at(99)), Decision::Enter(Phase::Yielded));
+    write(&mut record, |record| record.enter(Phase::Yielded));
 
     let after_a_restart = |mut rollout: Rollout, record: &Record, wrote_over| {
         rollout.on_written(record, wrote_over);
@@ -232,31 +236,98 @@ fn only_the_leader_that_saw_every_yield_and_wrote_the_decision_activates_straigh
         decide(&mut rollout, record, at(101))
     };
     let wait = Decision::Wait(Delay::ForgottenLeases(LEASE));
-    assert_eq!(after_a_restart(rollout.clone(), &record, at(0)), Decision::Activate);
+    assert_eq!(after_a_restart(rollout.clone(), &record, at(0)), Decision::Enter(Phase::Decided));
     assert_eq!(after_a_restart(rollout, &record, at(100)), wait, "it may have written to a backup");
-    assert_eq!(after_a_restart(founded(), &record, at(0)), wait, "it has inherited the decision");
+    assert_eq!(after_a_restart(founded(), &record, at(0)), wait, "it has only found the record");
 }
 
 #[test]
-fn scoring_goes_on_if_the_ledger_and_the_leader_restart_just_after_the_decision() {
-    let (mut record, mut lease, mut successor) = (announced(), Lease::new(LEASE), founded());
-    write(&mut record, |record| record.enter(Phase::Switching));
-    read(&mut lease, &record, at(99), None).unwrap();
-    let listing = vec![seen("gateway", 1, Some(record.sequence))];
-    write(&mut record, |record| record.enter(Phase::Decided));
+fn scoring_goes_on_if_the_ledger_and_the_leader_restart_at_any_step_of_a_switch() {
+    let (mut record, mut lease) = (announced(), Lease::new(LEASE));
+    for phase in [Phase::Switching, Phase::Yielded, Phase::Decided] {
+        write(&mut record, |record| record.enter(phase));
+        read(&mut lease, &record, at(99), None).unwrap();
 
-    successor.observe(listing, at(100), at(101));
-    let reading = Reading { began: at(101), unbroken_since: at(100), renewed_at: None };
-    let copy = StoredCopy { record: record.clone(), asked: at(101) };
-    let is_answering = lease.observe(&record, reading, Some(&copy)).is_ok();
-    assert!(successor.wants_a_fence(&record, at(101)));
-    successor.on_fenced(Version(2), Duration::from_millis(250), at(101));
-    assert_ne!(decide(&mut successor, &record, at(101)), Decision::Activate, "an earlier reply still counts");
-    assert!(
-        is_answering
-            || decide(&mut successor, &record, at(101) + Duration::from_millis(267)) == Decision::Activate,
-        "nothing is scored"
-    );
+        let mut successor = founded();
+        successor.observe(vec![seen("gateway", 1, Some(record.sequence))], at(100), at(101));
+        let reading = Reading { began: at(101), unbroken_since: at(100), renewed_at: None };
+        let copy = StoredCopy { record: record.clone(), asked: at(101) };
+        let is_answering = lease.clone().observe(&record, reading, Some(&copy)).is_ok();
+        let activates = decide(&mut successor, &record, at(101)) == Decision::Activate;
+        assert_eq!(
+            (is_answering, activates),
+            (phase != Phase::Decided, phase == Phase::Decided),
+            "{phase:?}"
+        );
+    }
+}
+
+/// A switch in this phase with two voters, and a gateway that read it at second 1, having renewed its lease just before.
+fn voting(phase: Phase) -> (Record, Lease, [(Voter, Booth); 2]) {
+    let (mut record, mut lease) = (announced(), Lease::new(LEASE));
+    let voters = [10, 20].map(|token| Voter { address: token.to_string(), token });
+    write(&mut record, |record| record.begin_switch(Some(voters.clone())));
+    read(&mut lease, &record, at(1), Some(at(1))).unwrap();
+    write(&mut record, |record| record.enter(phase));
+    read(&mut lease, &record, at(1), Some(at(1))).unwrap();
+    (record, lease, voters.map(|voter| (voter.clone(), Booth::new(voter.token))))
+}
+
+fn ask(lease: &mut Lease, nth: usize, booth: &mut Booth, now: Moment) {
+    let (voter, begun) = lease.ballot().unwrap().question(nth).unwrap();
+    if let Some((_, record, read)) = lease.on_vote(&voter, now, booth.vote(voter.token, begun), now) {
+        lease.observe(&record, read, None).unwrap();
+    }
+}
+
+#[test]
+fn any_two_of_the_three_voters_confirm_the_old_version_and_the_mirrors_alone_only_for_a_lease() {
+    let (record, mut lease, [(_, mut one), (_, mut other)]) = voting(Phase::Decided);
+    ask(&mut lease, 0, &mut one, at(3));
+    assert!(!lease.covers(at(2)));
+    ask(&mut lease, 1, &mut other, at(3));
+    assert!(lease.covers(at(2)) && !lease.covers(at(3)));
+
+    read(&mut lease, &record, at(5), Some(at(5))).unwrap();
+    assert!(!lease.covers(at(4)));
+    ask(&mut lease, 1, &mut other, at(5));
+    assert!(lease.covers(at(4)));
+
+    ask(&mut lease, 0, &mut one, at(99));
+    ask(&mut lease, 1, &mut other, at(99));
+    assert_eq!((lease.version(), lease.until()), (V1, at(1) + LEASE));
+}
+
+#[test]
+fn a_gateway_passes_on_the_word_that_one_voter_had_and_begins_the_version_without_the_ledger() {
+    let (mut record, mut lease, [(voter, mut one), (_, mut other)]) = voting(Phase::Yielded);
+    let yielded = record.clone();
+    write(&mut record, |record| record.enter(Phase::Decided));
+    one.vote(voter.token, Begun::of(&record, Head::default(), LEASE));
+    ask(&mut lease, 0, &mut one, at(3));
+    assert_eq!(lease.version(), V1);
+    ask(&mut lease, 1, &mut other, at(3));
+    assert_eq!((lease.version(), lease.until()), (V2, at(1) + LEASE));
+
+    assert_eq!(lease.in_light_of_the_votes(&yielded, at(2)), None);
+    assert_eq!(lease.in_light_of_the_votes(&record, at(4)).unwrap().serving.version(), V2);
+}
+
+#[test]
+fn a_gateway_is_dismissed_only_once_it_has_been_both_silent_and_in_the_way_for_a_while() {
+    let (record, mut rollout) = (announced(), founded());
+    let mut overdue = |second: u64, is_awaited: bool, connected| {
+        let listing = vec![seen("slow", second as i64, None), seen("dead", -1, None)];
+        rollout.observe(listing, at(connected), at(second));
+        rollout.overdue(&record, |_| is_awaited, at(second), at(second))
+    };
+    for (second, is_awaited) in [(0, false), (5, false), (6, true), (7, true)] {
+        assert_eq!(overdue(second, is_awaited, 0), [""; 0], "at {second}");
+    }
+    assert_eq!(overdue(8, true, 0), ["dead"]);
+    for second in 9..20 {
+        assert_eq!(overdue(second, true, 9), [""; 0], "the ledger may have been restored");
+    }
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! A pause in the entries of updates, around a switch.
 //!
-//! A gateway that changes versions answers nothing until it has every announced entry. So none is announced from the
-//! start of a switch until the gateways have heard of its end, and no request waits for a read of the store.
+//! A gateway that changes versions answers nothing until it has every announced entry. So none is announced just
+//! before the votes close, and no request waits for a read of the store. The leader also needs a gap between two entries to see
+//! that the next version has caught up.
 
 use tokio::{
     sync::oneshot,
@@ -32,7 +33,7 @@ impl Lull {
         !self.0.is_closed()
     }
 
-    /// The version has been activated.
+    /// The gateways are about to hear of the new version.
     pub fn end_soon(self) {
         self.0.send(()).ok();
     }

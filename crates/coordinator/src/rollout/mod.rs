@@ -1,25 +1,27 @@
 //! Drives the roll-out state machine against the ledger, and declares updates served once the gateways have them.
 
 mod clearance;
-mod fence;
+mod dismissal;
 mod lull;
 
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, pin::pin, sync::Arc};
 
 use bytes::Bytes;
-use charter::{Charter, MemberSet, Version};
+use charter::{MemberSet, Role, Version};
 use cluster::{
     ledger::{Entry, LedgerError, LedgerRevision},
+    retry::Failures,
     wire,
 };
 use commit::{
     Declaration, Floor, Moment, Outcome, Phase, Record, Stage,
     overlay::{Head, Origin},
-    rollout::{Decision, Delay, Rollout, Sighting},
+    rollout::{Decision, Delay, Rollout, Sighting, votes::Voter},
 };
 use control::{
     clock,
     ledger::keys::{self, GATEWAYS, GatewayStatus, ReadError, SERVED, Served, lacking_everywhere},
+    voters::Voters,
 };
 use futures::future::OptionFuture;
 use tokio::{
@@ -28,7 +30,7 @@ use tokio::{
 };
 
 use self::{clearance::Clearance, lull::Lull};
-use crate::{leader::Leader, sequencer, timers};
+use crate::{hub::Hub, leader::Leader, sequencer, timers};
 
 type Listing = Vec<(String, GatewayStatus)>;
 
@@ -41,18 +43,25 @@ struct Awaited {
     answered: Option<Head>,
 }
 
-pub struct Gateways(Mutex<Rollout>);
+pub struct Gateways {
+    rollout: Mutex<Rollout>,
+    voters: Voters,
+}
 
 impl Gateways {
-    pub fn new(charter: &Charter) -> Self {
-        Self(Mutex::new(Rollout::new(charter.serving.lease())))
+    pub fn new(hub: &Hub) -> Self {
+        let rollout = Rollout::new(hub.charter().serving.lease()).into();
+        Self { rollout, voters: Voters::new(hub.node.clone()) }
     }
 
-    /// Times the gateways' silences all along, so that one long dead delays no roll-out.
+    /// Times the gateways' silences all along, and ends the lease of one that is in the way.
     pub async fn watch(&self, leader: &Leader) -> Infallible {
+        let mut failures = Failures::default();
         loop {
-            self.look(leader).await.ok();
-            sleep(timers::LEDGER_REREAD).await;
+            match failures.note(self.dismiss_one(leader).await, "cannot end a silent gateway's lease early") {
+                Some(false) => sleep(timers::BEAT).await,
+                _ => sleep(timers::DISMISSAL_SPACING).await,
+            }
         }
     }
 
@@ -152,12 +161,6 @@ impl Gateways {
             && let Some(next) = &record.serving.next
         {
             let version = next.publication.version;
-            if self.0.lock().await.wants_a_fence(&record, clock::now()) {
-                match fence::raise(&leader.hub, &record.serving).await {
-                    Some(presence) => self.0.lock().await.on_fenced(version, presence, clock::now()),
-                    None => sleep(timers::BEAT).await,
-                }
-            }
             let (decision, is_loading) = match self.look(leader).await {
                 Ok((mut rollout, gateways)) => {
                     let floors = gateways.iter().map(|(_, gateway)| &gateway.floor);
@@ -172,6 +175,8 @@ impl Gateways {
                 }
                 Err(_) => (None, false),
             };
+            let is_beginning = decision == Some(Decision::Enter(Phase::Switching));
+            let voters = if is_beginning { self.choose_voters(leader).await } else { None };
             match OptionFuture::from(decision.map(|it| heed_updates(leader, version, it, &mut lull))).await {
                 Some(Decision::Enter(phase)) => {
                     if phase == Phase::Announced {
@@ -180,26 +185,33 @@ impl Gateways {
                             "a lease that may be held, or an update, postpones the switch"
                         );
                     }
-                    let written = leader.update(move |record| record.enter(phase)).await;
+                    let enter = move |record: &mut Record| match phase {
+                        Phase::Switching => record.begin_switch(voters),
+                        _ => record.enter(phase),
+                    };
+                    let written = leader.update(enter).await;
                     let unbroken_since = *leader.wrote_over.lock();
-                    self.0.lock().await.on_written(&written, unbroken_since);
+                    self.rollout.lock().await.on_written(&written, unbroken_since);
                     continue;
                 }
                 Some(Decision::Activate) => {
+                    let lull = Lull::begin(leader).await;
                     let is_prepared = |it: &GatewayStatus| {
                         it.registration.ready != Some(version)
                             || it.prepared >= Some(leader.sequencing.announced().unwrap_or_default())
                     };
                     self.give_a_moment(leader, is_prepared).await;
+                    if let Err(error) = self.close_the_votes(leader, &record, lull).await {
+                        tracing::warn!("cannot close the votes on the switch yet: {error}");
+                        sleep(timers::BEAT).await;
+                        continue;
+                    }
                     let activate = move |record: &mut Record| {
                         record.run_mut().reach(Stage::Ended, clock::unix_ms());
                         record.activate(keep_versions, lease);
                     };
                     leader.update(activate).await;
                     tracing::info!(version = version.0, "serving");
-                    if let Some(lull) = lull.take() {
-                        lull.end_soon();
-                    }
                 }
                 Some(Decision::Wait(_)) if is_loading => (progressed, hold) = (clock::now(), None),
                 Some(Decision::Wait(delay)) if clock::now().since(progressed) > timers::USUAL_ROLLOUT => {
@@ -212,6 +224,29 @@ impl Gateways {
             sleep(timers::DECIDE_EVERY).await;
         }
         Ok(())
+    }
+
+    async fn choose_voters(&self, leader: &Leader) -> Option<[Voter; 2]> {
+        let addresses = leader.hub.directory.addresses(Role::Embedder).await.ok()?;
+        self.voters.choose(&addresses[leader.hub.charter().bank().index()]).await
+    }
+
+    async fn close_the_votes(
+        &self,
+        leader: &Leader,
+        decided: &Record,
+        lull: Option<Lull>,
+    ) -> anyhow::Result<()> {
+        let closing = self.voters.close(&leader.hub.ledger, decided);
+        let reason =
+            "the switch waits for one of the two embedders that vote on it, or for a lease to run out";
+        let mut closing = pin!(closing);
+        if let Ok(closed) = timeout(timers::USUAL_ROLLOUT, &mut closing).await {
+            lull.into_iter().for_each(Lull::end_soon);
+            return closed;
+        }
+        let _hold = leader.progress.hold(MemberSet::only(leader.hub.charter().bank()), reason);
+        closing.await
     }
 
     /// Waits a little for every gateway that is answering to have come so far. Only the speed of answers rests on it.
@@ -232,7 +267,7 @@ impl Gateways {
 
     /// Lists the gateways, each with its key.
     async fn look(&self, leader: &Leader) -> Result<(MutexGuard<'_, Rollout>, Listing), LedgerError> {
-        let (ledger, mut rollout) = (&leader.hub.ledger, self.0.lock().await);
+        let (ledger, mut rollout) = (&leader.hub.ledger, self.rollout.lock().await);
         let sighting = |entry: &Entry| Sighting {
             registration: keys::gateway_status(entry).registration,
             gateway: entry.key.clone(),
@@ -285,7 +320,7 @@ async fn heed_updates(
 ) -> Decision {
     let Decision::Enter(phase) = decision else { return decision };
     let mut held = lull.take();
-    if phase == Phase::Announced {
+    if matches!(phase, Phase::Announced | Phase::Decided) {
         return decision;
     }
     // A busy member is late for as long as each entry takes to write and announce, so this asks between two.

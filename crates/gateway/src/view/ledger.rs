@@ -1,7 +1,11 @@
 //! The viewer's reads and writes of the ledger. They go on side by side: during a switch every request waits for a read
 //! of the record, and must not also wait for the ledger's disk.
 
-use std::{convert::Infallible, pin::pin, sync::Arc};
+use std::{
+    convert::Infallible,
+    pin::pin,
+    sync::{Arc, atomic::Ordering::SeqCst},
+};
 
 use cluster::{
     Node,
@@ -169,7 +173,10 @@ impl Views {
     async fn take_a_new_key(&self) -> anyhow::Result<()> {
         let mut key = self.key.lock().await;
         let old = std::mem::replace(&mut *key, new_key(&self.node)?);
-        self.tell(|viewer, _| viewer.on_registered(None));
+        self.tell(|viewer, _| {
+            self.key_tag.store(cluster::dismissals::tag(&key), SeqCst);
+            viewer.on_new_key();
+        });
         self.ledger.delete(&old, &[]).await.ok();
         Ok(())
     }
@@ -213,7 +220,7 @@ impl Views {
         };
         let put = tokio::spawn(async move {
             let put = views.ledger.put(&key, wire::json(&sent), &[]).await;
-            put.map(|_| views.tell(|viewer, _| viewer.on_registered(Some(began))))
+            put.map(|_| views.tell(|viewer, _| viewer.on_registered(began)))
         });
         put.await??;
         Ok(status)

@@ -56,6 +56,7 @@ impl Views {
             });
             // A task ends only if it panics, and is then replaced.
             pinging.retain(|embedder, task| wanted.contains(embedder) && !task.is_finished());
+            self.mirrors.lock().retain(|address, _| wanted.iter().any(|(_, it)| it == address));
             for embedder in wanted {
                 pinging.entry(embedder).or_insert_with_key(|(member, address)| {
                     AbortOnDropHandle::new(tokio::spawn(pings::keep_pinging(

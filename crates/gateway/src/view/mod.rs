@@ -9,8 +9,15 @@ mod loading;
 mod members;
 mod pings;
 mod succession;
+mod votes;
 
-use std::{collections::BTreeMap, convert::Infallible, pin::pin, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    pin::pin,
+    sync::{Arc, atomic::AtomicU64},
+    time::Duration,
+};
 
 use bundle::Snapshot;
 use charter::{MemberSet, Version};
@@ -22,9 +29,10 @@ use commit::{
     Moment,
     overlay::Head,
     presence::Timers,
+    rollout::dismissal::Dismissal,
     view::{GatewayStatus, Heard, Hold, PartialPresence},
 };
-use control::clock;
+use control::{clock, voters::Connection};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
@@ -45,12 +53,13 @@ pub struct View {
     pub partly: Vec<PartialPresence>,
     pub recently_present: bool,
     pub is_withheld: bool,
+    pub dismissal: Dismissal,
 }
 
 impl From<commit::view::View<Snapshot>> for View {
     fn from(view: commit::view::View<Snapshot>) -> Self {
-        let commit::view::View { snapshot, missing, partly, recently_present, is_withheld } = view;
-        Self { snapshot, missing, partly, recently_present, is_withheld }
+        let commit::view::View { snapshot, missing, partly, recently_present, is_withheld, dismissal } = view;
+        Self { snapshot, missing, partly, recently_present, is_withheld, dismissal }
     }
 }
 
@@ -74,12 +83,18 @@ pub struct Views {
     announced: watch::Sender<Head>,
     /// A request is waiting for a fresh read of the ledger.
     read_wanted: Notify,
+    /// It is also waiting for each voter's word, if there is a switch.
+    votes_wanted: [Notify; 2],
+    /// The pings' connections to the bank's embedders, by address.
+    mirrors: Mutex<BTreeMap<String, Connection>>,
     /// What the disk has of the members' logs.
     recorded: watch::Sender<Heard>,
     /// An embedder is waiting for it to have more.
     record_wanted: Notify,
     /// The gateway's key in the ledger. The lock is held until a write of the registration has ended.
     key: Arc<tokio::sync::Mutex<String>>,
+    /// What stands for that key among the dismissed. It is used only under the viewer's lock.
+    key_tag: AtomicU64,
     /// By member.
     allowances: Vec<Allowance>,
 }
@@ -96,6 +111,7 @@ impl Views {
         let floor_file = FloorFile::new(&node.data_dir, &node.charter);
         let mut viewer = Viewer::new(node.charter.clone(), timers, floor_file.read(), now);
         viewer.recall(&FloorFile::of_heard(&node.data_dir, &node.charter).read());
+        let key = ledger::new_key(&node)?;
         Ok(Self {
             ledger: ledger.patient(limits::LEDGER_TIMEOUT),
             store,
@@ -113,7 +129,10 @@ impl Views {
             record_wanted: Notify::new(),
             viewer: Mutex::new(viewer),
             read_wanted: Notify::new(),
-            key: Arc::new(ledger::new_key(&node)?.into()),
+            votes_wanted: Default::default(),
+            mirrors: Mutex::default(),
+            key_tag: cluster::dismissals::tag(&key).into(),
+            key: Arc::new(key.into()),
             allowances: node.charter.members.iter().map(|_| Allowance::new(timers)).collect(),
             node,
         })
@@ -154,8 +173,14 @@ impl Views {
         self.node.register("lease_remaining_seconds", "How long it could serve without the ledger", lease);
         // A task of its own, so that no tick has the rest polled.
         let ticking = AbortOnDropHandle::new(tokio::spawn(cluster::vital(self.clone().tick())));
+        // The same, since in a switch every request waits for it.
+        let views = self.clone();
+        let voting =
+            AbortOnDropHandle::new(tokio::spawn(cluster::vital(
+                async move { views.follow_the_votes().await },
+            )));
         let disk = async { tokio::join!(self.keep_the_floor(), self.keep_what_was_heard()) };
-        tokio::join!(self.follow_the_ledger(), self.follow_the_members(), disk, ticking).0
+        tokio::join!(self.follow_the_ledger(), self.follow_the_members(), disk, ticking, voting).0
     }
 
     /// Tells the viewer something, and publishes what follows from it.
@@ -204,6 +229,7 @@ impl Views {
             let deadline = *deadlines.entry(hold).or_insert_with(|| {
                 if hold == Hold::Unconfirmed {
                     self.read_wanted.notify_one();
+                    self.want_votes();
                 }
                 now + patience
             });
@@ -241,6 +267,10 @@ impl Views {
             next_beat(self.timers.ping).await;
             self.tell(|viewer, now| {
                 viewer.tick(now);
+                // A gateway with no requests stays ready through an election too.
+                if viewer.lease().ballot().is_some() {
+                    self.want_votes();
+                }
                 self.show(viewer, now);
             });
         }

@@ -138,6 +138,9 @@ async fn keep_connected(
             },
             Some(opened) = dials.next() => if opened.is_some() {
                 connection = opened;
+                if member == views.node.charter.bank() {
+                    views.mirrors.lock().extend(connection.clone().map(|it| (address.to_owned(), it)));
+                }
                 pings.clear();
                 dials.clear();
                 recording.clear();

@@ -66,8 +66,8 @@ pub struct Gateways {
     served: Option<(Version, Revision, CursorSet)>,
     /// At the bank: what the other members would know of its log, if its whole site were put back.
     pub kept_by_others: CursorSet,
-    /// What the floor on this node's disk has under the bank's signature: a version, and a declaration's revision.
-    kept: watch::Sender<(Version, Revision)>,
+    /// The revision of the declaration in the floor on this node's disk.
+    kept: watch::Sender<Revision>,
     /// The highest floor that any gateway has sent, which this node remembers on the bank's behalf.
     floor: watch::Sender<Floor>,
 }
@@ -90,7 +90,7 @@ impl Gateways {
         Some(self.floor.borrow().clone()).filter(|floor| floor != told)
     }
 
-    pub fn remember(&self, told: &Floor) {
+    fn remember(&self, told: &Floor) {
         self.floor.send_if_modified(|floor| {
             let before = floor.clone();
             floor.remember(told);
@@ -103,7 +103,7 @@ impl Gateways {
         self.note_listed();
     }
 
-    pub fn kept(&self) -> (Version, Revision) {
+    pub fn kept(&self) -> Revision {
         *self.kept.borrow()
     }
 
@@ -161,8 +161,7 @@ impl Gateways {
                 let newest = floor.borrow_and_update().clone();
                 if failures.note(file.write(&newest).await, "cannot remember what has been served").is_some()
                 {
-                    let proven = newest.signed_version().map(|it| it.version).unwrap_or_default();
-                    kept.send_replace((proven, newest.last_declared().1));
+                    kept.send_replace(newest.last_declared().1);
                 }
                 sleep(timers::FLOOR_WRITE_SPACING).await;
             }

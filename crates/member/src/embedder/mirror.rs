@@ -14,12 +14,14 @@ use decisions::Counts;
 use tokio::time::sleep;
 use tonic::Status;
 
+use super::voter::Voter;
 use crate::timers;
 
 #[derive(Clone)]
 struct Mirror {
     node: Arc<Node>,
     log: Arc<decisions::Mirror>,
+    voter: Arc<Voter>,
 }
 
 /// Takes the gateways' lines if this embedder is the bank's. Also returns the work of sending its decisions
@@ -27,20 +29,19 @@ struct Mirror {
 pub async fn open(
     node: &Arc<Node>,
     store: Store,
+    voter: Option<Arc<Voter>>,
 ) -> anyhow::Result<(LineTaker, impl Future<Output = anyhow::Result<()>> + use<>)> {
-    if node.identity.peer().member != node.charter.bank() {
-        return Ok((take_lines(None), ship(None)));
-    }
+    let Some(voter) = voter else { return Ok((take_lines(None), ship(None))) };
     let counts = Counts::default();
     let help = "Gateways' answers that wait in this embedder's outbox";
     node.register("mirrored_decisions_waiting", help, counts.waiting.clone());
     let log = decisions::Mirror::open(&node.data_dir, store, counts, node.stopping.clone()).await?;
-    let mirror = Mirror { node: node.clone(), log: log.into() };
+    let mirror = Mirror { node: node.clone(), log: log.into(), voter };
     Ok((take_lines(Some(mirror.clone())), ship(Some(mirror))))
 }
 
 async fn ship(mirror: Option<Mirror>) -> anyhow::Result<()> {
-    let Some(Mirror { node, log }) = mirror else { return Ok(()) };
+    let Some(Mirror { node, log, .. }) = mirror else { return Ok(()) };
     let out_of_time = async {
         node.stopping.cancelled().await;
         sleep(timers::FLUSH_TIMEOUT).await;
@@ -64,8 +65,11 @@ impl Mirror {
             return Err(Status::permission_denied("only a gateway may ask this"));
         }
         let (replies, site) = (line.replies(), self.node.site.clone().unwrap_or_default());
+        let news = self.voter.news();
         let reply = move |reply: Result<Synced, Status>| {
-            replies.send(reply.map(|it| Synced { site: site.clone(), ..it }))
+            // The word of leaving comes from another thread, so an acknowledgement could overtake any news in it.
+            let dismissed = |it: &Synced| if it.leaving { Vec::new() } else { news() };
+            replies.send(reply.map(|it| Synced { site: site.clone(), dismissed: dismissed(&it), ..it }))
         };
         self.log.keep(std::iter::from_fn(move || line.receive().ok()), reply)
     }

@@ -22,6 +22,7 @@ mod sealed;
 mod stay;
 mod tidying;
 mod upkeep;
+mod voter;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -65,7 +66,12 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     };
     let member = node.identity.peer().member;
     let cache = if member == node.charter.bank() { cache.paced() } else { cache };
-    let (lines, ship) = mirror::open(&node, cache.store().clone()).await?;
+    let Some(voter) = node.stopping.run_until_cancelled(voter::Voter::open(&node, cache.store())).await
+    else {
+        return Ok(());
+    };
+    let voter = voter?;
+    let (lines, ship) = mirror::open(&node, cache.store().clone(), voter.clone()).await?;
     let floor_file = FloorFile::new(&node.data_dir, &node.charter);
     let mut floor = floor_file.read();
     if stored.version > floor.version {
@@ -103,6 +109,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         lack,
         consent,
         stay: stay.into(),
+        voter,
         versions: Versions::new(cache, upkeep::own_notes(&node), node.identity.name()),
         gateways: gateways.into(),
         pinged: tokio::sync::Notify::new(),
@@ -196,6 +203,8 @@ struct Home {
     lack: StoreCheck,
     consent: ConsentNote,
     stay: Mutex<StayState>,
+    /// Only the bank's embedders have one.
+    voter: Option<Arc<voter::Voter>>,
     versions: Versions,
     gateways: Mutex<Gateways>,
     /// Wakes the calls that wait for an update to be served.
@@ -295,6 +304,10 @@ impl Home {
         true
     }
 
+    fn voter(&self) -> Result<&voter::Voter, Status> {
+        self.voter.as_deref().ok_or_else(|| Status::unimplemented("only the bank has mirrors"))
+    }
+
     fn admit<T>(&self, request: &Request<T>, role: Role, versions: usize) -> Result<(), Status> {
         if Peer::of(request)? != self.node.bank(role) {
             return Err(Status::permission_denied(format!("only a {role} may ask this")));
@@ -345,9 +358,15 @@ impl embedder_server::Embedder for Embedder {
         self.0.exchange(request.into_inner()).await.map(Response::new)
     }
 
-    async fn fence(&self, request: Request<wire::Floor>) -> Result<Response<wire::FenceReply>, Status> {
+    async fn vote(&self, request: Request<wire::VoteRequest>) -> Result<Response<wire::VoteReply>, Status> {
+        self.0.admit(&request, Role::Gateway, 0).or_else(|_| self.0.admit(&request, Role::Coordinator, 0))?;
+        self.0.voter()?.vote(request.into_inner()).map(Response::new)
+    }
+
+    async fn dismiss(&self, request: Request<wire::DismissRequest>) -> Result<Response<wire::Empty>, Status> {
         self.0.admit(&request, Role::Coordinator, 0)?;
-        self.0.fence(request.into_inner()).map(Response::new)
+        self.0.voter()?.dismiss(request.get_ref().key).await;
+        Ok(Response::new(wire::Empty {}))
     }
 
     async fn recall(&self, request: Request<wire::Empty>) -> Result<Response<wire::Floor>, Status> {

@@ -52,7 +52,7 @@ impl Home {
         };
 
         let [cursor, lost] = self.signed_cursors();
-        let (_, kept) = self.gateways().kept();
+        let kept = self.gateways().kept();
         let mut reply = PresenceReply {
             served: remembered.as_ref().map(Into::into),
             head_json: wire::json(&*self.head.borrow()),
@@ -89,18 +89,6 @@ impl Home {
         self.metrics.pings.inc();
         self.node.note_contact();
         Ok(reply)
-    }
-
-    pub fn fence(&self, floor: wire::Floor) -> Result<wire::FenceReply, Status> {
-        if !self.is_bank {
-            return Err(Status::permission_denied("only the bank's embedders take a fence"));
-        }
-        self.gateways().remember(&floor.parse(&self.node.charter));
-        let (kept_version, _) = self.gateways().kept();
-        Ok(wire::FenceReply {
-            kept_version: kept_version.0,
-            stays_json: wire::json(&self.stay.lock().own.copy),
-        })
     }
 
     /// The batches in those of these cursors that this member has signed have existed, whatever its store holds now.

@@ -2,6 +2,7 @@
 
 mod campaign;
 mod checker;
+mod dismissals;
 mod floors;
 mod heard;
 mod hung_stores;

@@ -1,8 +1,15 @@
 //! Planned restarts, and a ledger that fails in a switch, cost nobody a lease. Here a lease is longer than any test waits.
 
-use cluster::{config::RoleConfig, ledger::LedgerConfig};
-use commit::Phase;
-use control::ledger::keys::{self, RECORD};
+use charter::Role;
+use cluster::{config::RoleConfig, identity::Peer, ledger::LedgerConfig, net, store::Store};
+use commit::{Phase, overlay::Head, rollout::votes::Begun};
+use control::{
+    ledger::{
+        keys::{self, RECORD},
+        mirror,
+    },
+    voters::{self, Connection},
+};
 use lab::relay::{Flow, Relay};
 use rustix::process::Signal;
 
@@ -10,7 +17,7 @@ use super::{
     restores::{StalledSwitch, stall_a_switch},
     scene::{BOTH, Scene},
 };
-use crate::support::{edit_config, eventually, success};
+use crate::support::{config_of, edit_config, eventually, success};
 
 impl Scene {
     async fn with_the_longest_leases() -> Self {
@@ -75,7 +82,8 @@ async fn a_gateway_that_is_told_to_stop_goes_on_answering_while_the_other_is_sta
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_leader_that_inherits_a_decision_from_a_restarted_ledger_stops_a_forgotten_gateway_and_activates() {
+async fn a_leader_that_finds_the_yields_in_a_restarted_ledger_waits_for_a_forgotten_lease_while_scoring_goes_on()
+ {
     let mut scene = Scene::with_the_longest_leases().await;
     // It keeps its lease on version 1, and the ledger forgets it.
     scene.add("bank-gateway-2", "bank-gateway-0").await;
@@ -103,44 +111,30 @@ async fn a_leader_that_inherits_a_decision_from_a_restarted_ledger_stops_a_forgo
     })
     .await;
 
-    let StalledSwitch { copies, .. } = stall_a_switch(&scene, &["refresh"]).await;
-    scene.kill("coordinator").await;
-    let (mut record, revision) = keys::record(&ledger).await.unwrap();
-    record.enter(Phase::Decided);
-    record.sequence += 1;
-    ledger.put(RECORD, cluster::wire::json(&record), &[(RECORD, revision)]).await.unwrap().unwrap();
+    die_in(Phase::Yielded, &scene, true).await;
     scene.kill("ledger").await;
-    copies.end().unwrap();
-    let store = cluster::store::Store::open(&scene.cluster.operator_config().unwrap().store).unwrap();
-    control::ledger::mirror::write(&store, &record).await.unwrap();
-
-    // While one of the bank's embedders cannot be told, a forgotten gateway might be hearing that one alone.
-    scene.signal("bank-embedder-1", Signal::STOP);
     ["ledger", "coordinator"].into_iter().for_each(|part| scene.start(part));
     eventually("the leader waits", async || {
         let pulse = keys::read::<keys::Pulse>(&ledger, keys::PULSE).await.ok().and_then(|(it, _)| it?.pause);
-        pulse.is_some_and(|it| it.reason.contains("version 2 waits"))
+        pulse.is_some_and(|it| it.reason.contains("may have forgotten a gateway's lease"))
     })
     .await;
-    assert_eq!(scene.sample(BOTH).await.versions(), [0; 0]);
-    scene.signal("bank-embedder-1", Signal::CONT);
     scene.settle(BOTH).await;
-    assert_eq!(scene.sample(BOTH).await.versions(), [2]);
-    assert!(forgotten.metric("tribunal_lease_remaining_seconds").await > Some(0.0));
-    assert_eq!(scene.sample(&[2]).await.versions(), [0; 0]);
+    let heard = scene.sample(&[0, 1, 2]).await;
+    heard.assert_full();
+    assert_eq!(heard.versions(), [1]);
 }
 
-/// Leaves the ledger as a leader does that dies just after its decision, with or without the copy in the bank's store.
-async fn decide_and_die(scene: &Scene, is_copied: bool) {
+/// Leaves the ledger as a leader does that dies just after it has written this phase, with or without the copy in the bank's store.
+async fn die_in(phase: Phase, scene: &Scene, is_copied: bool) {
     let (ledger, StalledSwitch { copies, .. }) = (scene.ledger(), stall_a_switch(scene, &["refresh"]).await);
     scene.kill("coordinator").await;
     copies.end().unwrap();
     let (mut record, revision) = keys::record(&ledger).await.unwrap();
-    record.enter(Phase::Decided);
+    record.enter(phase);
     record.sequence += 1;
     if is_copied {
-        let store = cluster::store::Store::open(&scene.cluster.operator_config().unwrap().store).unwrap();
-        control::ledger::mirror::write(&store, &record).await.unwrap();
+        mirror::write(&bank_store(scene), &record).await.unwrap();
     }
     ledger.put(RECORD, cluster::wire::json(&record), &[(RECORD, revision)]).await.unwrap().unwrap();
 }
@@ -148,7 +142,7 @@ async fn decide_and_die(scene: &Scene, is_copied: bool) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_gateway_that_restarts_after_every_coordinator_died_in_a_switch_answers() {
     let mut scene = Scene::with_the_longest_leases().await;
-    decide_and_die(&scene, true).await;
+    die_in(Phase::Decided, &scene, true).await;
     let watch = scene.watch(BOTH);
     scene.kill("gateway-0").await;
     scene.start("gateway-0");
@@ -162,83 +156,96 @@ async fn a_gateway_that_restarts_after_every_coordinator_died_in_a_switch_answer
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_gateway_that_finishes_a_switch_first_waits_out_a_lease_that_the_ledger_may_have_forgotten() {
-    let mut scene = Scene::with_short_leases().await;
-    decide_and_die(&scene, false).await;
+async fn a_gateway_that_finishes_a_switch_after_the_whole_hub_has_crashed_first_copies_the_decision() {
+    let mut scene = Scene::with_the_longest_leases().await;
+    die_in(Phase::Decided, &scene, false).await;
     // No gateway can finish the switch before the ledger has restarted.
     let copies =
         lab::campaign::disk::StoreOutage::begin(&scene.cluster.store("bank").join("ledger")).unwrap();
-    scene.kill("gateway").await;
-    scene.kill("ledger").await;
+    for part in ["gateway", "ledger", "bank-embedder"] {
+        scene.kill(part).await;
+    }
     copies.end().unwrap();
-    let restarted = std::time::Instant::now();
-    ["ledger", "gateway"].into_iter().for_each(|part| scene.start(part));
+    let store = bank_store(&scene);
+    assert_eq!(mirror::newest(&store).await.unwrap().phase(), Some(Phase::Announced));
+    ["ledger", "bank-embedder", "gateway"].into_iter().for_each(|part| scene.start(part));
     eventually("it is finished", async || scene.operator.record().await.is_ok_and(|it| !it.is_switching()))
         .await;
-    assert!(restarted.elapsed() > scene.operator.charter.serving.lease());
+    assert!(mirror::all(&store).await.unwrap().iter().any(|it| it.phase() == Some(Phase::Decided)));
     scene.settle(BOTH).await;
     assert_eq!(scene.sample(BOTH).await.versions(), [2]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "open bug K31")]
 async fn a_crash_of_the_ledger_in_a_switch_costs_no_lease_while_one_of_the_banks_embedders_is_down() {
-    let mut scene = Scene::with_the_longest_leases().await;
-    decide_and_die(&scene, true).await;
-    scene.kill("ledger").await;
-    scene.kill("bank-embedder-1").await;
-    ["ledger", "coordinator"].into_iter().for_each(|part| scene.start(part));
-    let ledger = scene.ledger();
-    eventually("a gateway answers", async || {
-        let pulse = keys::read::<keys::Pulse>(&ledger, keys::PULSE).await.ok().and_then(|(it, _)| it?.pause);
-        let answers = scene.ask(0, scene.world.customer(0)).await.is_some_and(|it| it.status.is_full());
-        let waits = pulse.is_some_and(|it| it.reason.contains("may have forgotten a gateway's lease"));
-        assert!(answers || !waits, "open bug K31: the gateways refuse for a lease");
-        answers
-    })
-    .await;
+    for (phase, version) in [(Phase::Yielded, 1), (Phase::Decided, 2)] {
+        let mut scene = Scene::with_the_longest_leases().await;
+        die_in(phase, &scene, true).await;
+        scene.kill("ledger").await;
+        scene.kill("bank-embedder-1").await;
+        ["ledger", "coordinator"].into_iter().for_each(|part| scene.start(part));
+        for &gateway in BOTH {
+            eventually("the gateway answers", async || {
+                let answer = scene.ask(gateway, scene.world.customer(0)).await;
+                answer.is_some_and(|it| it.status.is_full() && it.version == Some(version))
+            })
+            .await;
+        }
+    }
 }
 
 /// A frozen ledger stands in for an election, during which etcd answers no read.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "open bug K31")]
 async fn an_election_in_the_ledger_during_a_switch_costs_no_answer() {
     /// Above any sequence number that a leader has reached.
     const RESTATED: u64 = 1 << 20;
-    let scene = Scene::with_the_longest_leases().await;
+    let mut scene = Scene::with_the_longest_leases().await;
     let StalledSwitch { copies, .. } = stall_a_switch(&scene, &["refresh"]).await;
-    // A leader may put the switch off until it dies, and the gateways would then have their leases back.
     scene.kill("coordinator").await;
-    let ledger = scene.ledger();
-    eventually("the switch stands, and both gateways have yielded to it", async || {
-        let Ok((mut record, revision)) = keys::record(&ledger).await else { return false };
-        if record.sequence < RESTATED {
-            record.enter(Phase::Switching);
-            record.sequence = RESTATED;
-            ledger.put(RECORD, cluster::wire::json(&record), &[(RECORD, revision)]).await.ok();
-        }
-        let entries = ledger.list(keys::GATEWAYS).await.unwrap_or_default();
-        let has_yielded = |entry| keys::gateway_status(entry).registration.yielded_at == Some(RESTATED);
-        entries.len() == BOTH.len() && entries.iter().all(has_yielded)
-    })
-    .await;
     copies.end().unwrap();
-    scene.settle(BOTH).await;
-
-    scene.signal("ledger", Signal::STOP);
-    let state = format!("/proc/{}/status", scene.nodes("ledger")[0].running().unwrap().as_raw_nonzero());
-    eventually("it has frozen", async || std::fs::read_to_string(&state).unwrap().contains("(stopped)"))
+    let (ledger, store) = (scene.ledger(), bank_store(&scene));
+    let (mut record, _) = keys::record(&ledger).await.unwrap();
+    let watch = scene.watch(BOTH);
+    for (sequence, phase) in (RESTATED..).zip([Phase::Switching, Phase::Yielded, Phase::Decided]) {
+        scene.signal("ledger", Signal::CONT);
+        record.enter(phase);
+        record.sequence = sequence;
+        ledger.put(RECORD, cluster::wire::json(&record), &[]).await.unwrap();
+        mirror::write(&store, &record).await.unwrap();
+        eventually("both gateways have read it", async || {
+            let entries = ledger.list(keys::GATEWAYS).await.unwrap_or_default();
+            let has_yielded = |entry| keys::gateway_status(entry).registration.yielded_at == Some(sequence);
+            entries.len() == BOTH.len() && entries.iter().all(has_yielded)
+        })
         .await;
-    // Any other refusal, or none in time, is the machine's doing.
-    let mut is_in_doubt = false;
-    eventually("the gateway decides, or doubts its version", async || {
-        let Some(answer) = scene.ask(0, scene.world.customer(0)).await else { return false };
-        is_in_doubt = answer.reason.is_some_and(|it| it == "no version: this gateway is catching up");
-        is_in_doubt || answer.risk.is_some()
+        scene.signal("ledger", Signal::STOP);
+        let state = format!("/proc/{}/status", scene.nodes("ledger")[0].running().unwrap().as_raw_nonzero());
+        eventually("it has frozen", async || std::fs::read_to_string(&state).unwrap().contains("(stopped)"))
+            .await;
+        assert_eq!(scene.sample(BOTH).await.versions(), [1], "{phase:?}");
+    }
+
+    // The leader's last act is to close one of the two votes.
+    let begun = Begun::of(&record, Head::default(), scene.operator.charter.serving.lease()).unwrap();
+    let (charter, leader) = config_of(&scene.nodes("coordinator")[0]).identity.load().unwrap();
+    let voter = &begun.voters[0];
+    let line =
+        net::channel(&leader, &voter.address, Peer { member: charter.bank(), role: Role::Embedder }).unwrap();
+    voters::ask(Connection::new(line), voter.token, Some(&begun)).await.unwrap();
+    eventually("a gateway has switched", async || {
+        scene.ask(0, scene.world.customer(0)).await.is_some_and(|it| it.version == Some(2))
     })
     .await;
-    // So it has lacked nothing but the ledger.
+    assert_eq!(scene.sample(BOTH).await.versions(), [2]);
+
     scene.signal("ledger", Signal::CONT);
-    scene.settle(BOTH).await;
-    assert!(!is_in_doubt, "open bug K31: the gateway refuses");
+    eventually("it is finished", async || scene.operator.record().await.is_ok_and(|it| !it.is_switching()))
+        .await;
+    scene.archive.preserve().await.unwrap();
+    scene.heard(watch).await.assert_full();
+    scene.check().await;
+}
+
+fn bank_store(scene: &Scene) -> Store {
+    Store::open(&scene.cluster.operator_config().unwrap().store).unwrap()
 }

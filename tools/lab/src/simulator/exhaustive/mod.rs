@@ -1,8 +1,10 @@
 //! Every order of events in the smallest worlds that are interesting, up to a budget of faults.
 
 mod claims;
+mod dismissals;
 mod rollout;
 mod training;
+mod votes;
 
 use std::{
     fmt::Debug,

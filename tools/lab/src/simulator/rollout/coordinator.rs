@@ -99,7 +99,7 @@ impl CoordinatorNode {
         match self.rollout.decide(record, now)? {
             Decision::Wait(_) => None,
             Decision::Enter(phase)
-                if phase != Phase::Decided || self.flaw != Some(Flaw::UncopiedDecision) =>
+                if phase != Phase::Yielded || self.flaw != Some(Flaw::UncopiedDecision) =>
             {
                 self.leadership.write(|record| record.enter(phase))
             }

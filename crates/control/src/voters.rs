@@ -1,0 +1,123 @@
+//! Calls to the bank's embedders about the gateways' leases, by the rules in [`commit::rollout`].
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use anyhow::{Result, ensure};
+use charter::Role;
+use cluster::{
+    Node,
+    ledger::{Ledger, RETRY},
+    net::{self, Channel},
+    retry,
+    wire::{self, embedder_client::EmbedderClient},
+};
+use commit::{
+    Record,
+    rollout::{
+        votes::{Begun, Vote, Voter},
+        with_slack,
+    },
+};
+use futures::{
+    StreamExt,
+    future::{select_all, try_join_all},
+    stream::FuturesUnordered,
+};
+use tokio::{sync::Mutex, time::timeout};
+
+use crate::ledger::keys;
+
+/// A mirror that takes longer to give its token, with the handshake, would be of no use as a voter.
+const VOTERS_AWAITED_FOR: Duration = Duration::from_millis(300);
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub type Connection = EmbedderClient<Channel>;
+
+/// It keeps its connections, so that the two votes of a switch close at about the same moment.
+pub struct Voters {
+    node: Arc<Node>,
+    connections: Mutex<BTreeMap<String, Connection>>,
+}
+
+/// Asks about the vote under this token, and closes it if given the word.
+pub async fn ask(mut connection: Connection, token: u64, begun: Option<&Begun>) -> Result<Vote> {
+    let request = wire::VoteRequest { token, begun_json: begun.map(wire::json).unwrap_or_default() };
+    let reply = timeout(CALL_TIMEOUT, connection.vote(request)).await??.into_inner();
+    let begun = Some(&reply.begun_json).filter(|it| !it.is_empty()).map(|it| wire::document(it));
+    Ok(Vote { token: reply.token, begun: begun.transpose()? })
+}
+
+impl Voters {
+    pub fn new(node: Arc<Node>) -> Self {
+        Self { node, connections: Mutex::default() }
+    }
+
+    /// The first two of these mirrors to answer. Two addresses that lead to one process count once.
+    pub async fn choose(&self, addresses: &[String]) -> Option<[Voter; 2]> {
+        self.connections.lock().await.retain(|address, _| addresses.contains(address));
+        let mut polls = FuturesUnordered::from_iter(addresses.iter().map(|it| self.poll(it)));
+        let mut chosen = Vec::<Voter>::new();
+        let choose = async {
+            while chosen.len() < 2
+                && let Some(polled) = polls.next().await
+            {
+                chosen.extend(polled.ok().filter(|it| chosen.iter().all(|other| other.token != it.token)));
+            }
+        };
+        timeout(VOTERS_AWAITED_FOR, choose).await.ok();
+        chosen.try_into().ok()
+    }
+
+    /// Returns once a decided switch may be activated. The bank's store must have its copy of the record already.
+    pub async fn close(&self, ledger: &Ledger, decided: &Record) -> Result<()> {
+        if decided.serving.next.as_ref().is_none_or(|next| next.voters.is_none()) {
+            return Ok(());
+        }
+        let (record, head) = keys::record_and_head(ledger).await?;
+        ensure!(record == *decided, "the ledger no longer has the decision");
+        let lease = self.node.charter.serving.lease();
+        let Some(begun) = Begun::of(decided, head, lease) else { return Ok(()) };
+        let patience = with_slack(decided.serving.longest_lease.unwrap_or(lease));
+        let mut closing = Vec::new();
+        for Voter { address, token } in begun.voters.clone() {
+            let (connection, begun) = (self.connect(&address).await?, begun.clone());
+            // A task of its own, so that the second vote is closed too.
+            closing.push(tokio::spawn(timeout(patience, async move {
+                retry::until_ok(RETRY, || ask(connection.clone(), token, Some(&begun))).await;
+            })));
+        }
+        // If neither answers for a lease, no gateway goes by their votes alone any longer.
+        select_all(closing).await.0?.ok();
+        Ok(())
+    }
+
+    /// Fails unless all of these mirrors answer.
+    pub async fn reach(&self, addresses: &[String]) -> Result<()> {
+        try_join_all(addresses.iter().map(|it| self.poll(it))).await.map(drop)
+    }
+
+    /// Succeeds once none of these mirrors will acknowledge a decision without saying that this key is dismissed.
+    pub async fn dismiss(&self, addresses: &[String], key: u64) -> Result<()> {
+        let tell = async |address: &String| {
+            let mut connection = self.connect(address).await?;
+            timeout(CALL_TIMEOUT, connection.dismiss(wire::DismissRequest { key })).await??;
+            Ok(())
+        };
+        try_join_all(addresses.iter().map(tell)).await.map(drop)
+    }
+
+    async fn poll(&self, address: &str) -> Result<Voter> {
+        // Dropped while connecting, a call would leave a dead connection for the next.
+        let vote = tokio::spawn(ask(self.connect(address).await?, 0, None)).await??;
+        Ok(Voter { address: address.to_owned(), token: vote.token })
+    }
+
+    async fn connect(&self, address: &str) -> Result<Connection> {
+        let mut connections = self.connections.lock().await;
+        if !connections.contains_key(address) {
+            let channel = net::channel(&self.node.identity, address, self.node.bank(Role::Embedder))?;
+            connections.insert(address.to_owned(), EmbedderClient::new(channel));
+        }
+        Ok(connections[address].clone())
+    }
+}

@@ -1,0 +1,88 @@
+//! What the mirrors say of this gateway's lease: their [`votes`](commit::rollout::votes) in a switch, and its
+//! [`dismissal`](commit::rollout::dismissal).
+
+use std::{convert::Infallible, sync::atomic::Ordering::SeqCst};
+
+use cluster::{dismissals, retry};
+use commit::rollout::votes::{Begun, Voter};
+use control::{clock, voters};
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::Views;
+use crate::limits;
+
+impl Views {
+    pub(super) async fn follow_the_votes(&self) -> Infallible {
+        tokio::join!(self.keep_asking(0), self.keep_asking(1)).0
+    }
+
+    pub(super) fn want_votes(&self) {
+        self.votes_wanted.iter().for_each(|it| it.notify_one());
+    }
+
+    /// Questions overlap, so that no request waits for an earlier one's answer from a distant mirror.
+    async fn keep_asking(&self, nth: usize) -> Infallible {
+        let (mut questions, mut due) = (FuturesUnordered::new(), Instant::now());
+        loop {
+            let is_idle = questions.is_empty();
+            let wanted = async {
+                if !is_idle {
+                    sleep_until(due).await;
+                }
+                self.votes_wanted[nth].notified().await;
+            };
+            tokio::select! {
+                () = wanted, if questions.len() < limits::MAX_SWITCH_READS => {
+                    let question = self.viewer.lock().lease().ballot().and_then(|it| it.question(nth));
+                    questions.extend(question.map(|(voter, begun)| self.ask(voter, begun)));
+                    due = Instant::now() + limits::VOTE_SPACING;
+                }
+                Some(_) = questions.next() => {}
+            }
+        }
+    }
+
+    async fn ask(&self, voter: Voter, begun: Option<Begun>) -> Option<()> {
+        let (connection, sent) = (self.mirrors.lock().get(&voter.address)?.clone(), clock::now());
+        let vote = voters::ask(connection, voter.token, begun.as_ref()).await.ok()?;
+        // The other voter may not have heard, since the leader can die between its two calls.
+        let is_news = begun.is_none() && vote.begun.is_some();
+        self.tell(|viewer, now| viewer.on_vote(&voter, sent, vote, now));
+        is_news.then(|| self.want_votes())
+    }
+
+    /// Takes in the tags of dismissed keys. A mirror's must be passed on before the acknowledgement that they came with.
+    pub fn heed_dismissals(&self, dismissed: &[u64]) {
+        if dismissed.is_empty() {
+            return;
+        }
+        let is_ours = self.tell(|viewer, _| {
+            let is_ours = dismissed.contains(&self.key_tag.load(SeqCst));
+            is_ours.then(|| viewer.on_dismissed()).is_some()
+        });
+        if is_ours {
+            tracing::warn!("this gateway was taken for dead, and answers nothing until it has a new lease");
+            self.read_wanted.notify_one();
+        }
+    }
+
+    /// From now on the gateway calls no other mirrors than these.
+    pub fn name_mirrors(&self, addresses: Vec<String>) {
+        if self.status.borrow().mirrors.as_ref() != Some(&addresses) {
+            self.tell(|viewer, _| viewer.on_mirrors(addresses));
+        }
+    }
+
+    /// Returns once the mirrors that have been named may be called. A later dismissal will then be told to them too, and
+    /// the gateway has heard of any earlier one.
+    pub async fn clear_mirrors(&self) {
+        let named = clock::now();
+        while !self.viewer.lock().has_registered_since(named) {
+            sleep(limits::MIRRORS_REFRESH).await;
+        }
+        let warning = "not calling a new mirror until the bank's store answers";
+        let read = || dismissals::read(&self.store);
+        self.heed_dismissals(&retry::until_ok_warning(warning, limits::LOAD_RETRY, read).await);
+    }
+}

@@ -1,0 +1,142 @@
+//! A silent gateway holds up no erasure and no rollback, and answers from nothing older when it comes back. Here a lease is
+//! longer than any test waits, and a gateway that wakes still takes every member for present.
+
+use std::{fs, time::Duration};
+
+use charter::CustomerId;
+use client::Client;
+use lab::relay::Flow;
+use rustix::process::Signal;
+use tokio::time::sleep;
+
+use super::scene::{BOTH, Scene};
+use crate::support::{edit_config, eventually, success};
+
+impl Scene {
+    async fn that_waits_for_no_timer() -> Self {
+        let terms = ["serving.lease_seconds = 600", "serving.presence_ms = 10000"];
+        Self::up_with(|settings| settings.amendments.extend(terms.map(String::from))).await
+    }
+
+    /// Freezes the first gateway once it has scored this customer, and gives the client whose connection is open to it.
+    async fn freeze_a_gateway(&self, customer: CustomerId) -> Client {
+        let client = Client::new(self.only(&[0])).unwrap();
+        eventually("it scores", async || {
+            client.score(customer, false).await.is_ok_and(|it| it.risk.is_some())
+        })
+        .await;
+        self.signal("gateway-0", Signal::STOP);
+        client
+    }
+
+    /// Wakes it to a waiting request, with no ledger to tell it what it has missed.
+    async fn assert_it_wakes_without_scoring(&self, client: &Client, erased: CustomerId) {
+        let gateway = self.nodes("gateway-0").remove(0);
+        let earlier = gateway.log().len();
+        self.signal("ledger", Signal::STOP);
+        let body = serde_json::json!({ "customer_id": erased }).to_string();
+        let wake = async {
+            sleep(Duration::from_millis(50)).await;
+            gateway.signal(Signal::CONT);
+        };
+        let (reply, ()) = tokio::join!(client.post(0, "/v1/score", body.into()), wake);
+        assert!(!reply.as_ref().is_ok_and(|(status, _)| *status == 200), "{reply:?}");
+        eventually("a mirror tells it", async || gateway.log()[earlier..].contains("was taken for dead"))
+            .await;
+        assert_eq!(gateway.metric("tribunal_lease_remaining_seconds").await, Some(0.0));
+
+        self.signal("ledger", Signal::CONT);
+        eventually("it has caught up", async || {
+            let answer = self.ask(0, erased).await;
+            assert!(answer.as_ref().is_none_or(|it| it.risk.is_none()), "{answer:?}");
+            answer.is_some_and(|it| it.reason.as_deref() == Some("unknown customer"))
+        })
+        .await;
+    }
+
+    async fn erase(&self, customer: CustomerId) {
+        let erasing = tokio::spawn(self.command(&["erase", customer.as_str()]));
+        eventually("the erasure is served", async || erasing.is_finished()).await;
+        success(erasing.await.unwrap());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_frozen_gateway_holds_up_no_erasure_and_wakes_without_scoring_whatever_its_mirrors_have_lost() {
+    let mut scene = Scene::that_waits_for_no_timer().await;
+    for (at, lost) in (1..).zip(["nothing", "the store's list", "their disks"]) {
+        let customer = scene.world.customer(at);
+        let client = scene.freeze_a_gateway(customer).await;
+        scene.erase(customer).await;
+        if lost != "nothing" {
+            scene.kill("bank-embedder").await;
+            match lost {
+                "their disks" => scene.wipe("bank-embedder"),
+                _ => fs::remove_dir_all(scene.cluster.store("bank").join("dismissed")).unwrap(),
+            }
+            scene.start("bank-embedder");
+            scene.ready("bank-embedder").await;
+        }
+        scene.assert_it_wakes_without_scoring(&client, customer).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_site_that_falls_silent_is_waited_for_until_its_mirror_has_been_told() {
+    let mut scene = Scene::that_waits_for_no_timer().await;
+    for (at, site) in ["north", "south"].into_iter().enumerate() {
+        for name in [format!("bank-embedder-{at}"), format!("gateway-{at}")] {
+            scene.stop(&name).await;
+            edit_config(&scene.nodes(&name)[0], |config| config.site = Some(site.into()));
+            scene.start(&name);
+            scene.ready(&name).await;
+        }
+    }
+    scene.settle(BOTH).await;
+    let customer = scene.world.customer(1);
+    let client = scene.freeze_a_gateway(customer).await;
+    scene.signal("bank-embedder-0", Signal::STOP);
+    let erasing = tokio::spawn(scene.command(&["erase", customer.as_str()]));
+    let coordinators = scene.nodes("coordinator");
+    eventually("the leader finds that it must wait", async || {
+        coordinators.iter().any(|it| it.log().contains("one of its mirrors cannot be told"))
+    })
+    .await;
+    assert!(!erasing.is_finished(), "north could have answered with the store standing in for south");
+
+    scene.signal("bank-embedder-0", Signal::CONT);
+    eventually("the erasure is served", async || erasing.is_finished()).await;
+    success(erasing.await.unwrap());
+    scene.signal("bank-embedder-1", Signal::STOP);
+    scene.assert_it_wakes_without_scoring(&client, customer).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_without_the_ledger_scores_until_a_rollback_needs_its_lease_and_then_believes_no_backup() {
+    let mut scene = Scene::that_waits_for_no_timer().await;
+    let line = scene.wire("bank-gateway-0").await;
+    scene.publish(&["refresh"]).await;
+    scene.settle(BOTH).await;
+    let (backup, gateway) = (scene.back_up_ledger(), scene.nodes("gateway-0").remove(0));
+    line.outgoing[0].set(Flow::Cut, Flow::Cut);
+    sleep(Duration::from_secs(4)).await;
+    scene.sample(&[0]).await.assert_full();
+
+    let (watch, rolling_back) = (scene.watch(BOTH), tokio::spawn(scene.command(&["rollback"])));
+    eventually("the rollback is served", async || rolling_back.is_finished()).await;
+    success(rolling_back.await.unwrap());
+    scene.archive.preserve().await.unwrap();
+    assert_eq!(scene.sample(BOTH).await.versions(), [3]);
+    assert!(gateway.log().contains("was taken for dead"));
+
+    scene.kill("coordinator").await;
+    scene.put_ledger_back(backup).await;
+    line.heal();
+    eventually("it refuses the ledger", async || gateway.log().contains("restore-ledger")).await;
+    assert_eq!(scene.sample(&[0]).await.versions(), [0; 0]);
+    success(scene.command(&["repair", "restore-ledger"]).await);
+    scene.start("coordinator");
+    scene.settle(BOTH).await;
+    scene.heard(watch).await;
+    scene.check().await;
+}
