@@ -101,6 +101,12 @@ async fn a_roll_out_goes_on_after_a_restore_takes_back_a_switch_that_only_the_ga
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_gateway_that_slept_since_a_switch_does_not_believe_a_backup_of_that_switch() {
+    for are_the_votes_forgotten in [true, false] {
+        sleep_through_a_switch_and_its_restore(are_the_votes_forgotten).await;
+    }
+}
+
+async fn sleep_through_a_switch_and_its_restore(are_the_votes_forgotten: bool) {
     let mut scene = Scene::up().await;
     let StalledSwitch { command: refresh, copies, .. } = stall_a_switch(&scene, &["refresh"]).await;
     let backup = scene.back_up_ledger();
@@ -111,7 +117,21 @@ async fn a_gateway_that_slept_since_a_switch_does_not_believe_a_backup_of_that_s
 
     scene.kill("coordinator").await;
     scene.put_ledger_back(backup).await;
+    if are_the_votes_forgotten {
+        scene.kill("bank-embedder").await;
+        scene.start("bank-embedder");
+        scene.ready("bank-embedder").await;
+    }
     scene.signal("gateway-1", Signal::CONT);
+    if !are_the_votes_forgotten {
+        // The mirrors may tell it of the new version before it has read the ledger.
+        eventually("it refuses", async || {
+            let versions = scene.sample(&[1]).await.versions();
+            assert!(!versions.contains(&1), "{versions:?}");
+            versions.is_empty()
+        })
+        .await;
+    }
     assert_eq!(scene.sample(&[1]).await.versions(), [0; 0]);
 }
 

@@ -152,8 +152,10 @@ impl World {
             seen: None,
             faults,
         };
-        let reply = world.ask(Call::Ledger).expect("the ledger answers");
-        world.deliver(reply, None);
+        while !world.gateway.lease.covers(now) {
+            let reply = world.ask(Call::Ledger).expect("the ledger answers");
+            world.deliver(reply, None);
+        }
         world
     }
 
@@ -166,7 +168,9 @@ impl World {
 
     fn ask(&mut self, call: Call) -> Option<Reply> {
         let Call::Voter(nth) = call else {
-            let read = Reading { began: self.now, unbroken_since: self.restored, renewed_at: Some(self.now) };
+            // A gateway registers only once it has believed a record.
+            let renewed_at = self.gateway.lease.version().map(|_| self.now);
+            let read = Reading { began: self.now, unbroken_since: self.restored, renewed_at };
             return Some(Reply::Record(self.ledger.clone(), read));
         };
         let (voter, begun) = self.gateway.lease.ballot()?.question(nth)?;
