@@ -14,7 +14,7 @@ use tonic::{Code, Status};
 
 use crate::{limits, view::Views};
 
-/// The embedders are those that the gateway pings, so it finds them just as well while the ledger is away.
+/// The embedders are among those that the gateway pings, so it finds them just as well while the ledger is away.
 pub async fn keep(node: Arc<Node>, views: Arc<Views>, lines: Lines) -> Infallible {
     let help = "The bank's embedders that hold a copy of what this gateway logs";
     let count = node.register("decision_mirrors", help, Gauge::<i64>::default());
@@ -24,7 +24,7 @@ pub async fn keep(node: Arc<Node>, views: Arc<Views>, lines: Lines) -> Infallibl
     let one_site = node.register("decision_one_site", help, Gauge::<i64>::default());
     let mut calls = BTreeMap::<String, AbortOnDropHandle<()>>::new();
     loop {
-        let addresses = views.embedders(node.charter.bank());
+        let addresses = views.mirrors();
         calls.retain(|address, call| addresses.contains(address) && !call.is_finished());
         // The calls are on this very thread, so those that were dropped have ended.
         views.name_mirrors(addresses.clone());

@@ -13,6 +13,8 @@ use crate::{
 
 /// An embedder that has left the directory is still pinged, since it may return while no coordinator can enlist it.
 const EMBEDDER_REMEMBERED_FOR: Duration = Duration::from_hours(2);
+/// One of the bank's that is silent too stops being a mirror sooner, since no gateway can be dismissed while it is one.
+const MIRROR_REMEMBERED_FOR: Duration = Duration::from_mins(5);
 /// If more of a member's embedders than this have answered, those that have left the directory are forgotten at once.
 const MAX_EMBEDDERS: usize = 16;
 
@@ -120,6 +122,16 @@ impl<S: Loaded> Viewer<S> {
     /// The addresses at which this member's embedders must be pinged.
     pub fn pinged(&self, member: MemberId) -> &[String] {
         &self.members[member.index()].pinged
+    }
+
+    /// The addresses of the bank's embedders to which decisions should be sent.
+    pub fn mirrors(&self, now: Moment) -> Vec<String> {
+        let bank = self.charter.bank();
+        let Member { listed, pinged, .. } = &self.members[bank.index()];
+        let is_kept = |it: &&String| {
+            listed.contains(it) || self.presence.replied_within(bank, it, MIRROR_REMEMBERED_FOR, now)
+        };
+        pinged.iter().filter(is_kept).cloned().collect()
     }
 
     /// Takes in the addresses that the directory has for this member, and the ledger's copy of its stays.

@@ -17,11 +17,6 @@ use super::{
 use crate::limits;
 
 impl Views {
-    /// The addresses at which this member's embedders are pinged.
-    pub fn embedders(&self, member: MemberId) -> Vec<String> {
-        self.viewer.lock().pinged(member).to_vec()
-    }
-
     /// Whether this embedder is answering, or `None` if the gateway has yet to hear of it.
     pub fn is_up(&self, member: MemberId, address: &str) -> Option<bool> {
         let viewer = self.viewer.lock();
@@ -56,7 +51,7 @@ impl Views {
             });
             // A task ends only if it panics, and is then replaced.
             pinging.retain(|embedder, task| wanted.contains(embedder) && !task.is_finished());
-            self.mirrors.lock().retain(|address, _| wanted.iter().any(|(_, it)| it == address));
+            self.voters.lock().retain(|address, _| wanted.iter().any(|(_, it)| it == address));
             for embedder in wanted {
                 pinging.entry(embedder).or_insert_with_key(|(member, address)| {
                     AbortOnDropHandle::new(tokio::spawn(pings::keep_pinging(

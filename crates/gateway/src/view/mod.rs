@@ -86,7 +86,7 @@ pub struct Views {
     /// It is also waiting for each voter's word, if there is a switch.
     votes_wanted: [Notify; 2],
     /// The pings' connections to the bank's embedders, by address.
-    mirrors: Mutex<BTreeMap<String, Connection>>,
+    voters: Mutex<BTreeMap<String, Connection>>,
     /// What the disk has of the members' logs.
     recorded: watch::Sender<Heard>,
     /// An embedder is waiting for it to have more.
@@ -130,7 +130,7 @@ impl Views {
             viewer: Mutex::new(viewer),
             read_wanted: Notify::new(),
             votes_wanted: Default::default(),
-            mirrors: Mutex::default(),
+            voters: Mutex::default(),
             key_tag: cluster::dismissals::tag(&key).into(),
             key: Arc::new(key.into()),
             allowances: node.charter.members.iter().map(|_| Allowance::new(timers)).collect(),

@@ -139,7 +139,7 @@ async fn keep_connected(
             Some(opened) = dials.next() => if opened.is_some() {
                 connection = opened;
                 if member == views.node.charter.bank() {
-                    views.mirrors.lock().extend(connection.clone().map(|it| (address.to_owned(), it)));
+                    views.voters.lock().extend(connection.clone().map(|it| (address.to_owned(), it)));
                 }
                 pings.clear();
                 dials.clear();

@@ -44,7 +44,7 @@ impl Views {
     }
 
     async fn ask(&self, voter: Voter, begun: Option<Begun>) -> Option<()> {
-        let (connection, sent) = (self.mirrors.lock().get(&voter.address)?.clone(), clock::now());
+        let (connection, sent) = (self.voters.lock().get(&voter.address)?.clone(), clock::now());
         let vote = voters::ask(connection, voter.token, begun.as_ref()).await.ok()?;
         // The other voter may not have heard, since the leader can die between its two calls.
         let is_news = begun.is_none() && vote.begun.is_some();
@@ -65,6 +65,10 @@ impl Views {
             tracing::warn!("this gateway was taken for dead, and answers nothing until it has a new lease");
             self.read_wanted.notify_one();
         }
+    }
+
+    pub fn mirrors(&self) -> Vec<String> {
+        self.viewer.lock().mirrors(clock::now())
     }
 
     /// From now on the gateway calls no other mirrors than these.

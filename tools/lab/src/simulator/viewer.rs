@@ -163,6 +163,20 @@ mod tests {
     }
 }
 
+#[test]
+fn a_retired_mirror_is_pinged_for_longer_than_it_stands_in_the_way_of_a_dismissal() {
+    let (bank, start) = (MemberId(0), Moment::default());
+    let viewer = &mut Gateway::leased(5, Timers::new(&charter::ServingTerms::default())).viewer;
+    let addresses = ["kept", "retired"].map(String::from);
+    viewer.on_directory(bank, &addresses, &Stays::default(), start);
+    viewer.on_reply(bank, "retired", <_>::default(), &<_>::default(), start);
+    for (minutes, mirrors) in [(1, 2), (10, 1)] {
+        let now = start + Duration::from_mins(minutes);
+        viewer.on_directory(bank, &addresses[..1], &Stays::default(), now);
+        assert_eq!((viewer.pinged(bank), &viewer.mirrors(now)[..]), (&addresses[..], &addresses[..mirrors]));
+    }
+}
+
 /// U141.
 #[test]
 fn what_a_gateway_has_heard_outlasts_an_amendment_but_not_a_new_key() {
