@@ -62,7 +62,9 @@ impl CoordinatorNode {
                 events.push(write.map_or(Event::List(attempt), Event::Write));
             }
             Event::Listed(attempt, mut sightings, restored) if attempt == current => {
-                if self.flaw == Some(Flaw::StaleYield) {
+                if self.flaw == Some(Flaw::StaleYield)
+                    && self.leadership.record.phase() == Some(Phase::Switching)
+                {
                     let sequence = self.leadership.record.sequence;
                     let yields = sightings.iter_mut().filter_map(|it| it.registration.yielded_at.as_mut());
                     yields.filter(|at| **at + 2 == sequence).for_each(|at| *at = sequence);
