@@ -12,7 +12,9 @@
 
 **Cost.** While the whole ledger is silent, each try after the first takes 3 s to fail.
 
-**Still open.** If the ledger crashes and the leader dies just after a decision, while one of the bank's embedders is down, gateways refuse for a lease. `a_crash_of_the_ledger_in_a_switch_costs_no_lease_while_one_of_the_banks_embedders_is_down` shows it. An election in etcd during a switch also still costs answers.
+**Closed in 7.0.0** by [the mirrors' votes](../votes-of-the-mirrors.md), and both tests below now pass at each step of a switch. The rest of this page is as 6.0.0 left it.
+
+**What was still open.** If the ledger crashes and the leader dies just after a decision, while one of the bank's embedders is down, gateways refuse for a lease. `a_crash_of_the_ledger_in_a_switch_costs_no_lease_while_one_of_the_banks_embedders_is_down` shows it. An election in etcd during a switch also still costs answers.
 
 **The attempt at the crash.** We had the leader fence only the embedders that it can reach. That test's gateways then answered. But with that embedder running, and cut off together with a gateway that the ledger had forgotten, the pair answered from version 1 straight after another gateway had answered from version 2, in 558 of 558 tries. That was on real processes, under the anchored layer, with the other members' embedders down.
 The leader sees a refused connection in both cases, so it must wait in both. Nor may the gateways go on with the old version, since such a pair may as well have served the new one.
