@@ -6,7 +6,15 @@ And with a gateway dead, `update`, `erase` and `rollback` waited out its lease.
 
 ## The figures
 
-FIGURES
+What a switch adds to the longest wait, with a delay between the gateways and the ledger: 200,000 customers, 10,000 requests a second, and the median of eight rollbacks.
+The two designs alternated three times on a quiet machine of 32 cores, built without LTO. The mirrors were on that machine. No version went back.
+
+| the ledger's round trip | 6.0.0, one run on a busy machine | overlapping reads | and the votes |
+|---|---|---|---|
+| 20 ms | 67 ms | 28.4, 28.4 and 28.6 ms | **2.9, 2.8 and 2.6 ms**, and 10 in the worst switch |
+| 50 ms | 143 ms, and 16,875 missed | 60, 61 and 60 ms, none missed | **2.8, 2.4 and 1.1 ms**, none missed |
+
+FRESH
 
 ## The switch
 

@@ -12,5 +12,6 @@ pub mod operator;
 pub mod reports;
 pub mod traffic;
 pub mod voters;
+pub mod weights;
 
 pub use cluster::clock;

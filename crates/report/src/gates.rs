@@ -31,6 +31,8 @@ pub enum Finding {
     Failed,
     /// There was no version to compare the candidate with, or it could not be compared and the operator accepted that.
     Waived,
+    /// This gate does not judge this product, and only shows its figure.
+    Shown,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -67,9 +69,11 @@ pub fn check(gates: &Gates, figures: Option<&Figures>, standard: Option<Standard
     let blur = |[repaid, defaulted]: [usize; 2]| noise * (1.0 / repaid as f64 + 1.0 / defaulted as f64);
     let auc = figures.and_then(|it| it.served.as_ref()).map(|it| it.auc + blur(it.outcomes));
     let needed = figures.map_or(MIN_COMPARED, |it| MIN_COMPARED.min(it.labelled / 2));
+    // The same risks show no fall whatever the labels are, so noise would hide nothing, and halt some honest refreshes.
+    let blur_of_drop = |it: &Comparison| if it.has_same_risks { 0.0 } else { blur(it.outcomes) };
     let auc_drop = comparison
         .filter(|it| it.outcomes.iter().sum::<usize>() >= needed)
-        .and_then(|it| Some(drop(it.auc?) - (1.0 + gates.max_auc_drop?) * blur(it.outcomes)));
+        .and_then(|it| Some(drop(it.auc?) - (1.0 + gates.max_auc_drop?) * blur_of_drop(it)));
     let certified = figures.map(|it| it.at_cutoff.certified());
     let (has_labels, has_customers) = (auc.is_some(), certified.is_some());
     let changed = standard
@@ -162,13 +166,13 @@ impl fmt::Display for Check {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use charter::{CustomerKey, Version};
 
     use super::{Finding::*, *};
     use crate::{Answer, AtCutoff, Ranking};
 
-    const GATES: Gates = Gates {
+    pub const GATES: Gates = Gates {
         min_auc: Some(0.7),
         min_certified: Some(0.6),
         max_auc_drop: Some(0.1),
@@ -179,7 +183,7 @@ mod tests {
     };
 
     /// Its AUC is 0.75, and half of its answers are certified.
-    fn candidate() -> Figures {
+    pub fn candidate() -> Figures {
         let (default_rate, certified_default_rate) = (None, None);
         Figures {
             top_layer: <_>::default(),
@@ -204,6 +208,7 @@ mod tests {
             cutoffs: Vec::new(),
             policy: charter::FlaggedPolicy::Refer,
             lending: Vec::new(),
+            at_own_cutoffs: None,
             members: Vec::new(),
             no_record: None,
         }
@@ -216,7 +221,7 @@ mod tests {
             .collect()
     }
 
-    fn standard(comparison: Option<&Comparison>) -> Standard<'_> {
+    pub fn standard(comparison: Option<&Comparison>) -> Standard<'_> {
         Standard { comparison, swap_set: None, is_change_accepted: false }
     }
 
@@ -235,6 +240,7 @@ mod tests {
     #[test]
     fn each_gate_judges_its_own_figure() {
         let beside = |auc, certified, drift| Comparison {
+            has_same_risks: false,
             served_version: Version(1),
             customers: 4,
             outcomes: [2, 2],
@@ -255,13 +261,31 @@ mod tests {
         assert_eq!(check(&Gates::default(), None, None, 0.0), []);
     }
 
+    #[test]
+    fn noise_fails_no_candidate_that_gives_every_loan_the_served_risk() {
+        let loan =
+            |id: u8| Answer { customer: CustomerKey([id; 32]), loan: 1, risk: id.into(), certified: true };
+        let (served, labels) = (Vec::from_iter((0..200).map(loan)), [Some(false), Some(true)].repeat(100));
+        let finding = |loans: &[Answer]| {
+            let comparison = Comparison::new((Version(1), &served), loans, &labels);
+            let gates = Gates { max_auc_drop: Some(0.02), ..Gates::default() };
+            check(&gates, Some(&candidate()), Some(standard(comparison.as_ref())), -9.0)[0].finding
+        };
+        assert_eq!(finding(&served), Passed);
+        assert_eq!(finding(&[&[Answer { risk: 0.5, ..served[0] }], &served[1..]].concat()), Failed);
+    }
+
     /// The chance of a pass is worked out over evenly spread quantiles of the noise, so nothing here is random.
     #[test]
     fn no_held_out_label_moves_the_odds_of_a_verdict_by_more_than_epsilon() {
         const DRAWS: u32 = 4000;
         let answers = |risk: &dyn Fn(u8) -> u8| {
-            let answer =
-                |id| Answer { customer: CustomerKey([id; 32]), risk: risk(id).into(), certified: true };
+            let answer = |id| Answer {
+                customer: CustomerKey([id; 32]),
+                loan: 0,
+                risk: risk(id).into(),
+                certified: true,
+            };
             Vec::from_iter((0..200).map(answer))
         };
         // A member gives the safest customer the highest risk.

@@ -1,18 +1,19 @@
 //! Measuring a candidate on the held-out customers, beside the served version and against the gates.
 //!
 //! With a history, the held-out customers are the history's, and so are the figures. But it is today's rows
-//! that are served, so drift and certified answers are watched on a sample of those.
+//! that are served, so drift and certified answers are watched on a sample of those. A dated history's rows are loans, and the
+//! candidate is also measured on those of the held-out months.
 
-use std::iter;
+use std::{collections::BTreeMap, iter};
 
 use bytes::Bytes;
 use charter::{Candidate, Charter, CustomerKey, Digest, Manifest, Row, Version};
-use cluster::blocking;
+use cluster::{blocking, wire};
 use commit::{Job, Record, Reply};
 use control::clock;
-use data::Tensor;
+use data::{Month, Tensor};
 use model::{Heads, alerts::Alerts};
-use report::{Answer, Comparison, Evidence, Gate, Holding, Report, Standard};
+use report::{Answer, Comparison, Evidence, Gate, Holding, OutOfTime, Report, Standard};
 use safetensors::Dtype;
 
 use super::{
@@ -20,12 +21,21 @@ use super::{
     held_out::{HoldOutHash, Sample},
     labels::Pinned,
 };
-use crate::{attachments, error::RunError, hub::Risks};
+use crate::{
+    attachments,
+    error::RunError,
+    hub::{Hub, Risks},
+};
 
-/// A row for each held-out customer: 32 bytes of key, four of risk, and whether it is certified.
+/// A row for each held-out customer: 32 bytes of key, four of risk, and whether it is certified. A loan has four
+/// bytes more, for its number.
 const ANSWERS: Tensor = Tensor { name: "answers", dtype: Dtype::U8 };
 /// Answers from a history are kept apart. Today's rows give a far higher AUC, which no honest candidate could match.
 const HISTORY_ANSWERS: &str = "history-answers";
+/// A month from which on a version's weights have learned no loan.
+const UNLEARNED_FROM: &str = "unlearned-from";
+/// The products that a version's heads have learned.
+const LEARNED_PRODUCTS: &str = "learned-products";
 
 /// What the assessment needs of all that was examined.
 pub struct SampledEmbeddings {
@@ -44,11 +54,49 @@ pub struct Assessment {
     /// Today's row of each customer whom the figures are for. Some of a history's have left.
     pub measured: Vec<Option<Row>>,
     customers: Vec<CustomerKey>,
+    /// Each row's [number](super::loans::Loans::number) in a dated history.
+    loans: Option<Vec<u32>>,
     applications: Vec<f64>,
     /// It is filled in last, so that sealing need not wait for it.
     bank_alone: Vec<f32>,
     served: Option<(Version, Vec<Answer>)>,
     history: Option<Box<(Self, SampledEmbeddings)>>,
+    latest_months: Option<LatestMonths>,
+}
+
+/// The loans of the held-out months.
+struct LatestMonths {
+    /// The first and the last.
+    months: [Month; 2],
+    customers: Vec<CustomerKey>,
+    defaulted: Vec<Option<bool>>,
+    applications: Vec<f64>,
+    /// By member.
+    embeddings: Vec<Vec<u8>>,
+}
+
+impl LatestMonths {
+    /// For all the loans, and for each product's.
+    fn figures(&self, charter: &Charter, heads: &Heads) -> (Option<OutOfTime>, BTreeMap<String, OutOfTime>) {
+        let evidence = Evidence {
+            charter,
+            heads,
+            customers: self.customers.clone(),
+            defaulted: &self.defaulted,
+            alerts: &vec![Alerts::default(); self.customers.len()],
+            holders: &[],
+            embeddings: &self.embeddings,
+            applications: self.applications.clone(),
+            bank_alone: &[],
+        };
+        let risks = evidence.answers().into_iter().map(|answer| f64::from(answer.risk));
+        let loans = Vec::from_iter(risks.zip(self.defaulted.iter().flatten().copied()));
+        let of = |loans: &[_]| OutOfTime::of(self.months.map(|month| month.to_string()), loans);
+        let of_product = |(name, rows): (&String, Vec<usize>)| {
+            Some((name.clone(), of(&Vec::from_iter(rows.into_iter().map(|row| loans[row])))?))
+        };
+        (of(&loans), evidence.rows_by_product().filter_map(of_product).collect())
+    }
 }
 
 impl Assessment {
@@ -93,29 +141,23 @@ impl Attempt<'_> {
         let (hub, (_, customers)) = (&self.leader.hub, pinned.training());
         let (today, past) =
             (self.served_answers(ANSWERS.name).await?, self.served_answers(HISTORY_ANSWERS).await?);
-        let mut adopted = None;
-        if let Some(Candidate { manifest, .. }) =
-            self.leader.record().adopted().and_then(|it| it.candidate.as_ref())
-        {
-            adopted = self
-                .answers(HISTORY_ANSWERS, manifest)
-                .await?
-                .or(self.answers(ANSWERS.name, manifest).await?);
-        }
-        let held_out = match adopted.as_ref().or(past.as_ref().or(today.as_ref()).map(|(_, answers)| answers))
-        {
+        let hash = HoldOutHash::new(&hub.secret);
+        let highest = match super::origins::borrowed(hub, &self.leader.record()).await? {
+            Some(borrowed) => Some(borrowed.held_out_through),
+            None => past.as_ref().or(today.as_ref()).map(|(_, answers)| highest_lot(&hash, answers)),
+        };
+        let held_out = match highest {
             // The towers are old, and may have been trained when fewer customers were held out.
-            Some(answers) if matches!(self.pinned(|run| run.job), Job::Refit | Job::Refresh) => {
-                let hash = HoldOutHash::new(&hub.secret);
-                let highest = answers.iter().map(|answer| hash.of(answer.customer)).max();
+            Some(highest) if matches!(self.pinned(|run| run.job), Job::Refit | Job::Refresh) => {
                 pinned.held_out.filter(|row| Some(hash.of(customers.key(row))) <= highest)
             }
             _ => pinned.held_out.clone(),
         };
         let (customers, roster, loan_terms) =
             (customers.clone(), pinned.roster.clone(), pinned.loan_terms.clone());
+        let dated = pinned.loans.clone().map(|loans| (loans, pinned.training().0.clone()));
         // Beside a history, today's rows were scored at the median loan. Without one, they are at the recorded loans.
-        let is_of_other_loans = past.is_some() && !hub.charter().application.is_empty();
+        let is_of_other_loans = past.is_some() && hub.charter().loan_term_count() > 0;
         // These rows are spread over files that are mapped from the disk.
         let labelled = blocking(move || {
             let customers = Vec::from_iter(held_out.rows.iter().map(|&row| customers.key(row)));
@@ -123,10 +165,13 @@ impl Attempt<'_> {
                 applications: loan_terms.pick(&held_out.rows),
                 bank_alone: Vec::new(),
                 measured: roster.rows_of_keys(&customers),
+                loans: dated
+                    .map(|(loans, of)| held_out.rows.iter().map(|&row| loans.number(row, &of)).collect()),
                 customers,
                 held_out,
                 served: past,
                 history: None,
+                latest_months: None,
             }
         })
         .await;
@@ -134,27 +179,63 @@ impl Attempt<'_> {
             return Ok(Assessment { served: today.filter(|_| !is_of_other_loans), ..labelled });
         }
 
-        let embeddings = self.embed_history(&labelled.held_out.rows).await?;
+        let late = self.unlearned_loans(pinned).await?;
+        let [held_out, of_late] = self.embed_history([&labelled.held_out.rows, &late.rows]).await?;
+        let embeddings =
+            SampledEmbeddings { held_out, alerts: Vec::new(), holders: Vec::new(), own_alerts: Vec::new() };
+        let months = pinned.loans.iter().flat_map(|loans| late.rows.iter().map(|&row| loans.months.of(row)));
+        let latest_months = months.clone().min().zip(months.max()).map(|months| LatestMonths {
+            months: months.into(),
+            customers: late.rows.iter().map(|&row| pinned.training().1.key(row)).collect(),
+            applications: pinned.loan_terms.pick(&late.rows),
+            defaulted: late.labels,
+            embeddings: of_late,
+        });
         let (secret, everyone) = (hub.secret.clone(), pinned.customers.clone());
         let watched = blocking(move || Sample::for_drift(&secret, &everyone)).await;
         Ok(Assessment {
             customers: watched.rows.iter().map(|&row| pinned.customers.key(row)).collect(),
-            applications: vec![f64::NAN; watched.rows.len() * hub.charter().application.len()],
+            applications: vec![f64::NAN; watched.rows.len() * hub.charter().loan_term_count()],
             bank_alone: Vec::new(),
             held_out: watched,
             measured: labelled.measured.clone(),
             served: today,
+            loans: None,
             history: Some(Box::new((labelled, embeddings))),
+            latest_months,
         })
     }
 
-    /// Nothing is sealed from a history, so the members are asked for the rows that are needed.
-    async fn embed_history(&self, rows: &[Row]) -> Result<SampledEmbeddings, RunError> {
-        let held_out = match rows.len() {
-            0 => vec![Vec::new(); self.charter().members.len()],
-            count => self.embeddings(Reply::HeldOutEmbeddings, rows, count).await?,
+    /// The loans of the held-out months, less any that older weights may have learned from, as when fewer months were held out.
+    async fn unlearned_loans(&self, pinned: &Pinned) -> Result<Sample, RunError> {
+        let Some(loans) = &pinned.loans else { return Ok(Sample::default()) };
+        let is_training = matches!(self.pinned(|run| run.job), Job::Train { .. });
+        let (hub, record) = (&self.leader.hub, self.leader.record());
+        let Some(served) = record.serving.active.as_ref().filter(|_| !is_training) else {
+            return Ok(Sample::clone(&loans.out_of_time));
         };
-        Ok(SampledEmbeddings { held_out, alerts: Vec::new(), holders: Vec::new(), own_alerts: Vec::new() })
+        let first = match super::origins::borrowed(hub, &record).await? {
+            Some(borrowed) => borrowed.unlearned_from,
+            None => unlearned_from(hub, &served.manifest).await?,
+        };
+        Ok(loans.out_of_time.filter(|row| first.is_some_and(|first| loans.months.of(row) >= first)))
+    }
+
+    /// Nothing is sealed from a history, so the members are asked for the rows that are needed.
+    async fn embed_history(&self, lists: [&[Row]; 2]) -> Result<[Vec<Vec<u8>>; 2], RunError> {
+        let mut rows = lists.concat();
+        rows.sort_unstable();
+        rows.dedup();
+        let sent = match rows.len() {
+            0 => vec![Vec::new(); self.charter().members.len()],
+            count => self.embeddings(Reply::HeldOutEmbeddings, &rows, count).await?,
+        };
+        let pick = |list: &[Row], sent: &[u8]| {
+            let width = sent.len() / rows.len().max(1);
+            let of_row = |row: &Row| &sent[rows.partition_point(|it| it < row) * width..][..width];
+            list.iter().flat_map(of_row).copied().collect()
+        };
+        Ok(lists.map(|list| sent.iter().map(|sent| pick(list, sent)).collect()))
     }
 
     /// The served version's held-out answers. `None` if they are lost.
@@ -176,13 +257,31 @@ impl Attempt<'_> {
     ) -> Result<Report, RunError> {
         let (hub, charter) = (&self.leader.hub, self.leader.hub.node.charter.clone());
         let history = assessment.history.is_some();
+        let dated = assessment.history.as_ref().is_some_and(|past| past.0.loans.is_some());
+        let (mut out_of_time, mut late_products) = Default::default();
+        if let Some(latest) = assessment.latest_months.take() {
+            attachments::save(
+                hub.store(),
+                UNLEARNED_FROM,
+                &candidate.manifest,
+                wire::json(&latest.months[0]),
+            )
+            .await?;
+            let (charter, heads) = (charter.clone(), heads.clone());
+            (out_of_time, late_products) = blocking(move || latest.figures(&charter, &heads)).await;
+        }
         assessment.take_in(&hub.bank_alone().await);
-        let (answers, figures, comparison) = blocking(move || {
+        if !charter.products.is_empty() {
+            let learned = wire::json(&heads.learned_products());
+            attachments::save(hub.store(), LEARNED_PRODUCTS, &candidate.manifest, learned).await?;
+        }
+        let (answers, figures, comparison, mut products) = blocking(move || {
             let today = assessment.evidence(&charter, &heads, &sampled);
             let answers = today.answers();
             let comparison = assessment.compare(&answers);
             let Some((past, embeddings)) = assessment.history.as_deref() else {
-                return (vec![(ANSWERS.name, answers)], today.figures(), comparison);
+                let products = today.products(&answers, assessment.served.as_ref());
+                return (vec![(ANSWERS.name, answers)], today.figures(), comparison, products);
             };
             // A history has no alerts, so its customers have today's. One who has left takes those of some other customer.
             let others = sampled.alerts.iter().copied().cycle().chain(iter::repeat(Alerts::default()));
@@ -194,13 +293,21 @@ impl Attempt<'_> {
                 holders: &sampled.holders,
                 ..past.evidence(&charter, &heads, embeddings)
             };
-            let past_answers = evidence.answers();
-            let (auc, outcomes) =
-                past.compare(&past_answers).map(|it| (it.auc, it.outcomes)).unwrap_or_default();
+            let mut past_answers = evidence.answers();
+            past_answers
+                .iter_mut()
+                .zip(past.loans.iter().flatten())
+                .for_each(|(answer, &loan)| answer.loan = loan);
+            let (auc, outcomes, has_same_risks) = past
+                .compare(&past_answers)
+                .map(|it| (it.auc, it.outcomes, it.has_same_risks))
+                .unwrap_or_default();
+            let products = evidence.products(&past_answers, past.served.as_ref());
             (
                 vec![(ANSWERS.name, answers), (HISTORY_ANSWERS, past_answers)],
                 evidence.figures().map(|figures| today.with_own_alerts(figures)),
-                comparison.map(|comparison| Comparison { auc, outcomes, ..comparison }),
+                comparison.map(|comparison| Comparison { auc, outcomes, has_same_risks, ..comparison }),
+                products,
             )
         })
         .await;
@@ -212,6 +319,11 @@ impl Attempt<'_> {
         // If a member of the served version was expelled, skip the gates that compare, or they could keep it served.
         let is_kept = |name: &String| hub.charter().member(name).is_some();
         let served = self.leader.record().serving.active.clone();
+        let mut learned = Vec::<String>::new();
+        if let Some(served) = served.as_ref().filter(|_| !products.is_empty()) {
+            let file = attachments::load(hub.store(), LEARNED_PRODUCTS, &served.manifest).await?;
+            learned = file.and_then(|file| wire::document(&file).ok()).unwrap_or_default();
+        }
         let is_standard = served.is_some_and(|it| it.manifest.contents.members.iter().all(is_kept));
         // The nonce makes it new in each run, and the same in each term. Receipts show the nonce, so the secret is needed too.
         let draw = candidate.heads.nonce.then(Digest::of_json(&candidate.manifest.seals));
@@ -223,6 +335,10 @@ impl Attempt<'_> {
             is_change_accepted: self.pinned(|run| run.accepted_changes.contains(hub.charter().bank())),
         });
         let checks = report::check(&gates, figures.as_ref(), standard, noise);
+        for (name, product) in &mut products {
+            product.check(name, &gates, standard.filter(|_| learned.contains(name)), noise);
+            product.out_of_time = late_products.remove(name);
+        }
         if checks.iter().any(|it| matches!(it.gate, Gate::MinAuc | Gate::MaxAucDrop) && it.measured.is_some())
         {
             self.leader.update(Record::count_auc_verdict).await;
@@ -239,25 +355,57 @@ impl Attempt<'_> {
             matched: self.pinned(|run| run.matched()),
             checks,
             history,
+            dated,
+            out_of_time,
             figures,
             comparison,
             swap_set,
+            products,
+            product: None,
         })
     }
 }
 
+/// The highest lot among the customers on whom a kept version was measured, and so has not learned from.
+pub async fn highest_held_out_lot(hub: &Hub, manifest: &Manifest) -> Result<Option<u64>, RunError> {
+    for kind in [HISTORY_ANSWERS, ANSWERS.name] {
+        if let Some(file) = attachments::load(hub.store(), kind, manifest).await? {
+            return Ok(highest_lot(&HoldOutHash::new(&hub.secret), &read(&file)?));
+        }
+    }
+    // Its answers are lost, so today's held-out customers must do.
+    Ok(Some(u64::MAX))
+}
+
+/// See [`UNLEARNED_FROM`].
+pub async fn unlearned_from(hub: &Hub, manifest: &Manifest) -> Result<Option<Month>, RunError> {
+    let file = attachments::load(hub.store(), UNLEARNED_FROM, manifest).await?;
+    Ok(file.and_then(|file| wire::document(&file).ok()))
+}
+
+fn highest_lot(hash: &HoldOutHash, answers: &[Answer]) -> Option<u64> {
+    answers.iter().map(|answer| hash.of(answer.customer)).max()
+}
+
 fn write(answers: &[Answer]) -> Result<Bytes, RunError> {
+    let width = if answers.iter().any(|answer| answer.loan > 0) { 41 } else { 37 };
     let entry = |answer: &Answer| {
-        answer.customer.0.into_iter().chain(answer.risk.to_le_bytes()).chain([answer.certified.into()])
+        let bytes = answer.customer.0.into_iter().chain(answer.risk.to_le_bytes());
+        bytes.chain([answer.certified.into()]).chain(answer.loan.to_le_bytes()).take(width)
     };
-    Ok(ANSWERS.write(&[answers.len(), 37], &answers.iter().flat_map(entry).collect::<Vec<_>>())?)
+    Ok(ANSWERS.write(&[answers.len(), width], &answers.iter().flat_map(entry).collect::<Vec<_>>())?)
 }
 
 fn read(file: &Bytes) -> Result<Vec<Answer>, RunError> {
-    let answer = |&[key @ .., a, b, c, d, certified]: &[u8; 37]| Answer {
-        customer: CustomerKey(key),
-        risk: f32::from_le_bytes([a, b, c, d]),
-        certified: certified == 1,
+    let answer = |row: &[u8]| {
+        let (&[key @ .., a, b, c, d, certified], loan) = row.split_first_chunk::<37>()?;
+        Some(Answer {
+            customer: CustomerKey(key),
+            loan: loan.try_into().map_or(0, u32::from_le_bytes),
+            risk: f32::from_le_bytes([a, b, c, d]),
+            certified: certified == 1,
+        })
     };
-    Ok(ANSWERS.read::<2>(file)?.1.as_chunks().0.iter().map(answer).collect())
+    let ([_, width], rows) = ANSWERS.read(file)?;
+    Ok(rows.chunks_exact(width.max(1)).filter_map(answer).collect())
 }

@@ -12,6 +12,7 @@ mod consent;
 mod exchange;
 mod fallback;
 mod gateways;
+mod idle;
 mod intake;
 mod lack;
 mod mirror;
@@ -32,14 +33,18 @@ use cluster::{
     config::{self, EmbedderConfig},
     identity::Peer,
     net, on_own_thread, retry,
-    store::{Store, StoreError},
+    store::{SeriesReader, Store, StoreError},
     wire::{self, PresenceReply, PresenceRequest, embedder_server},
 };
-use commit::{Declaration, Floor, Link};
+use commit::{Chain, Declaration, Floor, Link};
 use futures::future::try_join3;
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
-use tokio::{net::TcpListener, sync::watch, time::sleep};
+use tokio::{
+    net::TcpListener,
+    sync::watch,
+    time::{Instant, sleep},
+};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use tonic::{Request, Response, Status, service::Routes};
 use updates::{Index, UpdateLog};
@@ -58,7 +63,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     let (enlistment, cache) = (Enlistment::new(&node, &config.enlist)?, node.cache(&config.store)?);
     let secret = config::read_secret(&config.secret)?;
     let opening = async {
-        tokio::join!(recall(cache.store().clone()), upkeep::open_log(&node, cache.store(), &secret))
+        tokio::join!(recall(cache.store().clone()), upkeep::open_log(&node, &config, cache.store(), &secret))
     };
     let Some(((head, stored, declared, _recalling), log)) = node.stopping.run_until_cancelled(opening).await
     else {
@@ -106,6 +111,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         last_signed: Mutex::default(),
         store: cache.store().clone(),
         log,
+        rested: Mutex::default(),
         lack,
         consent,
         stay: stay.into(),
@@ -114,6 +120,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         gateways: gateways.into(),
         pinged: tokio::sync::Notify::new(),
         recorded: watch::Sender::default(),
+        questions: watch::Sender::default(),
         told: Arc::default(),
         listing: Arc::default(),
         exchanging: Arc::default(),
@@ -142,7 +149,10 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     let service = embedder_server::EmbedderServer::new(Embedder(home.clone()));
     let routes = Routes::new(service.max_decoding_message_size(wire::MAX_MESSAGE_BYTES));
     let routes = routes.add_service(crate::holdings::Holdings::server(&node, &home.store));
-    let admit = move |peer| callers.contains(&peer);
+    let intake = config.intake.map(|it| intake::Intake::new(home.clone(), it));
+    let routes = intake.iter().fold(routes, |routes, it| routes.add_service(it.for_peers()));
+    let own = node.identity.peer();
+    let admit = move |peer| callers.contains(&peer) || peer == own;
     let serve = async {
         Ok(net::serve_with_lines(listener, &node.identity, admit, routes, Some(lines), node.stopping.clone())
             .await?)
@@ -154,8 +164,8 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     };
     let take_in = async {
         let _closing = home.closed.clone().drop_guard();
-        let Some(config) = config.intake else { return Ok(()) };
-        intake::serve(home, config).await
+        let Some(intake) = intake else { return Ok(()) };
+        intake.serve().await
     };
     tokio::try_join!(serve, enlist, take_in, tend, ship).map(drop)
 }
@@ -176,10 +186,11 @@ async fn recall(store: Store) -> (watch::Receiver<Link>, Floor, Option<Declarati
         retry::until_ok_warning(AWAITING_THE_STORE, timers::START_RETRY, read).await;
     let (latest, head) = watch::channel(first);
     let recalling = tokio::spawn(cluster::vital(async move {
+        let mut heads = SeriesReader::new(store.series(Chain::HEADS));
         loop {
             sleep(timers::RECALL_EVERY).await;
-            if let Ok(link) = witness::remembered(&store).await {
-                latest.send_replace(link);
+            if let Ok(heads) = heads.list().await {
+                latest.send_replace(witness::newest(&heads));
             }
         }
     }));
@@ -200,6 +211,8 @@ struct Home {
     last_signed: Mutex<[SignedCursor; 2]>,
     store: Store,
     log: UpdateLog,
+    /// When a get last [stood in](idle) for a look at the log.
+    rested: Mutex<Option<Instant>>,
     lack: StoreCheck,
     consent: ConsentNote,
     stay: Mutex<StayState>,
@@ -211,6 +224,8 @@ struct Home {
     pinged: tokio::sync::Notify,
     /// See [`recorded`]. Each gateway's call wakes its watchers.
     recorded: watch::Sender<CursorSet>,
+    /// When the coordinator's last question came.
+    questions: watch::Sender<Option<Instant>>,
     /// Held while a question is answered, so that the bank can have only one worked on at a time.
     told: Arc<tokio::sync::Mutex<Told>>,
     /// The same, for the gateways' questions about the backlog.
@@ -270,10 +285,6 @@ impl Home {
     /// Just longer than an update may wait.
     fn overdue(&self) -> Duration {
         self.node.charter.serving.staleness() + Duration::from_millis(1)
-    }
-
-    fn follows_log(&self) -> bool {
-        self.log.unfollowed_for().is_some_and(|it| it < timers::FOLLOWED_WITHIN)
     }
 
     /// For how long another embedder's batches may have gone unseen. With the wrong store, any of them may be overdue.
@@ -347,6 +358,7 @@ impl embedder_server::Embedder for Embedder {
         request: Request<wire::ChangesRequest>,
     ) -> Result<Response<wire::ChangesReply>, Status> {
         self.0.admit(&request, Role::Coordinator, request.get_ref().versions.len())?;
+        self.0.questions.send_replace(Some(Instant::now()));
         self.0.changes(request.into_inner()).await.map(Response::new)
     }
 

@@ -12,7 +12,7 @@ use cluster::{
     wire,
 };
 use commit::Ingested;
-use data::{Labelled, Preprocessing, Profile, Roster, SHARD_ROWS, Table};
+use data::{Labelled, Months, Preprocessing, Profile, Roster, SHARD_ROWS, Table};
 use futures::{StreamExt, TryStreamExt, stream};
 use model::{Layout, Plan, Schedule, TowerTraining, Towers};
 use tokio::{sync::Mutex, task::JoinSet};
@@ -22,6 +22,7 @@ use tracing::{Instrument, Span};
 
 use super::{Home, shares::Shares};
 use crate::{
+    disclosure::DatedView,
     error::TrainerError,
     precision,
     tables::{PARALLEL_SHARDS, TableRef},
@@ -48,6 +49,7 @@ pub struct Session {
     /// The inputs that the bank has named. It names them in every term, so they need not outlast this disk.
     named_inputs: OnceLock<HashSet<Digest>>,
     rosters: Mutex<Vec<(Digest, Roster)>>,
+    months: Mutex<Option<Cut>>,
     frozen: Frozen,
     /// At the bank, the towers from a lesson on true labels, which take the place of those.
     retrained: Frozen,
@@ -66,6 +68,8 @@ pub struct Material {
     /// Today's rows, which are the ones that get sealed.
     pub current: Rows,
     pub history: Option<Rows>,
+    /// If the history is dated, the month of each of its rows.
+    pub months: Option<Months>,
 }
 
 /// One of the member's files, in the order of one of the bank's rosters.
@@ -110,6 +114,7 @@ impl Session {
             shares,
             material,
             rosters,
+            months: Mutex::default(),
             frozen,
             retrained,
         }
@@ -179,6 +184,15 @@ impl Session {
         let roster = blocking(|| Roster::from_bytes(file)).await?;
         rosters.insert(0, (digest, roster.clone()));
         Ok(roster)
+    }
+
+    /// The input that has the loans' months. The term holds it, since joining its shards may use them up.
+    pub async fn months(&self, digest: Digest) -> Result<Cut, TrainerError> {
+        let mut held = self.months.lock().await;
+        match held.clone().filter(|it| it.digest == digest) {
+            Some(months) => Ok(months),
+            None => Ok(held.insert(self.input(digest).await?).clone()),
+        }
     }
 
     /// Files an input with the version that this run seals.
@@ -278,8 +292,8 @@ impl Session {
         .await)
     }
 
-    pub async fn earlier_towers(&self, (run, digest): (RunId, Digest)) -> Result<Towers, TrainerError> {
-        let bytes = self.store().load(&folders::sealed(run, "towers"), digest).await;
+    pub async fn earlier_towers(&self, earlier: (RunId, Digest)) -> Result<Towers, TrainerError> {
+        let bytes = crate::weights::earlier(self.store(), "towers", earlier).await;
         Ok(Towers::from_bytes(&self.layout, self.member(), &bytes.map_err(TrainerError::irreplaceable)?)?)
     }
 
@@ -339,14 +353,27 @@ impl Session {
     }
 
     /// The frozen embeddings of these rows of the history, or else of the refit's rows.
-    pub async fn embeddings(&self, mut rows: Vec<Row>) -> Result<Bytes, TrainerError> {
-        let (material, towers) = (self.material()?, self.frozen()?);
+    pub async fn embeddings(&self, rows: Vec<Row>) -> Result<Bytes, TrainerError> {
+        let (material, towers, rows) = (self.material()?, self.frozen()?, self.rows_meant(rows)?);
+        let values = self.embed(Some(towers.clone()), rows.clone()).await?.values.0;
+        if let Some(months) = material.months.clone() {
+            let (sent, blank) = (values.clone(), self.blank()?);
+            let view =
+                blocking(move || DatedView::of((&material.training().roster, &months), &rows, &sent, &blank));
+            view.await.keep(self.store(), towers.0).await?;
+        }
+        Ok(values)
+    }
+
+    /// The rows of the history that a request names, or the refit's if it names none.
+    pub fn rows_meant(&self, mut rows: Vec<Row>) -> Result<Vec<Row>, TrainerError> {
+        let material = self.material()?;
         let history_rows = material.history.as_ref().map_or(0, |history| history.roster.len());
         if rows.is_empty() {
             rows = material.labelled.rows(&material.plan(self.charter())?.refit_positions());
         } else if !rows.is_sorted_by(|a, b| a < b) || rows.iter().any(|row| row.0 as usize >= history_rows) {
             return Err(Status::invalid_argument("the rows must be the history's, in rising order").into());
         }
-        Ok(self.embed(Some(towers), rows).await?.values.0)
+        Ok(rows)
     }
 }

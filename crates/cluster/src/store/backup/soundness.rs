@@ -73,7 +73,9 @@ impl Judge {
             return Ok(Soundness::Damaged);
         }
         let packings = match parts(name)[..] {
-            ["sealed", run, "table", _] | ["scratch", run, HISTORY, _] => self.packings(run).await?,
+            ["sealed", run, "table" | folders::JOINED, _] | ["scratch", run, HISTORY, _] => {
+                self.packings(run).await?
+            }
             _ => None,
         };
         let (own_check, name, bytes) = (self.own_check, name.to_owned(), bytes.clone());
@@ -128,6 +130,7 @@ fn is_named_by_digest(name: &str) -> bool {
             ..,
         ]
         | ["draw-notes" | "reports", ..]
+        | ["sealed", "weights", _, _]
         | ["models", "objects", _] => true,
         ["sealed", _, "patch", leaf] => !leaf.starts_with("of-"),
         ["sealed", _, kind, ..] => [
@@ -155,7 +158,7 @@ pub fn is_written_once(name: &str) -> bool {
         parts(name)[..],
         ["overlay", "entries" | "packs", _]
             | ["updates", "log" | "packs", _]
-            | ["sealed", _, "strangers" | "table", _]
+            | ["sealed", _, "strangers" | "table" | folders::JOINED, _]
             | ["handed-peaks", _]
     )
 }

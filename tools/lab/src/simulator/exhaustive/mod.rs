@@ -5,6 +5,7 @@ mod dismissals;
 mod rollout;
 mod training;
 mod votes;
+mod writers;
 
 use std::{
     fmt::Debug,
