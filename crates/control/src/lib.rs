@@ -11,6 +11,7 @@ pub mod models;
 pub mod operator;
 pub mod reports;
 pub mod traffic;
+pub mod voters;
 pub mod weights;
 
 pub use cluster::clock;

@@ -4,8 +4,9 @@
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use charter::Role;
-use cluster::{Node, net};
+use cluster::{Node, net, wire::mirror::Synced};
 use decisions::Lines;
+use futures::{TryFutureExt, TryStreamExt};
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
@@ -13,7 +14,7 @@ use tonic::{Code, Status};
 
 use crate::{limits, view::Views};
 
-/// The embedders are those that the gateway pings, so it finds them just as well while the ledger is away.
+/// The embedders are among those that the gateway pings, so it finds them just as well while the ledger is away.
 pub async fn keep(node: Arc<Node>, views: Arc<Views>, lines: Lines) -> Infallible {
     let help = "The bank's embedders that hold a copy of what this gateway logs";
     let count = node.register("decision_mirrors", help, Gauge::<i64>::default());
@@ -23,12 +24,15 @@ pub async fn keep(node: Arc<Node>, views: Arc<Views>, lines: Lines) -> Infallibl
     let one_site = node.register("decision_one_site", help, Gauge::<i64>::default());
     let mut calls = BTreeMap::<String, AbortOnDropHandle<()>>::new();
     loop {
-        let addresses = views.embedders(node.charter.bank());
+        let addresses = views.mirrors();
         calls.retain(|address, call| addresses.contains(address) && !call.is_finished());
+        // The calls are on this very thread, so those that were dropped have ended.
+        views.name_mirrors(addresses.clone());
         for address in addresses {
             calls.entry(address).or_insert_with_key(|address| {
                 AbortOnDropHandle::new(tokio::spawn(keep_calling(
                     node.clone(),
+                    views.clone(),
                     address.clone(),
                     lines.clone(),
                 )))
@@ -41,11 +45,15 @@ pub async fn keep(node: Arc<Node>, views: Arc<Views>, lines: Lines) -> Infallibl
     }
 }
 
-async fn keep_calling(node: Arc<Node>, address: String, lines: Lines) {
+async fn keep_calling(node: Arc<Node>, views: Arc<Views>, address: String, lines: Lines) {
+    views.clear_mirrors().await;
     let mut pause = limits::MIRROR_RETRY;
     loop {
         let began = Instant::now();
-        let call = |entries| net::dial(&node.identity, &address, node.bank(Role::Embedder), entries);
+        let call = |entries| {
+            net::dial(&node.identity, &address, node.bank(Role::Embedder), entries)
+                .map_ok(|replies| replies.inspect_ok(|it: &Synced| views.heed_dismissals(&it.dismissed)))
+        };
         let ended = lines.feed(call).await;
         if began.elapsed() > limits::MIRROR_TRUSTED_AFTER {
             pause = limits::MIRROR_RETRY;

@@ -92,7 +92,7 @@ impl Gateway {
     /// The same, with a lease that outlasts any schedule.
     pub fn leased(members: usize, timers: Timers) -> Self {
         let mut gateway = Self::started(members, Timers { lease: Duration::from_hours(1), ..timers });
-        gateway.viewer.on_registered(Some(Moment::default()));
+        gateway.viewer.on_registered(Moment::default());
         gateway.read(Moment::default());
         gateway
     }
@@ -160,6 +160,20 @@ mod tests {
     fn two_members_that_disown_the_ledger_stop_the_answers_even_after_they_fall_silent() {
         let spells: [&[u64]; _] = [&[0, 0, 0, 0, 9], &[0], &[0, 0, 0, 9, 9], &[0], &[0, 0, 0, 0]];
         assert_eq!(is_withheld(spells), [false, false, true, true, false]);
+    }
+}
+
+#[test]
+fn a_retired_mirror_is_pinged_for_longer_than_it_stands_in_the_way_of_a_dismissal() {
+    let (bank, start) = (MemberId(0), Moment::default());
+    let viewer = &mut Gateway::leased(5, Timers::new(&charter::ServingTerms::default())).viewer;
+    let addresses = ["kept", "retired"].map(String::from);
+    viewer.on_directory(bank, &addresses, &Stays::default(), start);
+    viewer.on_reply(bank, "retired", <_>::default(), &<_>::default(), start);
+    for (minutes, mirrors) in [(1, 2), (10, 1)] {
+        let now = start + Duration::from_mins(minutes);
+        viewer.on_directory(bank, &addresses[..1], &Stays::default(), now);
+        assert_eq!((viewer.pinged(bank), &viewer.mirrors(now)[..]), (&addresses[..], &addresses[..mirrors]));
     }
 }
 
