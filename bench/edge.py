@@ -11,12 +11,14 @@ import argparse
 import contextlib
 import json
 import os
+import random
 import re
 import signal
 import socket
 import statistics
 import struct
 import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -26,6 +28,8 @@ CORES = sorted(os.sched_getaffinity(0))
 SERVER, NODES, LOAD = CORES[:2], CORES[2 : len(CORES) // 2], CORES[len(CORES) // 2 :]
 SECONDS = 2
 INFER, GRPC = "/v2/models/tribunal/infer", "/inference.GRPCInferenceService/ModelInfer"
+# Over HTTP/2 from a client of our own, which varies the customer and checks each answer.
+UNEVEN = "http2-uneven"
 # wrk builds each call as it first sends it, since it leaves the time for setting up out of its figures.
 CALLS = """
 local head, bodies, calls, turn = nil, nil, {}, 0
@@ -56,6 +60,7 @@ WAYS = {
     # The plain path leaves a request with a query to hyper.
     "http1-hyper": Way("/v1/score?hyper", 1, False),
     "http2": Way("/v1/score", 1, True),
+    UNEVEN: Way("/v1/score", 1, False),
     "batch": Way("/v1/score/batch", 1000, False),
     "kserve": Way(INFER, 1000, False),
     "grpc": Way(GRPC, 1, True),
@@ -141,6 +146,9 @@ def body(way: Way, ids: list[str]) -> bytes:
 def send(server: Server, way: Way, bodies: Path) -> int:
     """How many applicants were answered."""
     url, credentials = server.url + way.path, f"Bearer {server.token}"
+    if way is WAYS[UNEVEN]:
+        client = Path(__file__).with_name("http2_client.py")
+        return int(run(sys.executable, client, url, credentials, bodies, SECONDS))
     if not way.is_http2:
         # A thousand handshakes would take most of a turn.
         lanes = "-c18" if way.applicants > 1 else "-c192" if url.startswith("https") else "-c1024"
@@ -199,9 +207,12 @@ def main() -> None:
         builds = [gateway(stack, it, scratch / str(at), scratch / "data", args.tls) for at, it in enumerate(args.binaries)]
         ids = run(first, "export", "customers", "--dir", scratch / "0", "--count", args.customers).split()
         # The roster is in the order of its rows, which would flatter the caches.
-        ids = sorted(ids)[:200_000]
+        ids.sort()
+        # A few customers are far busier than the rest.
+        ids = random.Random(1).choices(ids, [(rank + 1) ** -0.8 for rank in range(len(ids))], k=400_000)
         for name in args.ways.split(","):
-            yardstick = [nginx(stack, scratch / name, name == "http2", args.tls)] if name.startswith("http") else []
+            has_yardstick = name.startswith("http") and name != UNEVEN
+            yardstick = [nginx(stack, scratch / name, name == "http2", args.tls)] if has_yardstick else []
             compare(builds + yardstick, name, ids, scratch, args.turns)
 
 

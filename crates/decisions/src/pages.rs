@@ -37,6 +37,8 @@ pub struct Column<'a> {
     codes: Vec<u32>,
     words: Vec<&'a str>,
     later_words: HashMap<&'a str, u32>,
+    /// The dictionary of a column of numbers.
+    numbers: Vec<u64>,
     /// Each with its number of rows.
     pages: Vec<(CompressedPage, usize)>,
 }
@@ -70,9 +72,20 @@ impl Compressor {
 
 impl<'a> Column<'a> {
     pub fn new(description: ColumnDescPtr) -> Self {
-        let (definitions, repetitions, plain, codes, words, later_words, pages) = Default::default();
+        let (definitions, repetitions, plain, codes, words, later_words, numbers, pages) = Default::default();
         let present = description.max_def_level() as u8;
-        Self { description, present, definitions, repetitions, plain, codes, words, later_words, pages }
+        Self {
+            description,
+            present,
+            definitions,
+            repetitions,
+            plain,
+            codes,
+            words,
+            later_words,
+            numbers,
+            pages,
+        }
     }
 
     /// That of the table's column, of which this may be only a part.
@@ -119,6 +132,21 @@ impl<'a> Column<'a> {
 
     pub fn number(&mut self, number: u64) {
         self.plain.extend_from_slice(&number.to_le_bytes());
+    }
+
+    /// A number that is nearly always one of the last few. It goes in the dictionary, which spares the compressor a page of it.
+    #[inline]
+    pub fn steady_number(&mut self, number: u64) {
+        let back = self.numbers.iter().rev().take(FIRST_WORDS).position(|&known| known == number);
+        if back.is_none() {
+            self.numbers.push(number);
+        }
+        self.code(self.numbers.len() - 1 - back.unwrap_or(0));
+    }
+
+    /// A column has words or numbers, and never both.
+    fn dictionary_len(&self) -> usize {
+        self.words.len() + self.numbers.len()
     }
 
     /// An integer of 32 bits or fewer.
@@ -179,7 +207,7 @@ impl<'a> Column<'a> {
         }
         let encoding = if self.codes.is_empty() { Encoding::PLAIN } else { Encoding::RLE_DICTIONARY };
         if encoding == Encoding::RLE_DICTIONARY {
-            let bits = bits_of(self.words.len() - 1);
+            let bits = bits_of(self.dictionary_len() - 1);
             page.push(bits as u8);
             page.extend(run(&self.codes, bits));
         } else if self.description.physical_type() == Type::BOOLEAN {
@@ -207,7 +235,8 @@ impl<'a> Column<'a> {
         let mut writer = SerializedPageWriter::new(&mut out);
         let (mut encodings, mut uncompressed, mut data_offset) = (vec![Encoding::PLAIN, Encoding::RLE], 0, 0);
         if self.pages.iter().any(|(page, _)| page.encoding() == Encoding::RLE_DICTIONARY) {
-            let num_values = self.words.len() as u32;
+            let num_values = self.dictionary_len() as u32;
+            std::mem::take(&mut self.numbers).into_iter().for_each(|number| self.number(number));
             std::mem::take(&mut self.words).into_iter().for_each(|word| self.bytes(word));
             let buf = zstd.compress(&self.plain)?;
             let page = Page::DictionaryPage { buf, num_values, encoding: Encoding::PLAIN, is_sorted: false };

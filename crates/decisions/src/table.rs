@@ -107,8 +107,8 @@ impl<'a> Table<'a> {
         cutoff.optional(decision.cutoff, Column::float);
         product.optional(decision.product, Column::word);
         is_products_cutoff.optional(decision.product.map(|_| decision.is_products_cutoff), Column::flag);
-        version.number(decision.version.0);
-        revision.number(decision.revision.0);
+        version.steady_number(decision.version.0);
+        revision.steady_number(decision.revision.0);
         missing.list(names(decision.missing), Column::word);
         positions.list(decision.positions.iter().copied(), Column::number);
         positions_are_cursors.flag(decision.positions_are_cursors);

@@ -11,6 +11,7 @@ use cluster::{
     retry::Failures,
 };
 use parking_lot::RwLock;
+use siphasher::sip128::SipHasher24;
 use tokio::{
     runtime::Handle,
     time::{sleep, timeout},
@@ -41,8 +42,9 @@ pub struct Tokens {
 
 #[derive(Default)]
 struct Known {
-    /// Hashed, so that the time a comparison takes says nothing about a token.
-    holders: Vec<(blake3::Hash, Holder)>,
+    /// Hashed with a secret key, so that the time a comparison takes says nothing about a token.
+    holders: Vec<(u128, Holder)>,
+    hasher: SipHasher24,
     /// One for each name that the file has ever had, so that a new token does not bring a new quota.
     accounts: Vec<&'static Account>,
     /// What an earlier process knew of the names that have no account yet.
@@ -55,15 +57,16 @@ struct Known {
 impl Tokens {
     pub fn read(node: Arc<Node>, file: PathBuf) -> anyhow::Result<Self> {
         let (allowances, earlier) = AllowancesFile::open(&node);
-        let mut known = Known { earlier, ..Known::default() };
+        let hasher = SipHasher24::new_with_keys(getrandom::u64()?, getrandom::u64()?);
+        let mut known = Known { earlier, hasher, ..Known::default() };
         let strangers = known.account(&node, NO_TOKEN);
         known.replace(&node, config::Tokens::read(&file)?);
         Ok(Self { node, file, strangers, allowances, known: RwLock::new(known) })
     }
 
     pub fn holder(&self, token: &[u8]) -> Result<Holder, Rejection> {
-        let hash = blake3::hash(token);
         let known = self.known.read();
+        let hash = known.hasher.hash(token).as_u128();
         let found = known.holders.iter().find(|(known, _)| *known == hash).map(|&(_, holder)| holder);
         found.ok_or(if known.is_unreadable { Rejection::NoTokens } else { Rejection::BadToken })
     }
@@ -134,7 +137,7 @@ impl Known {
             account.set_factor(quota_factor.unwrap_or(1.0));
             self.earlier.remove(&name).into_iter().for_each(|used| account.resume(used));
             let holder = Holder { account, permissions: Permissions::of(&permissions) };
-            self.holders.push((blake3::hash(token.as_bytes()), holder));
+            self.holders.push((self.hasher.hash(token.as_bytes()).as_u128(), holder));
         }
     }
 

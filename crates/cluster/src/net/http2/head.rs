@@ -74,8 +74,9 @@ impl Head {
             return span.replace(start..self.text.len() as u16).is_none().then_some(());
         }
         self.fields.get_or_insert(start);
-        for part in [name, b":", value, b"\n"] {
+        for (part, end) in [(name, b':'), (value, b'\n')] {
             self.text.extend_from_slice(part);
+            self.text.push(end);
         }
         match name {
             b"authorization" => {

@@ -59,18 +59,29 @@ fn search(in_order: &[Code], bits: u32) -> Code {
 /// Appends the text. `None` if it is padded with anything but fewer than eight ones.
 pub fn decode(mut coded: &[u8], text: &mut Vec<u8>) -> Option<()> {
     let (codes, mut bits, mut count) = (&*CODES, 0_u64, 0);
+    // No code has fewer than five bits.
+    let start = text.len();
+    text.resize(start + coded.len() * 8 / 5, 0);
+    let mut room = text[start..].iter_mut();
     loop {
         if count < 32 {
-            for &byte in coded.split_off(..coded.len().min(4))? {
-                bits |= u64::from(byte) << (56 - count);
-                count += 8;
+            if let Some((word, rest)) = coded.split_first_chunk() {
+                bits |= u64::from(u32::from_be_bytes(*word)) << (32 - count);
+                (coded, count) = (rest, count + 32);
+            } else {
+                for &byte in std::mem::take(&mut coded) {
+                    bits |= u64::from(byte) << (56 - count);
+                    count += 8;
+                }
             }
         }
         let Code { length, symbol, .. } = codes.at_front_of((bits >> 32) as u32);
         if length > count {
+            let unused = room.len();
+            text.truncate(text.len() - unused);
             return (count < 8 && bits.leading_ones() == u32::from(count)).then_some(());
         }
-        text.push(symbol.try_into().ok()?);
+        *room.next()? = symbol.try_into().ok()?;
         (bits, count) = (bits << length, count - length);
     }
 }

@@ -73,13 +73,19 @@ impl Outbox {
         frame::put_head(&mut self.bytes, stream, &self.block, false);
     }
 
-    /// Returns whether all of `data` has gone.
-    fn put_data(&mut self, stream: u32, credit: &mut i64, data: &mut Bytes, ends_stream: bool) -> bool {
+    /// Fails with how many bytes are left, if it is blocked.
+    fn put_data(
+        &mut self,
+        stream: u32,
+        credit: &mut i64,
+        mut data: &[u8],
+        ends_stream: bool,
+    ) -> Result<(), usize> {
         loop {
             let room = self.window.min(self.stream_window + *credit).clamp(0, MAX_PAYLOAD_BYTES as i64);
             let (length, is_all) = (data.len().min(room as usize), data.len() <= room as usize);
             if self.bytes.len() >= FULL_BYTES || (length == 0 && !is_all) {
-                return false;
+                return Err(data.len());
             }
             let flags = if is_all && ends_stream { END_STREAM } else { 0 };
             frame::put(&mut self.bytes, DATA, flags, stream, &data[..length]);
@@ -87,7 +93,7 @@ impl Outbox {
             self.window -= length as i64;
             *credit -= length as i64;
             if is_all {
-                return true;
+                return Ok(());
             }
         }
     }
@@ -106,7 +112,10 @@ impl Reply<'_> {
                 Self::Plain(answering) => {
                     let (status, json) = ready!(answering.as_mut().poll(context));
                     out.put_json_head(stream, status, json.len());
-                    Self::Sending { data: json.into(), rest: None }
+                    let Err(left) = out.put_data(stream, credit, &json, true) else {
+                        return Poll::Ready(Progress::Sent);
+                    };
+                    Self::Sending { data: Bytes::copy_from_slice(&json[json.len() - left..]), rest: None }
                 }
                 Self::Routed(answering) => {
                     let (mut head, body) = ready!(answering.as_mut().poll(context)).into_parts();
@@ -124,10 +133,13 @@ impl Reply<'_> {
                 }
                 Self::Sending { data, rest } => {
                     if (!data.is_empty() || rest.is_none())
-                        && !out.put_data(stream, credit, data, rest.is_none())
+                        && let Err(left) = out.put_data(stream, credit, data, rest.is_none())
                     {
+                        data.advance(data.len() - left);
                         return Poll::Ready(Progress::Blocked);
                     }
+                    // Its memory may be counted against a token.
+                    *data = Bytes::new();
                     let Some(body) = rest else { return Poll::Ready(Progress::Sent) };
                     match ready!(Pin::new(&mut *body).poll_frame(context))
                         .map(|it| it.map(|it| it.into_data()))
