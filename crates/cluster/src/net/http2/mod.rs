@@ -134,6 +134,7 @@ impl<S: Site, T: AsyncRead + AsyncWrite + Unpin> Link<'_, S, T> {
             without_budget(|| self.connection.retry_blocked());
             let bytes = &mut self.connection.out.bytes;
             if bytes.is_empty() {
+                bytes.shrink_to(2 * FULL_BYTES);
                 return Pin::new(&mut self.stream).poll_flush(context);
             }
             match ready!(Pin::new(&mut self.stream).poll_write(context, bytes))? {
