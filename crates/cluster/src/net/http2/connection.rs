@@ -303,7 +303,7 @@ impl<'a, S: Site> Connection<'a, S> {
 
     fn take_head(&mut self, number: u32, block: &[u8], ends_stream: bool) -> Result<(), Reason> {
         let head = Head::read(&mut self.decoder, block)?;
-        if number % 2 == 0 || number <= self.last_opened {
+        if number.is_multiple_of(2) || number <= self.last_opened {
             match self.find(number)? {
                 Some(slot) if ends_stream && head.is_ok_and(|it| it.can_be_trailers()) => {
                     _ = self.take_data(slot, &[], 0, true)?
