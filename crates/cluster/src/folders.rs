@@ -25,8 +25,10 @@ pub const DRAWS: &str = "draws";
 pub const LEDGER_COPIES: &str = "ledger";
 /// The loose batches of the log of updates, and the summary of the rest. Each name begins with a position.
 pub const UPDATE_LOG: &str = "updates/log";
-/// The room that the bank's embedders have claimed for additions that are under way, as empty objects named
-/// `VERSION-ROOM-ID`. No backup has them.
+/// Which embedder writes that log, and what it is about to put. No backup has this. Garage's listings walk the deleted
+/// names after their folder, so it sorts after the rest of the log.
+pub const WRITER: &str = "updates/writer";
+/// Begins the names of the claims that release 6.0.0 made before a commit. No backup has those either.
 pub const CLAIMS: &str = "updates/claims";
 
 /// What a run needs only until it ends.
@@ -38,6 +40,14 @@ pub fn scratch(run: RunId, kind: &str) -> String {
 pub fn sealed(run: RunId, kind: &str) -> String {
     format!("sealed/{run}/{kind}")
 }
+
+/// The rows of a dated history that the run has joined to the loans. Only the newest version keeps them, for the next
+/// refresh, so those of an erased customer go once a version has been made without them.
+pub fn joined(run: RunId) -> String {
+    sealed(run, JOINED)
+}
+
+pub(crate) const JOINED: &str = "joined";
 
 /// Where the coordinator leaves the true labels for the bank's trainer, so that no message need carry them.
 pub fn lesson(run: RunId) -> String {
@@ -139,9 +149,11 @@ impl Retirement {
     }
 
     fn covers(&self, name: &str) -> bool {
-        let is_archived = name.split('/').nth(2).is_some_and(|kind| ARCHIVED_KINDS.contains(&kind));
-        let is_kept = |run| name.starts_with("sealed/") && (is_archived || self.kept.contains(&run));
-        self.has_ended(name).is_some_and(|run| !is_kept(run))
+        let is_kept = |run| match name.split('/').nth(2).unwrap_or_default() {
+            JOINED => self.kept.iter().max() == Some(&run),
+            kind => ARCHIVED_KINDS.contains(&kind) || self.kept.contains(&run),
+        };
+        self.has_ended(name).is_some_and(|run| !(name.starts_with("sealed/") && is_kept(run)))
     }
 
     /// What a kept version needs stays in the store, but not on the node's disk.

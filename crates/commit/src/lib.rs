@@ -12,6 +12,7 @@ mod run;
 mod time;
 pub mod training;
 pub mod view;
+pub mod writer;
 
 pub use chain::{Chain, ChainError, Link};
 pub use floor::{Declaration, Floor, Floors, LeaderWait, PATIENCE_FOR_A_LEADER, PresentKeys};
@@ -19,5 +20,7 @@ pub use record::{
     Approval, Draw, DrawNote, Impasse, NOT_APPROVED, Next, Nights, Phase, Record, Rejection, ReportEntry,
     Serving, Spent, Tonight,
 };
-pub use run::{Clearance, Commit, Ingested, Inputs, Job, Order, Outcome, Reply, Run, Stage, StoredReport};
+pub use run::{
+    Clearance, Commit, Ingested, Inputs, Job, LoanInputs, Order, Outcome, Reply, Run, Stage, StoredReport,
+};
 pub use time::{Moment, UnchangedTimer};

@@ -27,6 +27,8 @@ pub const OVERLAY: &str = "overlay";
 pub const SERVED: &str = "served";
 /// It is there while a node has found entries of updates to be lost, and the leader has yet to look into that.
 pub const LOST_ENTRIES: &str = "lost-entries";
+/// It is written whenever a coordinator has put facts back in the bank's store, so that the others look there.
+pub const HANDED_FACTS: &str = "handed-facts";
 /// The latest [`commit::Order`].
 pub const ORDER: &str = "order";
 /// The [`commit::Draw`] that an operator has given up, so that the next run makes a new one.
@@ -161,7 +163,21 @@ pub async fn record(ledger: &Ledger) -> Result<(commit::Record, LedgerRevision),
 pub async fn record_as_stored(
     ledger: &Ledger,
 ) -> Result<(commit::Record, cluster::ledger::Entry), ReadError> {
-    let Some(entry) = ledger.get(RECORD).await? else {
+    parse_record(ledger.get(RECORD).await?)
+}
+
+/// The record and the head of updates, as of one moment.
+pub async fn record_and_head(ledger: &Ledger) -> Result<(commit::Record, commit::overlay::Head), ReadError> {
+    let [record, head] = ledger.get_together([RECORD, OVERLAY]).await?;
+    let head = head.map(|it| serde_json::from_slice(&it.value)).transpose();
+    Ok((
+        parse_record(record)?.0,
+        head.map_err(|error| ReadError::Malformed(OVERLAY, error))?.unwrap_or_default(),
+    ))
+}
+
+fn parse_record(entry: Option<Entry>) -> Result<(commit::Record, Entry), ReadError> {
+    let Some(entry) = entry else {
         let (key, value) = (RECORD.to_owned(), bytes::Bytes::new());
         return Ok((<_>::default(), cluster::ledger::Entry { key, value, revision: LedgerRevision::ABSENT }));
     };
