@@ -27,10 +27,8 @@ With 1,024 connections, the handshakes took the whole of each turn, at nginx too
 
 ## HTTP/2 without hyper
 
-[A server of our own](http2-at-the-edge.md) has since replaced this.
-
 hyper gives each stream a task, which holds the request's head until it is answered. With a thousand waiting for the log, all of that has left the cache by then.
-So we used the `h2` crate itself, and no parser was ours. A plain request joined its round as it was read, and waited within its connection's task. Any other still got a task.
+`cluster/src/net/http2.rs` uses the `h2` crate itself, so no parser is ours. A plain request joins its round as it is read, and waits within its connection's task. Any other still gets a task.
 
 | on a busy machine, with the disks in memory | µs at the gateway | thousand a second |
 |---|---|---|

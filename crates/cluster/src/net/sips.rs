@@ -1,8 +1,8 @@
 //! Reads a stranger a little at a time.
 //!
-//! HTTP/2 fits a request in a dozen bytes, and opens a stream for every request in what it has read. So a stranger's
-//! bytes come in sips, and after each the handlers have their turn. They either vouch for the caller, which ends this,
-//! or dismiss it while most of its requests are still unread.
+//! HTTP/2 fits a request in a dozen bytes, and starts a task for every request in what it has read, before any
+//! handler can look at a token. So a stranger's bytes come in sips, and after each the handlers have their turn. They
+//! either vouch for the caller, which ends this, or dismiss it while most of its requests are still unread.
 
 use std::{
     io::{self, IoSlice},
@@ -24,7 +24,8 @@ const SIP_BYTES: usize = 256;
 pub(super) struct Sips<S> {
     stream: S,
     caller: Arc<Caller>,
-    /// A task that only yields, and so ends after the handlers that the last sip began have had their turn.
+    /// A task that only yields, and so ends after the handlers that the last sip began. To yield here
+    /// would not do, since HTTP/2 asks for more bytes many times before its own task gives way.
     pause: Option<JoinHandle<()>>,
     /// Bytes that were read once, and are to be read again before any others.
     pub put_back: Bytes,
@@ -71,6 +72,11 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Sips<S> {
         bufs: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         Pin::new(&mut self.stream).poll_write_vectored(cx, bufs)
+    }
+
+    /// If told that it may write vectors, HTTP/2 sends each answer by itself, where it otherwise sends all that are ready.
+    fn is_write_vectored(&self) -> bool {
+        false
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
