@@ -1,12 +1,12 @@
-# HTTP/2 without `h2`, and what is left of an answer's cost
+# What an answer costs, and why HTTP/2 stays on `h2`
 
 **The problem.** With TLS, an answer took a gateway 9.6 µs of processor over HTTP/2 and 3.3 in a batch. We aimed for 5 and 1.7, and for 2.5 times nginx's rate over HTTP/2 and 0.9 of it over HTTP/1.1.
-**HTTP/2 now costs 0.5 to 0.7 of what it did, which leaves 5 µs unshown. Batches and HTTP/1.1 did not change, and miss their targets.**
+**All four are missed.** An HTTP/2 server of our own cost 0.5 to 0.7 as much with TLS, but it does not ship. Only [two small changes](#small-changes) do.
 
     bench/edge.py --tls --ways http2,http2-uneven,batch NEW OLD
 
 Every figure here is from two cores of a machine with a load of 30 to 125 on 32, with 500,000 customers and the disks in memory. There the old build took 1.2 to 1.5 times the figures above, and one build's turns differed by up to a half.
-The old build is a release of `4b071a24`. The new ones had no link-time optimisation. **We have no figures from a quiet machine.**
+The old build is a release of `4b071a24`. The others had no link-time optimisation. **We have no figures from a quiet machine.**
 
 ## HTTP/2
 
@@ -15,14 +15,15 @@ No function of `h2` took 2%: each request gets a map of headers, a URI, a stream
 
 | option | for | against |
 |---|---|---|
-| keep `h2` | others find its faults, as its list of changes shows | it alone takes most of the target |
+| **keep `h2`** | others find its faults, as its list of changes shows | it alone takes most of the target |
 | `h2`'s codec, under streams of our own | its parser | it is marked unstable, and still makes the maps |
 | a plain path that hands over to `h2`, as [for HTTP/1.1](plain-path.md) | `h2` judges all that is odd | the table of headers and the windows must be handed over with forged frames, and one health check ends the gain |
-| **a server of our own** | one owner of the connection's state, with every limit in one file | 1,700 lines at the public edge, where there were 220 |
+| a server of our own | one owner of the connection's state, with every limit in one file | 1,700 lines at the public edge, where there were 220 |
 
-We built only the last. Of the crates for HPACK alone, `loona-hpack` looks each bit up in two hash maps, so that is ours too. Between nodes, gRPC still runs on hyper.
+We built the last, and kept the first. Every member reviews what we ship, strangers can reach this code, and `h2` mended several faults of limits in the last half year alone. Nor does the processor limit 100,000 answers a second.
+[The patch](http2-of-our-own.patch) has that server whole, with its tests. It has its own HPACK too, since `loona-hpack` looks each bit up in hash maps.
 
-| µs of the gateway for each answer, in three alternating turns | old | the new server | and the small changes below |
+| µs of the gateway for each answer, in three alternating turns | `h2`, in the old build | our server | and the small changes below |
 |---|---|---|---|
 | `h2load`, with TLS | 14.2, 13.5, 11.2 | 8.8, 8.0, 8.3 | **7.7, 9.2, 7.6** |
 | the same, on the threads that serve clients | 10.1, 10.0, 8.8 | 5.5, 5.1, 5.1 | 5.1, 5.9, 5.0 |
@@ -33,18 +34,19 @@ We built only the last. Of the crates for HPACK alone, `loona-hpack` looks each 
 | batches of 1,000, uneven | 4.0, 4.2, 4.4 | 5.1, 4.6, 5.0 | 3.7, 3.9, 5.4 |
 | HTTP/1.1 without TLS, where nginx took 16.7, 15.5, 12.7 | 21.2, 20.1, 22.7 | | 24.5, 19.6, 27.7 |
 
-No work moved to another thread or node. The two mirrors take 1.3 to 2.8 µs more for a single answer at the peak, and about 1 in a batch, as before.
+With our server, no work moved to another thread or node. The two mirrors take 1.3 to 2.8 µs more for a single answer at the peak, and about 1 in a batch, as before.
 **A gateway that is not saturated gains only a tenth**, since it has few requests for each system call and each message to a mirror.
 Without TLS, the rates were 1.4, 2.5 and 1.0 times nginx's, where the old build's were 1.4, 1.7 and 1.3. Other programs had half of those cores, so that says little.
 
-Framing and heads are now 8 to 12% of the gateway, a third of it the Huffman code of `h2load`'s token. The rest is flat: the kernel 20%, Parquet 13% with uneven customers, and the lines to the mirrors 9%.
-We do not remember the last coded token to skip that. Behind a proxy, the time taken would tell one client about another's.
+Its framing and heads are 8 to 12% of the gateway, a third of it the Huffman code of `h2load`'s token. The rest is flat: the kernel 20%, Parquet 13% with uneven customers, and the lines to the mirrors 9%.
+It does not remember the last coded token to skip that. Behind a proxy, the time taken would tell one client about another's.
 
-### Held to `h2`
+### How our server was held to `h2`
 
 - Its client sends random requests through small windows, tables and sockets, and each must get its own reply.
-- Its client's frames are damaged, and sent to both servers. Ours may take a request only if `h2` does, and reads it alike. CI runs 5,000 conversations, and 100,000 passed once. `HTTP2_SEEDS_TIMES` asks for more.
+- Its client's frames are damaged, and sent to both servers. Ours may take a request only if `h2` does, and reads it alike. 100,000 conversations passed once.
 - Each limit has a test from both sides. With seven rules taken out at once, the tests of all seven failed.
+- All the tests of the edge on real processes passed.
 - `check` recomputed 270,000 answers to uneven traffic, bit for bit.
 
 The second test found that `h2` hangs up on data after a request's end, as ours now does. These differences remain:
@@ -57,14 +59,14 @@ We have not run h2spec or a coverage-guided fuzzer on it.
 
 ## Small changes
 
-None can be seen in the totals, so these are shares of one profile each.
+None can be seen in the totals, so these are shares of one profile each, beside our server. The first two ship. **We have not timed them beside `h2`**, and expect about 1%.
 
 | change | before | after |
 |---|---|---|
 | A token is looked up by keyed SipHash, and not BLAKE3 | about 1.7% of HTTP/2 | 0.6% |
-| The Huffman code is read a word at a time, into room made beforehand | 3.3% | 3.1% |
 | `version` and `revision` go in Parquet's dictionary. zstd took 23 ns and 0.3 bytes a row for such a column | | 0.01 bytes, with no figure for the time |
-| `gateway::run` is boxed, so that its code is compiled in the gateway's unit | | no figure of its own |
+| The Huffman code is read a word at a time, in the patch | 3.3% | 3.1% |
+| `gateway::run` is boxed, so that its code is compiled in the gateway's unit. We took that out again | | no figure of its own |
 
 ## What stops the others
 

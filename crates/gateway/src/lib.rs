@@ -25,7 +25,7 @@ mod stranded_switch;
 pub mod strict_json;
 mod view;
 
-use std::{pin::Pin, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use cluster::{Node, config::GatewayConfig, ledger::Ledger, store::Store};
 use control::traffic::{Meter, Traffic};
@@ -51,17 +51,7 @@ use self::{
     view::Views,
 };
 
-/// Boxed, so that a request's path is compiled in this crate's one unit, and not in the caller's many.
-#[inline(never)]
-pub fn run(
-    node: Arc<Node>,
-    config: GatewayConfig,
-    socket: TcpListener,
-) -> Pin<Box<dyn Future<Output = anyhow::Result<()>>>> {
-    Box::pin(serve(node, config, socket))
-}
-
-async fn serve(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) -> anyhow::Result<()> {
+pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) -> anyhow::Result<()> {
     let limits = config.limits;
     anyhow::ensure!(
         limits.deadline_ms > 0
