@@ -2,7 +2,7 @@
 # Full TLS handshakes a second at one gateway, as when a site's clients all move to it. Each connection scores one
 # application. Needs Linux, python3 and h2load.
 #
-#     [CLIENTS=4000] [KEY_EXCHANGE=X25519:P-256:P-384] bench/handshakes.sh [TRIBUNAL]
+#     [CLIENTS=4000] [THREADS=8] [KEY_EXCHANGE=X25519:P-256:P-384] bench/handshakes.sh [TRIBUNAL]
 #
 # KEY_EXCHANGE is what the clients offer, by default as most do. Several offers, with spaces between, are tried in turn.
 set -euo pipefail
@@ -12,6 +12,9 @@ ulimit -n hard
 
 "$tribunal" synth --out "$work/data" --customers 20000 --features 40 2>/dev/null
 "$tribunal" up --dir "$dir" --data "$work/data" --seed 1 --tls --detach &>/dev/null
+"$tribunal" down --dir "$dir" 2>/dev/null
+sed -i "s/^threads = .*/threads = ${THREADS:-8}/" "$dir"/nodes/*gateway*.toml
+"$tribunal" start --dir "$dir" &>/dev/null
 "$tribunal" train --dir "$dir" &>/dev/null
 read -r url token pid < <(python3 -c "import json; it = json.load(open('$dir/cluster.json'))
 print(it['gateways'][0], it['token'], next(node['pid'] for node in it['nodes'] if node['role'] == 'gateway'))")

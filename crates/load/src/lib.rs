@@ -40,7 +40,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// The schedule's shortest sleep. Waking for every request would cost more than sending it.
 const TICK: Duration = Duration::from_micros(200);
 /// Leaves a sender room, even over TLS, for bursts, for failing over and for catching up after a stall.
-const REQUESTS_PER_THREAD_PER_S: f64 = 16_000.0;
+const REQUESTS_PER_THREAD_PER_S: f64 = 12_000.0;
 const MAX_UNRECORDED_BATCHES: usize = 1 << 10;
 
 pub struct Load {
