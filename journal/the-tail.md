@@ -1,0 +1,75 @@
+# The tail of an answer's wait
+
+**The problem.** At 100,000 a second through a retrain and a gateway's death, 6.0.0's p99 was 18 to 24 ms, and 34 to 54 in the worst 10 s. The target is 10 and 20. **We have not reached it.**
+We suspected the generator, bulk writes and slow mirrors. Each was a cause, but the largest spikes that are left have another.
+
+## The generator
+
+It dealt each round to the next sender, even one that had lost its core. Due requests now wait in one queue, for whichever sender comes first. The client speaks HTTP/2 through `h2` directly, which spares a channel and a task for each request. An answer is parsed twice and not three times, and each thread sends half as much again.
+Requests are still due by the schedule alone, and timed from then.
+
+Both generators sent to the same gateways in turn, on eight cores of a machine at a load of 45 to 105. The new one then gave each thread 16,000 a second. We went back to 12,000, which leaves a thread as much slack as before.
+
+| | old | new |
+|---|---|---|
+| µs a request, at 40,000 a second | 35, 35 | 26, 24 |
+| its lag at p99, ms | 9.6, 9.8 | 1.9, 9.0 |
+| the answers' p99, ms | 42, 37 | 10, 54 |
+| µs a request at 50,000, with a history | 31 | 23 |
+| its lag at p99, ms | 112 | 20 |
+
+The processor time is clear. The waits are too noisy to say how much of any gain is the generator's. On a quiet machine at 100,000 a second it took 20 to 25 µs, and its lag at p99 was 2.0 to 5.1 ms.
+Its profile is now flat, but for 10% in copying and 10% in waking threads. Like a gateway, it also keeps freed memory now, which we have not measured.
+
+## A new segment took three syncs
+
+With both mirrors syncing in 30 ms, requests were missed in bursts 2 s apart. Each burst was the move to a new segment, which all copies make at the same step. They synced its header, then its name, and then the mark in the old one with the new groups.
+With the sync that was under way, that is 120 ms of an answer's 150, and the client shed what queued behind it.
+
+| option | outcome |
+|---|---|
+| Sync the name beside the mark | This was once a bug: the mark can outlast a loss of power when the name does not. |
+| Write the mark after the answers have left | Not built. A crash and a lost file would then pass for a stream's end. |
+| **Make the next file ahead of time, under a name that says whose successor it is** | Chosen. The mark and the new groups share one wait. The mark alone makes the file count, and recovery names it if the writer had not. |
+
+| missed of 104,900, at a load of about 100 | | the worst second's p99, ms |
+|---|---|---|
+| 6.0.0 | 949; 1,407 | unanswered |
+| now | 0; 0; 0 | 104; 133; 68 |
+
+The same thread fills that file with as many zeros as the last segment suggests, so that the writer takes no fresh pages and its syncs record no new blocks. On these virtual machines, writing 256 kB took 0.12 ms at p99 over old pages, and 1.4 ms into fresh ones. Its gain for answers has not been measured.
+
+## Bulk writes
+
+Four processes appended and synced as a log does, while ten wrote files of 16 MB, for 2 s each, on ext4 without a journal. The wait is what a request at a random moment would meet.
+
+| the bulk writers | the log's sync at p90, and p99, ms | their MB/s |
+|---|---|---|
+| none | 4, 8 | |
+| sync each file at its end, as a store in a folder did | 288, 307 | 848 |
+| the same, deleting each file at once | 39, 63 | 1,177 |
+| `fdatasync` after each MB, as a gateway's cache did | 12, 19 | 571 |
+| `O_DIRECT` | 17, 33 | 1,386 |
+| **`sync_file_range` after each MB** | **9, 17** | **1,219** |
+| the same, one writer at a time | 7, 12 | 355 |
+
+`cluster/pacing.rs` does that for every store in a folder, the log's outbox, and the caches of gateways and mirrors, which includes a bundle that is being loaded. Other nodes' caches and working files are left alone, since they are often deleted before the system would write them, and no log shares their disk outside a trial. `log_dir` gives the log a device of its own, which we had no machine to time.
+
+## The number
+
+`TLS=1 RATE=100000 bench/number.sh` on a quiet virtual machine of 32 cores, with [these switches](the-tail.patch). These runs had the new generator at 16,000 a thread, and segments that were made ahead but not yet filled. Their handshakes were still over P-384. **6.0.0 was not run beside them**, and that machine took 23 s over a night that [had taken 10](costs-of-release-6.md).
+
+| pacing | p99 as the retrain begins, ms | the longest bare sync then | p99 of the run | of its worst 10 s | missed of 4 million | first night, s |
+|---|---|---|---|---|---|---|
+| none | 74; 64 | 22; 30 | 59; 64 | 93; unanswered | 75; 19,631 | 24.5; 22.9 |
+| **1 MB** | 31; 33 | 16; 18 | 41; 103 | 112; unanswered | 6,505; 31,028 | 24.3; 23.4 |
+| 256 kB | 34; 29 | 9; 11 | 28; 81 | 49; unanswered | 0; 29,079 | 23.6; 23.0 |
+| 1 MB, working files too | 49 | 28 | 55 | 117 | 6,504 | 24.1 |
+| 256 kB, one writer at a time | 33 | 15 | 87 | unanswered | 32,305 | 25.0 |
+| no disk: all in memory | 24 | 1 | 26 | 80 | 520 | 20.8 |
+
+The second run at 1 MB kept a history, and all its answers were right. Pacing halves the spike that it was meant for, and costs the night nothing that shows. Calm seconds had a p99 of 4 to 7 ms, and 7 to 10 on one gateway.
+
+**But the run's p99 is set by two spells that are there without a disk.** One comes one to three seconds after the gateway is killed, and has nearly all the misses. The other lasts a few seconds, about eight seconds later. In both, neither a bare sync nor a wait for a core took over 22 ms.
+Our guess is the machine's handing freed memory back to its host, which it does 2 s after a process frees it, and which [has stalled gateways before](gateway-efficiency.md#the-tail-on-separate-machines). Only a thread that touches fresh memory would feel it, and neither probe does.
+Slow handshakes would then have made it worse, since a client that waits opens more connections. The filled segments, the generator's kept memory and X25519 all answer that guess, and none has been timed here. The next step is this run beside 6.0.0, with `LOAD` set to each generator in turn.
