@@ -57,7 +57,7 @@ Four processes appended and synced as a log does, while ten wrote files of 16 MB
 
 ## The number
 
-`TLS=1 RATE=100000 bench/number.sh` on a quiet virtual machine of 32 cores, with [these switches](the-tail.patch). These runs had the new generator at 16,000 a thread, and segments that were made ahead but not yet filled. Their handshakes were still over P-384. **6.0.0 was not run beside them**, and that machine took 23 s over a night that [had taken 10](costs-of-release-6.md).
+`TLS=1 RATE=100000 bench/number.sh` on a quiet virtual machine of 32 cores, with [these switches](the-tail.patch) on commit `cda353e8`. These runs had the new generator at 16,000 a thread, and segments that were made ahead but not yet filled. Their handshakes were still over P-384. **6.0.0 was not run beside them**, and that machine took 23 s over a night that [had taken 10](costs-of-release-6.md).
 
 | pacing | p99 as the retrain begins, ms | the longest bare sync then | p99 of the run | of its worst 10 s | missed of 4 million | first night, s |
 |---|---|---|---|---|---|---|
