@@ -20,6 +20,7 @@ nav:
       - docs/top-layers.md
       - docs/policies.md
   - Answer for its decisions:
+      - docs/loans.md
       - docs/reports.md
       - docs/explanations.md
       - docs/alerts.md
@@ -33,6 +34,7 @@ nav:
   - Call it from a loan system:
       - docs/interfaces.md
       - docs/application-fields.md
+      - docs/products.md
       - docs/serving.md
   - Set it up:
       - docs/installing.md

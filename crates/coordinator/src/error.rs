@@ -41,6 +41,8 @@ pub enum RunError {
     Impasse(#[from] Impasse),
     #[error("there is no such version to start from")]
     NoSuchVersion,
+    #[error("{0:#}")]
+    EarlierWeights(anyhow::Error),
     #[error("{0}; restore it, or train afresh")]
     Irreplaceable(StoreError),
     #[error(
@@ -56,6 +58,21 @@ pub enum RunError {
          as in docs/tables.md, or amend the charter with `--set require_history=false`"
     )]
     NoHistory { bank: String },
+    #[error(
+        "{bank}'s history is dated, and its TOML file does not say where the loans are; add a line such as `loans = {{ source = \
+         \"loans.parquet\", id = \"application_id\", date = \"applied_on\", matures_months = 12 }}`"
+    )]
+    NoLoans { bank: String },
+    #[error(
+        "every matured loan of {bank}'s that has a label is held out, so there is nothing to learn; list older loans too, or \
+         amend the charter's `held_out_months`"
+    )]
+    AllHeldOut { bank: String },
+    #[error(
+        "none of the loans that the noisy labels were drawn for is left to learn from; list them again, or run `tribunal \
+         repair redraw-labels`, which spends more label privacy"
+    )]
+    DrawnLoansGone,
     #[error(
         "every `default` that training would use in {bank}'s file is {}, so every customer would get the same answer; \
          export the loans with the other outcome too", u8::from(*.outcome)
@@ -153,7 +170,7 @@ impl RunError {
     /// The member to blame, if this error halts the run and is that member's doing alone.
     pub fn vetoer(&self, charter: &Charter) -> Option<MemberId> {
         match self {
-            Self::CharterChanged(_) | Self::Impasse(_) => None,
+            Self::CharterChanged(_) | Self::Impasse(_) | Self::EarlierWeights(_) => None,
             Self::Diverged { suspects, .. } => match &suspects[..] {
                 [only] => charter.member(only),
                 _ => None,
@@ -169,6 +186,7 @@ impl RunError {
             Self::Data(error) => !error.is_bad_input(),
             Self::Bundle(error) => matches!(error, BundleError::Store(_)),
             Self::Erasures(error) => error.is::<StoreError>() || error.is::<updates::former::Unconverted>(),
+            Self::EarlierWeights(error) => error.downcast_ref().is_some_and(|it: &StoreError| !it.is_lost()),
             Self::Call(status) => wire::is_retryable(status),
             Self::OtherStore(_) | Self::StoreInDoubt(_) => true,
             Self::Store(_) | Self::Ledger(_) | Self::Task(_) | Self::TrainerGone(_) => true,

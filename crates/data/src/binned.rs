@@ -4,7 +4,7 @@ use arrow_array::ArrayRef;
 use charter::CustomerKey;
 
 use crate::{
-    DataError, Doubt, Far, Preprocessing, RowBinner, SHARD_ROWS, Source,
+    DataError, Doubt, Far, Period, Preprocessing, RowBinner, SHARD_ROWS, Source,
     preprocessing::{Binner, Extent},
     source::{Doubted, Ids},
     transpose::transpose,
@@ -13,6 +13,8 @@ use crate::{
 /// Consecutive rows of a file.
 pub struct Binned {
     ids: Ids,
+    /// In a dated table, when each row held, unless it is deleted.
+    pub periods: Vec<Option<Period>>,
     /// Row after row, with a byte for each of [`Preprocessing::columns`].
     pub cells: Vec<u8>,
     /// For each column, in these rows and all before them. It is empty for what only an update can be.
@@ -20,8 +22,13 @@ pub struct Binned {
 }
 
 impl Binned {
+    /// Those by which [`Source::sample`] knows these rows. They are their customers', unless the table is dated.
     pub fn keys(&self) -> &[CustomerKey] {
         &self.ids.keys
+    }
+
+    pub fn customers_key(&self, position: usize) -> CustomerKey {
+        self.ids.customers_key(position)
     }
 
     /// Integers if the file has them so, and otherwise strings.
@@ -40,6 +47,9 @@ impl Source {
         preprocessing: &Preprocessing,
         mut visit: impl FnMut(Binned) -> Result<(), DataError> + Send,
     ) -> Result<Vec<Doubt>, DataError> {
+        if self.is_dated() {
+            return self.for_each_of_table(preprocessing, visit);
+        }
         let features = self.features(true);
         let has_outdated_rows = || self.latest_rows().map(|(latest, rows)| (latest.len() as u64) < rows);
         if self.feed().is_none()
@@ -55,7 +65,8 @@ impl Source {
         let binner = RowBinner::new(preprocessing.clone());
         let pieces = self.whole_rows(true, &binner, SHARD_ROWS)?;
         for rows in &pieces {
-            visit(Binned { ids: Ids::of(rows.customers()), cells: binner.bin(rows), far: Vec::new() })?;
+            let (ids, (far, periods)) = (Ids::of(rows.customers()), Default::default());
+            visit(Binned { ids, periods, cells: binner.bin(rows), far })?;
         }
         Ok(binner.doubts(&pieces))
     }
@@ -77,7 +88,7 @@ impl Source {
         mut visit: impl FnMut(Binned) -> Result<(), DataError> + Send,
     ) -> Result<Vec<Doubt>, DataError> {
         let mut binner = Binner::new(preprocessing, Some(self), extent);
-        self.scan(&preprocessing.columns().collect::<Vec<_>>(), |batch| {
+        self.scan_rows(&preprocessing.columns().collect::<Vec<_>>(), |batch| {
             // A grader that does not say may be reading its very table.
             if extent == Extent::Unknown && preprocessing.has_dotted_ids == Some(false) {
                 batch.refuse_dotted_ids().map_err(|problem| self.error(problem))?;
@@ -90,7 +101,9 @@ impl Source {
             }
             let columns = binner.bin(&batch).map_err(|problem| self.error(problem))?;
             let far = binner.columns.iter().map(|column| column.far).collect();
-            visit(Binned { cells: transpose(&columns, batch.ids.keys.len()), ids: batch.ids, far })
+            let period = |at| batch.periods.get(at).map(|period| (!batch.is_deleted(at)).then_some(period));
+            let periods = (0..batch.ids.keys.len()).map_while(period).collect();
+            visit(Binned { cells: transpose(&columns, batch.ids.keys.len()), ids: batch.ids, periods, far })
         })?;
         binner.finish(&self.id_column()).map_err(|problem| self.error(problem))
     }

@@ -255,6 +255,12 @@ pub enum Problem {
     NoLabels(String),
     #[error("has no column `{0}`, which the charter lists under `application`; add it, or amend the charter")]
     NoField(String),
+    #[error("has no column `product`, which a charter with `products` needs; add it, or amend the charter")]
+    NoProductColumn,
+    #[error(
+        "has no labelled loan whose `product` is among the charter's, {0:?}; correct the one or the other"
+    )]
+    NoListedProduct(Vec<String>),
     #[error(
         "column `{column}`, row {row}: an application field must be a number; correct it, or make it null"
     )]
@@ -272,6 +278,35 @@ pub enum Problem {
         "column `{column}`, row {row}: duplicate of the ID in row {first}; keep one row for each customer"
     )]
     DuplicateRow { column: String, row: u64, first: u64 },
+    #[error("has no column `{0}`, which its description names for its dates; correct the name")]
+    NoDates(String),
+    #[error(
+        "is dated, and a table with one row for each customer is needed here; only a table in `history/` may have \
+         `as_of` or `valid`"
+    )]
+    Dated,
+    #[error(
+        "has no `month` column, and the table that it labels is dated; give the month in which each loan began, as \
+         `export labels` does"
+    )]
+    NoMonths,
+    #[error("column `{column}`, row {row}: the date is missing; fill it in, or remove the row")]
+    NoDate { column: String, row: u64 },
+    #[error(
+        "column `{column}`, row {row}: the cell is not a date; write it as 2026-01-31, or give its pattern as `csv.dates` \
+         in the table's TOML file"
+    )]
+    BadDate { column: String, row: u64 },
+    #[error("column `{column}`, row {row}: the period ends before it begins; correct it, or remove the row")]
+    EndsFirst { column: String, row: u64 },
+    #[error(
+        "row {row} has the same customer and date as row {first}; keep one row for each customer in a snapshot"
+    )]
+    TwiceAtOneDate { row: u64, first: u64 },
+    #[error(
+        "the periods of row {row} and row {first} overlap, and are of one customer; end each period where the next begins"
+    )]
+    Overlap { row: u64, first: u64 },
     #[error(
         "column `default`, row {row}: the label is not 0 or 1; correct it, make it null, or list the \
          column's words in the table's TOML file, with `label = {{ bad = [...], good = [...] }}`"
@@ -282,6 +317,19 @@ pub enum Problem {
          to one of those lists under `label`, or to `unknown` to score such customers without training on them"
     )]
     UnlistedLabel { column: String, row: u64 },
+    #[error("has no column `{0}`, which the bank's history names under `loans`; correct the name")]
+    NoLoanColumn(String),
+    #[error("column `{column}`, row {row}: the loan has no ID; fill it in, or remove the row")]
+    NoLoanId { column: String, row: u64 },
+    #[error(
+        "column `{column}`, row {row}: duplicate of the loan's ID in row {first}; keep one row for each loan"
+    )]
+    RepeatedLoan { column: String, row: u64, first: u64 },
+    #[error(
+        "has no month of loans that was {months} months old on {latest}, which is its latest date; list the older loans \
+         too or, if it lists only matured ones, set `matures_months = 0`"
+    )]
+    NoneMatured { latest: String, months: u16 },
     #[error("has no column `{0}`; an update replaces whole rows, so give every column of the table")]
     NotWhole(String),
     #[error(
@@ -343,7 +391,10 @@ impl Problem {
     /// The rows that it names.
     pub(crate) fn rows(&self) -> Vec<u64> {
         match *self {
-            Self::DuplicateRow { row, first, .. } => vec![row, first],
+            Self::DuplicateRow { row, first, .. }
+            | Self::RepeatedLoan { row, first, .. }
+            | Self::TwiceAtOneDate { row, first }
+            | Self::Overlap { row, first } => vec![row, first],
             Self::CorruptColumn { row, .. }
             | Self::Ragged { row, .. }
             | Self::Endless { row }
@@ -352,6 +403,9 @@ impl Problem {
             | Self::BadId { row, .. }
             | Self::DuplicateId { row, .. }
             | Self::BadLabel { row }
+            | Self::NoDate { row, .. }
+            | Self::BadDate { row, .. }
+            | Self::EndsFirst { row, .. }
             | Self::NotUtf8 { row: row @ 1.. }
             | Self::Totals { row }
             | Self::OtherDecimals { row }
@@ -369,6 +423,7 @@ impl Problem {
             | Self::OtherNotation { row, .. }
             | Self::OtherScale { row, .. }
             | Self::UnlistedLabel { row, .. }
+            | Self::NoLoanId { row, .. }
             | Self::KindChanged { row, .. } => vec![row],
             _ => Vec::new(),
         }

@@ -1,7 +1,7 @@
 //! The rows that are held in memory.
 
 use charter::CustomerKey;
-use data::{DataError, Doubt, Preprocessing, Source};
+use data::{CheckedDates, DataError, Doubt, Month, Preprocessing, Source};
 
 const MAX_ROWS: usize = 1 << 22;
 const MAX_CELLS: usize = 1 << 30;
@@ -12,6 +12,7 @@ pub fn most_rows(columns: usize) -> usize {
 }
 
 /// A row of cells for each of these customers, whose keys must rise. One that the table lacks is all null.
+/// For a dated table the keys are those of [its sample](Source::sample).
 pub fn cells(
     table: &Source,
     preprocessing: &Preprocessing,
@@ -30,4 +31,29 @@ pub fn cells(
         Ok(())
     })?;
     Ok((cells, doubts))
+}
+
+/// For each of these customers, whose keys must rise, the cells of the row that a loan of their month learns from.
+pub fn cells_as_of(
+    table: &Source,
+    preprocessing: &Preprocessing,
+    customers: &[CustomerKey],
+    months: &[Option<Month>],
+) -> Result<Vec<u8>, DataError> {
+    let (width, calendar) =
+        (preprocessing.columns().len(), table.check_dates(&CheckedDates::default(), &|| Ok(()))?.calendar());
+    let mut cells = vec![data::MISSING; customers.len() * width];
+    table.for_each_of_table(preprocessing, |binned| {
+        for (position, (period, row)) in binned.periods.iter().zip(binned.cells.chunks(width)).enumerate() {
+            if let Ok(at) = customers.binary_search(&binned.customers_key(position))
+                && period
+                    .zip(months[at])
+                    .is_some_and(|(period, month)| calendar.months(period).contains(&month))
+            {
+                cells[at * width..][..width].copy_from_slice(row);
+            }
+        }
+        Ok(())
+    })?;
+    Ok(cells)
 }

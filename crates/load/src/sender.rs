@@ -10,14 +10,14 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use client::{Application, Client, Error, Exchange, Fields, Gateways, Http, Options};
+use client::{Application, Client, Error, Exchange, Gateways, Http, Options};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     sync::mpsc::{self, error::TrySendError},
     task::{JoinSet, yield_now},
 };
 
-use crate::{Clock, DEADLINE, Outcome, PATIENCE, Request, due::Due, tally::Sample};
+use crate::{Clock, DEADLINE, Loan, Outcome, PATIENCE, Request, due::Due, tally::Sample};
 
 /// Enough that the runtime runs out of ready tasks before it starts the next round.
 const POLLS_PER_ROUND: u32 = 4096;
@@ -33,7 +33,7 @@ const WARM_LATENCY_S: f64 = 0.025;
 /// How each sender of one load works.
 #[derive(Clone)]
 pub struct Plan {
-    pub application: Option<Arc<Fields>>,
+    pub loan: Option<Arc<Loan>>,
     pub explain: bool,
     pub keeps_history: bool,
     pub options: Options,
@@ -52,7 +52,7 @@ impl Plan {
             in_flight(LONGEST_LATENCY_S).max(Options::default().connections).min(affordable).max(1);
         let short_backlog = Duration::from_secs_f64(SHORT_BACKLOG * threads as f64 / per_second);
         Self {
-            application: None,
+            loan: None,
             explain: false,
             keeps_history: false,
             options: Options { deadline: DEADLINE, grace: PATIENCE - DEADLINE, connections, http, near: 0 },
@@ -167,12 +167,12 @@ async fn send_all(
                 is_more_due = due.take(&mut round);
                 let sent = Instant::now();
                 for request in round.drain(..) {
-                    let application = plan.application.clone();
+                    let loan = plan.loan.clone();
                     if sent > request.due + plan.max_lag {
                         let exchange = Exchange::failed(Error::Shed);
-                        record(Outcome { request, application, explain, sent, received: sent, exchange })?;
+                        record(Outcome { request, loan, explain, sent, received: sent, exchange })?;
                     } else {
-                        in_flight.spawn(send(client.clone(), request, application, explain));
+                        in_flight.spawn(send(client.clone(), request, loan, explain));
                     }
                 }
                 yield_now().await;
@@ -182,10 +182,11 @@ async fn send_all(
     }
 }
 
-async fn send(client: Client, request: Request, application: Option<Arc<Fields>>, explain: bool) -> Outcome {
+async fn send(client: Client, request: Request, loan: Option<Arc<Loan>>, explain: bool) -> Outcome {
     let sent = Instant::now();
-    let asked =
-        Application { application: application.as_deref(), ..Application::new(request.customer, explain) };
+    let asked = loan
+        .as_ref()
+        .map_or(Application::new(request.customer, explain), |it| it.application(request.customer, explain));
     let exchange = client.exchange(&asked).await;
-    Outcome { request, application, explain, sent, received: Instant::now(), exchange }
+    Outcome { request, loan, explain, sent, received: Instant::now(), exchange }
 }

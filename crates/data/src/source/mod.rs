@@ -5,6 +5,9 @@ mod changes;
 mod coded;
 mod comparison;
 mod csv;
+pub(crate) mod dated;
+mod dated_check;
+mod dated_survey;
 mod dates;
 mod declared;
 mod description;
@@ -19,14 +22,17 @@ mod hybrid;
 pub(crate) mod id_form;
 mod ids;
 mod label_copies;
+mod loans;
 mod lone_id;
 mod lookup;
 mod lowest;
 mod names;
 mod notation;
+mod outcomes;
 mod pages;
 mod parquet;
 mod parts;
+mod piles;
 mod points;
 mod shape;
 mod storage;
@@ -73,8 +79,12 @@ use self::{
 };
 pub use self::{
     comparison::Comparison,
+    dated::{Loans, Period},
+    dated_check::CheckedDates,
+    dated_survey::DateSurvey,
     description::{Description, S3Access, members_in},
     helpers::{Helpers, Question},
+    loans::LoanBook,
     lone_id::{IdRewriter, UnclearId},
     shape::Shape,
     storage::{Entry, Storage},
@@ -122,6 +132,8 @@ pub struct Source {
     marks: Vec<(String, Mark)>,
     /// Whether its files give their IDs different types.
     mixes_ids: bool,
+    /// What a [check of its dates](Self::check_dates) has drawn on the way, which spares a fit one reading of the IDs.
+    sampled: Arc<OnceLock<lowest::Lowest>>,
     helpers: Option<Arc<dyn Helpers>>,
     /// If there is any, it is also the `storage`.
     fetched: Option<Arc<Fetched>>,
@@ -143,6 +155,8 @@ pub(crate) struct Batch {
     /// Which rows a change feed has marked as deleted or as old images, if the table has such marks. Their cells are null.
     pub deleted: Option<Vec<bool>>,
     changes: Option<Changes>,
+    /// In a dated table, when each row held.
+    pub periods: dated::Periods,
 }
 
 impl Batch {
@@ -228,6 +242,7 @@ impl Source {
             ignored,
             marks: Vec::new(),
             mixes_ids: false,
+            sampled: Arc::default(),
             helpers: None,
             fetched: None,
             text_stretches: None,
@@ -250,6 +265,9 @@ impl Source {
                 name => name,
             };
             source.columns.insert(ours.into(), name);
+        }
+        if let Some(lacking) = source.date_columns().find(|&it| !source.columns.contains_key(it)) {
+            return Err(source.error(Problem::NoDates(lacking.into())));
         }
         Ok(source)
     }
@@ -441,7 +459,7 @@ impl Source {
     /// the file shows that. So whether a file can be read does not depend on the order of its rows.
     pub(crate) fn look_ahead(&self, name: &str, cells: &Cells, known: Notation) -> Result<Notation, Problem> {
         let mut shown = known;
-        let scanned = self.scan(&[name], |batch| {
+        let scanned = self.scan_rows(&[name], |batch| {
             let before = shown;
             shown = batch.columns[0].parse(shown).map_or(shown, |numbers| numbers.notation);
             if shown != before && cells.numbers(shown).is_ok() { Err(DataError::Cancelled) } else { Ok(()) }
@@ -466,6 +484,7 @@ impl Source {
 
     /// The customers, and their labels if `names` has that column. Each thread reads a stretch.
     fn list(&self, names: &[&str]) -> Result<(CustomerList, Vec<Option<bool>>), DataError> {
+        self.require_undated()?;
         let take = |labels: &mut Vec<_>, stored: Stored, first_row| {
             let read = stored.cells().labels().map(|read| labels.extend(read));
             read.map_err(|Misfit(at)| Problem::BadLabel { row: first_row + at as u64 })
@@ -544,12 +563,22 @@ impl Source {
         let has_label = is_label_holder || self.description.label.is_some();
         let reserved =
             |name: &str| name == ID_COLUMN || (has_label && name == LABEL_COLUMN) || self.is_mark(name);
-        self.columns.keys().map(String::as_str).filter(|name| !reserved(name)).collect()
+        let is_feature = |name: &&str| !reserved(name) && self.date_columns().all(|it| it != *name);
+        self.columns.keys().map(String::as_str).filter(is_feature).collect()
+    }
+
+    /// A [`Self::scan_rows`] for whoever takes its keys for customers', and so cannot read a dated table.
+    pub(crate) fn scan(
+        &self,
+        names: &[&str],
+        visit: impl FnMut(Batch) -> Result<(), DataError> + Send,
+    ) -> Result<(), DataError> {
+        self.require_undated().and_then(|()| self.scan_rows(names, visit))
     }
 
     /// Visits every row in the file's order, reading each batch while the one before is being visited.
     /// Nothing seen may be relied on until this returns `Ok`.
-    pub(crate) fn scan(
+    pub(crate) fn scan_rows(
         &self,
         names: &[&str],
         mut visit: impl FnMut(Batch) -> Result<(), DataError> + Send,
@@ -569,7 +598,7 @@ impl Source {
         visit: &mut (impl FnMut(Batch) -> Result<(), DataError> + Send),
     ) -> Result<u64, DataError> {
         let (mut names, part, mut next_row) = (self.names_in_files(names)?, self.part(file)?, first_row);
-        names.extend(self.change_marks().chain([self.description.id()]));
+        names.extend(self.keying_columns());
         let blame = |problem| self.error_in(file, part.file.blame(problem));
         let mut reader = match text.clone() {
             None => part.reader(&names, None).map_err(blame)?,
@@ -591,7 +620,12 @@ impl Source {
         Ok(next_row)
     }
 
-    /// `names` are the files' own, and end with any marks of changes, and then that of the IDs.
+    /// Those that every batch is read with: any dates, any marks of changes, and the IDs.
+    fn keying_columns(&self) -> impl Iterator<Item = &str> {
+        self.date_columns().chain(self.change_marks()).chain([self.description.id()])
+    }
+
+    /// `names` are the files' own, and end with the [`Self::keying_columns`].
     fn batch_of(
         &self,
         part: &Part,
@@ -603,16 +637,19 @@ impl Source {
         let mut columns = part.complete(names, stored, rows)?;
         let ids = columns.pop().ok_or(Problem::Changed)?;
         let ids = if part.has_uuids() { ids::uuids_as_text(&ids) } else { ids };
-        let mut ids = Ids::read(self.description.id(), &ids, &self.description.id_form, first_row)?;
-        ids.integers.take_if(|_| self.mixes_ids);
         let marks = columns.split_off(columns.len().checked_sub(self.marks.len()).ok_or(Problem::Changed)?);
         let changes =
             (!marks.is_empty()).then(|| Changes::read(&self.marks, marks, first_row)).transpose()?;
         let deleted = changes.as_ref().map(Changes::are_past);
+        let dates = columns.len().checked_sub(self.date_columns().count()).ok_or(Problem::Changed)?;
+        let periods = self.periods(part, columns.split_off(dates), deleted.as_deref(), first_row)?;
+        let (id, form) = (self.description.id(), &self.description.id_form);
+        let mut ids = Ids::read(id, (&ids, &periods), form, first_row)?;
+        ids.integers.take_if(|_| self.mixes_ids);
         for (cells, name) in columns.iter_mut().zip(names) {
             self.interpret((part, name), cells, deleted.as_deref(), first_row)?;
         }
-        Ok(Batch { first_row, ids, columns, deleted, changes })
+        Ok(Batch { first_row, ids, columns, deleted, changes, periods })
     }
 
     /// Gives one column the stated notation, blanks its deleted rows, and turns a label's words into booleans.

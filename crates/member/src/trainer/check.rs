@@ -9,7 +9,7 @@ use updates::{LogView, RowKind};
 use super::{
     Home, binning,
     ingest::Order,
-    reading::Files,
+    reading::{Files, History},
     session::{Material, Session},
 };
 use crate::{error::TrainerError, signed};
@@ -70,7 +70,10 @@ impl Session {
     pub async fn seek_former_rows(&self, mut files: Files, order: &Order) -> Result<Files, TrainerError> {
         let (Some(earlier), _) = self.baseline(order.served_run).await? else { return Ok(files) };
         let bins = [&earlier.preprocessing, &files.preprocessing];
-        let history = files.history.as_mut().zip(earlier.history.as_ref());
+        let history = match &mut files.history {
+            Some(History::Undated(file)) => Some(file).zip(earlier.history.as_ref()),
+            Some(History::Dated(..)) | None => None,
+        };
         for (file, earlier) in
             [Some((&mut files.current, &earlier.current)), history].into_iter().flatten().collect::<Vec<_>>()
         {
@@ -114,10 +117,10 @@ impl Session {
         })
         .await;
         if self.member() == self.charter().bank() {
-            // An amendment that makes a column an application field takes it out of the table.
-            let fields = &self.charter().application;
-            findings
-                .retain(|(_, it)| !matches!(&it.change, Change::ColumnGone(name) if fields.contains(name)));
+            // An amendment that makes a column an application field, or the product, takes it out of the table.
+            findings.retain(
+                |(_, it)| !matches!(&it.change, Change::ColumnGone(name) if self.charter().has_field(name)),
+            );
         }
         for (place, Finding { change, .. }) in &findings {
             tracing::warn!(run = self.run.0, "the data differs from the last version's: {place}{change}");

@@ -29,7 +29,11 @@ fn open(node: &Node, data: &Path, is_history: bool) -> Result<Source, DataError>
     let is_left_out =
         |column: &str| (name == charter.label_holder && charter.has_field(column)) || charter.bans(column);
     let folder = if is_history { &data.join(HISTORY) } else { data };
-    Ok(watched::find(folder, name)?.without(is_left_out).fetched_once())
+    let source = watched::find(folder, name)?;
+    if !is_history {
+        source.require_undated()?;
+    }
+    Ok(source.without(is_left_out).fetched_once())
 }
 
 /// The same, with any workers as its helpers.

@@ -5,6 +5,8 @@ mod lending;
 mod members;
 mod monitor;
 mod plots;
+mod products;
+mod vintages;
 
 use anyhow::{Context, Result};
 use charter::TopLayer;
@@ -12,7 +14,7 @@ use chrono::DateTime;
 use commit::Job;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
-use crate::{Comparison, Economics, Figures, Finding, Lending, Report};
+use crate::{Check, Comparison, Economics, Figures, Finding, Lending, Report};
 
 /// What the reader would like to see. Whatever is left out follows from the charter.
 #[derive(Clone, Copy, Debug, Default)]
@@ -25,6 +27,9 @@ pub struct Assumptions {
 impl Assumptions {
     /// The cut-off that was measured nearest to the one that is asked for.
     fn lending(self, figures: &Figures) -> Result<&Lending> {
+        if let Some(own) = figures.at_own_cutoffs.as_ref().filter(|_| self.cutoff.is_none()) {
+            return Ok(own);
+        }
         let distance = |at: &Lending| (at.cutoff - self.cutoff.unwrap_or(figures.at_cutoff.cutoff)).abs();
         let nearest = figures.lending.iter().min_by(|a, b| distance(a).total_cmp(&distance(b)));
         nearest.context("the report has no cut-offs")
@@ -44,8 +49,10 @@ impl Report {
             @if let Some(figures) = &self.figures {
                 (summary(figures))
                 (self.basis())
+                (self.latest_months())
                 @if let Some(warning) = self.warning() { p.warning { "Note that " (warning) "." } }
                 (self.gates())
+                (products::section(self))
                 (self.swaps())
                 @let economics = Economics::new(figures.at_cutoff.cutoff, assumptions.margin, assumptions.loss);
                 (lending::section(figures, assumptions.lending(figures)?, economics)?)
@@ -57,6 +64,7 @@ impl Report {
                 (members(figures))
             } @else {
                 p.warning { "Nobody was held out, so nothing was measured. Label more customers, or raise the charter's " code { "held_out" } "." }
+                (self.latest_months())
                 (self.gates())
                 (self.swaps())
             }
@@ -67,9 +75,11 @@ impl Report {
     }
 
     pub fn title(&self) -> String {
+        let product =
+            self.product.as_ref().map(|name| format!(", for the product {name}")).unwrap_or_default();
         match self.version {
-            Some(version) => format!("Version {version}"),
-            None => format!("The candidate of run {}", self.run),
+            Some(version) => format!("Version {version}{product}"),
+            None => format!("The candidate of run {}{product}", self.run),
         }
     }
 
@@ -104,8 +114,21 @@ impl Report {
     fn basis(&self) -> Markup {
         html! {
             @if self.history {
+                @if !self.dated {
+                    p.warning {
+                        b { "The history has no dates, so every labelled loan must have begun after its rows were taken. " }
+                        "A row from later on may show the default, and these figures are then far too good. For loans that began "
+                        "on different days, give each member's history " code { "as_of" } " or " code { "valid" } "."
+                    }
+                }
                 p.note {
-                    "These figures come from the members' histories: the rows as they stood before the outcomes. The drift, the "
+                    @if self.dated {
+                        "These figures come from the members' histories: each matured loan with the rows as they stood before its "
+                        "month. A held-out customer counts once for each of their loans. "
+                    } @else {
+                        "These figures come from the members' histories: the rows as they stood before the outcomes. "
+                    }
+                    "The drift, the "
                     "change in the certified share and each member's alerts come from today's rows. A history has no alerts, "
                     "so as many of its customers are taken to be referred for one as are today."
                 }
@@ -120,29 +143,27 @@ impl Report {
         }
     }
 
+    fn latest_months(&self) -> Markup {
+        let Some(it) = &self.out_of_time else { return html! {} };
+        html! {
+            h2 { "Out of time" }
+            table {
+                tr { th { "months" } th { "loans" } th { "AUC" } th { "standard error" } th { "predicted defaults" } th { "realised" } }
+                tr {
+                    td { (it.months[0]) " to " (it.months[1]) } td { (it.loans) }
+                    td { (number(it.auc)) } td { (number(it.auc_standard_error)) }
+                    td { (percent(it.predicted)) } td { (percent(it.realised)) }
+                }
+            }
+            p.note { "These are the latest months that have matured. The model has learned from no loan of theirs, nor any later one." }
+        }
+    }
+
     fn gates(&self) -> Markup {
         html! {
             @if !self.checks.is_empty() {
                 h2 { "Gates" }
-                table {
-                    tr { th { "measure" } th { "gate" } th { "limit" } th { "measured" } th { "finding" } }
-                    @for check in &self.checks {
-                        tr {
-                            td { (check.gate.measure()) }
-                            td { code { (check.gate) } }
-                            td { (check.limit) }
-                            td { (number(check.measured)) }
-                            td {
-                                @match check.finding {
-                                    Finding::Passed => "passed",
-                                    Finding::Failed => b { "failed" },
-                                    Finding::Waived if check.is_incomparable => b { "waived by the operator: it could not be measured" },
-                                    Finding::Waived => "waived: nothing to compare with",
-                                }
-                            }
-                        }
-                    }
-                }
+                (gates_table(&self.checks))
             }
         }
     }
@@ -221,6 +242,31 @@ fn document(title: &str, body: Markup) -> String {
     page.into_string()
 }
 
+fn gates_table(checks: &[Check]) -> Markup {
+    html! {
+        table {
+            tr { th { "measure" } th { "gate" } th { "limit" } th { "measured" } th { "finding" } }
+            @for check in checks {
+                tr {
+                    td { (check.gate.measure()) }
+                    td { code { (check.gate) } }
+                    td { (check.limit) }
+                    td { (number(check.measured)) }
+                    td {
+                        @match check.finding {
+                            Finding::Passed => "passed",
+                            Finding::Failed => b { "failed" },
+                            Finding::Waived if check.is_incomparable => b { "waived by the operator: it could not be measured" },
+                            Finding::Waived => "waived: nothing to compare with",
+                            Finding::Shown => "not judged for this product",
+                        }
+                    }
+                }
+            }
+        }
+    }
+}
+
 fn summary(figures: &Figures) -> Markup {
     let (at, served) = (figures.at_cutoff, figures.as_served());
     let tiles = [
@@ -234,7 +280,9 @@ fn summary(figures: &Figures) -> Markup {
     html! {
         div.tiles { @for (figure, name) in tiles { div { b { (figure) } (name) } } }
         p.note {
-            "These are the actions under the policy " code { (figures.policy.name()) } " at the cut-off of " (at.cutoff) ", on " (figures.customers) " held-out customers, whose labels neither training nor \
+            "These are the actions under the policy " code { (figures.policy.name()) }
+            @if figures.at_own_cutoffs.is_some() { " at each product's cut-off" } @else { " at the cut-off of " (at.cutoff) }
+            ", on " (figures.customers) " held-out customers, whose labels neither training nor \
              the refit has seen. " (figures.labelled) " of them have a label, and " (percent(figures.default_rate))
             " of those defaulted. An answer with an alert is referred, and is not " (figures.top_layer.firm_status()) "."
         }
@@ -344,7 +392,8 @@ fn stability(comparison: Option<&Comparison>, top_layer: TopLayer) -> Result<Mar
                     table {
                         tr { th { (comparison.customers) " held out by both" } th { "version " (comparison.served_version) } th { "this one" } }
                         @if let Some(auc) = comparison.auc {
-                            tr { td { "AUC, by the newer labels" } td { (number(auc.served)) } td { (number(auc.candidate)) } }
+                            @let judged: usize = comparison.outcomes.iter().sum();
+                            tr { td { "AUC, by the newer labels" @if judged > 0 { " of " (judged) } } td { (number(auc.served)) } td { (number(auc.candidate)) } }
                         }
                         @if let Some(certified) = comparison.certified {
                             tr { td { (top_layer.firm_status()) } td { (percent(certified.served)) } td { (percent(certified.candidate)) } }

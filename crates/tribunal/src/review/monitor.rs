@@ -2,21 +2,20 @@
 
 use std::{
     hash::{BuildHasher, RandomState},
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::Arc,
 };
 
-use anyhow::{anyhow, ensure};
-use charter::FieldValues;
+use anyhow::{bail, ensure};
 use clap::Args;
 use control::{
     operator::{Book, Choice},
     reports::Which,
 };
-use data::{Description, Roster};
 use decisions::{Challenger, Day, Logged, Search, recent::Application};
-use report::{Challenges, Made, Served, Tallies};
+use report::{Challenges, Known, Made, Served, Tallies};
 
+use super::outcomes::{self, Ageing, Outcomes};
 use crate::{
     answers::decisions::{NO_APPLICATIONS, action_named, witnessed_up_to_now},
     common::{Reporting, keep_inputs},
@@ -30,15 +29,20 @@ pub struct Monitor {
     #[command(flatten)]
     target: Reporting,
     /// A Parquet or CSV file with `application_id`, and `default` as 0 or 1, or null while the outcome is
-    /// unknown. Without it, the page has only actions and drift
+    /// unknown. With a `default_date` too, the page shows vintages. Without the file, it has only actions and drift
     #[arg(long, value_name = "FILE")]
     outcomes: Option<PathBuf>,
+    #[command(flatten)]
+    ageing: Ageing,
     /// Leave out the decisions before this day, in UTC
     #[arg(long, value_name = "YYYY-MM-DD")]
     since: Option<Day>,
     /// Count only what the token of this name asked for
     #[arg(long, value_name = "NAME")]
     token: Option<String>,
+    /// Count only the applications for this product
+    #[arg(long, value_name = "NAME")]
+    product: Option<String>,
     /// Also score the applications that came after this kept version, or `candidate`, was made, and compare the two
     #[arg(long, value_name = "VERSION")]
     challenger: Option<Choice>,
@@ -51,10 +55,17 @@ impl Monitor {
     pub async fn run(self) -> anyhow::Result<()> {
         let page = self.out.as_deref().or((!self.target.json).then_some(USUAL_PAGE.as_ref()));
         page.map_or(Ok(()), |page| keep_inputs(page, &self.outcomes))?;
-        let (applications, defaulted) = self.outcomes.as_deref().map(read_outcomes).transpose()?.unzip();
+        let product = self.product.as_deref();
+        let read = self.outcomes.as_deref().map(|file| outcomes::read(file, &self.ageing, product));
+        let (applications, known, of_other_products) = match read.transpose()? {
+            Some(Outcomes { applications, known, of_other_products }) => {
+                (Some(applications), known, of_other_products)
+            }
+            None => (None, Known::Final(Vec::new()), Vec::new()),
+        };
         let store = self.target.cluster.store()?;
         let operator = self.target.cluster.operator()?;
-        let baselines = operator.reports().baselines().await?;
+        let baselines = operator.reports().baselines(product).await?;
         let (mut book, mut challenges) = (None, None);
         if let Some(choice) = self.challenger {
             let loaded = spinning("loading the challenger", operator.book_as_sealed(choice)).await?;
@@ -63,10 +74,10 @@ impl Monitor {
                 unix_ms: operator.reports().get(Which::Run(run)).await?.map(|it| it.assessed_unix_ms),
                 version: if let Choice::Version(version) = choice { Some(version) } else { None },
             };
-            (book, challenges) =
-                (Some(loaded), Some(Challenges::new(made, defaulted.clone().unwrap_or_default())));
+            (book, challenges) = (Some(loaded), Some(Challenges::new(made)));
         }
-        let mut tallies = Tallies::new(baselines, defaulted.unwrap_or_default());
+        let mut tallies = Tallies::new(baselines, known);
+        of_other_products.into_iter().for_each(|at| tallies.leave_out(at));
         let hasher = RandomState::new();
         let witnessed = witnessed_up_to_now(&self.target.cluster).await;
         let reading = spinner("reading the log");
@@ -74,6 +85,10 @@ impl Monitor {
             reading.inc(1);
             let Logged { unix_us, version, action, risk, application_id, token, customer_id, .. } = logged;
             let row = || applications.as_ref()?.row(application_id?.parse().ok()?);
+            if product.is_some() && logged.product != product {
+                row().inspect(|row| tallies.leave_out(row.0 as usize));
+                return Ok(());
+            }
             let outcome = row().map(|row| (row.0 as usize, hasher.hash_one((token, customer_id))));
             let served = Served { unix_us, version, action: action_named(action)?, risk, outcome };
             tallies.add(served);
@@ -93,10 +108,16 @@ impl Monitor {
         let coverage = search.for_each_application(&store, add).await?;
         drop(reading);
 
-        let mut monitoring = tallies.finish(coverage.gaps.iter().map(ToString::to_string).collect());
-        monitoring.challenge =
-            challenges.zip(self.challenger).map(|(it, choice)| it.finish(choice.to_string()));
-        ensure!(!monitoring.months.is_empty(), NO_APPLICATIONS);
+        let gaps = coverage.gaps.iter().map(ToString::to_string).collect();
+        let monitoring = tallies.finish(gaps, challenges.zip(self.challenger.map(|it| it.to_string())));
+        let has_vintages = monitoring.vintages.as_ref().is_some_and(|it| !it.months.is_empty());
+        if monitoring.months.is_empty() && !has_vintages {
+            let Some(product) = product else { bail!(NO_APPLICATIONS) };
+            let known = operator.charter.product_names();
+            bail!(
+                "the log has no application for the product `{product}`; the charter's products are {known:?}"
+            );
+        }
         if let Some(challenge) = &monitoring.challenge {
             ensure!(
                 challenge.compared() > 0,
@@ -115,23 +136,10 @@ impl Monitor {
 
 /// A request's own cut-off counts only if the challenger's charter would allow it.
 fn challenger(book: Book) -> Challenger {
-    Arc::new(move |Application { customer, fields, cutoff }| {
+    Arc::new(move |application: Application| {
         let charter = &book.snapshot.bundle.charter;
-        let fields =
-            FieldValues::new(charter, |name| Some(fields.iter().find(|(given, _)| given == name)?.1));
-        let ruling =
-            book.rule(book.row(customer)?, &fields, cutoff.filter(|&it| charter.policy.allows_cutoff(it)))?;
+        let (terms, cutoff) = application.is_offered_by(charter).then(|| application.under(charter))?;
+        let ruling = book.rule(book.row(application.customer)?, &terms, cutoff)?;
         Some((ruling.verdict.risk, ruling.advice.action.name()))
     })
-}
-
-/// The file is read as a table of labels, with applications in the place of customers. Its errors are reworded to match.
-fn read_outcomes(file: &Path) -> anyhow::Result<(Roster, Vec<Option<bool>>)> {
-    let read = Description::at(file).and_then(|mut table| {
-        table.id.get_or_insert("application_id".into());
-        cluster::tables::open(table)?.labels()
-    });
-    let reword = |text: String| text.replace("each customer", "each application");
-    let (applications, defaulted) = read.map_err(|error| anyhow!(reword(error.to_string())))?;
-    Ok((Roster::for_inspection(&applications)?, defaulted))
 }

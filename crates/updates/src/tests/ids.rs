@@ -15,6 +15,7 @@ async fn race(seed: u64, submissions: &[Submission]) -> (Member, Vec<Appended>) 
     for _ in submissions {
         logs.push(member.embedder().await);
     }
+    *member.clock.yields.lock() = true;
     *member.store.delays.lock() = Some(ChaCha8Rng::seed_from_u64(seed));
     let appends = logs.iter().zip(submissions).map(|(log, it)| log.append(std::slice::from_ref(it)));
     let appended = join_all(appends).await.into_iter().flat_map(Result::unwrap).collect();
@@ -37,7 +38,7 @@ async fn of_two_bodies_under_one_id_only_one_is_stored_and_only_its_sender_hears
             [served(&fresh, "ann").await.is_some(), served(&fresh, "bob").await.is_some(), is_erased];
         assert!(applied.iter().filter(|&&it| it).count() <= 1, "seed {seed}: {applied:?}");
         assert!(appended.iter().map(|&it| it != Appended::IdTaken).eq(applied), "seed {seed}: {appended:?}");
-        assert_eq!(member.names("updates/claims"), [""; 0]);
+        assert_eq!(member.intents(), [""; 0]);
         won += u64::from(applied.contains(&true));
     }
     assert!(won > SEEDS * 9 / 10, "all were refused in {} races", SEEDS - won);
@@ -78,7 +79,7 @@ async fn it_changes_nothing_that_a_first_attempt_lands_after_its_retry() {
         member.copy_in(&late);
     }
     send(&peer, rows("dan,2")).await;
-    assert_eq!(member.names("updates/claims"), [""; 0]);
+    assert_eq!(member.intents(), [""; 0]);
 }
 
 #[tokio::test]
@@ -105,5 +106,5 @@ async fn a_retry_is_taken_although_two_dead_attempts_disagree_or_a_claim_is_dama
     let position = send(&log, rows("ann,1")).await;
     assert_eq!(served(&log, "ann").await, Some(position));
     send(&log, rows("bob,1")).await;
-    assert_eq!(member.names("updates/claims"), [""; 0]);
+    assert_eq!(member.intents(), [""; 0]);
 }
