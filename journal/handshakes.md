@@ -16,7 +16,12 @@ The time is the whole gateway's, the answer and the closing included. The new co
 About 250 µs of that is on the handshakes' thread, so one thread ends near 4,000 a second. A gateway now has one for every four of its own, which is also the most that a flood of hellos can take.
 Addresses still take turns, but one may use all those threads, since behind a proxy every client has the same.
 
-MEASURED
+| a gateway of eight threads, on the same shared cores | 6.0.0 | now |
+|---|---|---|
+| at a load of 60 to 80 | 537; 516; 505 | 3,257 to 3,431, in six runs |
+| at 100 to 190 | 306; 290; 264 | 1,023 to 2,252, in six runs |
+
+**We have not seen 4,000.** Two threads at 250 µs should allow it, but we have no run with the client on other cores, or on a quiet machine.
 
 Keys and authorities that exist go on working, and an old authority signs new P-256 keys. A gateway gains only half until its HTTPS certificate has been issued again.
 

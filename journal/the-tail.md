@@ -18,6 +18,7 @@ Both generators sent to the same gateways in turn, on eight cores of a machine a
 | µs a request at 50,000, with a history | 31 | 23 |
 | its lag at p99, ms | 112 | 20 |
 
+In `bench/number.sh` at 25,000 a second on those cores, against 6.0.0's nodes, the generator alone took the p99 from 65 to 61 ms, its cost from 45 to 31 µs, and its lag from 28 to 32 ms, in one run each.
 The processor time is clear. The waits are too noisy to say how much of any gain is the generator's. On a quiet machine at 100,000 a second it took 20 to 25 µs, and its lag at p99 was 2.0 to 5.1 ms.
 Its profile is now flat, but for 10% in copying and 10% in waking threads. Like a gateway, it also keeps freed memory now, which we have not measured.
 
@@ -72,4 +73,5 @@ The second run at 1 MB kept a history, and all its answers were right. Pacing ha
 
 **But the run's p99 is set by two spells that are there without a disk.** One comes one to three seconds after the gateway is killed, and has nearly all the misses. The other lasts a few seconds, about eight seconds later. In both, neither a bare sync nor a wait for a core took over 22 ms.
 Our guess is the machine's handing freed memory back to its host, which it does 2 s after a process frees it, and which [has stalled gateways before](gateway-efficiency.md#the-tail-on-separate-machines). Only a thread that touches fresh memory would feel it, and neither probe does.
-Slow handshakes would then have made it worse, since a client that waits opens more connections. The filled segments, the generator's kept memory and X25519 all answer that guess, and none has been timed here. The next step is this run beside 6.0.0, with `LOAD` set to each generator in turn.
+Slow handshakes would then have made it worse, since a client that waits opens more connections. The filled segments, the generator's kept memory and X25519 all answer that guess, and none has been timed here.
+One run of all of them at 25,000 a second, on the busy machine and in a build whose scoring is far slower than a release's, had a p99 of 86 ms and missed 2,177 of a million, where 6.0.0 missed 2 and 8. So a regression is not ruled out. The next step is this run beside 6.0.0, with `LOAD` set to each generator in turn.
