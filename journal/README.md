@@ -19,6 +19,7 @@ early model in PyTorch, whose figures are marked as such.
 - [The last check of 5.0.0](the-last-check.md): the suite, the witness, and every target beside its figure.
 - [The frontier](frontier.md): accuracy against referrals, and two dials that we built and then removed.
 - [Monitoring](monitoring.md): what counts as an application, and where a version's baseline is kept.
+- [Vintages](vintages.md): at what age a loan meets its prediction.
 - [Offers](offers.md): a decision for every flagged answer, and what each policy earns with and without a liar.
 - [A report in a lender's language](lenders-report.md): actions, profit and the worst liar at any cut-off, and rates by group.
 - [Learning defaults](learning-defaults.md) that suit any size of table, with no early stopping.
@@ -119,6 +120,10 @@ early model in PyTorch, whose figures are marked as such.
 - [A plainer coordinator](a-plainer-coordinator.md): its parts, how it follows the ledger, and what an idle cluster costs.
 - [The lean core](lean-core.md): what each change to a request's path gained.
 - [The plain path](plain-path.md): HTTP/1.1 and HTTP/2 without hyper, for one request.
+- [What an answer costs](http2-at-the-edge.md): an HTTP/2 server of our own that does not ship, and what stops batches and HTTP/1.1.
+- [Quick handshakes](handshakes.md): P-256 and X25519.
+- [The tail of an answer's wait](the-tail.md): the generator, a new segment's three syncs, and paced writes.
+- [The mirrors' votes](votes-of-the-mirrors.md): a switch without the ledger, and no wait for a dead gateway.
 - [Columns and lanes](columns-and-lanes.md): a batch, stage by stage, beside the prototype.
 - [Idle threads](idle-threads.md): why memory grew with no leak.
 - [What stops a gateway](serving-limits.md): the release beside 4.0.0, and what each layer of a request costs.
@@ -129,6 +134,8 @@ early model in PyTorch, whose figures are marked as such.
 - [What the seeded schedules missed](what-the-schedules-missed.md): withdrawals, and stale or unstated tables.
 - [Streams of batches](streams-of-batches.md): names that no restore gives out twice, and a register of erasures.
 - [Claims of IDs](claims-of-ids.md): one body at one position, with no leader.
+- [One writer](one-writer.md), which replaced those: three calls for a commit, and why not two.
+- [From a member's batch to a served row](replies-and-entries.md): asking ahead, backlogs, and repeating slow calls.
 - [History outlasts a loss](history-outlasts-a-loss.md): receipts and checks from the entries that survive.
 - [What a table contains](what-a-table-contains.md), and which row is served.
 - [Answering over a cursor](answering-over-a-cursor.md): how an embedder tells the bank what has changed.
@@ -159,6 +166,11 @@ early model in PyTorch, whose figures are marked as such.
 - [Retention](retention.md): what grew with the nights, how reports are found without a listing, and 90 days of tables.
 - [Application fields](application-fields.md): the loan's terms enter at the refit, and how much of their worth that keeps.
 - [History](history.md): training on the past, and scoring the present.
+- [A row for each loan](a-row-for-each-loan.md): which loans count, which one the towers learn from, and how true the report came.
+- [Joining dated histories at the members](joining-dated-histories.md): the as-of join, beside DuckDB.
+- [Products](products.md): how the product reaches the heads, and what else uses the cut-off.
+- [Notices that give a reason](notices-with-a-reason.md): the weaker test for a first code, and who holds a record.
+- [Going back to a validated model](earlier-weights.md): who keeps which weights.
 - [Held-out customers](held-out-customers.md): what they cost, and how the report values a member.
 - [Waiting candidates](waiting-candidates.md): what an approval serves once the nights have gone on.
 - [A day's notices](daily-notices.md): who asks whom for reason codes, and what each side gives away.

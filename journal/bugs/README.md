@@ -16,17 +16,16 @@ These leads were read from the code, or seen only in passing:
 
 - A row of the bank's that is acknowledged just while a repair makes that customer's erasure again may be ended by it. The two overlap in time, so either order is allowed.
 - After the ledger and the bank's store are both restored, a run that cannot catch up may go by the old floors, and doubt nobody (K12). Nor is a customer doubted whose row a repair has left out.
-- The bank's additions of customers still list past every deleted claim of room (J10).
 - Recovery once took 79 s after a loss of power in a join of the decision log's files.
 - After a backup is killed, the log of updates is not tidied until its hold has run out, and acknowledgements on S3 slow down meanwhile.
-- An alert that an update raises between a switch's decision and its activation may reach the next version only in the entry after (A70).
+- An honest member with over a million rows in its log can be excused from a rollback, since its trainer reads the whole log before it signs.
 - J4's halt counts rows that the log has let go of as lacking, so a table that truly returns to a signed version's very bytes can halt.
 - The check for broken data passed four shuffles of 70% of the rows, and two columns out of order, that 6.0.0 halted. A shuffle that passes also lowers the resemblance that later nights must reach.
 
 These have no test, or have not been tried:
 
 - The container image and the systemd units, as installed.
-- The fence and seniority in the simulator.
+- Seniority in the simulator.
 
 ## Open
 
@@ -37,12 +36,10 @@ Some are open only in part. Each entry says what has been tried.
 - [K28](6-K28-slow-refreshes-on-a-busy-machine.md). Refreshes of 3,000 customers took minutes (no hang found).
 - [K29](6-K29-a-recorded-run-that-did-not-end.md). A recorded run did not end (not repeated).
 - [K30](6-K30-late-answers-with-no-fault.md). Answers were late or refused with no explanation.
-- [K31](6-K31-a-slow-ledger-stopped-the-coordinators.md). A slow ledger stopped the coordinators.
 - [K46](6-K46-a-torn-draft-was-swept.md). A test lost the torn file that it looked for.
 - [K46](6-K46-five-tests-on-starved-cores.md). A full store passed for `running`, and two tests had races.
 - [K46](6-K46-two-tests-failed-under-load.md). Two tests failed on a busy machine.
 - [K49](6-K49-small-steps-on-a-busy-machine.md). Trainings outlasted their waits on a busy machine.
-- [S40](6-S40-garage-walks-deleted-names.md). Updates on Garage slow down with every recent commit.
 
 ## With no fix
 
@@ -70,6 +67,9 @@ Testers (models) found most of these in 6.0.0, on real processes.
 - [A35](7-A35-a-new-norm-ended-an-anomaly.md). A new norm ended an update's `anomaly`.
 - [A44](7-A44-facts-went-with-their-version.md). A withdrawn customer's `replay` went with its version.
 - [A70](7-A70-a-lagging-gateway-at-a-rollback.md). A lagging gateway was thought to serve a rollback without its alerts.
+- [A71](7-A71-an-alert-came-one-entry-late.md). An alert reached the next version one entry late.
+- [K31](6-K31-a-slow-ledger-stopped-the-coordinators.md). A slow ledger stopped the coordinators, and a switch.
+- [S40](6-S40-garage-walks-deleted-names.md). Updates on Garage slowed down with every recent commit.
 - [B50](7-B50-a-snapshot-that-lacks-updates.md). `restore` picked a snapshot that lacked updates.
 - [E3b](7-E3b-no-row-moves-on.md). A stale export could pass for one that had moved on.
 - [E80](7-E80-a-retry-with-no-word-of-the-loss.md). A retry that was stored before any word of the loss counted as new.

@@ -1,0 +1,19 @@
+# Vintages
+
+## Problem
+
+`monitor` knew only whether a loan had defaulted. A lender could list its running loans as repaid, or leave them out. On a generated book whose true rate was 5.2%, the first showed 1.9% and the second 100%.
+
+## Choices
+
+These are reasons, not measurements.
+
+| question | chosen | and not |
+|---|---|---|
+| Which loans meet their prediction? | Those that are as old as the horizon, whether they have defaulted or not. | Young defaults too. They are certain, but counting them without their young neighbours raises the rate. |
+| How old is a loan? | By the file's latest `default_date`, or `--as-of`. | By the clock. A file from last quarter would count three months of defaults as repayments. The latest default errs the safe way: it only leaves loans out. |
+| What if that date is mistyped? | One that is over a year after every other and after today is refused. | Taking it, which would make every loan mature. |
+| When did it begin? | On its `applied_on`, or else at its last answer. | Only by the log, which leaves out the book from before Tribunal. |
+| How far does a month's curve go? | As far as its youngest loan. | Further for its older loans, which changes the population along the curve. |
+
+A loan that defaulted before its application's last answer is never compared with that answer, which may have been scored on rows that show the default.
