@@ -211,7 +211,8 @@ fn a_dated_book_with_more_months_is_the_same_book_later() {
     assert!(files_below(written(&[17, 5]).path()) == files);
 
     let labels = |loans: RecordBatch| {
-        let (ids, labels) = (loans["application_id"].as_string::<i32>(), loans["default"].as_primitive::<Int8Type>());
+        let (ids, labels) =
+            (loans["application_id"].as_string::<i32>(), loans["default"].as_primitive::<Int8Type>());
         BTreeMap::from_iter(ids.iter().flatten().map(String::from).zip(labels.iter().flatten()))
     };
     let [known, coming, final_labels] =
