@@ -30,6 +30,11 @@ impl Series {
         self.store.put(&self.name(number, digest), bytes).await.map(|()| digest)
     }
 
+    /// For an object that may safely [come back](Store::put_promptly) after it has been deleted.
+    pub async fn save_promptly(&self, number: u64, bytes: Bytes) -> Result<(), StoreError> {
+        self.store.put_promptly(&self.name(number, digest(bytes.clone()).await), bytes).await
+    }
+
     /// Files an empty object, whose name says all.
     pub async fn note(&self, number: u64, digest: Digest) -> Result<(), StoreError> {
         self.store.put(&self.name(number, digest), Bytes::new()).await
@@ -40,7 +45,7 @@ impl Series {
     }
 
     pub async fn has(&self, number: u64, digest: Digest) -> Result<bool, StoreError> {
-        Ok(self.store.get_part(&self.name(number, digest), 0..1).await?.is_some())
+        Ok(self.store.get(&self.name(number, digest)).await?.is_some())
     }
 
     /// Lowest first. A number may have more than one object.
