@@ -1,14 +1,14 @@
 //! The columns that say when each of a history's rows held.
 
-use std::path::PathBuf;
+use std::{ops::Index, path::PathBuf};
 
 use charter::CustomerKey;
 use chrono::NaiveDate;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use super::{Batch, Cells, Description, Source, Value, YEARS, parts::Part};
-use crate::{Moment, Problem};
+use super::{Cells, Description, Source, Value, YEARS, parts::Part};
+use crate::{DataError, Moment, Problem};
 
 /// The columns of a table whose rows each held for a while.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +44,26 @@ impl Period {
     pub const NO_END: Moment = Moment(i64::MAX);
 }
 
+/// When each of a batch's rows held: none for an undated table, and often one for all, as in a snapshot.
+#[derive(Default)]
+pub(crate) struct Periods(Vec<Period>);
+
+impl Periods {
+    #[inline]
+    pub fn get(&self, at: usize) -> Option<Period> {
+        self.0.get(if self.0.len() == 1 { 0 } else { at }).copied()
+    }
+}
+
+impl Index<usize> for Periods {
+    type Output = Period;
+
+    #[inline]
+    fn index(&self, at: usize) -> &Period {
+        &self.0[if self.0.len() == 1 { 0 } else { at }]
+    }
+}
+
 impl Description {
     /// Whether a customer may have many rows, each for another time.
     pub fn is_dated(&self) -> bool {
@@ -75,6 +95,14 @@ impl Source {
         self.description.is_dated()
     }
 
+    pub(crate) fn has_periods(&self) -> bool {
+        self.description.valid.is_some()
+    }
+
+    pub fn require_undated(&self) -> Result<(), DataError> {
+        if self.is_dated() { Err(self.error(Problem::Dated)) } else { Ok(()) }
+    }
+
     /// The names of the column that `as_of` names, or of the two that `valid` does.
     pub fn date_columns(&self) -> impl Iterator<Item = &str> {
         self.description.date_columns()
@@ -84,10 +112,13 @@ impl Source {
     pub(super) fn periods(
         &self,
         part: &Part,
-        columns: Vec<Cells>,
+        mut columns: Vec<Cells>,
         deleted: Option<&[bool]>,
         first_row: u64,
-    ) -> Result<Vec<Period>, Problem> {
+    ) -> Result<Periods, Problem> {
+        if deleted.is_none() && columns.iter().all(are_all_alike) {
+            columns.iter_mut().for_each(|cells| *cells = cells.slice(0, 1));
+        }
         let read = |(name, mut cells): (&str, Cells)| {
             self.interpret((part, name), &mut cells, deleted, first_row)?;
             moments(&cells, name, first_row)
@@ -107,27 +138,34 @@ impl Source {
                 Some(to) => Ok(Period { from, to }),
             }
         };
-        columns.first().into_iter().flatten().enumerate().map(period).collect()
+        columns.first().into_iter().flatten().enumerate().map(period).collect::<Result<_, _>>().map(Periods)
     }
 }
 
-impl Batch {
-    /// What tells a row from the table's others: its customer's key, mixed with any dates. Samples go by it, and so take
-    /// in other customers at each date.
-    #[inline]
-    pub fn row_key(&self, at: usize) -> CustomerKey {
-        let mut key = self.ids.keys[at];
-        if let Some(period) = self.periods.get(at) {
-            let mixed =
-                key.prefix() ^ xxh3_64(bytemuck::bytes_of(&[period.from.0.to_le(), period.to.0.to_le()]));
-            key.0[..8].copy_from_slice(&mixed.to_be_bytes());
-        }
-        key
+fn are_all_alike(cells: &Cells) -> bool {
+    let Some(pairs) = cells.len().checked_sub(1) else { return false };
+    match (cells.slice(0, pairs), cells.slice(1, pairs)) {
+        (Cells::Typed(these), Cells::Typed(next)) => *these == *next,
+        // A folder gives all of its rows one value.
+        (Cells::Folder(..), _) => true,
+        (these, next) => these.text() == next.text(),
     }
+}
 
-    pub fn row_keys(&self) -> impl ExactSizeIterator<Item = CustomerKey> {
-        (0..self.ids.keys.len()).map(|at| self.row_key(at))
-    }
+/// What stands for a dated row among [its batch's keys](super::Ids::keys), and tells it from the table's other rows.
+/// Samples go by its start, and so take in other customers at each date. A customer's own key would cost far more to
+/// work out, and most rows never need it.
+#[inline]
+pub(super) fn row_key(id: &str, Period { from, to }: Period) -> CustomerKey {
+    let (id, dates) = (xxh3_128(id.as_bytes()), [from.0.to_le_bytes(), to.0.to_le_bytes()]);
+    let [start, customer] =
+        [id as u64 ^ xxh3_64(dates.as_flattened()), (id >> 64) as u64].map(u64::to_be_bytes);
+    CustomerKey(bytemuck::cast([start, customer, dates[0], dates[1]]))
+}
+
+/// The part of a [`row_key`] that all of one customer's rows have alike.
+pub(super) fn customers_part(row: &CustomerKey) -> u64 {
+    u64::from_be_bytes(row.0.as_chunks().0[1])
 }
 
 /// Reads a column that holds nothing but dates, so that `20260131` and `202601` are dates too. A month stands for its
