@@ -16,6 +16,17 @@ The figures are for 1.5 million customers and 40 features, on a store whose call
 | A version reads the day's facts while it loads. | That was done between two entries, and a rollback's first entry came 6.4 s after the gateways had loaded it, on the busy machine. Quiet, it now comes after 1.5 to 2.1 s. |
 | Floors are cleared with the bank's embedder that writes its log. | The other has to read the store for each entry. Not timed alone. |
 
+Seconds until a row was served, in three quiet runs with one writer at each member. The figures for 6.0.0 are from one earlier run.
+
+| | 6.0.0, p99 | p50 | p99 | target |
+|---|---|---|---|---|
+| 5,000 rows a second | 5.3 | 0.57 | **1.20, 1.47, 1.18** | 1 |
+| through a switch | 5.6 | 0.58 | **1.52, 1.41, 1.04** | 1 |
+| a pay run of 60,000 a second | 9.8 | 0.74 | 1.16, 1.59, 1.64 | 2 |
+| an embedder is killed | 6.1 | 0.58 | 1.66, 1.18, 1.48 | 5 |
+
+A log of the store's calls then showed that the slowest submissions had each waited for a get of an absent note. A repeat's "absent" had counted as a failure, so the first get was waited out. That is mended, and has not been run on a quiet machine.
+
 ## What was not built
 
 - **One call for an entry.** The ledger's fenced announcement could stand in for the listing of claims. But a gateway that finishes a vote also makes claims, and a restored ledger gives a seat twice. That needs a new model, for about 50 ms.

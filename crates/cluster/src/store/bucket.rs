@@ -202,9 +202,11 @@ impl Bucket {
     ) -> Result<Option<Bytes>, Failure> {
         let (mut progressed, is_whole) = (Instant::now(), range.is_none());
         let read = async {
-            let get = || server.client.get_opts(key, GetOptions::new().with_range(range.clone()));
-            let found = self.reads.call(Duration::ZERO, get);
-            match unless_absent(timeout(SILENCE, found).await?) {
+            // That an object is absent is an answer, which a repeat may give too.
+            let get = || {
+                server.client.get_opts(key, GetOptions::new().with_range(range.clone())).map(unless_absent)
+            };
+            match timeout(SILENCE, self.reads.call(Duration::ZERO, get)).await? {
                 Ok(Some(found)) => {
                     if is_whole {
                         replies::require_object(&found)?;
