@@ -26,6 +26,7 @@ Seconds until a row was served, in three quiet runs with one writer at each memb
 | an embedder is killed | 6.1 | 0.58 | 1.66, 1.18, 1.48 | 5 |
 
 A log of the store's calls then showed that the slowest submissions had each waited for a get of an absent note. A repeat's "absent" had counted as a failure, so the first get was waited out. That is mended, and has not been run on a quiet machine.
+One run each of a development build, with 100,000 customers and a load of 60 to 70, then gave 1.36 s when calm and 1.43 s through a switch. In most seconds the slowest took 0.7 to 0.9 s. The few longer stalls were not traced.
 
 ## What was not built
 
