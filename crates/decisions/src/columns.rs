@@ -12,7 +12,7 @@ use arrow_array::{
 };
 use arrow_schema::{ArrowError, DataType, Field, FieldRef, Schema, SchemaBuilder, SchemaRef, TimeUnit};
 use arrow_select::filter::filter_record_batch;
-use charter::Version;
+use charter::{PRODUCT, Version};
 use cluster::config::OPERATOR_TOKEN;
 use parquet::{
     arrow::{ArrowWriter, arrow_writer::ArrowRowGroupWriterFactory},
@@ -30,6 +30,7 @@ use crate::{DecisionId, opened::Opened};
 pub const CUSTOMER_ID: &str = "customer_id";
 pub const APPLICATION: &str = "application";
 pub const APPLICATION_ID: &str = "application_id";
+pub const IS_PRODUCTS_CUTOFF: &str = "is_products_cutoff";
 const DECISION_ID: &str = "decision_id";
 const CONTRIBUTIONS: &str = "contributions";
 const POSITIONS_ARE_CURSORS: &str = "positions_are_cursors";
@@ -70,6 +71,8 @@ pub fn schema() -> SchemaRef {
             nullable("holds_against", UInt8),
             nullable("unknown_to", list(Utf8)),
             nullable("cutoff", Float64),
+            nullable(PRODUCT, Utf8),
+            nullable(IS_PRODUCTS_CUTOFF, Boolean),
         ]))
     });
     SCHEMA.clone()
@@ -150,6 +153,7 @@ pub struct Logged<'a> {
     pub token: &'a str,
     pub application_id: Option<&'a str>,
     pub customer_id: &'a str,
+    pub product: Option<&'a str>,
     pub version: Version,
     pub action: &'a str,
     /// A refusal has none.
@@ -174,6 +178,8 @@ pub fn read(table: &RecordBatch) -> Option<impl Iterator<Item = Logged<'_>>> {
     let times: &TimestampMicrosecondArray = table.column_by_name("time")?.as_primitive_opt()?;
     let versions: &UInt64Array = table.column_by_name("version")?.as_primitive_opt()?;
     let risks: &Float64Array = table.column_by_name("risk")?.as_primitive_opt()?;
+    // A file from before 7.0.0 has none.
+    let products = words(PRODUCT);
     Some((0..table.num_rows()).map(move |row| Logged {
         unix_us: times.value(row),
         stream: streams.value(row),
@@ -181,6 +187,7 @@ pub fn read(table: &RecordBatch) -> Option<impl Iterator<Item = Logged<'_>>> {
         token: tokens.value(row),
         application_id: applications.is_valid(row).then(|| applications.value(row)),
         customer_id: customers.value(row),
+        product: products.filter(|it| it.is_valid(row)).map(|it| it.value(row)),
         version: Version(versions.value(row)),
         action: actions.value(row),
         risk: risks.is_valid(row).then(|| risks.value(row)),
