@@ -34,4 +34,26 @@ One more rule was needed. A deposed writer numbers from an old memory, so its in
 
 The seeded schedules drive the shipped log, and their invariants held without a change.
 
-FIGURES
+## The figures
+
+A feed of 40 s went to either embedder in turn, on 1.5 million customers. The store took 10 to 140 ms a call, and 0.5 to 2 s for one in a hundred. Each trial had 16 cores of a quiet machine. The build also had the bank's changes of this release, and repeated slow calls, so these do not say what the writer gains by itself. By count, a commit makes three calls in a row where it made seven. 6.0.0 was measured earlier, in one run, and not alternately.
+
+| seconds until served | 6.0.0, p50 and p99 | p50 | p99 of each run | target | acknowledged, p50 and each p99 |
+|---|---|---|---|---|---|
+| 5,000 rows a second | 2.0, 5.3 | 0.57 | 1.20, 1.47, 1.18 | 1, **missed** | 0.26; 0.89, 1.24, 0.59 |
+| through a switch | 2.1, 5.6 | 0.58 | 1.52, 1.41, 1.04 | 1, **missed** | 0.26; 1.18, 0.97, 0.56 |
+| a pay run of 60,000 | 2.6, 9.8 | 0.74 | 1.16, 1.59, 1.64 | 2 | 0.34; 0.60, 1.20, 1.15 |
+| an embedder is killed | 1.6, 6.1 | 0.58 | 1.66, 1.18, 1.48 | 5 | 0.34; 1.53, 0.89, 1.17 |
+
+An idle consortium of five members with two replicas made 3.6 listings and 41 gets a second on MinIO, where it had made 95 listings. That was before any update. It also needed the changes to the trainers and the bank's nodes.
+
+## Whether followers are needed
+
+A follower's disk would commit a batch in place of the store, at the member and at the bank. A pay run and a dead embedder do not need that. **The target of 1 s probably does.**
+
+In six of the nine runs with no death, acknowledgements stalled for about a second at least once. That is more often than two slow calls in a row can explain, and we have not found the cause. Find it first. But the runs without it still had a p99 of 1.04 to 1.18 s, and the member's three calls are about 0.15 s of a median of 0.57.
+
+## What went wrong
+
+- Embedders that mended one restore at once deposed each other until they gave up. They now wait for a random time.
+- Asking for the first byte of an emptied intent hung a peer's look for 45 s, on a store that answered 206 with no bytes. It now gets the whole object.
