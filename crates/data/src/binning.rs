@@ -91,8 +91,10 @@ impl Binning {
         doubts.extend(Doubt::merge(unread.into_iter().map(|name| Concern::NewColumn.about(name))));
         doubts.extend(source.doubt_of_default(false));
         doubts.extend(source.doubts_of_unnamed()?);
+        let is_of_periods = source.has_periods();
         let rows = KeyRange::whole(self.runs, preprocessing.columns().len());
-        let profile = Profile::of(preprocessing, &self.counts, source.tolerance());
+        let profile =
+            Profile { is_of_periods, ..Profile::of(preprocessing, &self.counts, source.tolerance()) };
         Ok(UncheckedFile(SortedFile { rows, profile, doubts, is_joined: source.is_dated() }))
     }
 }
@@ -148,12 +150,13 @@ impl BinStretch {
                 carry_on(cancelled)?;
                 let Slab { entries, joined } = &mut slab;
                 entries.reserve(batches.iter().map(|batch| batch.ids.keys.len()).sum());
-                for batch in batches {
+                let matches = batches.par_iter().map(|batch| join.map(|join| join.matches(batch)));
+                for (batch, matches) in batches.iter().zip(matches.collect::<Vec<_>>()) {
                     binner.ids.add_all(&batch.ids);
                     let entry =
-                        |(at, Row(loan))| (entries.len() + at, Entry::new(batch.ids.keys[at], loan, false));
-                    joined.extend(join.into_iter().flat_map(|join| join.matches(batch)).map(entry));
-                    for (at, key) in batch.row_keys().enumerate() {
+                        |(at, customer, Row(loan))| (entries.len() + at, Entry::new(customer, loan, false));
+                    joined.extend(matches.into_iter().flatten().map(entry));
+                    for (at, &key) in batch.ids.keys.iter().enumerate() {
                         let row = batch.row_number(at).try_into().map_err(too_many)?;
                         entries.push(Entry::new(key, row, batch.is_deleted(at)));
                     }
