@@ -89,7 +89,7 @@ struct Gateway {
 #[derive(Clone, Debug, PartialEq, Hash)]
 enum Reply {
     Record(Arc<Record>, Reading),
-    Vote(Voter, Moment, Vote),
+    Vote(Voter, Moment, Box<Vote>),
 }
 
 /// Whom the gateway asks.
@@ -175,7 +175,7 @@ impl World {
         };
         let (voter, begun) = self.gateway.lease.ballot()?.question(nth)?;
         let vote = self.booth(&voter).vote(voter.token, begun);
-        Some(Reply::Vote(voter, self.now, vote))
+        Some(Reply::Vote(voter, self.now, vote.into()))
     }
 
     fn booth(&mut self, voter: &Voter) -> &mut Booth {
@@ -197,7 +197,8 @@ impl World {
             Reply::Vote(voter, sent, vote) => {
                 let alleged = vote.begun.as_ref().filter(|_| flaw == Some(Flaw::OneVoteBegins));
                 for voter in alleged.map_or(vec![voter], |begun| begun.voters.to_vec()) {
-                    if let Some((_, record, read)) = lease.on_vote(&voter, sent, vote.clone(), self.now) {
+                    if let Some((_, record, read)) = lease.on_vote(&voter, sent, Vote::clone(&vote), self.now)
+                    {
                         lease.observe(&record, read, None).expect("it follows on from the last record");
                     }
                 }
