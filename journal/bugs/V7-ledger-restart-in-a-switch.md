@@ -44,3 +44,5 @@ We also considered trusting a store whose copy says `decided` and shows no fork.
 
 **The limit.** While one of the bank's embedders cannot be reached, the leader waits for it or for the lease. A dead embedder cannot be told from one that is cut off together with a forgotten gateway, and that pair goes on answering from the old version.
 It also waits if the switch replaces the bank's key, since such a gateway would not believe the new one.
+
+**Heirs.** [The mirrors' votes](../votes-of-the-mirrors.md) replaced the fence: `scoring_goes_on_if_the_ledger_and_the_leader_restart_at_any_step_of_a_switch`, `only_the_leader_that_saw_every_yield_and_wrote_that_down_decides_straight_after_a_restart` and `a_leader_that_finds_the_yields_in_a_restarted_ledger_waits_for_a_forgotten_lease_while_scoring_goes_on`.
