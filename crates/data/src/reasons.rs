@@ -6,7 +6,7 @@
 //! Training gives every column some effect, even one that says nothing of risk. So an effect is a reason only if it
 //! stands clear of that noise. `journal/true-reasons.md` has the measurements behind the constants.
 //!
-//! A customer against whom the score counts is owed one reason even so. If none stands clear, the likeliest is given, unless
+//! A customer against whom the score counts is owed one reason code even so. If none stands clear, the likeliest is given, unless
 //! the whole model may be noise. `journal/notices-with-a-reason.md` has those measurements.
 
 use std::{collections::BTreeMap, f32::consts::SQRT_2, sync::Arc};
@@ -33,6 +33,8 @@ const EXTREME: f32 = 4.0;
 const USUAL_NOISE: f32 = 0.4;
 /// All of a model's columns together may be stronger than chance makes them by this share of that, however many they are.
 const NOISE_SPREAD: f32 = 0.5;
+/// If chance gives no column a strength above this, the strongest are mostly real, however much training has shrunk them.
+const WELL_TAUGHT_LOG_ODDS: f32 = 0.135;
 /// A column that is so many times as strong as the noise is certainly real, and earns no more trust by being stronger.
 const CERTAIN: f32 = 2.0;
 /// The least that the likeliest reason must weigh, as a share of the noise.
@@ -114,7 +116,11 @@ impl Peers {
         let peers = Self { rows, mean_score, swings, noise, trust: Vec::new() };
         let all = Vec::from_iter(0..peers.swings.len());
         let by_chance = noise * (USUAL_NOISE * (all.len() as f32).sqrt() + NOISE_SPREAD);
-        let has_learned = strongest > noise || peers.strength(&all) > by_chance;
+        // The largest of so many standard normals is about this.
+        let luckiest = (2.0 * (all.len() as f32).ln()).sqrt() * precision.roughness;
+        let is_well_taught =
+            precision.standard_error.is_some_and(|error| luckiest * error < WELL_TAUGHT_LOG_ODDS);
+        let has_learned = is_well_taught || strongest > noise || peers.strength(&all) > by_chance;
         let trust =
             |&at| if has_learned { (peers.strength(&[at]) / noise).min(CERTAIN).powi(2) } else { 0.0 };
         Arc::new(Self { trust: all.iter().map(trust).collect(), ..peers })
@@ -167,12 +173,7 @@ impl Effects {
     /// The few columns that count most against the customer, greatest first.
     pub fn reasons(&self) -> Vec<Reason> {
         let clear = self.columns.iter().enumerate().filter(|&(at, _)| self.beyond_noise(&[at]).is_some());
-        let mut reasons = principal(&Vec::from_iter(clear.map(|(_, it)| it.clone())), |it| it.log_odds);
-        if reasons.is_empty() {
-            let likeliest = self.likeliest(|at| at).map(|at| self.columns[at].clone());
-            reasons.extend(likeliest.filter(|it| it.log_odds > NEGLIGIBLE_LOG_ODDS));
-        }
-        reasons
+        principal(&Vec::from_iter(clear.map(|(_, it)| it.clone())), |it| it.log_odds)
     }
 
     /// The same, for a model whose real verdict on the row is known better than from these unrounded scores.
@@ -270,12 +271,17 @@ mod tests {
         let columns =
             [("noise at an extreme", 0.12, 0.03), ("real", 0.05, 0.3), ("real, and in favour", -0.02, 0.3)];
         let named = |error, is_adverse| {
-            let reasons = effects(Some(error), &columns).counting_against(is_adverse).reasons();
-            Vec::from_iter(reasons.into_iter().map(|it| it.column))
+            effects(Some(error), &columns).counting_against(is_adverse).likeliest(|at| at)
         };
-        assert_eq!(named(0.05, true), ["real"]);
-        assert!(named(0.05, false).is_empty(), "nothing is owed to a customer whom the row favours");
-        assert!(named(0.5, true).is_empty(), "a model that may be all noise must not guess");
+        assert!(effects(Some(0.05), &columns).reasons().is_empty());
+        assert_eq!(named(0.05, true), Some(1));
+        assert_eq!(named(0.05, false), None, "nothing is owed to a customer whom the row favours");
+        assert_eq!(named(0.5, true), None, "a model that may be all noise must not guess");
+        let shrunk = |error| effects(Some(error), &[("a", 0.05, 0.06), ("b", 0.0, 0.01), ("c", 0.0, 0.01)]);
+        assert_eq!(
+            [0.05, 0.1].map(|it| shrunk(it).counting_against(true).likeliest(|at| at)),
+            [Some(0), None]
+        );
         let unlearned = effects(Some(0.5), &columns).counting_against(true);
         assert_eq!([unlearned.likeliest(|_| 7), unlearned.likeliest(|at| at / 2)], [Some(7), None]);
     }
