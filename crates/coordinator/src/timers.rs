@@ -14,6 +14,8 @@ pub const LEDGER_REREAD: Duration = Duration::from_millis(500);
 /// A leader that wakes may write once before it finds its connection broken. This is too short for another to have led.
 pub const VOUCHES_FOR: Duration = Duration::from_secs(2);
 pub const SHARE_FACTS_EVERY: Duration = Duration::from_secs(2);
+/// While the record and the updates stand still, and no other coordinator has put facts back.
+pub const SHARE_IDLE_FACTS_EVERY: Duration = Duration::from_secs(30);
 pub const FILE_CHARTERS_EVERY: Duration = Duration::from_mins(1);
 pub const READ_COPIES_EVERY: Duration = Duration::from_hours(1);
 pub const LOAD_RETRY: Duration = Duration::from_secs(2);
@@ -61,8 +63,6 @@ pub const LONGEST_ASK: Duration = Duration::from_secs(48);
 pub const ASK_SPACING: Duration = Duration::from_millis(25);
 /// A member is asked only so long before the next entry may be written, or its reply would grow stale in the queue.
 pub const ASK_AHEAD: Duration = Duration::from_millis(20);
-/// The longest that the next entry waits for the members that were in the last, where the store is slow.
-pub const REPLIES_GATHERED_FOR: Duration = Duration::from_millis(50);
 /// Asking the embedder that takes a member's submissions saves two reads of its store. The wait doubles with each try,
 /// since that embedder may be one that the bank cannot reach.
 pub const TURN_TO_THE_FED_EMBEDDER: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_mins(5));

@@ -310,7 +310,14 @@ impl<'a> Founding<'a> {
                     (self.update_tokens(&post.member), self.tls().then(|| self.https(post)).transpose()?);
                 let intake = post.intake.map(|listen| IntakeConfig { listen, data, tokens, tls });
                 (
-                    RoleConfig::Embedder(EmbedderConfig { secret, store, enlist, intake }),
+                    RoleConfig::Embedder(EmbedderConfig {
+                        secret,
+                        store,
+                        enlist,
+                        intake,
+                        journal_megabytes: None,
+                        advertise_to_peers: None,
+                    }),
                     (cores / 8).clamp(1, 2),
                 )
             }
@@ -332,6 +339,7 @@ impl<'a> Founding<'a> {
             listen: post.listen,
             metrics: post.metrics,
             data_dir: self.dir.join("disks").join(&post.name),
+            log_dir: None,
             pid_file: Some(file.with_extension("pid")),
             threads: self.machines.is_none().then_some(threads),
             site: post.site.clone(),

@@ -20,6 +20,9 @@ pub struct NodeConfig {
     pub metrics: SocketAddr,
     /// The node's own disk. Whatever is on it has a copy elsewhere, so one node's may be wiped while the node is down.
     pub data_dir: PathBuf,
+    /// At a gateway or one of the bank's embedders, a folder for the decision log in place of `data_dir`. On a device
+    /// of its own, the syncs that answers wait for queue behind nothing else. `journal/the-tail.md` has the figures.
+    pub log_dir: Option<PathBuf>,
     /// Holds the process ID, and is locked for as long as the node runs.
     pub pid_file: Option<PathBuf>,
     /// How many cores to use. Unset means all.
@@ -107,6 +110,19 @@ pub struct EmbedderConfig {
     /// that needs the member's own tokens. Set it if rows change or customers are erased between nights.
     /// `journal/updates-at-full-scale.md` has the figures.
     pub intake: Option<IntakeConfig>,
+    /// The most that the journal of updates keeps on this disk, or else [`JOURNAL_MEGABYTES`]. A restore of the store loses
+    /// no update that is still there.
+    pub journal_megabytes: Option<std::num::NonZeroU32>,
+    /// Where the member's other embedders reach this node's `listen`, if not where the bank does.
+    pub advertise_to_peers: Option<String>,
+}
+
+pub const JOURNAL_MEGABYTES: usize = 512;
+
+impl EmbedderConfig {
+    pub fn address_for_peers(&self) -> &str {
+        self.advertise_to_peers.as_ref().unwrap_or(&self.enlist.advertise)
+    }
 }
 
 /// Where the member's own systems hand in updates.
@@ -176,6 +192,25 @@ impl Default for Limits {
 }
 
 impl NodeConfig {
+    /// Refuses a `log_dir` that would leave decisions behind in `data_dir`, where nothing would send them to the store.
+    pub fn check_log_dir(&self) -> anyhow::Result<()> {
+        let Some(log_dir) = &self.log_dir else { return Ok(()) };
+        anyhow::ensure!(
+            matches!(self.role, RoleConfig::Gateway(_) | RoleConfig::Embedder(_)),
+            "only a gateway or an embedder keeps a decision log, so remove `log_dir`"
+        );
+        for name in ["decisions", "outbox", "sent"] {
+            let [former, new] = [&self.data_dir, log_dir].map(|folder| folder.join(name));
+            anyhow::ensure!(
+                !former.exists() || former.canonicalize().ok() == new.canonicalize().ok(),
+                "{} may hold decisions that the store lacks; move it to {}, since `log_dir` is set",
+                former.display(),
+                new.display()
+            );
+        }
+        Ok(())
+    }
+
     /// A gateway or an intake needs a valid file of tokens, and TLS unless only this machine can reach it.
     pub fn check_public_listener(&self) -> anyhow::Result<()> {
         let (section, listen, tokens) = match &self.role {

@@ -59,6 +59,7 @@ impl Nights {
             profile,
         };
         let listing = Listing {
+            months: None,
             position: 0,
             contains: <_>::default(),
             tags: Some(save("roster", Roster::tags(&list, &Secret::new([0; 32]))).await),
@@ -376,7 +377,7 @@ impl Nights {
             Surroundings::real(self.archive.store.clone(), &self.folder.path().join("journal"));
         let log = UpdateLog::open(
             surroundings,
-            Settings { is_bank: true, bank_key: None, own_key: None, journal_kept_for: DAY },
+            Settings { is_bank: true, journal_kept_for: DAY, ..Settings::default() },
         )
         .await;
         log.look().await.unwrap();

@@ -8,6 +8,7 @@ mod consent;
 mod cut_short;
 mod disputes;
 mod doubts;
+mod entries;
 mod far_positions;
 mod faults;
 mod feeds;
@@ -35,6 +36,7 @@ mod unmounted;
 mod uploads;
 mod waking;
 mod worst_moments;
+mod writers;
 
 use std::{collections::HashMap, fs, path::PathBuf};
 
