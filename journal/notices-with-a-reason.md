@@ -1,0 +1,58 @@
+# Notices that give a reason
+
+## The problem
+
+A member released a code only if it [stood clear of noise](true-reasons.md). Real tables spread a cause over many correlated columns, so often none did, and the notice said only "Information from MEMBER". On `synth` with 148,000 labels at ε = 1, 80% of notices were vague in that way, and 97% with 5% of defaults.
+A member was also asked about declined people of whom it had no record.
+
+Below, "4 / 98" means that 4% of notices were vague, and that 98% of the members' first codes in them were planted causes. `synth` plants none, so it has only the first figure. Each is for up to 200 declined customers and one seed, at ε = 1.
+
+## Choosing a rule
+
+We exported every column's effect and strength, and tried rules for the case in which nothing stands clear. The noise columns share one code, and so do the months of one measure.
+
+| the code that is given then | planted, 150,000 | 60,000 | 30,000 | `synth`, 150,000 |
+|---|---|---|---|---|
+| none, as before | 4 / 98 | 64 / 100 | 98 / 100 | 26 |
+| the one with the largest effect | 0 / 97 | 0 / 91 | not tried | 0 |
+| the largest after James and Stein's shrinkage | 0 / 98 | 0 / 96 | 82 / 76 | 0 |
+| the largest, weighed by each column's squared strength | 0 / 98 | 0 / 97 | 0 / 64 | 0 |
+| **the same, if the member's model has learned something** | 0 / 98 | 0 / 98 | 98 / 100 | 0 |
+
+At 60,000, the largest effect was true in 69% of the cases that it decided, and the weighed one in 91%. At 30,000 no rule was right much more than half the time, so a member must be able to decline.
+A model has learned something if one column is stronger than the noise, if all together are, or if it had so many labels that chance can make no column strong.
+
+- **The last test came late.** Without it, a `synth` world that we had not tuned to was 49% vague. Training had shrunk one member's towers, signal and noise alike, so they looked like noise beside the standard error.
+- **A fixed limit on all columns together** let members with three columns of pure noise through, and only 241 of 376 reasons were true in a test. The limit now allows for how few they are.
+- **`reasons` keeps the strict test.** With the weak one its columns were 88% true in one run, since it also answers for members whose drivers count for nothing.
+- **A member with no signal** still gets a tiny adverse driver half the time. So a notice leaves out a member below a twentieth of the adverse total. With two useless members, that alone took vague notices from 9% to 3%.
+- **A code for all columns** says only that the row counted against the customer, and is released whenever it did. It is as true as the driver, which was about 85% of the time under any rule.
+
+## As built
+
+From `bench/reasons.py`, on seeds that no rule was tried on, but for the one that is marked.
+
+| world | customers | noise columns | seed | result |
+|---|---|---|---|---|
+| `synth`, 200 columns, a fifth absent | 148,000 | | 21 | 0 |
+| the same, which prompted the last test | 148,000 | | 12 | 0 |
+| planted, two members useless | 150,000 | 32 | 22 | 0 / 100 |
+| planted, anchored | 100,000 | 32 | 26 | 0 / 94 |
+| planted | 75,000 | 60 | 23 | 57 / 99 |
+| planted | 60,000 | 10 | 24 | 0 / 100 |
+| planted | 40,000 | 32 | 25 | 99 / 100 |
+
+Small books stay vague, since truth outranks the target. So does `synth` at 148,000 with 5% of defaults and 30% absent, whose members have no more information than the planted world at 30,000: 97%, with a standard error well above the last test's limit.
+
+## Who holds a record
+
+The log has each member's values, and values other than its blank prove a record. But rounding gives some real records the blank too.
+
+| option | verdict |
+|---|---|
+| Ask only where the values differ. | A stranger's notice could then say only "The record at MEMBER, or the lack of one". |
+| Seal who holds a record with the alerts, as the anchored layer does. | It changes every bundle and receipt under the panels. |
+| Keep each member's bitmap of records. | Reading it needs the roster, which is gigabytes. |
+| **List the records that look blank**, by eight bytes of their keys. | Chosen. It goes when its version does, so an erasure needs nothing more. |
+
+Where the list is gone or too long, or the customer was added since, the member is not asked, and the notice says that it cannot tell.
