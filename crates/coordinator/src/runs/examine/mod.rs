@@ -219,7 +219,7 @@ impl Attempt<'_> {
         if let Some(lookalikes) = lookalikes {
             match lookalikes.save(self.store(), self.run).await {
                 Ok(digest) => sent.lookalikes = Some(digest),
-                Err(error) => return Ok(Err(error.into())),
+                Err(error) => return Ok(Err(error)),
             }
         }
         Ok(Ok(sent))
