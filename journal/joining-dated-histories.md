@@ -39,3 +39,12 @@ These are optimised builds without LTO, on 8 shared cores at a load of about 90.
 
 The changes within one line were not timed apart. By the profiles, the roster's look-ups went from 9% of the time to 6% with the sieve, and reading the dates from 8% to under 2%.
 What is left is mostly BLAKE3 of the IDs, since the roster knows customers by nothing else, and first touches of fresh memory.
+
+`bench/dated.py` on a quiet machine with 32 cores, from a release build without LTO. Both joins found as many rows at each member.
+
+| customers, loans | DuckDB, and a training on its result | the dated training | ratio | a refresh | a trainer's peak memory, dated and not |
+|---|---|---|---|---|---|
+| 600,000, 472,294 | 1.0 + 6.0 s, 1.0 + 5.2 s | 8.3 s, 7.9 s | 1.18, 1.26 | 2.9 s, 2.8 s | 1.05 GB, 0.69 GB |
+| 6 million, 4,726,836 (one run) | 5.4 + 18.6 s | 42.2 s | 1.77 | 17.5 s | 1.53 GB, 1.27 GB |
+
+Ten times the rows took 5.2 times as long, and 7.4 times the processor time. By processor time the ratios are 1.7 and 1.9, and 2.5 at 6 million, where DuckDB and the training leave more cores idle. So on few cores the larger book may well take over twice as long.

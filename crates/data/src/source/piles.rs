@@ -99,7 +99,7 @@ where
 
 #[test]
 fn records_that_have_been_on_the_disk_come_back_in_order_with_the_rest() {
-    let record = |at: i64| [(at % 3) << 62 | at % 5, at];
+    let record = |at: i64| [((at % 3) << 62) | (at % 5), at];
     let piles = Piles::default();
     Vec::from_iter((0..20_000).map(record)).chunks(700).for_each(|records| piles.add(records).unwrap());
     assert!(piles.file.get().is_some());
