@@ -293,7 +293,7 @@ impl Session {
                 Some(self.shard(file, (roster, preprocessing), self.history_folder(order)).await?)
             }
             (Some((History::Dated(table, dates), roster)), Some(months)) => Some(
-                Box::pin(self.join((table, dates), (roster, months), preprocessing, order.served_run))
+                Box::pin(self.join((*table, dates), (roster, months), preprocessing, order.served_run))
                     .await?,
             ),
             (Some((History::Dated(..), _)), None) => return Err(TrainerError::NoLoans),

@@ -56,7 +56,7 @@ pub struct Files {
 pub enum History {
     Undated(Sorted),
     /// Only the bank's loans can say which of its rows to sort.
-    Dated(Unsorted, CheckedDates),
+    Dated(Box<Unsorted>, CheckedDates),
 }
 
 /// A table that is open, with all that sorting it takes.
@@ -173,7 +173,7 @@ impl Home {
         let unsorted = |(source, sought)| Unsorted { source, sought, bins: bins.clone(), stored_bins };
         let (source, current) = (current.0.clone(), self.sort(unsorted(current), None, Some(&turn)).await?);
         let (past, history) = match (history.map(unsorted), dates) {
-            (Some(table), Some(dates)) => (None, Some(History::Dated(table, dates))),
+            (Some(table), Some(dates)) => (None, Some(History::Dated(table.into(), dates))),
             (Some(table), None) => {
                 let (source, sorted) = (table.source.clone(), self.sort(table, None, Some(&turn)).await?);
                 (Some((source, sorted.digest)), Some(History::Undated(sorted)))
