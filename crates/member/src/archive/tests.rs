@@ -180,6 +180,8 @@ async fn a_version_lasts_for_its_days_once_retired_and_longer_if_another_leans_o
     assert!(listed.iter().map(|it| (it.version.0, it.run.0)).eq((1..=9).zip(1..)));
     let mut names = nights.archive.store.list("").await.unwrap();
     assert_eq!(names.extract_if(.., |name| name.starts_with("signatures/")).count(), 9);
+    // All nine have the same bins, and no towers.
+    assert_eq!(names.extract_if(.., |name| name.starts_with("sealed/weights/1-")).count(), 1);
     assert!(
         names.iter().all(|name| name.starts_with("sealed/9/") || name.starts_with("signed/9-")),
         "{names:?}"
