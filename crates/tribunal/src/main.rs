@@ -43,7 +43,7 @@ enum Command {
     #[command(flatten)]
     Updates(updates::Command),
     #[command(flatten)]
-    Answers(answers::Command),
+    Answers(Box<answers::Command>),
     #[command(flatten)]
     Review(review::Command),
     #[command(flatten)]
