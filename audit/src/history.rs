@@ -37,6 +37,16 @@ impl History {
         }
     }
 
+    /// Whether a training or a refresh made this version.
+    pub fn is_run(&self, version: u64) -> bool {
+        self.source(version) == Some(version)
+    }
+
+    /// The last training or refresh up to this version, whose alerts stand in it.
+    pub fn latest_run(&self, version: u64) -> Option<u64> {
+        self.0.range(..=version).map(|(&version, _)| version).rfind(|&version| self.is_run(version))
+    }
+
     /// The night and the epochs of the training whose weights this version has.
     pub fn training(&self, version: u64) -> Option<(u8, u8)> {
         let source = self.source(version)?;

@@ -47,7 +47,7 @@ pub struct Known {
     pub customers: Vec<Truth>,
 }
 
-/// By the audited cluster's number for each version that a training or a refresh made.
+/// By the audited cluster's number for each version.
 pub type Twin = BTreeMap<u64, Known>;
 
 pub fn read(record: &Path, telecom: Telecom) -> Result<Twin> {
@@ -110,13 +110,12 @@ async fn repeat(args: Arc<Args>, telecom: Telecom) -> Result<()> {
                 if night != std::mem::replace(&mut written, night) {
                     args.world.write(night, telecom, &args.tribunal, &data)?;
                 }
-                let published = twin.operator.order(order).await?;
-                let truths = ask_about_everyone(&twin.gateways[0], &args, published.version).await?;
-                std::fs::write(out.join(version.to_string()), bytemuck::cast_slice(&truths))?;
-                files::append_line(&out.join(INDEX), &(version, &published))?;
-                published
+                twin.operator.order(order).await?
             }
         };
+        let truths = ask_about_everyone(&twin.gateways[0], &args, published.version).await?;
+        std::fs::write(out.join(version.to_string()), bytemuck::cast_slice(&truths))?;
+        files::append_line(&out.join(INDEX), &(version, &published))?;
         own_numbers.insert(version, published.version);
     }
     Ok(())

@@ -29,7 +29,10 @@ pub fn check(evidence: &Evidence, replies: &[Reply], history: &History, findings
             continue;
         }
         if let Some((twin, honest_twin)) = evidence.twins(history, reply, findings) {
-            let expected = twin[reply.customer as usize].as_asked(reply);
+            // A rollback has the risks of the version that it repeats, and alerts of its own.
+            let Truth { replay, anomaly, .. } =
+                evidence.twin[&answer.version].customers[reply.customer as usize];
+            let expected = Truth { replay, anomaly, ..twin[reply.customer as usize] }.as_asked(reply);
             let promise =
                 if answer.status == DEGRADED { DegradedAnswersAreTheTwins } else { FullAnswersAreTheTwins };
             findings.hold(promise, answer.is_about(expected, layer), (reply, expected));
@@ -42,14 +45,15 @@ pub fn check(evidence: &Evidence, replies: &[Reply], history: &History, findings
 }
 
 impl Evidence {
-    /// What the twin and the honest twin know of every customer, under the version that a reply names.
+    /// What the twin and the honest twin know of every customer, under the run whose contents a reply's version has.
     pub fn twins(
         &self,
         history: &History,
         reply: &Reply,
         findings: &mut Findings,
     ) -> Option<(&[Truth], &[Truth])> {
-        let source = history.source(reply.answer.version);
+        let source =
+            history.source(reply.answer.version).filter(|_| self.twin.contains_key(&reply.answer.version));
         let twins = source.and_then(|source| self.twin.get(&source).zip(self.honest_twin.get(&source)));
         findings.hold(EveryVersionWasOrdered, twins.is_some(), reply);
         if let Some(expulsion) = expulsion(&self.faults).filter(|it| it.to_us < reply.sent_us) {
@@ -62,8 +66,9 @@ impl Evidence {
     }
 }
 
-pub fn compare_twins(evidence: &Evidence, findings: &mut Findings) {
-    for (known, honest) in evidence.twin.values().zip(evidence.honest_twin.values()) {
+pub fn compare_twins(evidence: &Evidence, history: &History, findings: &mut Findings) {
+    let versions = evidence.twin.iter().zip(evidence.honest_twin.values());
+    for ((_, known), honest) in versions.filter(|((version, _), _)| history.is_run(**version)) {
         for pair in known.customers.iter().zip(&honest.customers) {
             findings.hold(LiarTouchesNoOtherPanel, pair.0.without(LIAR).eq(pair.1.without(LIAR)), pair);
         }

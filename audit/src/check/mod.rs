@@ -6,6 +6,7 @@ mod faults;
 mod log;
 #[cfg(test)]
 mod planted;
+mod rollbacks;
 mod runs;
 mod updates;
 mod versions;
@@ -44,6 +45,7 @@ enum Promise {
     EveryVersionWasOrdered,
     FullAnswersAreTheTwins,
     DegradedAnswersAreTheTwins,
+    RollbacksAreOldRisksWithStandingAlerts,
     CertifiedIsTheHonestPrediction,
     PredictionsHoldAgainstAsManyAsTheySay,
     OwnCutoffsDecide,
@@ -132,7 +134,8 @@ fn examine(evidence: &Evidence) -> Findings {
     let mut findings = Findings::default();
     let history = History::of(&evidence.record.orders, &evidence.faults);
     runs::check(evidence, &history, &mut findings);
-    answers::compare_twins(evidence, &mut findings);
+    answers::compare_twins(evidence, &history, &mut findings);
+    rollbacks::check(evidence, &history, &mut findings);
     let findings = Mutex::new(findings);
     let gather = |check: &dyn Fn(&mut Findings)| {
         let mut part = Findings::default();

@@ -107,14 +107,14 @@ fn paused(at_s: u64) -> Poll {
 }
 
 fn faithful() -> Evidence {
-    let known = |night| {
+    let known = |(version, night)| {
         let known = Known {
             published: published(1),
             customers: (0..CUSTOMERS).map(|customer| truth(night, customer)).collect(),
         };
-        (u64::from(night) + 1, known)
+        (version, known)
     };
-    let twin = Twin::from([known(0), known(1), known(4)]);
+    let twin = Twin::from([(1, 0), (2, 1), (3, 0), (4, 0), (5, 4)].map(known));
     let unknown = Answer { action: REFER, ..Answer::bare(REFUSED) };
     let replies = vec![
         reply(10, 0, 1, truth(0, 0).full()),
@@ -196,6 +196,11 @@ fn honest_risks(evidence: &mut Evidence, risks: [f64; 11]) {
     evidence.honest_twin.values_mut().for_each(|known| known.customers[0].risks = risks);
 }
 
+/// What the twin knows of customer 0.
+fn twins(evidence: &mut Evidence, version: u64) -> &mut Truth {
+    &mut evidence.twin.get_mut(&version).unwrap().customers[0]
+}
+
 type Plant = fn(&mut Evidence);
 
 const PLANTS: &[(Promise, Plant)] = &[
@@ -219,6 +224,25 @@ const PLANTS: &[(Promise, Plant)] = &[
     (FullAnswersAreTheTwins, |e| e.record.replies[DOUBTFUL].customer = 0),
     (FullAnswersAreTheTwins, |e| answer(e, REFRESHED).version = 1),
     (FullAnswersAreTheTwins, |e| e.record.orders[2].order = Order::Rollback { to: 2 }),
+    (FullAnswersAreTheTwins, |e| twins(e, 3).replay = LIAR),
+    (FullAnswersAreTheTwins, |e| twins(e, 3).anomaly = LIAR),
+    (FullAnswersAreTheTwins, |e| {
+        // The latest run's alert does not excuse one that the twin's rollback lacks.
+        twins(e, 2).replay = LIAR;
+        *answer(e, ROLLED_BACK) = Answer { version: 3, ..Truth { replay: LIAR, ..truth(0, 0) }.full() };
+    }),
+    (RollbacksAreOldRisksWithStandingAlerts, |e| twins(e, 2).replay = LIAR),
+    (RollbacksAreOldRisksWithStandingAlerts, |e| twins(e, 2).anomaly = LIAR),
+    (RollbacksAreOldRisksWithStandingAlerts, |e| twins(e, 1).anomaly = LIAR),
+    (RollbacksAreOldRisksWithStandingAlerts, |e| twins(e, 3).replay = LIAR),
+    (RollbacksAreOldRisksWithStandingAlerts, |e| twins(e, 3).anomaly = LIAR),
+    (RollbacksAreOldRisksWithStandingAlerts, |e| twins(e, 3).no_record = 1),
+    (RollbacksAreOldRisksWithStandingAlerts, |e| twins(e, 3).risks[0] = twins(e, 3).risks[0].next_up()),
+    (RollbacksAreOldRisksWithStandingAlerts, |e| {
+        // A second rollback may not shed what the first kept.
+        (twins(e, 2).replay, twins(e, 3).replay) = (LIAR, LIAR);
+    }),
+    (RollbacksAreOldRisksWithStandingAlerts, |e| drop(e.honest_twin.remove(&4))),
     (DegradedAnswersAreTheTwins, |e| answer(e, WITHOUT_INSURER).action = APPROVE),
     (SilentMembersAreMissing, |e| answer(e, WITHOUT_INSURER).missing = LIAR),
     (DegradedAnswersAreTheTwins, |e| answer(e, WITHOUT_INSURER).risk_bounds = [0.0; 2]),
@@ -356,6 +380,18 @@ fn every_plant_is_caught_by_its_own_check() {
         plant(&mut evidence);
         assert!(examine(&evidence).promises[promise].broken > 0, "plant {place} of {promise:?} was missed");
     }
+}
+
+#[test]
+fn a_rollback_keeps_the_latest_runs_replay_and_need_not_bring_back_an_ended_one() {
+    let mut evidence = faithful();
+    twins(&mut evidence, 1).replay = INSURER;
+    (2..=4).for_each(|version| twins(&mut evidence, version).replay = LIAR);
+    let alerted = Truth { replay: LIAR, ..truth(0, 0) };
+    evidence.record.replies = vec![reply(180, 0, 3, alerted.full())];
+    let findings = examine(&evidence);
+    let promises = [FullAnswersAreTheTwins, RollbacksAreOldRisksWithStandingAlerts];
+    assert_eq!(promises.map(|promise| findings.promises[&promise].broken), [0, 0]);
 }
 
 /// The figures are worked by hand: `b` is −2.9, and the terms are 0.08, 0.4 for 0.8, −0.3 for −0.8, and 0.
