@@ -27,9 +27,11 @@ impl Evidence {
         self.faults.iter().filter(|other| other.overlaps(fault.from_us, until_us)).count() == 1
     }
 
-    /// By this time the cluster must have recovered from the last fault.
+    /// By this time the cluster must have recovered from the last fault. With no fault, that is once it has a version.
     pub fn calm_us(&self) -> u64 {
-        self.faults.iter().map(|fault| fault.to_us).max().unwrap_or(0) + RECOVERY_US
+        let first_version = self.record.orders.iter().find(|order| order.outcome.is_ok());
+        let recovered_us = self.faults.iter().map(|fault| fault.to_us + RECOVERY_US).max();
+        recovered_us.or(first_version.map(|order| order.received_us)).unwrap_or(0)
     }
 
     fn replies_within(&self, from_us: u64, to_us: u64) -> impl Iterator<Item = &Reply> {
@@ -141,7 +143,9 @@ fn on_time_without_embedders(evidence: &Evidence, findings: &mut Findings) {
         }
     }
     let (due, late) = (applications.len(), applications.values().filter(|on_time| !**on_time).count());
-    findings.hold(SilentMembersDelayNobody, due > 0 && late * 100 <= due, ("due", due, "late", late));
+    if due > 0 {
+        findings.hold(SilentMembersDelayNobody, late * 100 <= due, ("due", due, "late", late));
+    }
     for on_time in applications.into_values() {
         findings.count(if on_time { "on time in a lone silence" } else { "late in a lone silence" }, true);
     }

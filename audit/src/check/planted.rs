@@ -394,6 +394,21 @@ fn a_rollback_keeps_the_latest_runs_replay_and_need_not_bring_back_an_ended_one(
     assert_eq!(promises.map(|promise| findings.promises[&promise].broken), [0, 0]);
 }
 
+#[test]
+fn a_record_without_faults_is_judged_from_its_first_version_and_does_not_test_everything() {
+    let with_refusal_at = |at_s| {
+        let mut evidence = faithful();
+        evidence.faults.clear();
+        evidence.record.replies =
+            vec![reply(at_s, 0, 0, Answer::bare(REFUSED)), reply(180, 0, 3, truth(0, 0).full())];
+        evidence.record.orders[0].received_us = 40 * SECOND_US;
+        examine(&evidence)
+    };
+    let (before, after) = (with_refusal_at(39), with_refusal_at(41));
+    assert_eq!([&before, &after].map(|findings| findings.promises[&AllRecovers].broken), [0, 1]);
+    assert!(!before.promises.contains_key(&SilentMembersDelayNobody) && !before.tested_everything());
+}
+
 /// The figures are worked by hand: `b` is −2.9, and the terms are 0.08, 0.4 for 0.8, −0.3 for −0.8, and 0.
 #[test]
 fn anchored_answers_are_held_to_the_documented_rule() {
