@@ -45,6 +45,11 @@ the decision's copy arrived would go on with the old version. So the leader read
 
 A gateway is dismissed only if it has been silent and in the way for 1.5 s, and another is serving. Otherwise a lone gateway would stop scoring because it had lost the ledger.
 
+Two gaps were found afterwards, and the models cover neither:
+
+- `/v2`'s metadata, its errors and the console name a version and log nothing, so a dismissed gateway that heard nobody went on naming the old one. They now wait for a mirror's answer to a ping, or for a read of the ledger.
+- With the store put back and the mirrors' disks lost, a dismissed gateway that heard no other member scored an erased customer. One that finds a new mirror after a silence now hears all members but one before it does without two, as if it had restarted.
+
 ## The models
 
     cargo test -p lab --lib exhaustive::votes -- --include-ignored --nocapture
@@ -75,4 +80,3 @@ The fence has gone, and so has the wait for forgotten leases in a gateway that f
 - A lost site still costs a lease, since its gateway and mirror may be answering with the store standing in.
 - On two sites a switch adds one round trip between them. We have not measured it.
 - Both rules take an address to lead to one process at a time, as the stays do.
-- If the store is put back, and a mirror that is new or has lost its disk is then all that a dismissed gateway hears within its lease, only the members' floors stop that gateway.

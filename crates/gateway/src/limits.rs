@@ -112,6 +112,8 @@ pub const SWITCH_READ_SPACING: Duration = Duration::from_millis(3);
 pub const MAX_SWITCH_READS: usize = 64;
 /// Questions to a voter that has yet to answer begin this far apart.
 pub const VOTE_SPACING: Duration = Duration::from_millis(1);
+/// How long a reply that names the version, and is not logged, waits for word from a mirror or the ledger.
+pub const CONFIRMATION_AWAITED_FOR: Duration = Duration::from_secs(1);
 /// A decided switch that has stood for this long is finished by a gateway. A standby coordinator takes over sooner.
 pub const SWITCH_STRANDED_AFTER: Duration = Duration::from_secs(5);
 /// Between reads of the leader's pulse, while requests are refused for want of a new one.

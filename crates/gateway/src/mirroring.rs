@@ -46,7 +46,7 @@ pub async fn keep(node: Arc<Node>, views: Arc<Views>, lines: Lines) -> Infallibl
 }
 
 async fn keep_calling(node: Arc<Node>, views: Arc<Views>, address: String, lines: Lines) {
-    views.clear_mirrors().await;
+    views.clear_mirror(&address).await;
     let mut pause = limits::MIRROR_RETRY;
     loop {
         let began = Instant::now();

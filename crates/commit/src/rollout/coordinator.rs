@@ -10,8 +10,6 @@ const LEASE_SLACK_PART: u32 = 15;
 /// A gateway this quiet may not yield in time, so a switch waits for it to speak or expire. If the switch has
 /// begun it is postponed, so that the others never go a whole second without a lease on its account.
 const UNRESPONSIVE: Duration = Duration::from_millis(700);
-/// A dismissal costs a gateway that was only slow a read of the store, in which it answers nothing.
-const DISMISSED_AFTER: Duration = Duration::from_millis(1500);
 /// A gateway that takes this much longer to load than the first is left to catch up afterwards.
 const LOADING_PATIENCE: Duration = Duration::from_secs(60);
 /// A rollback is urgent, so the others get only as long again as the first took, or this if it is longer.
@@ -141,7 +139,7 @@ impl Rollout {
     ) -> Vec<String> {
         // After a restore, its entry may be an old one that lacks some of its mirrors, or the only trace of a later revision.
         let is_current = self.lists_every_lease(record, began);
-        let patience = DISMISSED_AFTER.max(2 * self.longest_silence());
+        let patience = super::dismissal::DISMISSED_AFTER.max(2 * self.longest_silence());
         let is_overdue = |(name, watched): (&String, &mut Watched)| {
             let does = is_current && holds_up(name);
             let has_for = watched.holds_up.observe(does, now);

@@ -9,11 +9,23 @@
 //! | cannot be told | the leader then dismisses nobody, and the lease runs out as usual |
 //! | starts later, on any disk | the leader first notes the key in the bank's store, which a mirror reads before it serves |
 //! | the gateway finds later | the gateway first registers its address, and then reads the store too |
+//! | starts later, with its disk and the store both put back | the gateway's [`Suspicion`] has it hear the members' floors first |
+//!
+//! A reply that names the version and logs nothing has no acknowledgement to wait for. So it waits for a mirror's answer to a
+//! ping, or for a read of the ledger.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::SeqCst},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::Duration,
 };
+
+use crate::Moment;
+
+/// A dismissal costs a gateway that was only slow a read of the store, in which it answers nothing.
+pub(super) const DISMISSED_AFTER: Duration = Duration::from_millis(1500);
 
 /// Shared by all the views that a gateway makes under one key.
 #[derive(Clone, Debug, Default)]
@@ -27,5 +39,60 @@ impl Dismissal {
 
     pub(crate) fn announce(&self) {
         self.0.store(true, SeqCst);
+    }
+}
+
+/// What a gateway can tell of a dismissal that it has not heard of.
+#[derive(Debug, Default)]
+pub(crate) struct Suspicion {
+    /// When the ledger last took its registration after a silence that was long enough for one.
+    returned: Moment,
+    /// When the latest ping was sent to which a mirror answered that there is none.
+    pub denied: Moment,
+    /// When it last found a new mirror before any had spoken for such a silence. That mirror may have forgotten.
+    pub met_a_stranger: Option<Moment>,
+}
+
+impl Suspicion {
+    /// `written` is when the last write of the registration began, before this one.
+    pub fn on_registered(&mut self, written: Option<Moment>, now: Moment) {
+        if is_silent(written, now) {
+            self.returned = now;
+        }
+    }
+
+    pub fn on_other_mirrors(&mut self, written: Option<Moment>, now: Moment) {
+        if is_silent(written, now) || self.denied < self.returned {
+            self.met_a_stranger = Some(now);
+        }
+    }
+}
+
+fn is_silent(written: Option<Moment>, now: Moment) -> bool {
+    written.is_some_and(|at| now.since(at) > DISMISSED_AFTER)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_mirror_is_suspect_from_a_long_silence_until_an_old_one_has_spoken_for_it() {
+        let at = |seconds| Moment(Duration::from_secs(seconds));
+        for (registered, denied, is_suspect) in [
+            (&[9][..], 0, false),
+            (&[1], 9, true),
+            (&[1, 9], 8, true),
+            (&[1, 8, 9], 9, false),
+            (&[], 0, false),
+        ] {
+            let (mut suspicion, mut written) =
+                (Suspicion { denied: at(denied), ..Suspicion::default() }, None);
+            for &seconds in registered {
+                suspicion.on_registered(written.replace(at(seconds)), at(seconds));
+            }
+            suspicion.on_other_mirrors(written, at(10));
+            assert_eq!(suspicion.met_a_stranger.is_some(), is_suspect, "{registered:?} {denied}");
+        }
     }
 }

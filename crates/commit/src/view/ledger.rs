@@ -144,10 +144,23 @@ impl<S: Loaded> Viewer<S> {
     }
 
     /// A mirror or the bank's store says that the gateway's key is dismissed, so the leader no longer waits for it.
-    pub fn on_dismissed(&mut self) {
+    /// Returns whether that is news.
+    pub fn on_dismissed(&mut self) -> bool {
+        let is_news = !self.dismissal.has_come();
         self.tenure.lease.forfeit();
         self.tenure.attendance = Attendance::default();
         self.dismissal.announce();
+        is_news
+    }
+
+    /// A mirror that would have been told of a dismissal knew of none, after this moment.
+    pub fn on_not_dismissed(&mut self, sent: Moment) {
+        self.suspicion.denied = self.suspicion.denied.max(sent);
+    }
+
+    /// Whether a reply that is not logged may name the version, to a request that `arrived` then.
+    pub fn is_confirmed_since(&self, arrived: Moment, now: Moment) -> bool {
+        self.tenure.read.max(Some(self.suspicion.denied)) > Some(arrived) && !self.doubts_its_mirrors(now)
     }
 
     /// No write under an earlier key is still awaited.
@@ -176,8 +189,8 @@ impl<S: Loaded> Viewer<S> {
     }
 
     /// The ledger has taken a write of the registration that began at this moment.
-    pub fn on_registered(&mut self, began: Moment) {
-        self.tenure.written = Some(began);
+    pub fn on_registered(&mut self, began: Moment, now: Moment) {
+        self.suspicion.on_registered(self.tenure.written.replace(began), now);
     }
 
     /// Gives the lease up, so that the registration may be deleted.

@@ -152,7 +152,9 @@ impl<S: Loaded> Viewer<S> {
 
     /// Takes in a copy of a member's stays, wherever it comes from.
     pub fn on_stays(&mut self, member: MemberId, copy: &Stays, now: Moment) {
-        self.presence.on_stays(member, copy, now);
+        if self.presence.on_stays(member, copy, now) && member == self.charter.bank() {
+            self.suspicion.on_other_mirrors(self.tenure.written, now);
+        }
         if self.members.iter().all(|it| it.has_listed_stays && it.has_stored_stays) {
             self.presence.on_the_banks_stays_read();
         }

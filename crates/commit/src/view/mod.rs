@@ -30,7 +30,10 @@ use crate::{
     Floor, Floors, LeaderWait, Moment, PresentKeys,
     overlay::Head,
     presence::{Presence, Timers},
-    rollout::{Attendance, Lease, Registration, dismissal::Dismissal},
+    rollout::{
+        Attendance, Lease, Registration,
+        dismissal::{Dismissal, Suspicion},
+    },
 };
 
 /// For this long after a read, the gateway takes the ledger to be answering.
@@ -68,6 +71,7 @@ pub struct Viewer<S> {
     is_stopping: bool,
     /// It has come if the gateway has yet to take a new key.
     dismissal: Dismissal,
+    suspicion: Suspicion,
     /// See [`GatewayStatus::mirrors`].
     mirrors: Vec<String>,
 }
@@ -190,6 +194,7 @@ impl<S: Loaded> Viewer<S> {
             first_ready: None,
             is_stopping: false,
             dismissal: Dismissal::default(),
+            suspicion: Suspicion::default(),
             mirrors: Vec::new(),
             charter,
         }
@@ -265,6 +270,11 @@ impl<S: Loaded> Viewer<S> {
     /// Whether the members have had their say on what was served.
     fn has_heard(&self, now: Moment) -> bool {
         self.presence.has_heard_since(self.tenure.returned, now)
+    }
+
+    /// Whether only the members, who have yet to have their say, may know that the gateway was dismissed.
+    fn doubts_its_mirrors(&self, now: Moment) -> bool {
+        self.suspicion.met_a_stranger.is_some_and(|at| !self.presence.has_heard_since(at, now))
     }
 
     /// Does whatever has become due, by the time or by the last event.

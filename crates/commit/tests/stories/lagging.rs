@@ -70,7 +70,7 @@ impl Gateway {
     /// Reads the record, and fetches only what the viewer asks for. Then a second passes.
     fn read(&mut self, record: &Record, announced: Revision) {
         let (Self { viewer, now }, founded) = (self, Moment::default());
-        viewer.on_registered(*now);
+        viewer.on_registered(*now, *now);
         let mut read = viewer.begin_read(*now);
         while let Err(need) = viewer.on_record(&read, record, founded, *now) {
             match need {

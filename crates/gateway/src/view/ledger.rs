@@ -220,7 +220,7 @@ impl Views {
         };
         let put = tokio::spawn(async move {
             let put = views.ledger.put(&key, wire::json(&sent), &[]).await;
-            put.map(|_| views.tell(|viewer, _| viewer.on_registered(began)))
+            put.map(|_| views.tell(|viewer, now| viewer.on_registered(began, now)))
         });
         put.await??;
         Ok(status)

@@ -12,7 +12,7 @@ mod succession;
 mod votes;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     pin::pin,
     sync::{Arc, atomic::AtomicU64},
@@ -87,6 +87,8 @@ pub struct Views {
     votes_wanted: [Notify; 2],
     /// The pings' connections to the bank's embedders, by address.
     voters: Mutex<BTreeMap<String, Connection>>,
+    /// The mirrors that would be told of this gateway's dismissal.
+    cleared: Mutex<BTreeSet<String>>,
     /// What the disk has of the members' logs.
     recorded: watch::Sender<Heard>,
     /// An embedder is waiting for it to have more.
@@ -131,6 +133,7 @@ impl Views {
             read_wanted: Notify::new(),
             votes_wanted: Default::default(),
             voters: Mutex::default(),
+            cleared: Mutex::default(),
             key_tag: cluster::dismissals::tag(&key).into(),
             key: Arc::new(key.into()),
             allowances: node.charter.members.iter().map(|_| Allowance::new(timers)).collect(),
@@ -153,9 +156,22 @@ impl Views {
         }
     }
 
-    /// The served version, whoever is present.
-    pub async fn served(&self) -> Result<Arc<Snapshot>, Refusal> {
+    /// The served version, whoever is present. The gateway may have been dismissed, so only a logged answer may name it.
+    pub async fn presumed(&self) -> Result<Arc<Snapshot>, Refusal> {
         self.wait_for(Outlook::served).await
+    }
+
+    /// The same for any reply to name, which takes about one ping.
+    pub async fn served(&self) -> Result<Arc<Snapshot>, Refusal> {
+        let arrived = clock::now();
+        self.presumed().await?;
+        while !self.viewer.lock().is_confirmed_since(arrived, clock::now()) {
+            if clock::now().since(arrived) > limits::CONFIRMATION_AWAITED_FOR {
+                return Err(Refusal::CatchingUp);
+            }
+            sleep(self.timers.ping / 4).await;
+        }
+        self.presumed().await
     }
 
     /// Whether this gateway would know of a later version than this, and knows of none.

@@ -171,7 +171,8 @@ async fn ping(
     agreed: &parking_lot::Mutex<Agreed>,
 ) -> Option<()> {
     let (request, asked) = request(views, member, address, *agreed.lock());
-    let sent = clock::now();
+    let (sent, key) = (clock::now(), request.key);
+    let is_mirror = member == views.node.charter.bank() && views.cleared.lock().contains(address);
     let listed = wire::log_cursor(&request.listed).ok()?;
     let told = wire::digest(&request.served_digest).ok();
     let mut reply = connection.ping(request).await.ok()?.into_inner();
@@ -214,9 +215,15 @@ async fn ping(
     let waited =
         waits.first().copied().max(Some(unseen).filter(|&it| it > staleness / 3)).unwrap_or_default();
     views.metrics.of(member).update_wait_seconds.set(waited.as_secs_f64());
+    if reply.is_dismissed && member == views.node.charter.bank() {
+        views.heed_dismissals(&[key]);
+    }
     views.tell(|viewer, now| {
         if let Some(stays) = &stays {
             viewer.on_stays(member, stays, now);
+        }
+        if is_mirror && !reply.is_dismissed {
+            viewer.on_not_dismissed(sent);
         }
         viewer.on_reply(
             member,
@@ -251,6 +258,7 @@ fn request(
         shown: ping.shown.map(|it| it.to_bytes().into()).into(),
         served: (agreed.floor != Some(digest)).then(|| floor.into()),
         served_digest: wire::bytes(digest),
+        key: if own.is_some() { views.key_tag.load(std::sync::atomic::Ordering::SeqCst) } else { 0 },
         own: own.as_ref().map(Into::into),
         kept: kept.map(|it| it.to_bytes().into()).unwrap_or_default(),
         stays_digest: wire::bytes(Digest::of(&stays_json)),

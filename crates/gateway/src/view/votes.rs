@@ -59,7 +59,7 @@ impl Views {
         }
         let is_ours = self.tell(|viewer, _| {
             let is_ours = dismissed.contains(&self.key_tag.load(SeqCst));
-            is_ours.then(|| viewer.on_dismissed()).is_some()
+            is_ours && viewer.on_dismissed()
         });
         if is_ours {
             tracing::warn!("this gateway was taken for dead, and answers nothing until it has a new lease");
@@ -73,14 +73,15 @@ impl Views {
 
     /// From now on the gateway calls no other mirrors than these.
     pub fn name_mirrors(&self, addresses: Vec<String>) {
+        self.cleared.lock().retain(|it| addresses.contains(it));
         if self.status.borrow().mirrors.as_ref() != Some(&addresses) {
             self.tell(|viewer, _| viewer.on_mirrors(addresses));
         }
     }
 
-    /// Returns once the mirrors that have been named may be called. A later dismissal will then be told to them too, and
+    /// Returns once this mirror, which has been named, may be called. A later dismissal will then be told to it too, and
     /// the gateway has heard of any earlier one.
-    pub async fn clear_mirrors(&self) {
+    pub async fn clear_mirror(&self, address: &str) {
         let named = clock::now();
         while !self.viewer.lock().has_registered_since(named) {
             sleep(limits::MIRRORS_REFRESH).await;
@@ -88,5 +89,6 @@ impl Views {
         let warning = "not calling a new mirror until the bank's store answers";
         let read = || dismissals::read(&self.store);
         self.heed_dismissals(&retry::until_ok_warning(warning, limits::LOAD_RETRY, read).await);
+        self.cleared.lock().insert(address.to_owned());
     }
 }

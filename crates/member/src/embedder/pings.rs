@@ -22,6 +22,7 @@ impl Home {
             kept,
             stays_digest,
             stays_json,
+            key,
             ..
         } = request;
         // A gateway that can load no version may still be the only node to remember a batch.
@@ -61,6 +62,7 @@ impl Home {
             kept: kept.0,
             unseen_ms: self.log_unseen_for().as_millis() as u64,
             stays_json: stays_json.unwrap_or_default(),
+            is_dismissed: self.voter.as_ref().is_some_and(|it| it.is_dismissed(key)),
             ..PresenceReply::default()
         };
         if self.node.identity.peer().member == self.node.charter.bank() {

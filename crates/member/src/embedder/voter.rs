@@ -60,6 +60,10 @@ impl Voter {
         timeout(timers::DISMISSAL_WRITE_AWAITED_FOR, write).await.ok();
     }
 
+    pub fn is_dismissed(&self, key: u64) -> bool {
+        self.dismissed.borrow().contains(&key)
+    }
+
     /// For one gateway's line: gives the dismissed keys the first time, and then whenever they have changed.
     pub fn news(&self) -> impl Fn() -> Vec<u64> + Clone + use<> {
         let mut dismissed = self.dismissed.subscribe();

@@ -245,7 +245,7 @@ impl Scene {
                 self.send(Event::Written { began });
             }
             Event::Written { began } => {
-                self.gateway.node.tell(now).on_registered(began);
+                self.gateway.node.tell(now).on_registered(began, now);
                 self.agenda.add(renewal_ms, Event::Write);
             }
             Event::Poll if is_cut => self.agenda.add(POLL_MS, Event::Poll),

@@ -92,7 +92,7 @@ impl Gateway {
     /// The same, with a lease that outlasts any schedule.
     pub fn leased(members: usize, timers: Timers) -> Self {
         let mut gateway = Self::started(members, Timers { lease: Duration::from_hours(1), ..timers });
-        gateway.viewer.on_registered(Moment::default());
+        gateway.viewer.on_registered(Moment::default(), Moment::default());
         gateway.read(Moment::default());
         gateway
     }

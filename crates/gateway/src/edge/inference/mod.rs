@@ -88,6 +88,17 @@ impl Model {
         self.accept(bundle.version()).map(|_| bundle)
     }
 
+    /// The same with no wait, for a call with answers to log.
+    async fn presume(&self, edge: &Edge, answers: usize) -> Result<Arc<Bundle>, Failure> {
+        match edge.views.presumed().await.map_err(Failure::Refused) {
+            Ok(it) if answers > 0 && self.name == NAME && self.accept(it.bundle.version()).is_ok() => {
+                Ok(it.bundle.clone())
+            }
+            Err(refused) if self.name == NAME => Err(refused),
+            _ => Box::pin(self.resolve(edge)).await,
+        }
+    }
+
     fn accept(&self, served: Version) -> Result<Version, Failure> {
         let wanted = self.version.is_empty() || self.version == served.to_string();
         if wanted { Ok(served) } else { Err(Failure::OtherVersion(served)) }
@@ -104,7 +115,7 @@ impl Call {
         encode: impl Fn(Reply) -> (T, Vec<u8>) + Send + Sync + 'static,
     ) -> Result<(T, Bytes), Failure> {
         let Self { model, mut applications, outputs } = self;
-        let resolved = model.resolve(edge).await.inspect_err(|failure| {
+        let resolved = model.presume(edge, applications.len()).await.inspect_err(|failure| {
             // The client is not to blame for a gateway that has no version.
             if matches!(failure, Failure::Refused(_)) {
                 visit.note_applications(applications.len());

@@ -5,9 +5,13 @@ use std::{fs, time::Duration};
 
 use charter::CustomerId;
 use client::Client;
-use lab::relay::Flow;
+use lab::{campaign::disk, relay::Flow};
 use rustix::process::Signal;
-use tokio::time::sleep;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::sleep,
+};
 
 use super::scene::{BOTH, Scene};
 use crate::support::{edit_config, eventually, success};
@@ -52,6 +56,16 @@ impl Scene {
             answer.is_some_and(|it| it.reason.as_deref() == Some("unknown customer"))
         })
         .await;
+    }
+
+    /// The first gateway's whole reply.
+    async fn get(&self, path: &str) -> String {
+        let (token, mut reply) = (&self.cluster.token, String::new());
+        let request = format!("GET {path} HTTP/1.0\r\nauthorization: Bearer {token}\r\n\r\n");
+        let mut socket = TcpStream::connect(&self.nodes("gateway-0")[0].address).await.unwrap();
+        socket.write_all(request.as_bytes()).await.unwrap();
+        socket.read_to_string(&mut reply).await.unwrap();
+        reply
     }
 
     async fn erase(&self, customer: CustomerId) {
@@ -139,4 +153,67 @@ async fn a_gateway_without_the_ledger_scores_until_a_rollback_needs_its_lease_an
     scene.settle(BOTH).await;
     scene.heard(watch).await;
     scene.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dismissed_gateway_that_hears_nobody_names_no_version_in_replies_that_are_not_logged() {
+    let mut scene = Scene::that_waits_for_no_timer().await;
+    for away in ["ledger", "bank-embedder"] {
+        scene.signal(away, Signal::STOP);
+        eventually("it names its version without them", async || {
+            scene.get("/v2/models/tribunal").await.contains(r#""versions":["1"]"#)
+        })
+        .await;
+        scene.signal(away, Signal::CONT);
+    }
+    scene.settle(BOTH).await;
+    scene.freeze_a_gateway(scene.world.customer(1)).await;
+    scene.publish(&["refresh"]).await;
+    assert_eq!(scene.sample(&[1]).await.versions(), [2]);
+
+    ["ledger", "embedder"].into_iter().for_each(|part| scene.signal(part, Signal::STOP));
+    scene.signal("gateway-0", Signal::CONT);
+    let mut stale = Vec::new();
+    for (path, naming) in [
+        ("/v2/models/tribunal", r#""versions":["1"]"#),
+        ("/v2/models/tribunal/versions/1/ready", "200 OK"),
+        ("/v2/models/tribunal/versions/2", "only version 1"),
+        ("/console/api/overview", r#""version":1"#),
+    ] {
+        stale.extend(scene.get(path).await.contains(naming).then_some(path));
+    }
+    let body = r#"{"inputs": [{"name": "customer_id", "shape": [1], "datatype": "BYTES", "data": ["1"]}]}"#;
+    let path = "/v2/models/tribunal/versions/2/infer";
+    let (status, _) = scene.client().post(0, path, body.into()).await.unwrap();
+    stale.extend((status != 503).then_some(path));
+    assert_eq!(stale, [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dismissed_gateway_names_no_version_on_the_word_of_mirrors_whose_disks_and_store_were_put_back() {
+    let terms = ["serving.lease_seconds = 600", crate::anchored::ANCHORED];
+    let mut scene = Scene::up_with(|settings| settings.amendments.extend(terms.map(String::from))).await;
+    let (customer, store) = (scene.world.customer(1), scene.cluster.store("bank"));
+    disk::snapshot(&store).unwrap();
+    scene.freeze_a_gateway(customer).await;
+    scene.erase(customer).await;
+
+    for part in ["coordinator", "gateway-1", "ledger", "embedder"] {
+        scene.kill(part).await;
+    }
+    scene.wipe("bank-embedder");
+    fs::rename(&store, store.with_extension("broken")).unwrap();
+    fs::rename(store.with_extension("old"), store).unwrap();
+    scene.start("bank-embedder");
+    scene.signal("gateway-0", Signal::CONT);
+    let gateway = scene.nodes("gateway-0").remove(0);
+    sleep(Duration::from_secs(3)).await;
+    eventually("it has its mirrors", async || gateway.metric("tribunal_decision_mirrors").await == Some(2.0))
+        .await;
+    for _ in 0..20 {
+        let answer = scene.ask(0, customer).await;
+        assert!(answer.as_ref().is_none_or(|it| it.version.is_none()), "{answer:?}");
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert!(!scene.get("/v2/models/tribunal").await.contains("200 OK"));
 }
