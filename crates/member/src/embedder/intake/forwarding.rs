@@ -32,6 +32,9 @@ use crate::timers;
 const PIECE_BYTES: usize = 1 << 20;
 /// How often one call may find that the writer has changed.
 const TURNS: usize = 6;
+/// It is forwarded only in the first of those. After a change of settings, the last claim's address may lead to an embedder
+/// that does not know it for its own, and so denies for ever that it is the writer.
+const FORWARDED_TURNS: usize = 3;
 
 #[derive(Default)]
 pub struct Forwarding {
@@ -94,8 +97,11 @@ impl Intake {
         // A repair is the operator's word on this embedder's store.
         let may_forward = posted.repair_after.is_none() && posted.call != Call::EndRepair;
         let mut may_be_applied = None;
-        for _ in 0..TURNS {
-            if may_forward && let Some(writer) = self.other_writer().await {
+        for turn in 0..TURNS {
+            if may_forward
+                && turn < FORWARDED_TURNS
+                && let Some(writer) = self.other_writer().await
+            {
                 match writer.forward(posted).await {
                     Err(Refusal(DEPOSED, _)) => {
                         self.home.log.find_writer().await.map_err(unavailable)?;

@@ -126,3 +126,26 @@ async fn embedders_that_cannot_reach_each_other_take_turns() {
     }
     assert_eq!(warnings, 1, "the one that is not the writer cannot reach it");
 }
+
+/// The last claim then has an address that leads to an embedder which does not know it for its own.
+#[tokio::test]
+async fn updates_are_taken_after_the_writer_has_restarted_under_another_name_for_its_address() {
+    let mut consortium = Consortium::up().await;
+    consortium.train().await;
+    let [customer, donor] = consortium.customers().as_chunks().0[0];
+    let (body, intakes) = (consortium.lent("payroll", &[(customer, donor)]), consortium.each_intake());
+    let before = intakes[0].update("before", body.clone()).await.unwrap().position;
+    // Its first question would make an embedder take over.
+    consortium.kill("coordinator").await;
+    consortium.stop("payroll-embedder").await;
+    for node in consortium.nodes("payroll-embedder") {
+        edit_config(&node, |config| {
+            let RoleConfig::Embedder(embedder) = &mut config.role else { panic!() };
+            embedder.advertise_to_peers = Some(node.address.replace("127.0.0.1", "localhost"));
+        });
+    }
+    consortium.start("payroll-embedder");
+    for (at, intake) in intakes.iter().enumerate() {
+        assert!(intake.update(&format!("after {at}"), body.clone()).await.unwrap().position > before);
+    }
+}
