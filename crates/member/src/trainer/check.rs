@@ -116,6 +116,10 @@ impl Session {
             Vec::from_iter(of_history.map(|it| ("", it)).into_iter().chain(of_tables))
         })
         .await;
+        if !is_refitted {
+            // Every column of these bins has been read, so one that seems gone was only added after they were fitted.
+            findings.retain(|(_, it)| !matches!(it.change, Change::ColumnGone(_)));
+        }
         if self.member() == self.charter().bank() {
             // An amendment that makes a column an application field, or the product, takes it out of the table.
             findings.retain(

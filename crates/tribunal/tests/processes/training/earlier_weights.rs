@@ -1,7 +1,8 @@
 //! `refresh --weights-of`, which goes back to a validated model on today's data.
 
-use std::path::Path;
+use std::{path::Path, sync::Arc};
 
+use arrow_array::Int32Array;
 use client::Status;
 use control::{
     operator::{Published, State},
@@ -89,6 +90,29 @@ async fn a_retired_model_comes_back_on_todays_rows_with_todays_updates_and_erasu
         consortium.command(&["refresh", "--weights-of", "99"]).await,
         &["version 99", "not kept"],
     );
+}
+
+#[tokio::test]
+async fn weights_from_before_a_column_was_added_come_back_and_a_lost_column_still_halts() {
+    let consortium = forgetful(&[]).await;
+    let first = publish(&consortium, &["train"]).await;
+    let before = consortium.answers().await;
+    let file = consortium.file(consortium.world.members().nth(1).unwrap());
+    let rows = Records::read(&file).unwrap();
+    let added = Int32Array::from_iter_values((0..rows.customers().unwrap().len() as i32).map(|at| at % 50));
+    rows.with("added", Arc::new(added)).unwrap().write(&file).unwrap();
+    publish(&consortium, &["train"]).await;
+
+    assert_eq!(
+        publish(&consortium, &["refresh", "--weights-of", "1"]).await.model_digest,
+        first.model_digest
+    );
+    assert!(consortium.answers().await.iter().map(|it| it.risk).eq(before.iter().map(|it| it.risk)));
+    publish(&consortium, &["refresh", "--weights-of", "2"]).await;
+    rows.write(&file).unwrap();
+    for command in [&["refresh"][..], &["refresh", "--weights-of", "2"], &["train"]] {
+        assert_fails_naming(consortium.command(command).await, &["`added` is gone"]);
+    }
 }
 
 #[tokio::test]
