@@ -14,6 +14,8 @@ const APPLIED_ON: &str = "applied_on";
 const USUAL_HORIZON_MONTHS: u32 = 12;
 /// A latest default that lies so long after every other date is more likely a typing error, or a code for "never".
 const STRAY_AFTER: Months = Months::new(12);
+/// The last few defaults are strays if a gap of over a month, and of this many usual gaps, parts them from the others.
+const STRAY_GAPS: i64 = 20;
 
 #[derive(Args)]
 pub struct Ageing {
@@ -109,8 +111,27 @@ fn dated(
                  mend it, or give `--as-of`",
                 id(at).as_str()
             );
-            latest
+            let as_of = last_before_strays(days().map(|(day, _)| day).collect());
+            if as_of < latest {
+                eprintln!(
+                    "warning: application {:?} has the `{DEFAULT_DATE}` {latest}, long after nearly all others, so ages are \
+                     counted up to {as_of}. If that date is right, give `--as-of`",
+                    id(at).as_str()
+                );
+            }
+            as_of
         }
     };
     Ok(DatedOutcomes { loans, as_of, horizon_months: ageing.horizon.unwrap_or(USUAL_HORIZON_MONTHS) })
+}
+
+/// A mistyped year would otherwise make every young loan count as repaid. `days` must not be empty.
+fn last_before_strays(mut days: Vec<NaiveDate>) -> NaiveDate {
+    days.sort_unstable();
+    let last = days.len() - 1;
+    let ends_them = |&at: &usize| {
+        let (gap, span) = ((days[at + 1] - days[at]).num_days(), (days[at] - days[0]).num_days());
+        gap > 31 && gap * at as i64 > STRAY_GAPS * span
+    };
+    days[(last - days.len() / 20..last).find(ends_them).unwrap_or(last)]
 }

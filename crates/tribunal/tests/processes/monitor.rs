@@ -164,6 +164,12 @@ async fn with_dates_a_loan_meets_its_prediction_only_at_the_horizon() {
     assert_eq!(at_twelve.challenge.unwrap().challenger_outcomes.unwrap().default_rate, 0.2);
     assert!(fs::read_to_string(&page).unwrap().contains("Defaults by months on book"));
 
+    // A mistyped year or two ages no loan.
+    for strays in [format!("X,1,{}\n", day(600)), "X,1,2999-01-01\nY,1,2999-02-01\n".into()] {
+        fs::write(&file, format!("{rows}{strays}")).unwrap();
+        let vintages = monitor(&[]).await.vintages.unwrap();
+        assert_eq!((vintages.as_of, vintages.young), (day(260).to_string(), 400));
+    }
     for (line, words) in [
         ("X,1,\n", ["\"X\"", "no `default_date`"]),
         ("X,0,2020-01-01\n", ["\"X\"", "`default` is 0"]),
