@@ -25,12 +25,12 @@ A model has learned something if one column is stronger than the noise, if all t
 - **The last test came late.** Without it, a `synth` world that we had not tuned to was 49% vague. Training had shrunk one member's towers, signal and noise alike, so they looked like noise beside the standard error.
 - **A fixed limit on all columns together** let members with three columns of pure noise through, and only 241 of 376 reasons were true in a test. The limit now allows for how few they are.
 - **`reasons` keeps the strict test.** With the weak one its columns were 88% true in one run, since it also answers for members whose drivers count for nothing.
-- **A member with no signal** still gets a tiny adverse driver half the time. So a notice leaves out a member below a twentieth of the adverse total. With two useless members, that alone took vague notices from 9% to 3%.
+- **A member with no signal** still gets a tiny adverse driver half the time. We tried leaving out a member below a twentieth of the adverse total, which took vague notices from 9% to 3% with two useless members. But it broke the ranking: 50 of 400 notices in one run named the amount, and not a member that weighed more. So no member is left out.
 - **A code for all columns** says only that the row counted against the customer, and is released whenever it did. It is as true as the driver, which was about 85% of the time under any rule.
 
 ## As built
 
-From `bench/reasons.py`, on seeds that no rule was tried on, but for the one that is marked.
+From `bench/reasons.py`, on seeds that no rule was tried on, but for the one that is marked. These runs still left out the smallest members. With two useless members and 10 noise columns, ending that took 0 / 100 to 2.5 / 100 at 150,000 (seed 22), and changed nothing at 300,000 (seed 5), or at 100,000 with true labels (seed 7).
 
 | world | customers | noise columns | seed | result |
 |---|---|---|---|---|

@@ -59,6 +59,14 @@ async fn a_notice_claims_no_information_from_a_member_that_has_no_record() {
     let worst = (0..500).max_by(|a, b| banks(a).total_cmp(&banks(b))).unwrap();
     let held = notice(known[worst], &[]).await;
     assert!(held.contains("Information from bank"), "{held}");
+
+    // However little a member adds beside the others, it keeps its place in the ranking.
+    let share = |at: &usize| {
+        banks(at) / answers[*at].drivers.iter().flatten().map(|it| it.log_odds.max(0.0)).sum::<f64>()
+    };
+    let least = (0..500).filter(|at| banks(at) > 0.0).min_by(|a, b| share(a).total_cmp(&share(b))).unwrap();
+    let slight = notice(known[least], &[]).await;
+    assert!(share(&least) < 0.05 && slight.contains(" bank"), "{slight}");
 }
 
 #[tokio::test]

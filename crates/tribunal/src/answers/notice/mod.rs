@@ -30,9 +30,6 @@ use crate::{
 
 /// A member's words go into a letter, and it may be hostile.
 const MAX_WORDS_CHARS: usize = 200;
-/// A member that added less than this share of what all the adverse ones did is no principal reason. A member whose
-/// columns say nothing gets such a driver by chance. See `journal/notices-with-a-reason.md`.
-const LEAST_SHARE: f64 = 0.05;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -248,8 +245,7 @@ fn rank(answer: &Answer, releases: &[Release], holders: &BTreeMap<String, bool>)
         let text = format!("The {} that was asked for", driver.field);
         weighed.push((driver.log_odds, Reason { member: None, code: None, text, no_record: false }));
     }
-    let adverse: f64 = answer.drivers.iter().flatten().map(|driver| driver.log_odds.max(0.0)).sum();
-    for driver in answer.drivers.iter().flatten().filter(|it| it.log_odds >= LEAST_SHARE * adverse) {
+    for driver in answer.drivers.iter().flatten() {
         let reason =
             |code, text| Reason { member: Some(driver.member.clone()), code, text, no_record: false };
         let release = releases.iter().find(|it| it.member == driver.member);
