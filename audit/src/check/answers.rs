@@ -1,5 +1,6 @@
 //! Every answer, against the table of statuses, the twin and the honest twin.
 
+use super::updates::awaits_erasure;
 use super::{Evidence, Findings, Promise::*};
 use crate::answer::{ANCHORED, CERTIFIED, DEGRADED, FLAGGED, Offer, REFER, REFUSED, SILENCE, STATUSES};
 use crate::cast;
@@ -18,7 +19,7 @@ pub fn check(evidence: &Evidence, replies: &[Reply], history: &History, findings
         if answer.status == SILENCE {
             continue;
         }
-        findings.hold(RepliesFollowTheTable, follows_the_table(reply, layer), reply);
+        findings.hold(RepliesFollowTheTable, follows_the_table(evidence, reply, layer), reply);
         if cast::is_changing(reply.customer) {
             continue;
         }
@@ -106,7 +107,7 @@ fn swap_rows(twin: &[Truth], (other, liars): (&[Truth], u8), cutoff: f64, findin
     }
 }
 
-fn follows_the_table(reply: &Reply, layer: Layer) -> bool {
+fn follows_the_table(evidence: &Evidence, reply: &Reply, layer: Layer) -> bool {
     let answer = &reply.answer;
     let lacks_too_many =
         answer.missing.count_ones() >= 2 && (layer == Layer::Panels || answer.missing & 1 << BANK != 0);
@@ -115,9 +116,10 @@ fn follows_the_table(reply: &Reply, layer: Layer) -> bool {
             let codes: &[u16] = if reply.batched == 1 { &[200] } else { &[404, 429, 503] };
             let predicts = answer.prediction != 0 || answer.risk != 0.0 || answer.risk_bounds != [0.0; 2];
             let predicts = predicts || answer.offer != Offer::default();
-            // With a version in hand, only a stranger or too many absent members can keep a gateway from predicting.
-            // One that may lack the bank's erasures names no version.
-            let has_cause = reply.http != 503 || answer.version == 0 || lacks_too_many;
+            // With a version in hand, only a stranger, too many absent members or an erasure that waits can keep a
+            // gateway from predicting. One that may lack the bank's erasures names no version.
+            let has_cause =
+                reply.http != 503 || answer.version == 0 || lacks_too_many || awaits_erasure(evidence, reply);
             has_cause && codes.contains(&reply.http) && answer.action == REFER && !predicts
         }
         DEGRADED => reply.http == 200 && answer.missing != 0 && !lacks_too_many,

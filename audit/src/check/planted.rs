@@ -409,6 +409,23 @@ fn a_record_without_faults_is_judged_from_its_first_version_and_does_not_test_ev
     assert!(!before.promises.contains_key(&SilentMembersDelayNobody) && !before.tested_everything());
 }
 
+#[test]
+fn the_bank_alone_causes_a_refusal_only_for_an_erasure_that_waits_behind_an_overdue_update() {
+    let is_broken = |erasure: Update, other_sent_s| {
+        let mut evidence = faithful();
+        evidence.record.updates = vec![update(BANK, REGULAR, 2, other_sent_s, 95), erasure];
+        let refused = Answer { action: REFER, missing: 1 << BANK, ..Answer::bare(REFUSED) };
+        evidence.record.replies = vec![Reply { http: 503, ..reply(90, FIRST_NEWCOMER, 3, refused) }];
+        examine(&evidence).promises[&RepliesFollowTheTable].broken > 0
+    };
+    assert!(!is_broken(update(BANK, FIRST_NEWCOMER, 0, 80, 95), 30));
+    assert!(is_broken(update(BANK, FIRST_NEWCOMER, 0, 80, 95), 31));
+    assert!(is_broken(update(BANK, FIRST_NEWCOMER, 0, 80, 85), 30));
+    assert!(is_broken(update(BANK, FIRST_NEWCOMER, 0, 91, 95), 30));
+    assert!(is_broken(update(BANK, FIRST_NEWCOMER, 1, 80, 95), 30));
+    assert!(is_broken(update(BANK, FIRST_NEWCOMER + 1, 0, 80, 95), 30));
+}
+
 /// The figures are worked by hand: `b` is −2.9, and the terms are 0.08, 0.4 for 0.8, −0.3 for −0.8, and 0.
 #[test]
 fn anchored_answers_are_held_to_the_documented_rule() {

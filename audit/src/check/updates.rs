@@ -11,8 +11,10 @@ use crate::history::History;
 use crate::record::{Reply, SECOND_US, Update};
 use crate::world::{BANK, LIAR};
 
-/// An update may wait for a gateway for 60 s, and a ping that was answered just before counts a little longer.
-const MAX_WAIT_US: u64 = 61 * SECOND_US;
+/// An update may wait for a gateway for this long.
+const WAIT_US: u64 = 60 * SECOND_US;
+/// A ping that was answered just before counts a little longer.
+const MAX_WAIT_US: u64 = WAIT_US + SECOND_US;
 
 /// A row that one member has handed in for one customer.
 #[derive(Clone, Copy, Debug)]
@@ -100,6 +102,18 @@ fn check_erasure(reply: &Reply, at_bank: &[Change], findings: &mut Findings) {
     let is_due = |last: &&Change| last.row == 0 && last.promised_us < reply.sent_us;
     let Some(erasure) = at_bank[1..].last().filter(is_due) else { return };
     findings.hold(ErasedCustomersStayErased, reply.answer.status < DEGRADED, (reply, erasure));
+}
+
+/// Once an update of the bank's has waited too long, a customer whose erasure waits is refused, with the bank as missing.
+pub fn awaits_erasure(evidence: &Evidence, reply: &Reply) -> bool {
+    let waiting = evidence.record.updates.iter().filter(|update| {
+        update.member == BANK
+            && update.sent_us <= reply.received_us
+            && update.served_us.is_none_or(|served_us| reply.sent_us <= served_us)
+    });
+    reply.answer.missing & 1 << BANK != 0
+        && waiting.clone().any(|update| update.rows.contains(&(reply.customer, 0)))
+        && waiting.clone().any(|update| update.sent_us + WAIT_US <= reply.received_us)
 }
 
 fn against_exemplars(
