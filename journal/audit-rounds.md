@@ -342,3 +342,29 @@ The script had no fault. On two sites it keeps about five cores busy, and each o
 | 5603, 5604 | `38859476`, release | shared | Only 5 and about 11 of the first 15 orders came in time. |
 | 5605 | `c4c8529b`, release | five of its own | **All 41 checks held**, over 2.9 million answers, 6,087 updates, 390 erasures and 64 faults, in 15 minutes. |
 | 5606 | `0ad0b2d4`, release | the same five, beside the whole suite | **All 41 held**, over 2.6 million answers, 5,638 updates, 372 erasures and 60 faults. |
+
+## Release 7.0.0
+
+A run of 25 s with no faults broke three checks, also on `4b071a24`, from before the new writer and the new switch. All three were the audit's mistakes, and a run under faults showed a fourth.
+
+| check | what was wrong | now |
+|---|---|---|
+| `FullAnswersAreTheTwins` | It gave a rollback the alerts of the version that it repeats. Under [the one rule](one-rule-for-alerts.md) the latest run's stand. | The twins are asked after every rollback too, and an answer's alerts must equal theirs. Its risks are still the old version's, bit for bit. A new check holds the twins' rollbacks to the rule: every alert of the latest run, the old version's anomalies, and no other but its replays. |
+| `AllRecovers` | With no fault it counted the requests from before the first version. | It then begins at the first version. With faults it is as before. |
+| `SilentMembersDelayNobody` | With no silence to judge it was called broken. | It is then untested, which still fails the run. |
+| `RepliesFollowTheTable` | It did not know that [a customer whose erasure waits is refused](../docs/serving.md#revisions). | That is accepted if the answer names the bank, the customer's own erasure is not yet reported as served, and nor is an update that the bank sent 60 s before. |
+
+Allowing any alert of either version would have needed no further questions to the twins, but would have passed a cluster whose faults changed which old replays return. Asking costs about 2 s a rollback for 20,000 customers.
+
+All these runs were on one site, on 12 cores of a machine with a load of 50 to 410, with their disks in memory.
+
+| seed | build | run | result |
+|---|---|---|---|
+| 7001, 7002 | `f5de8e18`, release | whole, and 25 s | No first version, and stopped: we had taken an older build of the audit, whose files have no `product`. |
+| 7004 | `4b071a24`, release | 25 s, no faults, the audit from before products | **Broken:** 287 of 156,109 full answers, and the two other checks above. |
+| 7005 | `f5de8e18`, release | 33 s, no faults, the first three mended | None of 159,039 full answers differed, through 20 rollbacks, and nothing else broke. |
+| 7003 | the same | whole: 63 faults, 95 versions, 4,901 updates and 528 erasures | **Broken:** `RepliesFollowTheTable`, by 18 of 2.8 million replies. The fourth mend was made for these, and leaves 3. The other 40 checks held. |
+| 7006 | `4ee39000`, test | anchored, one worker a member, cut down to 36 pauses, kills and lost disks: 14 versions, 1,168 updates and 108 erasures | Nothing broke in 604,635 replies. The ledger's outage, the flood, the gates and the expulsion were not put to the test. |
+
+**The three replies are the product's, and the audit does not excuse them.** Every node had just restarted on an empty disk. For about a second, two added customers whom nobody had erased were refused, with the bank as missing.
+The code suggests two known costs together: a restarted embedder calls an update [overdue if it cannot tell its age](bugs/U33-an-update-that-was-put-back-waited-again.md), and a gateway with [an unfinished list](bugs/U96-a-large-backlog-was-listed-too-slowly.md) refuses every added customer. We have not reproduced it apart.
