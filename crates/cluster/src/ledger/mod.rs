@@ -153,6 +153,11 @@ impl Ledger {
         Self { patience, ..self }
     }
 
+    /// The URL of the server that the next write will go to.
+    pub fn server(&self) -> &str {
+        &self.servers.current(0).url
+    }
+
     /// The ledger was not restored from a backup between this moment and the answers received so far.
     pub fn unbroken_since(&self) -> Moment {
         self.continuity.lock().since

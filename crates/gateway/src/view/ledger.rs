@@ -24,7 +24,7 @@ use control::{
     clock,
     ledger::{keys, mirror},
 };
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::select_ok, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Views, loading::Loads};
@@ -219,11 +219,25 @@ impl Views {
             ..status.clone()
         };
         let put = tokio::spawn(async move {
-            let put = views.ledger.put(&key, wire::json(&sent), &[]).await;
-            put.map(|_| views.tell(|viewer, now| viewer.on_registered(began, now)))
+            let put = views.put_anywhere(&key, &sent).await;
+            put.map(|()| views.tell(|viewer, now| viewer.on_registered(began, now)))
         });
         put.await??;
         Ok(status)
+    }
+
+    /// A write that waited out one frozen server would get the gateway dismissed. So it is repeated where reads are answered.
+    async fn put_anywhere(&self, key: &str, status: &GatewayStatus) -> Result<(), LedgerError> {
+        let put = || Box::pin(self.ledger.put(key, wire::json(status), &[]));
+        let (server, mut first) = (self.ledger.server(), put());
+        loop {
+            if let Ok(put) = timeout(RENEWAL, &mut first).await {
+                return put.map(drop);
+            }
+            if self.ledger.server() != server {
+                return select_ok([first, put()]).await.map(drop);
+            }
+        }
     }
 
     /// Follows the head of updates, and what is declared served. The reads of the record report any failing ledger.

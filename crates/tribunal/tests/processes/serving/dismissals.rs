@@ -217,3 +217,19 @@ async fn a_dismissed_gateway_names_no_version_on_the_word_of_mirrors_whose_disks
     }
     assert!(!scene.get("/v2/models/tribunal").await.contains("200 OK"));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_is_not_dismissed_because_one_of_etcds_servers_falls_silent() {
+    let etcd = servers::Etcd::start().unwrap();
+    let mut scene = Scene::up_with(|settings| settings.ledger = Some(etcd.config())).await;
+    let wiring = scene.wire("bank-gateway-0").await;
+    scene.settle(BOTH).await;
+    for at in 0..9 {
+        let line = &wiring.outgoing[at % wiring.outgoing.len()];
+        line.set(Flow::Cut, Flow::Cut);
+        scene.erase(scene.world.customer(at as u64 + 1)).await;
+        line.set(Flow::Open, Flow::Open);
+        assert!(!scene.cluster.store("bank").join("dismissed").exists(), "in round {at}");
+        sleep(Duration::from_millis(700)).await;
+    }
+}
