@@ -2,7 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use cluster::config::RoleConfig;
+use cluster::{
+    config::RoleConfig,
+    wire::{
+        self,
+        writer::{Piece, writer_client::WriterClient},
+    },
+};
 use futures::future::join_all;
 use rustix::process::Signal;
 
@@ -148,4 +154,27 @@ async fn updates_are_taken_after_the_writer_has_restarted_under_another_name_for
     for (at, intake) in intakes.iter().enumerate() {
         assert!(intake.update(&format!("after {at}"), body.clone()).await.unwrap().position > before);
     }
+}
+
+/// A forwarded call has no token, and comes to the port that the bank calls.
+#[tokio::test]
+async fn only_a_members_own_embedders_may_forward_a_submission() {
+    let consortium = Consortium::up().await;
+    consortium.train().await;
+    let [customer, donor] = consortium.customers().as_chunks().0[0];
+    let body = consortium.lent("payroll", &[(customer, donor)]);
+    let writer = consortium.nodes("payroll-embedder").remove(consortium.payrolls_writer(&body).await);
+    let forward_as = async |caller: &str| {
+        let identity = consortium.nodes(caller)[0].identity().unwrap();
+        let channel = net::channel(&identity, &writer.address, writer.identity().unwrap().peer()).unwrap();
+        let random_id = wire::bytes(charter::Digest::of(caller.as_bytes()));
+        let piece = Piece { path: "/v1/updates".into(), random_id, body: body.clone(), ..Piece::default() };
+        WriterClient::new(channel).forward(futures::stream::iter([piece])).await.map(|it| it.get_ref().status)
+    };
+    let before = consortium.rows_written().await;
+    for caller in ["coordinator", "gateway", "bank-embedder", "telecom-embedder", "payroll-trainer"] {
+        assert!(forward_as(caller).await.is_err(), "{caller}");
+    }
+    assert_eq!(consortium.rows_written().await, before);
+    assert_eq!(forward_as("payroll-embedder").await.unwrap(), 200);
 }
