@@ -8,7 +8,8 @@
 # LOAD is another build to send the requests with.
 #
 # The rows by second show where a tail comes from. The retrain begins in second 8, and the gateway dies in second 15.
-# Beside the answers' p99 are the longest sync of a small file on the nodes' disk, and the longest wait for a core.
+# Beside the answers' p99 are the longest sync of a small file on the nodes' disk, the longest wait for a core, and the
+# longest that it took to touch 256 kB of fresh memory.
 set -euo pipefail
 tribunal=${1:-target/release/tribunal} work=$(mktemp -d) && dir=$work/cluster
 trap '"$tribunal" down --dir "$dir" 2>/dev/null; rm -rf "$work"' EXIT
@@ -18,7 +19,7 @@ field() { python3 -c "import json; it = json.load(open('$1')); print($2)"; }
 probe() {
   python3 -c "
 import json, os, time
-file, longest, end = os.open('$work/probed', os.O_WRONLY | os.O_CREAT), {}, time.time() + 45
+file, kept, longest, end = os.open('$work/probed', os.O_WRONLY | os.O_CREAT), [], {}, time.time() + 45
 while (began := time.time()) < end:
     $1
     longest[int(began * 10)] = max(longest.get(int(began * 10), 0), time.time() - began)
@@ -39,6 +40,8 @@ probe 'os.pwrite(file, bytes(4096), 0); os.fdatasync(file)' >"$work/sync" &
 probes=$!
 probe 'time.sleep(0.0001)' >"$work/core" &
 probes+=" $!"
+probe 'kept.append(b"x" * 2**18)' >"$work/memory" &
+probes+=" $!"
 TIMEFORMAT='%U %S'
 { time "${LOAD:-$tribunal}" load --dir "$dir" --rate "${RATE:-30000}" --seconds 40 ${HISTORY:+--history "$HISTORY"} --json \
   2>/dev/null >"$work/load"; } 2>"$work/cost" &
@@ -47,7 +50,7 @@ sleep 8
 "$tribunal" train --dir "$dir" --json 2>/dev/null >"$work/retrain" &
 retrain=$!
 sleep 7 && kill -9 "$victim"
-# shellcheck disable=SC2086 # There are two.
+# shellcheck disable=SC2086 # There are three.
 wait $load $probes
 kill $retrain 2>/dev/null || true
 
@@ -55,6 +58,9 @@ started=$(field "$work/load" 'it["started_unix"]')
 field "$work/load" '"p99, ms:", *(round(second["p99_ms"]) for second in it["series"])'
 by_second sync
 by_second core
+by_second memory
+field "$work/load" '"missed, by second:", {at: s["sent"] - s["on_time"] for at, s in enumerate(it["series"]) if s["sent"] > s["on_time"]}'
+field "$work/load" '"%(shed)d shed, %(retries)d retries, %(hedges)d hedges" % it'
 field "$work/train" '"first night: %.1f s" % it["seconds"]'
 field "$work/retrain" '"retrain: %.1f s" % it["seconds"]' 2>/dev/null || echo "retrain: not over"
 awk '/VmHWM/ { printf "surviving gateway: %d MB\n", $2 / 1000 }' "/proc/$survivor/status"
