@@ -12,6 +12,8 @@ const LONG_BYTES: usize = ZEROS.len() / 4;
 
 /// The most zeros that a file begins with. Those of 64 idle gateways must not use up a mirror's room for segments.
 const MAX_FIRST_ZEROS: u64 = 24 << 20;
+/// Nor may they take the last of a disk, which the decisions themselves need.
+const ROOM_PER_FIRST_ZERO: u64 = 64;
 
 pub struct Appender {
     pub file: File,
@@ -38,12 +40,12 @@ impl Appender {
         self.size
     }
 
-    /// How many zeros a file should begin with, if it is likely to get what this one has.
-    pub fn zeros_for_another(&self) -> u64 {
+    /// How many zeros a file should begin with, if it is likely to get what this one has and the disk has this `room`.
+    pub fn zeros_for_another(&self, room: u64) -> u64 {
         if self.in_short_writes < self.length / 8 {
             0
         } else {
-            (self.length + self.length / 4).min(MAX_FIRST_ZEROS)
+            (self.length + self.length / 4).min(MAX_FIRST_ZEROS).min(room / ROOM_PER_FIRST_ZERO)
         }
     }
 
@@ -105,10 +107,21 @@ fn the_file_has_what_was_added_and_then_zeros_whatever_the_sizes() {
         added.extend(vec![byte; count]);
         appender.add(&added[added.len() - count..]);
         appender.sync().unwrap();
-        appender.prepare(if byte == 4 { appender.zeros_for_another() } else { 0 }, || false).unwrap();
+        appender.prepare(if byte == 4 { appender.zeros_for_another(u64::MAX) } else { 0 }, || false).unwrap();
         let found = std::fs::read(named.path()).unwrap();
         let rest = found.strip_prefix(&added[..]).expect("the bytes are there");
         assert!(!rest.is_empty() && rest.iter().all(|&byte| byte == 0));
         assert_eq!(found.len() as u64, appender.size());
     }
+}
+
+#[test]
+fn the_next_files_zeros_leave_a_nearly_full_disk_its_room() {
+    let mut appender = Appender::new(tempfile::tempfile().unwrap()).unwrap();
+    for _ in 0..32 {
+        appender.add(&[1; LONG_BYTES / 2]);
+        appender.sync().unwrap();
+    }
+    assert!(appender.zeros_for_another(1 << 30) > 1 << 20);
+    assert!(appender.zeros_for_another(1 << 20) < 1 << 15);
 }

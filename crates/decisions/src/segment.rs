@@ -160,8 +160,8 @@ impl Segment {
     }
 
     /// See [`Appender::zeros_for_another`].
-    pub fn zeros_for_another(&self) -> u64 {
-        self.appender.zeros_for_another()
+    pub fn zeros_for_another(&self, room: u64) -> u64 {
+        self.appender.zeros_for_another(room)
     }
 
     /// See [`Appender::prepare`].

@@ -121,7 +121,7 @@ impl Writer {
                     None => Segment::successor(&self.folder, &open.header, open.first)?,
                 };
                 open.segment.continue_in(&mut segment, &open.header.stream, open.next)?;
-                let zeros = open.segment.zeros_for_another();
+                let zeros = open.segment.zeros_for_another(self.room());
                 OpenStream { segment, zeros, held_back: Some(open.segment), first: open.next, ..open }
             }
             (Kind::Release(_), Some(mut open)) => {
