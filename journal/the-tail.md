@@ -1,7 +1,7 @@
 # The tail of an answer's wait
 
 **The problem.** At 100,000 a second through a retrain and a gateway's death, 6.0.0's p99 was 18 to 24 ms, and 34 to 54 in the worst 10 s. The target is 10 and 20. **We have not reached it.**
-We suspected the generator, bulk writes and slow mirrors. Each was a cause, but the largest spikes that are left have another.
+We suspected the generator, bulk writes and slow mirrors. [Side by side](#the-number), the p99 went from 16 ms to 14, and the generator alone accounts for that.
 
 ## The generator
 
@@ -38,7 +38,7 @@ With the sync that was under way, that is 120 ms of an answer's 150, and the cli
 | 6.0.0 | 949; 1,407 | unanswered |
 | now | 0; 0; 0 | 104; 133; 68 |
 
-The same thread fills that file with as many zeros as the last segment suggests, so that the writer takes no fresh pages and its syncs record no new blocks. On these virtual machines, writing 256 kB took 0.12 ms at p99 over old pages, and 1.4 ms into fresh ones. Its gain for answers has not been measured.
+The same thread fills that file with as many zeros as the last segment suggests, so that the writer takes no fresh pages and its syncs record no new blocks. On these virtual machines, writing 256 kB took 0.12 ms at p99 over old pages, and 1.4 ms into fresh ones. Its gain for answers has not been measured. The zeros take at most a 64th of the disk's room. Without that limit they held 12 MB of a gateway's 100 when 1.5 were free, during [one token's flood](bugs/6-K39-one-token-filled-the-logs-disk.md).
 
 ## Bulk writes
 
@@ -58,7 +58,32 @@ Four processes appended and synced as a log does, while ten wrote files of 16 MB
 
 ## The number
 
-`TLS=1 RATE=100000 bench/number.sh` on a quiet virtual machine of 32 cores, with [these switches](the-tail.patch) on commit `cda353e8`. These runs had the new generator at 16,000 a thread, and segments that were made ahead but not yet filled. Their handshakes were still over P-384. **6.0.0 was not run beside them**, and that machine took 23 s over a night that [had taken 10](costs-of-release-6.md).
+`TLS=1 RATE=100000 bench/number.sh` on a quiet virtual machine of 32 cores, with release builds of `4b071a24` (old) and `a3407993` (new). The three pairings took turns, three times. No history was kept, so these runs did not check the answers.
+
+| nodes | generator | p99, ms | of the worst 10 s | missed of 4 million | generator's µs a request | its lag at p99, ms | first night, s |
+|---|---|---|---|---|---|---|---|
+| old | old | 15.6; 16.2; 16.6 | 32.2; 26.8; 31.7 | 0; 0; 0 | 35; 36; 36 | 2.9; 3.1; 3.9 | 9.7; 10.3; 10.1 |
+| old | new | 12.6; 12.7; 13.6 | 23.0; 23.2; 25.6 | 0; 0; 0 | 21; 21; 22 | 1.3; 1.6; 1.6 | 10.8; 10.4; 10.4 |
+| new | new | 13.8; 13.9; 11.7 | 23.4; 24.8; 17.1 | 0; 0; 0 | 22; 20; 20 | 1.2; 1.1; 1.0 | 9.6; 9.6; 9.6 |
+
+**The gain is the generator's.** The nodes' changes make no difference that three runs can show, and cause no misses. The new nodes did more in that time, though. Their retrain ended after 12 to 14 s, since the dead gateway was dismissed, whereas the old ones' had not ended when the run did.
+
+What is left, as the p99 of a second on the new nodes:
+
+| when | ms | the longest bare sync then |
+|---|---|---|
+| calm, in the last ten seconds | 3 to 7 (old nodes: 5 to 14) | 2 to 10 |
+| the retrain begins | 27; 35; 29 (old nodes, new generator: 32; 39; 37) | 16; 30; 20 |
+| the gateway dies | 46; 31; 17 | 6; 7; 4 |
+| two seconds later | 21; 22; 12 (old nodes, new generator: 14; 21; 18) | 4; 5; 5 |
+| about the time that the retrain ends | 24; 24; 26 | 8; 10; 10 |
+| a few more seconds in each run | 15 to 26 | 17 to 24 |
+
+So the disk still explains some spikes, in spite of pacing. The one that follows the death by two seconds is not the dismissal's, since the old nodes have it too. Its cause is unknown.
+
+## Earlier runs, which missed answers
+
+The same command on another virtual machine of 32 cores, with [these switches](the-tail.patch) on commit `cda353e8`. These runs had the new generator at 16,000 a thread, and segments that were made ahead but not yet filled. Their handshakes were still over P-384. **6.0.0 was not run beside them**, and that machine took 23 s over a night that [had taken 10](costs-of-release-6.md).
 
 | pacing | p99 as the retrain begins, ms | the longest bare sync then | p99 of the run | of its worst 10 s | missed of 4 million | first night, s |
 |---|---|---|---|---|---|---|
@@ -73,5 +98,7 @@ The second run at 1 MB kept a history, and all its answers were right. Pacing ha
 
 **But the run's p99 is set by two spells that are there without a disk.** One comes one to three seconds after the gateway is killed, and has nearly all the misses. The other lasts a few seconds, about eight seconds later. In both, neither a bare sync nor a wait for a core took over 22 ms.
 Our guess is the machine's handing freed memory back to its host, which it does 2 s after a process frees it, and which [has stalled gateways before](gateway-efficiency.md#the-tail-on-separate-machines). Only a thread that touches fresh memory would feel it, and neither probe does.
-Slow handshakes would then have made it worse, since a client that waits opens more connections. The filled segments, the generator's kept memory and X25519 all answer that guess, and none has been timed here.
-One run of all of them at 25,000 a second, on the busy machine and in a build whose scoring is far slower than a release's, had a p99 of 86 ms and missed 2,177 of a million, where 6.0.0 missed 2 and 8. So a regression is not ruled out. The next step is this run beside 6.0.0, with `LOAD` set to each generator in turn.
+Slow handshakes would then have made it worse, since a client that waits opens more connections. The filled segments, the generator's kept memory and X25519 all answer that guess.
+The runs above cannot confirm it. Their machine took 10 s over the night, touched 256 kB of fresh memory within 6 ms throughout, and missed nothing with the old build either. So we do not know how the two builds compare on a machine like this one.
+
+One run at 25,000 a second, on a busy machine and in a build whose scoring is far slower than a release's, had a p99 of 86 ms and missed 2,177 of a million, where 6.0.0 missed 2 and 8. It was not repeated.
