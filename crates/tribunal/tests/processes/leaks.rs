@@ -63,8 +63,10 @@ async fn a_member_hears_of_exactly_the_declines_whose_notices_name_it() {
     let written: Value = consortium.json(&["notice", "write", "--day", &day]).await;
     assert_eq!(written["complete"], written["written"], "{}", written["lacking"]);
     for member in MEMBERS {
+        // A notice says that a member has no record without asking it.
         let names_it = |notice: &&Value| {
-            notice["reasons"].as_array().unwrap().iter().any(|reason| reason["member"] == member)
+            let mut reasons = notice["reasons"].as_array().unwrap().iter();
+            reasons.any(|reason| reason["member"] == member && reason["no_record"] != true)
         };
         let notices = written["notices"].as_array().unwrap().iter();
         let named = BTreeSet::from_iter(notices.filter(names_it).map(|it| it["customer_id"].to_string()));
