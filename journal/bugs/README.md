@@ -11,6 +11,7 @@ These faults have been seen, and have no test:
 - Two of 46 `replay` alerts from 4.0.0 were gone after the upgrade, two rollbacks and a training. It did not repeat beside a control.
 - Once, on a busy machine, a gateway refused for 40 s after a rollback without a member and the loss of the coordinators' disks.
 - In ten minutes at 15,000 requests a second on an overloaded machine, 4.7% got no answer. Nobody has looked for another cause than the load.
+- For about a second after every node restarted on an empty disk, the audit saw two added customers refused whom nobody had erased. A restarted embedder of the bank's counts updates of unknown age as overdue (U33), and any added customer may be among those (U96).
 
 These leads were read from the code, or seen only in passing:
 

@@ -132,7 +132,8 @@ async fn an_embedder_reads_no_update_by_a_description_that_a_later_run_has_repla
     consortium.update_with("insurer", donor, customer).await;
     success(consortium.command(&["refresh"]).await);
 
-    // The client keeps trying for a minute.
+    // While the other embedder is the writer, that one reads the rows. The client keeps trying for a minute.
+    consortium.kill("insurer-embedder-0").await;
     let second = consortium.second_intake("insurer");
     eventually("it knows the version", async || second.position().await.is_ok()).await;
     let taken = tokio::time::timeout(LEASE, second.update("row", rows.clone())).await;

@@ -29,6 +29,8 @@ const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade");
 const CHANGED: [&str; 3] = ["stood", "returned", "text"];
 /// The difference that a reason within noise makes.
 const LOST_CODE: &str = "a reason's code has gone";
+/// The difference that a member's likeliest code makes, where none stands clear of noise.
+const GAINED_CODE: &str = "a member has a new first code";
 /// No fewer than the fixture's nodes have.
 const PORTS: u16 = 63;
 
@@ -52,7 +54,7 @@ struct Upgraded {
 
 #[tokio::test]
 async fn what_release_6_stored_gives_the_same_answers() {
-    upgrade_from("6.0.0", 0).await;
+    upgrade_from("6.0.0", 0, 0).await;
 }
 
 /// The served version is a rollback. The replays came in tables and in updates, some of their customers have left the
@@ -68,17 +70,17 @@ async fn every_alert_and_peak_that_release_6_stored_outlasts_the_upgrade() {
 
 #[tokio::test]
 async fn what_release_5_stored_gives_the_same_answers() {
-    upgrade_from("5.0.0", 0).await;
+    upgrade_from("5.0.0", 0, 0).await;
 }
 
 #[tokio::test]
 async fn what_release_4_stored_gives_the_same_answers() {
-    upgrade_from("4.0.0", 7).await;
+    upgrade_from("4.0.0", 7, 0).await;
 }
 
 #[tokio::test]
 async fn what_release_1_stored_gives_the_same_answers() {
-    upgrade_from("1.0.0", 0).await;
+    upgrade_from("1.0.0", 0, 0).await;
 }
 
 /// The upgrade has the members send their updates again, under later revisions than these decisions name.
@@ -99,7 +101,7 @@ async fn decisions_of_release_4_on_updated_customers_get_receipts() {
     }
 }
 
-async fn upgrade_from(release: &str, codes_within_noise: usize) {
+async fn upgrade_from(release: &str, codes_within_noise: usize, likeliest_codes: usize) {
     let _turn = turn().await;
     let mut upgraded = Upgraded::unpack(release);
     let store = upgraded.cluster.store("bank").join("updates");
@@ -112,8 +114,9 @@ async fn upgrade_from(release: &str, codes_within_noise: usize) {
     upgraded.expect_rollbacks_to_go_by_the_latest_run(release);
     let mut differences = upgraded.repeat_steps().await;
     let lost = Vec::from_iter(differences.extract_if(.., |it| it.ends_with(LOST_CODE)));
+    let gained = Vec::from_iter(differences.extract_if(.., |it| it.ends_with(GAINED_CODE)));
     assert!(differences.is_empty(), "{}", differences.join("\n"));
-    assert_eq!(lost.len(), codes_within_noise, "{}", lost.join("\n"));
+    assert_eq!((lost.len(), gained.len()), (codes_within_noise, likeliest_codes), "{lost:#?} {gained:#?}");
     upgraded.export_old_and_new_decisions(release).await;
 
     for node in &upgraded.cluster.nodes {
@@ -405,6 +408,14 @@ fn differences(place: &str, former: &Value, now: &Value) -> Vec<String> {
     match (former, now) {
         (Value::Object(fields), Value::Object(_)) => {
             let place = fields.get("customer_id").and_then(Value::as_str).unwrap_or(place);
+            // A notice no longer waits for the codes of a member that it says had no record.
+            let mut fields = fields.clone();
+            if let Some(Value::Array(lacks)) = fields.get_mut("lacks") {
+                let reasons = now["reasons"].as_array().cloned().unwrap_or_default();
+                lacks.retain(|member| {
+                    !reasons.iter().any(|it| it["member"] == *member && it["no_record"] == true)
+                });
+            }
             let of_field = |(name, former)| differences(&format!("{place}.{name}"), former, &now[name]);
             fields.iter().filter(|(name, _)| !CHANGED.contains(&name.as_str())).flat_map(of_field).collect()
         }
@@ -416,9 +427,19 @@ fn differences(place: &str, former: &Value, now: &Value) -> Vec<String> {
                 has_lost_its_code || differences(place, former, now).is_empty()
             };
             let is_new = |now: &&Value| !former.iter().any(|former| became(former, now));
-            let codes = |reasons: &[Value]| reasons.iter().filter(|it| it["code"].is_string()).count();
-            let new = now.iter().filter(is_new).map(|now| format!("{place} now has {now}"));
-            new.chain((codes(now)..codes(former)).map(|_| LOST_CODE.into())).collect()
+            let of_member = |reasons: &[Value], it: &Value| {
+                reasons.iter().filter(|other| other["member"] == it["member"]).count()
+            };
+            let new = now.iter().filter(is_new).map(|it| {
+                let is_likeliest =
+                    it["code"].is_string() && of_member(now, it) == 1 && of_member(former, it) > 0;
+                if is_likeliest { GAINED_CODE.into() } else { format!("{place} now has {it}") }
+            });
+            let is_lost = |it: &&Value| {
+                it["code"].is_string()
+                    && !now.iter().any(|now| (&now["member"], &now["code"]) == (&it["member"], &it["code"]))
+            };
+            new.chain(former.iter().filter(is_lost).map(|_| LOST_CODE.into())).collect()
         }
         (Value::Number(former), Value::Number(now))
             if place.ends_with(".log_odds")
