@@ -19,6 +19,7 @@ These leads were read from the code, or seen only in passing:
 - After the ledger and the bank's store are both restored, a run that cannot catch up may go by the old floors, and doubt nobody (K12). Nor is a customer doubted whose row a repair has left out.
 - Recovery once took 79 s after a loss of power in a join of the decision log's files.
 - After a backup is killed, the log of updates is not tidied until its hold has run out, and acknowledgements on S3 slow down meanwhile.
+- At a takeover, two embedders that each hold over 128 small Parquet calls might wait for each other's room until a client hangs up. 1,200 clients and three takeovers did not show it.
 - An honest member with over a million rows in its log can be excused from a rollback, since its trainer reads the whole log before it signs.
 - J4's halt counts rows that the log has let go of as lacking, so a table that truly returns to a signed version's very bytes can halt.
 - The check for broken data passed four shuffles of 70% of the rows, and two columns out of order, that 6.0.0 halted. A shuffle that passes also lowers the resemblance that later nights must reach.

@@ -40,8 +40,9 @@ fn mistakes_are_caught_wherever_a_command_is_written() {
 fn check(page: &str) -> Vec<(String, Result<(), clap::Error>)> {
     let mut found = Vec::new();
     let mut fenced = false;
-    // `$role` is the one variable that stands where not every word will do.
-    for line in page.replace("\\\n", " ").replace("$role", "trainer").lines() {
+    // These variables stand where not every word will do.
+    let page = page.replace("$role", "trainer").replace("$months", "37").replace("$TODAY", "2026-01-31");
+    for line in page.replace("\\\n", " ").lines() {
         fenced ^= line.trim_start().starts_with("```");
         let in_block = fenced || line.starts_with("    ");
         let code: Vec<_> = if in_block { vec![line] } else { line.split('`').skip(1).step_by(2).collect() };

@@ -70,12 +70,12 @@ async fn every_alert_and_peak_that_release_6_stored_outlasts_the_upgrade() {
 
 #[tokio::test]
 async fn what_release_5_stored_gives_the_same_answers() {
-    upgrade_from("5.0.0", 0, 0).await;
+    upgrade_from("5.0.0", 0, 8).await;
 }
 
 #[tokio::test]
 async fn what_release_4_stored_gives_the_same_answers() {
-    upgrade_from("4.0.0", 7, 0).await;
+    upgrade_from("4.0.0", 5, 0).await;
 }
 
 #[tokio::test]
