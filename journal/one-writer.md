@@ -45,13 +45,25 @@ A feed of 40 s went to either embedder in turn, on 1.5 million customers. The st
 | a pay run of 60,000 | 2.6, 9.8 | 0.74 | 1.16, 1.59, 1.64 | 2 | 0.34; 0.60, 1.20, 1.15 |
 | an embedder is killed | 1.6, 6.1 | 0.58 | 1.66, 1.18, 1.48 | 5 | 0.34; 1.53, 0.89, 1.17 |
 
+A later build, `38f2e6ba`, also takes a repeated get's "absent" for an answer, and dismisses a dead gateway. It was a full release build, and two trials ran side by side on 16 cores each.
+
+| seconds until served | p50 | p99 of each run | acknowledged, each p99 |
+|---|---|---|---|
+| 5,000 rows a second | 0.57 | 0.91, **1.18**, 0.88 | 0.48, 0.59, 0.48 |
+| through a switch | 0.59 | **1.21, 1.26, 1.37** | 0.58, 0.61, 0.58 |
+| a pay run of 60,000 | 0.71 | 1.54, 1.24, 1.21 | 1.12, 0.62, 0.65 |
+| an embedder is killed | 0.58 | 1.23, 1.08, 1.26 | 0.83, 0.78, 0.78 |
+| a gateway is killed | 0.57 | 2.16, 1.93, 2.12 | 0.48, 0.52, 1.01 |
+
+A rollback after 1.4 million changed rows took 13.3, 14.2 and 13.7 s.
+
 An idle consortium of five members with two replicas made 3.6 listings and 41 gets a second on MinIO, where it had made 95 listings. That was before any update. It also needed the changes to the trainers and the bank's nodes.
 
 ## Whether followers are needed
 
 A follower's disk would commit a batch in place of the store, at the member and at the bank. A pay run and a dead embedder do not need that. **The target of 1 s probably does.**
 
-In six of the nine runs with no death, acknowledgements stalled for about a second at least once. That is more often than two slow calls in a row can explain, and we have not found the cause. Find it first. But the runs without it still had a p99 of 1.04 to 1.18 s, and the member's three calls are about 0.15 s of a median of 0.57.
+In six of the first nine runs with no death, acknowledgements stalled for about a second at least once. Each submission gets an object that is usually absent, and a repeat's 404 was ignored. With that mended, 2 of 12 runs had such a p99, and a steady feed met its target in two of three. A switch still misses it, and the member's three calls are about 0.15 s of a median of 0.57.
 
 ## What went wrong
 

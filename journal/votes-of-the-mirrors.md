@@ -15,7 +15,7 @@ The two designs alternated three times on a quiet machine of 32 cores, built wit
 | 50 ms | 143 ms, and 16,875 missed | 60, 61 and 60 ms, none missed | **2.8, 2.4 and 1.1 ms**, none missed |
 
 With one of two gateways killed under 5,000 changed rows a second, on a store with S3's waits, a change was reported as served in 6.4, 6.1 and 6.2 s at p99, where 6.0.0 took 67 s. **That misses the target of 5 s.**
-The three runs shared eight cores on a busy machine, and the acknowledgements alone took 5.1, 4.8 and 4.7 s at p99. They were made before the members' logs had one writer. In a small idle trial a change took 2.5 s.
+The three runs shared eight cores on a busy machine, and the acknowledgements alone took 5.1, 4.8 and 4.7 s at p99. They were made before the members' logs had one writer. In a small idle trial a change took 2.5 s. [With one writer, on a quiet machine](one-writer.md#the-figures), the p99 was 1.9 to 2.2 s, which meets it.
 
 ## The switch
 
