@@ -20,6 +20,9 @@ These leads were read from the code, or seen only in passing:
 - Recovery once took 79 s after a loss of power in a join of the decision log's files.
 - After a backup is killed, the log of updates is not tidied until its hold has run out, and acknowledgements on S3 slow down meanwhile.
 - At a takeover, two embedders that each hold over 128 small Parquet calls might wait for each other's room until a client hangs up. 1,200 clients and three takeovers did not show it.
+- A gateway's registration that was repeated at another of the ledger's servers can land after the gateway has left. Updates then wait for its dismissal, or for one lease.
+- After an outage of the ledger, a gateway takes any change in the bank's embedders for a new mirror, even a departure. With two members away too, it refuses anchored answers until one is back.
+- A gateway that has lost the ledger is dismissed once another is serving, whether or not that one can reach the members and its log.
 - An honest member with over a million rows in its log can be excused from a rollback, since its trainer reads the whole log before it signs.
 - J4's halt counts rows that the log has let go of as lacking, so a table that truly returns to a signed version's very bytes can halt.
 - The check for broken data passed four shuffles of 70% of the rows, and two columns out of order, that 6.0.0 halted. A shuffle that passes also lowers the resemblance that later nights must reach.

@@ -209,7 +209,7 @@ impl Views {
         }
     }
 
-    /// The write is a task of its own, so that it cannot be abandoned and then land after [`Self::leave`].
+    /// The write is a task of its own, so that [`Self::leave`] does not abandon it. Only a repeated write can land later.
     async fn register(self: &Arc<Self>) -> anyhow::Result<GatewayStatus> {
         let (views, key) = (self.clone(), self.key.clone().lock_owned().await);
         let (status, began) = self.tell(|viewer, now| (viewer.status(now), now));

@@ -30,7 +30,9 @@ const CHANGED: [&str; 3] = ["stood", "returned", "text"];
 /// The difference that a reason within noise makes.
 const LOST_CODE: &str = "a reason's code has gone";
 /// The difference that a member's likeliest code makes, where none stands clear of noise.
-const GAINED_CODE: &str = "a member has a new first code";
+const GAINED_CODE: &str = "is a new first code";
+/// The difference that a member makes which is known to have had no record.
+const UNASKED: &str = "a member's codes are no longer awaited";
 /// No fewer than the fixture's nodes have.
 const PORTS: u16 = 63;
 
@@ -54,7 +56,7 @@ struct Upgraded {
 
 #[tokio::test]
 async fn what_release_6_stored_gives_the_same_answers() {
-    upgrade_from("6.0.0", 0, 0).await;
+    upgrade_from("6.0.0", 0, &[], 0).await;
 }
 
 /// The served version is a rollback. The replays came in tables and in updates, some of their customers have left the
@@ -70,17 +72,27 @@ async fn every_alert_and_peak_that_release_6_stored_outlasts_the_upgrade() {
 
 #[tokio::test]
 async fn what_release_5_stored_gives_the_same_answers() {
-    upgrade_from("5.0.0", 0, 8).await;
+    let likeliest_codes = [
+        ("early-updated-at-first", "trend"),
+        ("early-updated-once-updated", "level"),
+        ("early-returned-once-updated", "trend"),
+        ("middle-updated-once-updated", "trend"),
+        ("middle-returned-once-updated", "trend"),
+        ("middle-added-at-last", "trend"),
+        ("late-added-at-last", "level"),
+        ("1-before-the-crash", "level"),
+    ];
+    upgrade_from("5.0.0", 0, &likeliest_codes, 18).await;
 }
 
 #[tokio::test]
 async fn what_release_4_stored_gives_the_same_answers() {
-    upgrade_from("4.0.0", 5, 0).await;
+    upgrade_from("4.0.0", 5, &[], 0).await;
 }
 
 #[tokio::test]
 async fn what_release_1_stored_gives_the_same_answers() {
-    upgrade_from("1.0.0", 0, 0).await;
+    upgrade_from("1.0.0", 0, &[], 0).await;
 }
 
 /// The upgrade has the members send their updates again, under later revisions than these decisions name.
@@ -101,7 +113,12 @@ async fn decisions_of_release_4_on_updated_customers_get_receipts() {
     }
 }
 
-async fn upgrade_from(release: &str, codes_within_noise: usize, likeliest_codes: usize) {
+async fn upgrade_from(
+    release: &str,
+    codes_within_noise: usize,
+    likeliest_codes: &[(&str, &str)],
+    unasked: usize,
+) {
     let _turn = turn().await;
     let mut upgraded = Upgraded::unpack(release);
     let store = upgraded.cluster.store("bank").join("updates");
@@ -115,8 +132,14 @@ async fn upgrade_from(release: &str, codes_within_noise: usize, likeliest_codes:
     let mut differences = upgraded.repeat_steps().await;
     let lost = Vec::from_iter(differences.extract_if(.., |it| it.ends_with(LOST_CODE)));
     let gained = Vec::from_iter(differences.extract_if(.., |it| it.ends_with(GAINED_CODE)));
+    let not_awaited = Vec::from_iter(differences.extract_if(.., |it| it.ends_with(UNASKED)));
     assert!(differences.is_empty(), "{}", differences.join("\n"));
-    assert_eq!((lost.len(), gained.len()), (codes_within_noise, likeliest_codes), "{lost:#?} {gained:#?}");
+    assert_eq!(lost.len(), codes_within_noise, "{}", lost.join("\n"));
+    let gain = |(notice, code): &(&str, &str)| {
+        format!("the notice of {notice}: \"{code}\" of \"payroll\" {GAINED_CODE}")
+    };
+    assert_eq!(gained, Vec::from_iter(likeliest_codes.iter().map(gain)));
+    assert_eq!(not_awaited.len(), unasked, "{}", not_awaited.join("\n"));
     upgraded.export_old_and_new_decisions(release).await;
 
     for node in &upgraded.cluster.nodes {
@@ -409,15 +432,17 @@ fn differences(place: &str, former: &Value, now: &Value) -> Vec<String> {
         (Value::Object(fields), Value::Object(_)) => {
             let place = fields.get("customer_id").and_then(Value::as_str).unwrap_or(place);
             // A notice no longer waits for the codes of a member that it says had no record.
-            let mut fields = fields.clone();
+            let (mut fields, mut unasked) = (fields.clone(), 0);
             if let Some(Value::Array(lacks)) = fields.get_mut("lacks") {
                 let reasons = now["reasons"].as_array().cloned().unwrap_or_default();
-                lacks.retain(|member| {
-                    !reasons.iter().any(|it| it["member"] == *member && it["no_record"] == true)
-                });
+                let had_none = |member: &mut Value| {
+                    reasons.iter().any(|it| it["member"] == *member && it["no_record"] == true)
+                };
+                unasked = lacks.extract_if(.., had_none).count();
             }
             let of_field = |(name, former)| differences(&format!("{place}.{name}"), former, &now[name]);
-            fields.iter().filter(|(name, _)| !CHANGED.contains(&name.as_str())).flat_map(of_field).collect()
+            let fields = fields.iter().filter(|(name, _)| !CHANGED.contains(&name.as_str()));
+            fields.flat_map(of_field).chain(vec![UNASKED.into(); unasked]).collect()
         }
         // Reasons that are within noise are no longer given, so a notice may name their member without them.
         (Value::Array(former), Value::Array(now)) if place.ends_with(".reasons") => {
@@ -433,7 +458,11 @@ fn differences(place: &str, former: &Value, now: &Value) -> Vec<String> {
             let new = now.iter().filter(is_new).map(|it| {
                 let is_likeliest =
                     it["code"].is_string() && of_member(now, it) == 1 && of_member(former, it) > 0;
-                if is_likeliest { GAINED_CODE.into() } else { format!("{place} now has {it}") }
+                if is_likeliest {
+                    format!("{} of {} {GAINED_CODE}", it["code"], it["member"])
+                } else {
+                    format!("{place} now has {it}")
+                }
             });
             let is_lost = |it: &&Value| {
                 it["code"].is_string()
