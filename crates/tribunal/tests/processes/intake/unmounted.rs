@@ -96,10 +96,14 @@ async fn an_embedder_that_lacks_the_tables_description_reads_no_update_without_i
     let second = consortium.second_intake("insurer");
     eventually("it knows the version", async || second.position().await.is_ok()).await;
 
-    // The client keeps trying for a minute.
-    let update = || second.update("row", consortium.lent("insurer", &[(customer, donor)]));
+    // While the other embedder is the writer, that one reads the rows. The client keeps trying for a minute.
+    consortium.kill("insurer-embedder-0").await;
+    let rows = consortium.lent("insurer", &[(customer, donor)]);
+    let update = || second.update("row", rows.clone());
     let taken = tokio::time::timeout(LEASE, update()).await;
     assert!(!matches!(taken, Ok(Ok(_))), "it has read the rows as plain ones");
+    consortium.start("insurer-embedder-0");
+    consortium.ready("insurer-embedder-0").await;
     consortium.update_with("insurer", donor, customer).await;
 
     fs::remove_file(consortium.settings.data.join("insurer.toml")).unwrap();

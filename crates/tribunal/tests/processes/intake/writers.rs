@@ -163,8 +163,10 @@ async fn only_a_members_own_embedders_may_forward_a_submission() {
     consortium.train().await;
     let [customer, donor] = consortium.customers().as_chunks().0[0];
     let body = consortium.lent("payroll", &[(customer, donor)]);
-    let writer = consortium.nodes("payroll-embedder").remove(consortium.payrolls_writer(&body).await);
-    let forward_as = async |caller: &str| {
+    consortium.payrolls_writer(&body).await;
+    // Either may be the writer at any moment, since the one that the leader asks takes over.
+    let embedders = consortium.nodes("payroll-embedder");
+    let forward_as = async |caller: &str, writer: &local::LocalNode| {
         let identity = consortium.nodes(caller)[0].identity().unwrap();
         let channel = net::channel(&identity, &writer.address, writer.identity().unwrap().peer()).unwrap();
         let random_id = wire::bytes(charter::Digest::of(caller.as_bytes()));
@@ -173,8 +175,14 @@ async fn only_a_members_own_embedders_may_forward_a_submission() {
     };
     let before = consortium.rows_written().await;
     for caller in ["coordinator", "gateway", "bank-embedder", "telecom-embedder", "payroll-trainer"] {
-        assert!(forward_as(caller).await.is_err(), "{caller}");
+        for embedder in &embedders {
+            assert!(forward_as(caller, embedder).await.is_err(), "{caller}");
+        }
     }
     assert_eq!(consortium.rows_written().await, before);
-    assert_eq!(forward_as("payroll-embedder").await.unwrap(), 200);
+    eventually("the writer takes a call from its own member's embedder", async || {
+        let statuses = join_all(embedders.iter().map(|it| forward_as("payroll-embedder", it))).await;
+        statuses.into_iter().any(|status| status.unwrap() == 200)
+    })
+    .await;
 }
