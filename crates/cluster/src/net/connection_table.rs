@@ -200,7 +200,9 @@ impl ConnectionTable {
         entries.remove(caller);
         if entries.weight + weight > self.capacity {
             let target = (self.capacity - self.capacity / CLEARED_PART).saturating_sub(weight);
-            entries.evict_down_to(target, self.capacity / STRANGERS_PART);
+            // A stranger's own weight is part of the strangers' share, or a token's connections would pay for it.
+            let own = if caller.pace.owner.get().is_none() { weight } else { 0 };
+            entries.evict_down_to(target, (self.capacity / STRANGERS_PART).saturating_sub(own));
         }
         entries.callers.insert(caller.arrival, (caller.clone(), weight));
         entries.weight += weight;
@@ -278,6 +280,15 @@ mod tests {
         flood.iter().for_each(|it| table.hear(it, false));
         table.hear(&flood[0], true);
         assert_eq!(staying(&[newcomer]), 1);
+    }
+
+    #[test]
+    fn a_stranger_that_turns_to_http2_takes_its_room_from_the_strangers() {
+        let table = ConnectionTable::new(64, usize::MAX);
+        let clients = clients(&table, 40);
+        let flood: Vec<_> = (0..24).map(|_| table.enter(Arc::default())).collect();
+        table.hear(&flood[23], true);
+        assert_eq!(staying(&clients), 40);
     }
 
     #[test]
