@@ -78,7 +78,9 @@ def digest_slab(slab: bytes) -> tuple[np.ndarray, pa.Table, pa.Table]:
         "status": lines["status"].fill_null("unanswered"),
         "action": lines["action"].fill_null("none"),
     }
-    counts = pa.table(kinds).group_by(list(kinds), use_threads=False).aggregate([([], "count_all")])
+    spans = {name: (1e6 * it).astype(np.int64) for name, it in [("waited_us", waited), ("unsent_us", sent - due)]}
+    sums = [([], "count_all"), *((name, "sum") for name in spans)]
+    counts = pa.table(kinds | spans).group_by(list(kinds), use_threads=False).aggregate(sums)
     times = pa.table({"version": lines["version"], "sent": began + sent, "received": began + received}).drop_null()
     versions = times.group_by("version", use_threads=False).aggregate([("sent", "max"), ("received", "min")])
     return hashes(lines.filter(lines["version"].is_valid())), counts, versions

@@ -3,21 +3,20 @@
     machines.py plan  FOLDER LAYOUT TRIBUNAL [OPTION OF `up`...]   once; then copy FOLDER to every host, at the same path
     machines.py start FOLDER HOST DISK BULK                        on each host, and again after it has lost power
     machines.py found FOLDER HOST                                  on each host, once every server is up
-    machines.py watch FOLDER HOST                                  prints what its nodes use, once a second
+    machines.py watch FOLDER HOST                                  runs `sample.py counters` for its nodes
 
 LAYOUT has the `[[machines]]` of `up --machines`, with two more roles, `etcd` and `store`. A store whose servers name sites
 keeps a copy at each, behind `tribunal relay`, and any other keeps one copy. DISK holds what must outlast a loss of power. BULK
-holds the nodes' caches, and four fifths of a store's blocks. Needs tribunal, etcd, garage, nginx and openssl on the PATH.
+holds the nodes' caches, and four fifths of a store's blocks. A store's server lists its calls in FOLDER/HOST/calls.log.
+Needs tribunal, etcd, garage, nginx and openssl on the PATH.
 """
 
 import json
 import os
-import re
 import secrets
 import shutil
 import subprocess
 import sys
-import time
 import tomllib
 from contextlib import suppress
 from pathlib import Path
@@ -31,7 +30,10 @@ CACHES = ("cache", "versions")
 PROXY = """user root; worker_processes 2; daemon off; error_log stderr; pid {folder}/nginx.pid;
 events {{ worker_connections 8192; }}
 http {{
-  access_log off; client_max_body_size 0; proxy_request_buffering off; proxy_buffering off; proxy_http_version 1.1;
+  log_format calls '$msec $request_time $remote_addr $request_method $status $request_length $body_bytes_sent'
+    ' $uri?$arg_prefix$arg_partNumber';
+  access_log {folder}/calls.log calls buffer=64k flush=1s;
+  client_max_body_size 0; proxy_request_buffering off; proxy_buffering off; proxy_http_version 1.1;
   proxy_buffer_size 256k; proxy_buffers 4 256k; client_body_buffer_size 256k; keepalive_requests 1000000;
   client_body_temp_path {folder}/tmp; proxy_temp_path {folder}/tmp; fastcgi_temp_path {folder}/tmp;
   uwsgi_temp_path {folder}/tmp; scgi_temp_path {folder}/tmp;
@@ -181,24 +183,7 @@ def found(folder: Path, host: str) -> None:
 
 
 def watch(folder: Path, host: str) -> None:
-    """Sizes are in MB, and processor time is in seconds since the process began."""
-    own = nodes(folder, host)
-    while own:
-        for node in own:
-            with suppress(OSError, ValueError, KeyError):
-                process = Path("/proc", str(int(Path(node["config"]).with_suffix(".pid").read_text())))
-                sizes = {name: int(kib) * 1024 for name, kib in re.findall(r"(\w+):\s+(\d+) kB", (process / "status").read_text())}
-                ticks = sum(map(int, (process / "stat").read_text().split()[13:15]))
-                sample = {
-                    "unix": round(time.time()),
-                    "node": node["name"],
-                    "anonymous": sizes["RssAnon"] // 10**6,
-                    "mapped": (sizes["RssFile"] + sizes["RssShmem"]) // 10**6,
-                    "disk": shutil.disk_usage(Path(node["data_dir"], "cache")).used // 10**6,
-                    "processor": ticks / os.sysconf("SC_CLK_TCK"),
-                }
-                print(json.dumps(sample), flush=True)
-        time.sleep(1)
+    os.execv(sys.executable, [sys.executable, BENCH / "sample.py", "counters", *(it["metrics"] for it in nodes(folder, host))])
 
 
 if __name__ == "__main__":

@@ -4,6 +4,7 @@
 
 Each core has a timer of real-time priority, which no ordinary process can delay. Each HOST is pinged 50 times a second, and its
 kernel replies. A line of JSON says when each wait of over 20 ms began, and how long it took. A lost ping prints nothing.
+Once a second, another lists the round trips to each HOST, in µs.
 """
 
 import json
@@ -34,15 +35,20 @@ def tick(core: int) -> None:
 
 def ping(host: str) -> None:
     line = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_ICMP)
-    address = socket.gethostbyname(host)
+    address, trips = socket.gethostbyname(host), list[int]()
     while True:
+        if len(trips) * PING_S >= 1:
+            print(json.dumps({"unix": round(time.time(), 3), "what": host, "trips_us": sorted(trips)}), flush=True)
+            trips.clear()
         sent = time.time()
         checksum = -int.from_bytes(ECHO.pack(REQUEST, 0, sent)) % 0xFFFF
         line.sendto(ECHO.pack(REQUEST, checksum, sent), (address, 0))
         while select.select([line], [], [], max(0, sent + PING_S - time.time()))[0]:
             packet, (sender, _) = line.recvfrom(IP_HEADER + ECHO.size)
             if sender == address and packet[IP_HEADER] == REPLY:
-                note(host, ECHO.unpack_from(packet, IP_HEADER)[2])
+                since = ECHO.unpack_from(packet, IP_HEADER)[2]
+                trips.append(round(1e6 * (time.time() - since)))
+                note(host, since)
 
 
 if __name__ == "__main__":
