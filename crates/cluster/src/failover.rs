@@ -37,6 +37,11 @@ impl<T> FailoverList<T> {
         &self.servers[self.lanes[lane % self.lanes.len()].load(Relaxed)]
     }
 
+    /// Gives a server that has been seen to be well its own lane again.
+    pub fn restore(&self, index: usize) {
+        self.lanes[index].store(index, Relaxed);
+    }
+
     /// Each server once, beginning with the lane's current one. Any number names a lane.
     pub fn attempts(&self, lane: usize) -> impl Iterator<Item = Attempt<'_, T>> {
         let lane = &self.lanes[lane % self.lanes.len()];

@@ -4,7 +4,10 @@ use std::{
     collections::{BTreeMap, HashSet},
     error::Error,
     ops::Range,
-    sync::OnceLock,
+    sync::{
+        OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -32,6 +35,10 @@ const LOSING_MARGIN: Duration = Duration::from_millis(250);
 const LOSING_FACTOR: u32 = 5;
 /// A longer race is begun again, since the others may have been waiting for the same frozen server.
 const LONGEST_RACE: Duration = Duration::from_secs(1);
+/// A call leaves its server after one lost race, and after one more in a row for each so many bytes that it would move again.
+/// A server that is busy with large calls loses a race now and then, and sending those again only makes the next one as busy.
+const BYTES_PER_LOSS: usize = 4 << 20;
+const MOST_LOSSES: usize = 5;
 /// No object has this name.
 const ABSENT: &str = "no-such-object";
 /// An upload shows no progress, so it is allowed the time that it would take at this rate.
@@ -110,13 +117,14 @@ impl Bucket {
     /// A put that is dropped sends nothing more, though what it has sent may still land.
     pub async fn put(&self, name: &str, bytes: Bytes, haste: Haste) -> Result<(), Failure> {
         let (key, bytes) = (&self.key(name), &bytes);
-        let make = self.ask_endpoints(name, |server| async move {
+        let at_stake = &AtomicUsize::new(bytes.len());
+        let make = self.ask_endpoints(name, at_stake, |server| async move {
             let make = self.make(server).await?;
             if make == Make::Garage && self.garage.endangers(bytes.len()) {
                 timeout(SILENCE, self.garage.have_unfinished_uploads_removed(server)).await??;
                 upload(&server.client, key, bytes).await?;
                 // Another put or a deletion may have followed, so any outcome will do but for an unreadable object.
-                self.read(server, key, None).await?;
+                self.read(server, key, None, at_stake).await?;
             } else if bytes.len() > PART_BYTES {
                 upload(&server.client, key, bytes).await?;
             } else {
@@ -177,20 +185,21 @@ impl Bucket {
     /// While any server is away, that one may have the bytes, so the read fails.
     async fn read_anywhere(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Bytes>, Failure> {
         let (key, range, servers) = (&self.key(name), &range, self.servers.all());
-        self.ask_endpoints(name, |first| async move {
-            let mut read = self.read(first, key, range.clone()).await;
+        let at_stake = &AtomicUsize::new(0);
+        self.ask_endpoints(name, at_stake, |first| async move {
+            let mut read = self.read(first, key, range.clone(), at_stake).await;
             for server in servers.iter().cycle().take(FAILED_READS.max(servers.len())) {
                 if !read.as_ref().is_err_and(|it| it.is::<Unreadable>()) {
                     return read;
                 }
-                read = self.read(&server.endpoint, key, range.clone()).await;
+                read = self.read(&server.endpoint, key, range.clone(), at_stake).await;
             }
             read.or_else(|it| if it.is::<Unreadable>() { Ok(Some(Bytes::new())) } else { Err(it) })
         })
         .await
     }
 
-    /// One read at one server.
+    /// One read at one server, which notes its length in `at_stake` once that is known.
     ///
     /// Garage finds a name only through a majority of its copies, and one of any majority was given the bytes. So there, and
     /// there only, a name without bytes is [`Unreadable`] and no mere outage. SeaweedFS keeps the two apart.
@@ -199,6 +208,7 @@ impl Bucket {
         server: &Endpoint,
         key: &Key,
         range: Option<Range<u64>>,
+        at_stake: &AtomicUsize,
     ) -> Result<Option<Bytes>, Failure> {
         let (mut progressed, is_whole) = (Instant::now(), range.is_none());
         let read = async {
@@ -211,6 +221,7 @@ impl Bucket {
                     if is_whole {
                         replies::require_object(&found)?;
                     }
+                    at_stake.store((found.range.end - found.range.start) as usize, Relaxed);
                     download(found, || progressed = Instant::now()).await.map(Some)
                 }
                 // The object ends before the range begins.
@@ -232,7 +243,7 @@ impl Bucket {
     pub async fn keeps_versions(&self, probe: &str) -> Result<bool, Failure> {
         self.put(probe, Bytes::new(), Haste::Patient).await?;
         let key = &self.key(probe);
-        self.ask_endpoints(probe, |server| async move {
+        self.ask_endpoints(probe, &AtomicUsize::new(0), |server| async move {
             let reply = timeout(SILENCE, server.call(Method::DELETE, key, None, String::new())).await??;
             if !reply.status().is_success() {
                 return Err(format!("a deletion was answered with {}", reply.status()).into());
@@ -256,8 +267,9 @@ impl Bucket {
             .with_range(Some(range.clone()));
         // Many machines read one large file at once, and must not all do so through one server.
         let place = format!("{name} {}", range.start);
-        let bytes = self.ask(&place, |server| async move {
-            match timeout(SILENCE, server.get_opts(key, options.clone())).await? {
+        let at_stake = AtomicUsize::new((range.end - range.start) as usize);
+        let bytes = self.ask_endpoints(&place, &at_stake, |server| async move {
+            match timeout(SILENCE, server.client.get_opts(key, options.clone())).await? {
                 Err(object_store::Error::Precondition { .. }) => Ok(None),
                 found => match unless_absent(found)? {
                     Some(found) => download(found, || ()).await.map(Some),
@@ -342,14 +354,15 @@ impl Bucket {
     where
         F: Future<Output = Result<T, Failure>>,
     {
-        self.ask_endpoints(name, |server| call(&server.client)).await
+        self.ask_endpoints(name, &AtomicUsize::new(0), |server| call(&server.client)).await
     }
 
     /// Every call may be repeated safely, so each server is tried in turn. The object's name picks
-    /// the first, which spreads a table's shards over all of them.
+    /// the first, which spreads a table's shards over all of them. `at_stake` is how many bytes a repeat would move.
     async fn ask_endpoints<'a, T, F>(
         &'a self,
         name: &str,
+        at_stake: &AtomicUsize,
         call: impl Fn(&'a Endpoint) -> F,
     ) -> Result<T, Failure>
     where
@@ -365,7 +378,7 @@ impl Bucket {
                 let outcome = tokio::select! {
                     biased;
                     outcome = Box::pin(call(endpoint)) => outcome,
-                    () = self.until_outrun(attempt.server).boxed(), if races_left > 0 => Err("it is far slower than another".into()),
+                    () = self.until_outrun(attempt.server, at_stake).boxed(), if races_left > 0 => Err("it is far slower than another".into()),
                 };
                 races_left = races_left.saturating_sub(1);
                 match outcome {
@@ -393,7 +406,8 @@ impl Bucket {
 
     /// A long call may only be a large one, or the whole store may be busy. A read of nothing tells those from a server
     /// that is frozen, or that waits for a frozen peer, long before [`SILENCE`] would.
-    async fn until_outrun(&self, server: &Server) {
+    async fn until_outrun(&self, server: &Server, at_stake: &AtomicUsize) {
+        let mut losses = 0;
         loop {
             let began = Instant::now();
             sleep(RACE_EVERY).await;
@@ -402,17 +416,19 @@ impl Bucket {
                 let has_lost = timeout(LONGEST_RACE, self.loses_a_race(server)).await.unwrap_or(false);
                 *raced = Some((Instant::now(), has_lost));
             }
-            if raced.is_some_and(|(_, has_lost)| has_lost) {
+            losses = if raced.is_some_and(|(_, has_lost)| has_lost) { losses + 1 } else { 0 };
+            if losses >= MOST_LOSSES.min(1 + at_stake.load(Relaxed) / BYTES_PER_LOSS) {
                 return;
             }
         }
     }
 
+    /// The winner gets its lane back. Otherwise every lane would end up at the few servers that have not yet lost.
     async fn loses_a_race(&self, server: &Server) -> bool {
         let began = Instant::now();
-        let others = self.servers.all().iter().filter(|&it| !std::ptr::eq(it, server));
-        let winner = select_ok(others.map(|it| Box::pin(self.read_nothing(it))));
-        let lead = winner.map_ok(drop).and_then(|()| async {
+        let others = self.servers.all().iter().enumerate().filter(|&(_, it)| !std::ptr::eq(it, server));
+        let winner = select_ok(others.map(|(at, it)| Box::pin(self.read_nothing(it).map_ok(move |()| at))));
+        let lead = winner.map_ok(|(at, _)| self.servers.restore(at)).and_then(|()| async {
             sleep(LOSING_MARGIN.max(began.elapsed() * (LOSING_FACTOR - 1))).await;
             Ok(())
         });

@@ -1,9 +1,15 @@
 //! What is made of the replies of a proxy, or of an S3 server in trouble.
 
-use std::{fs, net::SocketAddr, time::Duration};
+use std::{
+    fs,
+    net::SocketAddr,
+    sync::atomic::{AtomicUsize, Ordering::SeqCst},
+    time::Duration,
+};
 
 use axum::{
     Router,
+    body::{Body, to_bytes},
     http::{StatusCode, Uri},
 };
 use cluster::{
@@ -11,6 +17,7 @@ use cluster::{
     store::{Store, StoreConfig},
     tables,
 };
+use parking_lot::Mutex;
 use tempfile::TempDir;
 
 fn serve(reply: fn(&Uri) -> (StatusCode, String)) -> SocketAddr {
@@ -247,4 +254,79 @@ async fn a_page_with_the_status_200_and_a_tag_is_no_put() {
     put(serve(|uri| reply(uri, ""))).await.unwrap();
     let error = put(serve(|uri| reply(uri, "Back soon"))).await.unwrap_err();
     assert!(error.to_string().contains("a proxy's page"), "{error}");
+}
+
+/// Two servers, which tell `answer` their number and the request's path.
+fn store_of_two<F: Future<Output = String> + Send>(
+    dir: &TempDir,
+    answer: impl Fn(usize, String) -> F + Clone + Send + Sync + 'static,
+) -> Store {
+    let serve = |server| {
+        let ((listener, address), answer) = (crate::consortium::listen_anywhere(), answer.clone());
+        let headers = [("etag", "\"0\""), ("last-modified", "Tue, 01 Jan 2030 00:00:00 GMT")];
+        let reply = move |uri: Uri, body: Body| async move {
+            to_bytes(body, usize::MAX).await.ok();
+            let text = answer(server, uri.path().into()).await;
+            match uri.path() {
+                NOTHING => (StatusCode::NOT_FOUND, headers, "<Error><Code>NoSuchKey</Code></Error>".into()),
+                _ => (StatusCode::OK, headers, text),
+            }
+        };
+        tokio::spawn(axum::serve(listener, Router::new().fallback(reply)).into_future());
+        format!("http://{address}")
+    };
+    let config = StoreConfig {
+        url: "s3://bucket".into(),
+        endpoints: [0, 1].map(serve).into(),
+        credentials: Some(dir.path().join("key.toml")),
+        ..StoreConfig::default()
+    };
+    Store::open(&config).unwrap()
+}
+
+/// What the servers of a store are raced for.
+const NOTHING: &str = "/bucket/no-such-object";
+
+#[tokio::test]
+async fn a_large_put_is_not_sent_again_because_its_server_has_lost_one_race() {
+    static TAKERS: Mutex<Vec<usize>> = Mutex::new(Vec::new());
+    static RACES: AtomicUsize = AtomicUsize::new(0);
+    let dir = with_a_key();
+    let store = store_of_two(&dir, async |server, path| {
+        if path != NOTHING {
+            TAKERS.lock().push(server);
+            while TAKERS.lock().len() == 1 && RACES.load(SeqCst) < 2 {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        } else if TAKERS.lock().first() == Some(&server) && RACES.fetch_add(1, SeqCst) == 0 {
+            std::future::pending::<()>().await;
+        }
+        String::new()
+    });
+    store.put("large", vec![0; 20 << 20].into()).await.unwrap();
+    assert_eq!(TAKERS.lock().len(), 1);
+}
+
+#[tokio::test]
+async fn a_server_that_was_passed_over_is_used_again_once_the_other_is_busy() {
+    static FROZEN: AtomicUsize = AtomicUsize::new(usize::MAX);
+    static BUSY: AtomicUsize = AtomicUsize::new(usize::MAX);
+    let dir = with_a_key();
+    let store = store_of_two(&dir, async |server, path| {
+        if FROZEN.load(SeqCst) == server {
+            std::future::pending::<()>().await;
+        } else if BUSY.load(SeqCst) == server {
+            // It is slow enough to be raced, and too quick to lose.
+            tokio::time::sleep(Duration::from_millis(if path == NOTHING { 50 } else { 600 })).await;
+        }
+        server.to_string()
+    });
+    let speaker = async || usize::from(store.get("a").await.unwrap().unwrap() == "1");
+    let first = speaker().await;
+    FROZEN.store(first, SeqCst);
+    assert_ne!(speaker().await, first);
+    FROZEN.store(usize::MAX, SeqCst);
+    BUSY.store(1 - first, SeqCst);
+    let used_again = async { while speaker().await != first {} };
+    tokio::time::timeout(Duration::from_secs(60), used_again).await.unwrap();
 }
