@@ -1,6 +1,6 @@
 """Records what one machine does, as a line of JSON a second. Run it as root beside the nodes, and give the lines to `where.py`.
 
-    sample.py counters [METRICS ADDRESS...]   the kernel's counters, each program's use, and the metrics that have changed
+    sample.py counters [URL OF METRICS...]    the kernel's counters, each program's use, and the metrics that have changed
     sample.py profile                         which functions had the processors, for each 5 s
     sample.py syncs                           how long each program's calls to fsync and fdatasync took
 
@@ -66,14 +66,14 @@ def look(processes: list[str]) -> str:
     return "running" if "R" in states else "disk" if "D" in states else "asleep"
 
 
-def scrape(address: str) -> dict[str, float]:
-    with suppress(OSError, HTTPException), urlopen(f"http://{address}/metrics", timeout=0.5) as page:
+def scrape(url: str) -> dict[str, float]:
+    with suppress(OSError, HTTPException), urlopen(url, timeout=0.5) as page:
         pairs = (line.rpartition(" ") for line in page.read().decode().splitlines() if line.startswith("tribunal_"))
         return {name.removeprefix("tribunal_"): float(value) for name, _, value in pairs}
     return {}
 
 
-def counters(*addresses: str) -> None:
+def counters(*urls: str) -> None:
     known, ours = dict[str, float](), list[str]()
     disks = {it[0]: it[1] for it in reversed(rows("/proc/mounts")) if it[0].startswith("/dev/")}
     while True:
@@ -89,7 +89,7 @@ def counters(*addresses: str) -> None:
             "free_mb": {folder: shutil.disk_usage(folder).free // 10**6 for folder in disks.values()},
             "links": {it[0]: [int(it[1]), int(it[9])] for it in rows("/proc/net/dev")[2:] if int(it[1])},
         }
-        metrics = {name: value for address in addresses for name, value in scrape(address).items()}
+        metrics = {name: value for url in urls for name, value in scrape(url).items()}
         changed, known = {name: value for name, value in metrics.items() if known.get(name) != value}, known | metrics
         emit(unix=round(now, 3), cores=os.cpu_count(), **line, programs=used, looks=looks, metrics=changed)
 
