@@ -119,7 +119,8 @@ def phases(span: Span) -> None:
         began, lasts = seen[0][0], {}
         for member in {it for _, working in seen for it in working}:
             # A stage may end with one more short call to every member, which is not its share of the work.
-            stretches = [list(its) for is_working, its in groupby(seen, lambda it: member in it[1]) if is_working]
+            looks = [(unix, member in working) for unix, working in seen]
+            stretches = [list(its) for is_working, its in groupby(looks, lambda it: it[1]) if is_working]
             lasts[member] = max(stretches, key=len)[-1][0]
         ends = ", ".join(f"{member} {unix - began:.0f}" for member, unix in sorted(lasts.items(), key=lambda it: it[1]))
         first = min((unix - began for unix, working in seen if working), default="")

@@ -99,7 +99,7 @@ The limit is one small put at the member (8 ms), 10 ms to the bank, judging (20)
 
 | the mean of 1.06 s, when calm | s | waiting for |
 |---|---|---|
-| until durable: 0.30 at the other members, and 0.61 at the bank | 0.36 | the commit before, and then six calls to the store |
+| until durable: 0.30 at the other members, and 0.61 at the bank | 0.36 | the commit before, and then six or seven calls to the store |
 | until the entry before has been written | about 0.16 | half an entry. They follow each other with no pause, three a second |
 | judging | 0.02 | computing |
 | storing the entry | 0.29 | five calls to the store |
@@ -125,7 +125,7 @@ None of 72,250 submissions failed. Why the slowest were slow:
 - **Small calls queue behind shards.** Whenever a trainer or a coordinator streams through a store, rows take 3 to 5 s. After the switch the bank's trainer read rosters at 200 MB a second, and one entry took 20 s to store. Our clients were fetching the roster then too.
 - **On a slow store the bank's three embedders depose each other.** A commit then takes longer than the 2 s after which a writer counts as silent. All three wrote in turn for 150 s, and rows took up to 75 s to be durable.
 - **Just before the switch, four entries took 11 to 13 s each to judge**, in `model::alerts::Watch` on three cores, with 7 million rows in the overlay. Nothing else was served meanwhile.
-- **Three of the twelve servers hold all of a bucket's names**, since Garage partitions objects by bucket. They used twice the others' processor time and wrote 2.6 times as much. That probably explains the three that were near their limit at the last visit. More servers will not make small calls quicker.
+- **Three of the twelve servers hold all of a bucket's names**, since Garage partitions objects by bucket. They used nearly twice the others' processor time and wrote 2.6 times as much. That probably explains the three that were near their limit at the last visit. More servers will not make small calls quicker.
 - **A lost site's leases must run out**, as the manual says. Its gateways then took 62 and 106 s to serve again, most of it applying 14 million rows on one core.
 
 ## The night
@@ -159,7 +159,7 @@ With five trainers or four gateways, 90% have finished only when the last has. S
 
 What to change, by the seconds at stake:
 
-1. **The backlog.** One entry of 37,000 rows is judged (0.33 s, on one core) and then stored (0.7 s), and each member is asked only every 5 s. That is 36,000 rows a second, for 7 million rows. The rollback had 12 million.
+1. **The backlog.** One entry of 37,000 rows is judged (0.33 s, on one core) and then stored (0.7 s), and each member is asked only every 5 s. That is 36,000 rows a second, for 7 million rows. The rollback had 11 million, and its limit is their processor time over 8 cores, with the loading's 15 s.
 2. **The tables.** Members have read their files after 80 s, and then idle until the leader has stored 10 GB. Each gets the roster in 40 to 70 s, spins in a lock of the kernel's for 15, and puts its own copy of 4.5 GB in its store for 75. Only then does it put its table, as 3,815 shards of 0.4 MB with four calls each. To seal, it reads both back.
 3. **The leader alone.** A third of its processor time, while it reads IDs and while it bundles, is BLAKE3 on one short input at a time.
 4. **A rollback fetches everything again.** The leader read the whole bundle back for 70 s to see that it was there, and the gateways had dropped their copies. The standby then unseated the leader as the run paused, with no fault under way, which cost about a minute.
