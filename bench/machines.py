@@ -183,7 +183,7 @@ def found(folder: Path, host: str) -> None:
 
 
 def watch(folder: Path, host: str) -> None:
-    os.execv(sys.executable, [sys.executable, BENCH / "sample.py", "counters", *(it["metrics"] for it in nodes(folder, host))])
+    os.execv(sys.executable, [sys.executable, f"{BENCH}/sample.py", "counters", *(it["metrics"] for it in nodes(folder, host))])
 
 
 if __name__ == "__main__":
