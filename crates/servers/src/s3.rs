@@ -162,9 +162,17 @@ impl S3 {
         self.servers[server].process.signal(Signal::CONT)
     }
 
-    /// Leaves a server room for a few small objects and no more, as on a disk that is all but full.
-    pub fn fill_disk(&self, server: usize) -> Result<()> {
-        self.servers[server].process.limit_file_size(256 << 10)
+    /// Leaves the server with the most volumes room for a few small objects and no more, as on a disk that is all but full.
+    /// SeaweedFS places volumes at random, so a given server may have none, and its full disk would then fail no write.
+    pub fn fill_busiest_disk(&self) -> Result<()> {
+        let mut counted = Vec::new();
+        for Server { process, .. } in &self.servers {
+            let files = fs::read_dir(&process.dir)?.collect::<io::Result<Vec<_>>>()?;
+            let volumes = files.iter().filter(|file| file.path().extension().is_some_and(|it| it == "dat"));
+            counted.push((volumes.count(), process));
+        }
+        let (_, busiest) = counted.into_iter().max_by_key(|(volumes, _)| *volumes).context("no servers")?;
+        busiest.limit_file_size(256 << 10)
     }
 
     /// The etcd that holds the objects' names, for faults that strike it alone.
