@@ -188,6 +188,10 @@ impl Objects for Line {
         }))
     }
 
+    fn grace(&self) -> Duration {
+        Duration::from_millis(300)
+    }
+
     fn lists_in_order(&self) -> bool {
         true
     }
