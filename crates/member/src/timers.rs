@@ -77,8 +77,13 @@ pub const ASKED_WITHIN: Duration = Duration::from_secs(3);
 
 /// For so long after the file has shown a token to be good, it is not read again for that one.
 pub const TOKEN_TRUSTED_FOR: Duration = Duration::from_millis(250);
+/// A bucket's word that the table's TOML file is current stands for this long. It is renewed this often, until this long after
+/// the last submission.
+pub const APPROVAL_STANDS_FOR: Duration = Duration::from_secs(3);
+pub const RENEW_APPROVAL_EVERY: Duration = Duration::from_secs(1);
+pub const APPROVAL_RENEWED_FOR: Duration = Duration::from_mins(1);
 /// While calls are forwarded to the writer, it is probed this often. It is passed over once it takes this long to answer,
-/// or once one of its commits has taken this long.
+/// or once one of its commits has taken this long while the store answers promptly here.
 pub const PROBE_WRITER_EVERY: Duration = Duration::from_millis(500);
 pub const WRITER_SILENCE: Duration = Duration::from_secs(1);
 pub const LONGEST_COMMIT: Duration = Duration::from_secs(5);

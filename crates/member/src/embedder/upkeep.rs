@@ -11,8 +11,8 @@ use cluster::{
     retry,
     store::{Store, StoreConfig},
 };
-use tokio::time::sleep;
-use updates::{Settings, Surroundings, UpdateLog};
+use tokio::time::{sleep, timeout};
+use updates::{Settings, Surroundings, UpdateLog, version_table::VersionTable};
 
 use super::{Home, idle::Chore, lack::is_mounted};
 use crate::{strangers::given, timers, trainer::OWN_NOTES};
@@ -146,11 +146,17 @@ impl Home {
     /// Loads versions before the coordinator asks about them, since a large roster takes many seconds to fetch.
     /// An embedder that takes no updates, and has seen none, needs no roster.
     pub async fn load_ahead(self: Arc<Self>, takes_updates: bool) {
-        let mut numbered_above = None;
+        let (mut numbered_above, mut last_served) = (None, None);
         loop {
-            sleep(timers::TEND_EVERY).await;
+            let switched = async {
+                while self.served_version() == last_served {
+                    self.pinged.notified().await;
+                }
+            };
+            timeout(timers::TEND_EVERY, switched).await.ok();
+            last_served = self.served_version();
             let has_updates = !self.log.index().cursor().is_empty();
-            let served = self.served_version().filter(|_| takes_updates || has_updates);
+            let served = last_served.clone().filter(|_| takes_updates || has_updates);
             let next = self.gateways().next_version.take().filter(|_| has_updates);
             for version in served.iter().chain(&next) {
                 self.versions.with_table(version).await.ok();
@@ -163,6 +169,11 @@ impl Home {
                 numbered_above = served;
             }
         }
+    }
+
+    /// If it is loaded.
+    pub fn served_table(&self) -> Option<Arc<VersionTable>> {
+        self.versions.table_in_use(&self.served_version()?)
     }
 
     /// For each version that the bank still keeps, the highest position that this member's table contains.

@@ -22,7 +22,7 @@ use crate::timers;
 const MAX_BODY_BYTES: usize = 256 << 20;
 /// Erasures share a room of their own, so that no uploads of rows hold them up. It fits a million IDs.
 const ERASURES_BYTES: usize = 32 << 20;
-/// A small body may grow as it is read, so it counts as this much once it has come.
+/// A small body may grow as it is read, so it counts as this much while it is being taken.
 const LEAST_BODY_BYTES: usize = 2 << 20;
 /// If it is plain text, it need count only as so many times its length.
 const TEXT_GROWTH: usize = 16;
@@ -38,10 +38,7 @@ pub struct Buffers {
 }
 
 /// What one body holds until its call ends.
-pub struct Room<'a> {
-    _bytes: SemaphorePermit<'a>,
-    _growth: SemaphorePermit<'a>,
-}
+pub type Room<'a> = SemaphorePermit<'a>;
 
 impl Default for Buffers {
     fn default() -> Self {
@@ -97,12 +94,17 @@ impl Buffers {
             }
             body.extend_from_slice(&chunk);
         }
-        let counted = match body.len() < LEAST_BODY_BYTES && str::from_utf8(&body).is_ok() {
+        Ok((body.into(), room))
+    }
+
+    /// Only the embedder that parses a body holds this. If one that forwards it did too, two that forward to each other at
+    /// a takeover could each wait for the other's room.
+    pub async fn room_to_grow(&self, body: &[u8]) -> Result<Room<'_>, Refusal> {
+        let counted = match body.len() < LEAST_BODY_BYTES && str::from_utf8(body).is_ok() {
             true => LEAST_BODY_BYTES.min(body.len() * TEXT_GROWTH),
             false => LEAST_BODY_BYTES,
         };
-        let growth = self.growth.acquire_many(counted.saturating_sub(body.len()) as u32).await;
-        Ok((body.into(), Room { _bytes: room, _growth: growth.map_err(unavailable)? }))
+        self.growth.acquire_many(counted.saturating_sub(body.len()) as u32).await.map_err(unavailable)
     }
 
     fn require_to_fit(&self, bytes: usize) -> Result<(), Refusal> {
@@ -161,5 +163,16 @@ mod tests {
         assert!(timeout(2 * timers::BODY_SILENCE, &mut waiting).await.is_err());
         drop(full);
         assert!(waiting.await.is_ok());
+    }
+
+    #[tokio::test]
+    async fn small_bodies_that_are_only_passed_on_leave_the_room_to_those_that_are_parsed() {
+        let (buffers, binary, fitting) = (Buffers::default(), [0xff; 8], MAX_BODY_BYTES / LEAST_BODY_BYTES);
+        let receive = || buffers.read(Request::new(Body::from(binary.to_vec())), |_| ());
+        let grow = || unconstrained(buffers.room_to_grow(&binary)).now_or_never()?.ok();
+        let passed_on = (0..2 * fitting).map_while(|_| unconstrained(receive()).now_or_never()?.ok());
+        let passed_on = Vec::from_iter(passed_on);
+        let parsed = Vec::from_iter((0..2 * fitting).map_while(|_| grow()));
+        assert_eq!((passed_on.len(), parsed.len()), (2 * fitting, fitting));
     }
 }

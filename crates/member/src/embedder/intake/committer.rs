@@ -1,6 +1,6 @@
 //! Group commit: whatever arrives during one write to the store shares the next.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::http::StatusCode;
 use parking_lot::Mutex;
@@ -13,7 +13,7 @@ use super::{
     line::Line,
     request::{Posted, Refusal, conflict, deposed, refusal_of, unavailable},
 };
-use crate::{embedder::Home, timers};
+use crate::embedder::Home;
 
 /// A submission with the room that is held for it. They travel together, since a write outlasts a caller that hangs up.
 type Admitted = (Submission, Option<Reservation>);
@@ -33,8 +33,9 @@ impl Committer {
         committer
     }
 
-    pub fn is_stuck(&self) -> bool {
-        self.began.lock().is_some_and(|began| began.elapsed() > timers::LONGEST_COMMIT)
+    /// How long the commit that is under way has taken so far.
+    pub fn busy_for(&self) -> Duration {
+        self.began.lock().map_or(Duration::ZERO, |began| began.elapsed())
     }
 
     async fn commit(self, home: Arc<Home>) {

@@ -1,32 +1,83 @@
 //! How the rows of an update are to be read: by the table's TOML file, if it has one.
 
+use std::sync::Arc;
+
+use charter::{Digest, SignedVersion};
 use cluster::blocking;
 use data::Description;
+use tokio::time::{Instant, sleep};
 
 use super::{
     Intake,
     request::{Refusal, unavailable},
 };
+use crate::timers;
+
+/// The store's word that a TOML file, or the lack of one, is not out of date.
+///
+/// Submissions to a bucket go by a recent one, and so save a call. Whatever a run has noted since, a submission that had come
+/// a moment earlier would have been read in the same way. The word ends once another version is served.
+pub struct Approval {
+    of: (Option<Digest>, Option<SignedVersion>),
+    asked_at: Instant,
+    has_other_customer_id: bool,
+}
 
 impl Intake {
     /// An embedder's machine need not have the table, only its TOML file if it has one.
     pub async fn description(&self) -> Result<Description, Refusal> {
+        let found = self.read_description().await?;
+        let wanted = (found.as_ref().map(Description::shape), self.home.served_version());
+        let stands = |it: &&Approval| it.of == wanted && it.asked_at.elapsed() < timers::APPROVAL_STANDS_FOR;
+        let known = self.approval.lock().as_ref().filter(stands).map(|it| it.has_other_customer_id);
+        let has_other_customer_id = match known {
+            Some(known) => known,
+            None => self.seek_approval(found.as_ref()).await?,
+        };
+        let found = found.unwrap_or_default();
+        Ok(if has_other_customer_id { found.beside_other_customer_id() } else { found })
+    }
+
+    /// While submissions keep coming, none of them need ask the store.
+    pub(super) async fn keep_description_approved(self: Arc<Self>) {
+        loop {
+            sleep(timers::RENEW_APPROVAL_EVERY).await;
+            if self.home.store.is_bucket()
+                && self.home.log.since_own_submission() < timers::APPROVAL_RENEWED_FOR
+                && let Ok(found) = self.read_description().await
+            {
+                self.seek_approval(found.as_ref()).await.ok();
+            }
+        }
+    }
+
+    async fn read_description(&self) -> Result<Option<Description>, Refusal> {
         let file = self.data.join(format!("{}.toml", self.home.node.identity.name()));
-        match blocking(move || file.exists().then(|| Description::at(&file))).await {
-            Some(Err(error)) => Err(unavailable(error.to_string())),
-            Some(Ok(found)) if self.is_out_of_date(&found).await? => Err(unavailable(
+        let found = blocking(move || file.exists().then(|| Description::at(&file))).await;
+        found.transpose().map_err(|error| unavailable(error.to_string()))
+    }
+
+    /// Returns whether the table has had a `customer_id` beside its column of IDs.
+    async fn seek_approval(&self, found: Option<&Description>) -> Result<bool, Refusal> {
+        let (of, asked_at) = ((found.map(Description::shape), self.home.served_version()), Instant::now());
+        let verdict = self.ask_the_store_about(found).await;
+        let approval = |has_other_customer_id| Approval { of, asked_at, has_other_customer_id };
+        *self.approval.lock() = verdict.clone().ok().filter(|_| self.home.store.is_bucket()).map(approval);
+        verdict
+    }
+
+    async fn ask_the_store_about(&self, found: Option<&Description>) -> Result<bool, Refusal> {
+        match found {
+            Some(found) if self.is_out_of_date(found).await? => Err(unavailable(
                 "a run has since read the table in another way than the TOML file in this embedder's `intake.data` says; \
                  copy the table's file there, or delete this one if the table has none. If this one is right, run `tribunal refresh`",
             )),
-            Some(Ok(found)) if self.has_other_customer_id(&found).await? => {
-                Ok(found.beside_other_customer_id())
-            }
-            Some(Ok(found)) => Ok(found),
+            Some(found) => self.has_other_customer_id(found).await,
             None if self.needs_description().await? => Err(unavailable(
                 "the table was last read by a TOML file, and this embedder's `intake.data` has none; mount that folder, \
                      or copy the file there. If the table has none any more, run `tribunal refresh`",
             )),
-            None => Ok(Description::default()),
+            None => Ok(false),
         }
     }
 

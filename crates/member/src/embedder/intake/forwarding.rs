@@ -13,7 +13,7 @@ use cluster::{
     net::{self, Channel},
     wire::{
         self,
-        writer::{Answer, Nothing, Piece, writer_client::WriterClient, writer_server},
+        writer::{Answer, Nothing, Pace, Piece, writer_client::WriterClient, writer_server},
     },
 };
 use futures::{StreamExt, TryStreamExt, stream};
@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use serde_json::Value;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::{Response, Status, Streaming};
-use updates::Tenure;
+use updates::{Tenure, UpdateLog};
 
 use super::{
     Intake,
@@ -35,6 +35,8 @@ const TURNS: usize = 6;
 /// It is forwarded only in the first of those. After a change of settings, the last claim's address may lead to an embedder
 /// that does not know it for its own, and so denies for ever that it is the writer.
 const FORWARDED_TURNS: usize = 3;
+/// A commit on a sound writer takes less time than so many listings.
+const LISTINGS_PER_COMMIT: u32 = 10;
 
 #[derive(Default)]
 pub struct Forwarding {
@@ -58,24 +60,27 @@ struct OtherWriter {
 }
 
 impl OtherWriter {
-    async fn is_well(&self) -> bool {
+    async fn is_well(&self, log: &UpdateLog) -> bool {
         let mut probed = self.probed.lock().await;
         if probed.is_none_or(|(at, _)| at.elapsed() >= timers::PROBE_WRITER_EVERY) {
             let mut client = self.client.clone();
-            let answer = timeout(timers::WRITER_SILENCE, client.probe(Nothing {})).await;
-            *probed = Some((Instant::now(), matches!(answer, Ok(Ok(_)))));
+            let is_well = match timeout(timers::WRITER_SILENCE, client.probe(Nothing {})).await {
+                Ok(Ok(pace)) => !is_stuck(Duration::from_millis(pace.get_ref().commit_ms), log).await,
+                _ => false,
+            };
+            *probed = Some((Instant::now(), is_well));
         }
         probed.is_some_and(|(_, is_well)| is_well)
     }
 
-    async fn forward(&self, posted: &Posted<'_>) -> Result<Value, Refusal> {
+    async fn forward(&self, posted: &Posted<'_>, log: &UpdateLog) -> Result<Value, Refusal> {
         let body = posted.body.clone();
         let parts = (0..body.len()).step_by(PIECE_BYTES);
         let mut parts = parts.map(move |at| body.slice(at..body.len().min(at + PIECE_BYTES)));
         let first = Piece { body: parts.next().unwrap_or_default(), ..posted.head.clone() };
         let pieces = std::iter::once(first).chain(parts.map(|body| Piece { body, ..Piece::default() }));
         let until_unwell = async {
-            while self.is_well().await {
+            while self.is_well(log).await {
                 sleep(timers::PROBE_WRITER_EVERY).await;
             }
         };
@@ -91,6 +96,13 @@ impl OtherWriter {
     }
 }
 
+/// Whether this embedder would do better than a writer whose commit has taken so long. If the store is as slow here, it
+/// would only add a takeover to the wait, and then be deposed in its turn.
+async fn is_stuck(commit: Duration, log: &UpdateLog) -> bool {
+    commit > timers::LONGEST_COMMIT
+        && matches!(timeout(commit / LISTINGS_PER_COMMIT, log.find_writer()).await, Ok(Ok(())))
+}
+
 impl Intake {
     /// Has a submission taken by the writer, which this embedder may have to become.
     pub async fn submit(&self, posted: &Posted<'_>) -> Result<Value, Refusal> {
@@ -102,7 +114,7 @@ impl Intake {
                 && turn < FORWARDED_TURNS
                 && let Some(writer) = self.other_writer().await
             {
-                match writer.forward(posted).await {
+                match writer.forward(posted, &self.home.log).await {
                     Err(Refusal(DEPOSED, _)) => {
                         self.home.log.find_writer().await.map_err(unavailable)?;
                         continue;
@@ -127,7 +139,7 @@ impl Intake {
     pub async fn served_anywhere(&self, posted: &Posted<'_>, position: u64) -> Result<Value, Refusal> {
         let until = Instant::now() + timers::GATEWAYS_AWAITED_FOR;
         if let Some(writer) = self.other_writer().await
-            && let Ok(reply) = writer.forward(posted).await
+            && let Ok(reply) = writer.forward(posted, &self.home.log).await
             && !reply["revision"].is_null()
         {
             return Ok(reply);
@@ -152,14 +164,14 @@ impl Intake {
     }
 
     async fn reach(&self, way: &mut Way) -> Option<Arc<OtherWriter>> {
-        let address = timeout(timers::WRITER_SILENCE, self.home.log.other_writer()).await.ok()?.ok()??;
+        let address = self.home.log.other_writer().await.ok()??;
         if way.writer.as_ref().is_none_or(|it| it.address != address) {
             let identity = &self.home.node.identity;
             let client = WriterClient::new(net::channel(identity, &address, identity.peer()).ok()?);
             way.writer = Some(OtherWriter { address, client, probed: None.into() }.into());
         }
         let writer = way.writer.clone()?;
-        writer.is_well().await.then_some(writer)
+        writer.is_well(&self.home.log).await.then_some(writer)
     }
 
     /// Two embedders that cannot reach each other take turns, each long enough to commit something.
@@ -179,6 +191,7 @@ impl Intake {
 
     /// Takes a submission here.
     async fn take(&self, posted: &Posted<'_>) -> Result<Value, Refusal> {
+        let _growth = self.buffers.room_to_grow(&posted.body).await?;
         let taken = match posted.call {
             Call::Erasures => Box::pin(self.take_erasures(posted)).await,
             Call::EndRepair => Box::pin(self.end_repair(posted)).await,
@@ -205,12 +218,13 @@ impl Intake {
     }
 
     /// The embedder that the coordinator turns to takes over, so that rows reach the bank without being read from the store.
+    /// It waits until it has the served version's table. Until then it cannot answer, and the coordinator may turn away again.
     pub(super) async fn write_while_asked(self: Arc<Self>) {
         let (mut questions, mut is_due) = (self.home.questions.subscribe(), true);
         loop {
             match timeout(timers::ASKED_WITHIN, questions.changed()).await {
                 Err(_) => is_due = true,
-                Ok(_) if self.home.served_version().is_none() => {}
+                Ok(_) if self.home.served_table().is_none() => {}
                 Ok(_) => {
                     if is_due && !self.home.lack.is_seen() {
                         is_due = self.prepare_to_write(false).await.is_err();
@@ -242,11 +256,11 @@ impl Forwarded {
 
 #[tonic::async_trait]
 impl writer_server::Writer for Forwarded {
-    async fn probe(&self, request: tonic::Request<Nothing>) -> Result<Response<Nothing>, Status> {
+    async fn probe(&self, request: tonic::Request<Nothing>) -> Result<Response<Pace>, Status> {
         self.admit(&request)?;
-        match self.0.committer.is_stuck() || self.0.home.node.stopping.is_cancelled() {
-            true => Err(Status::unavailable("this embedder is stopping, or waits for its store or its disk")),
-            false => Ok(Response::new(Nothing {})),
+        match self.0.home.node.stopping.is_cancelled() {
+            true => Err(Status::unavailable("this embedder is stopping")),
+            false => Ok(Response::new(Pace { commit_ms: self.0.committer.busy_for().as_millis() as u64 })),
         }
     }
 

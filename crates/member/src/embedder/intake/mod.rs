@@ -59,6 +59,7 @@ pub struct Intake {
     parsers: Arc<Semaphore>,
     /// The last token that the file had, and when that reading began.
     good_token: Mutex<Option<(Digest, Instant)>>,
+    approval: Mutex<Option<description::Approval>>,
     feed: line::Line<feed::Waiting>,
     committer: Committer,
     forwarding: Forwarding,
@@ -85,6 +86,7 @@ impl Intake {
             listen,
             feed: <_>::default(),
             good_token: Mutex::default(),
+            approval: Mutex::default(),
             committer: Committer::start(home.clone()),
             owner: Owner::new(home.node.identity.accounts().of_token("updates")),
             home,
@@ -113,6 +115,8 @@ impl Intake {
         };
         let _feeding = AbortOnDropHandle::new(tokio::spawn(cluster::vital(self.clone().take_feed())));
         let _writing = AbortOnDropHandle::new(tokio::spawn(cluster::vital(self.clone().write_while_asked())));
+        let approving = cluster::vital(self.clone().keep_description_approved());
+        let _approving = AbortOnDropHandle::new(tokio::spawn(approving));
         listener.serve(Calls(self), node.stopping.clone()).await;
         Ok(())
     }

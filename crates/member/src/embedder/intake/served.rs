@@ -124,7 +124,7 @@ impl Intake {
 
     /// Of a submission for this one customer, if that takes no look at their rows.
     pub fn plain_outcome(&self, customer: &CustomerKey) -> Option<Outcome> {
-        let table = self.home.versions.table_in_use(&self.home.served_version()?)?;
+        let table = self.home.served_table()?;
         is_plain(&self.home.log.index(), &table, customer)
             .then(|| Outcome { unmatched: Some(0), ..Outcome::default() })
     }
