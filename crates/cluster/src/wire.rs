@@ -19,7 +19,7 @@ pub mod inference {
     include!(concat!(env!("OUT_DIR"), "/inference.rs"));
 }
 
-/// What the bank's gateways send to its own embedders.
+/// What the bank's gateways and coordinators send to its own embedders.
 pub mod mirror {
     include!(concat!(env!("OUT_DIR"), "/mirror.rs"));
 }
@@ -36,6 +36,8 @@ pub mod worker {
 
 /// Fits the largest batch that a charter allows.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
+/// Entries that are larger, alone or together, reach a gateway only through the store.
+pub const MAX_RECENT_ENTRIES_BYTES: usize = 4 << 20;
 /// How many added customers one question about a backlog may name.
 pub const MAX_ASKED_CUSTOMERS: usize = 4096;
 /// Fits the most members, with the longest names and the most cursors.

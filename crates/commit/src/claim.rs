@@ -9,10 +9,17 @@
 //!
 //! Any higher claim was put after that vote, so its writer sees the vote, and puts no other bytes. A chosen object is
 //! therefore always its number's highest vote. Anyone may finish a vote that it finds, by taking the second step again.
+//!
+//! A busy sequence has a [`LEASE`], which takes the listing off the path. All of its writers wait that long between a claim
+//! and their look at the votes. So a vote is also chosen if its put ends within a lease of the start of any listing that shows
+//! its claim to be the highest. That rests on the rates of two clocks, as a gateway's lease does.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, str::FromStr, time::Duration};
 
 use serde::{Deserialize, Serialize};
+
+/// A writer that takes over waits this long, and a busy one lists the claims twice as often.
+pub const LEASE: Duration = Duration::from_millis(600);
 
 const ROUNDS_PER_NUMBER: u64 = 1000;
 const MAX_RANKED_NUMBER: u64 = 1 << 48;
@@ -39,6 +46,8 @@ pub enum Call {
     Look,
     ListClaims,
     Claim(Claim),
+    /// Wait until every lease from before the claim has run out, if the sequence has leases.
+    Outwait,
     Vote(Claim),
     /// Wait for a random time, to let another writer finish.
     Pause,
@@ -52,6 +61,7 @@ enum Stage {
     Starting,
     Ranking,
     Claiming,
+    Outwaiting,
     Claimed,
     Voting,
     Voted,
@@ -86,10 +96,17 @@ impl Put {
             Stage::Starting | Stage::Claimed => Call::Look,
             Stage::Ranking | Stage::Voted => Call::ListClaims,
             Stage::Claiming => Call::Claim(self.claim),
+            Stage::Outwaiting => Call::Outwait,
             Stage::Voting => Call::Vote(self.claim),
             Stage::Outranked => Call::Pause,
             Stage::Chosen => Call::Chosen(self.claim),
         }
+    }
+
+    /// In place of [`Self::done`], for a vote whose put has ended within a lease on its claim.
+    pub fn voted_under_lease(&mut self) {
+        assert_eq!(self.stage, Stage::Voting);
+        self.stage = Stage::Chosen;
     }
 
     /// The call has been made. `highest` is the highest claim that it showed, if any.
@@ -105,7 +122,8 @@ impl Put {
                 self.claim = self.claim.max(highest).max(self.least).outbid_by(self.least.writer);
                 Stage::Claiming
             }
-            Stage::Claiming => Stage::Claimed,
+            Stage::Claiming => Stage::Outwaiting,
+            Stage::Outwaiting => Stage::Claimed,
             Stage::Claimed => Stage::Voting,
             Stage::Voting => Stage::Voted,
             // A claim that a restore has taken away would not be outranked by the next.

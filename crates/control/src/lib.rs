@@ -9,6 +9,7 @@ pub mod last_served;
 pub mod ledger;
 pub mod models;
 pub mod operator;
+pub mod recent_entries;
 pub mod reports;
 pub mod traffic;
 pub mod voters;

@@ -59,7 +59,10 @@ pub const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 // What the bank asks of an embedder.
 
 /// However often the floor rises, the bank can make this node's disk take no more writes than this allows.
-pub const FLOOR_WRITE_SPACING: Duration = Duration::from_millis(100);
+/// The bank's updates are not reported as served until these writes have ended.
+pub const FLOOR_WRITE_SPACING: Duration = Duration::from_millis(25);
+/// A gateway that has not fetched an entry by then reads it from the store.
+pub const RECENT_ENTRY_KEPT_FOR: Duration = Duration::from_secs(5);
 /// How long the leader's call waits for a mirror's disk to take a gateway's dismissal, which the store has too.
 pub const DISMISSAL_WRITE_AWAITED_FOR: Duration = Duration::from_millis(500);
 /// The same for the member's store, and how long a write that it has refused is put off.

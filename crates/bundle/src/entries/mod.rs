@@ -9,8 +9,9 @@ mod stretches;
 #[cfg(test)]
 mod tests;
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
+use bytes::Bytes;
 use charter::{
     Charter, Cursor, Digest, Fingerprint, MemberId, MemberSet, PublicKey, Publication, Revision,
     RosterChange, Row, Secret, Version,
@@ -228,7 +229,8 @@ pub struct Reader {
     packs: Vec<Span>,
     /// See [`Shelf::tail`].
     claim: Option<Claim>,
-    at_hand: Option<Stored>,
+    /// Entries that follow each other, and need not be read from the store.
+    at_hand: Vec<Stored>,
 }
 
 impl Reader {
@@ -241,14 +243,35 @@ impl Reader {
             added: Vec::new(),
             packs: Vec::new(),
             claim: None,
-            at_hand: None,
+            at_hand: Vec::new(),
             base,
         }
     }
 
     /// Spares it a read of the entry that this node has just written.
     pub fn hand(&mut self, entry: Stored) {
-        self.at_hand = Some(entry);
+        self.at_hand = vec![entry];
+    }
+
+    /// The revisions that it would read on the way to `head`, if there are any.
+    pub fn lacking(&self, head: &Head) -> Option<RangeInclusive<u64>> {
+        let first = head.summary.firsts.get(&self.base.origin.version)?;
+        Some(first.0.max(self.revision.next().0)..=head.revision.0).filter(|it| !it.is_empty())
+    }
+
+    /// Spares it a read of those that it is [lacking](Self::lacking). They may come from anywhere, since they are dropped
+    /// unless their digests lead to the head's. Returns how many of them it could parse.
+    pub async fn hand_copies(&mut self, head: &Head, copies: Vec<Bytes>) -> usize {
+        let Some(revisions) = self.lacking(head).filter(|_| !copies.is_empty()) else { return 0 };
+        let base = self.base.clone();
+        let parse = move || {
+            let entries = copies.into_iter().zip(revisions).map(|(it, at)| shelf::parse_loose(it, at));
+            let entries: Vec<_> = entries.collect::<Option<_>>()?;
+            // The signature is all that no digest covers.
+            entries.last()?.is_by(&base.bank_keys).then_some(entries)
+        };
+        self.at_hand = blocking(parse).await.unwrap_or_default();
+        self.at_hand.len()
     }
 
     /// Passes an entry that this node has just written and applied, without checking its rows again. `added` is every
@@ -317,9 +340,12 @@ impl Reader {
 
     /// Some entries that begin with `from`, or none if that is lost.
     async fn fetch(&mut self, from: u64, head: &Head) -> Result<Vec<Stored>, StoreError> {
-        let is_due = |it: &Stored| it.head.revision.0 == from && it.head.digest == head.digest;
-        if let Some(entry) = self.at_hand.take().filter(is_due) {
-            return Ok(vec![entry]);
+        let at_hand = std::mem::take(&mut self.at_hand);
+        if at_hand.first().is_some_and(|it| it.head.revision.0 == from)
+            && at_hand.last().is_some_and(|it| it.head.digest == head.digest)
+            && at_hand.is_sorted_by(|earlier, later| later.previous == earlier.head.digest)
+        {
+            return Ok(at_hand);
         }
         let is_packed = |packs: &[Span]| packs.iter().any(|span| span.contains(&from));
         if !is_packed(&self.packs) && head.revision.0.saturating_sub(from) > ALWAYS_LOOSE as u64 {

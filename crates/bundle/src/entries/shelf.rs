@@ -10,7 +10,7 @@ use charter::{Digest, MemberId, PublicKey, Revision, Secret, Signature, Version}
 use cluster::{
     blocking,
     folders::delete_where,
-    store::{Sequence, SequenceFolders, Store, StoreError, Vote},
+    store::{HeldClaim, Sequence, SequenceFolders, Store, StoreError, Vote},
     wire,
 };
 use commit::{
@@ -31,7 +31,8 @@ use crate::changes::SignedChanges;
 const LOOSE: &str = "overlay/entries";
 const PACKS: &str = "overlay/packs";
 const MARKS: &str = "overlay/marks";
-const CLAIMS: &str = "overlay/claims";
+/// Garage's listings walk the deleted names after their folder, so this sorts after the entries and the bank's own log.
+const CLAIMS: &str = "writer/claims";
 /// What a leader of release 4 left there, if it died in a write, holds rows.
 const FORMER_BALLOTS: &str = "overlay/entries-ballots";
 
@@ -109,6 +110,11 @@ impl Stored {
         })
     }
 
+    /// As the store has it.
+    pub fn to_bytes(&self) -> Bytes {
+        self.signed.encode_to_vec().into()
+    }
+
     /// Those of release 1 do not verify, though nothing is lost.
     pub(super) fn is_of_an_earlier_release(&self) -> bool {
         wire::EntryBody::decode(self.signed.body.clone()).is_ok_and(|it| !it.summary_json.is_empty())
@@ -158,13 +164,23 @@ pub struct Shelf(pub Store);
 
 impl Shelf {
     fn loose(&self) -> Sequence {
-        self.0.sequence(SequenceFolders { votes: LOOSE.into(), claims: CLAIMS.into(), marks: MARKS.into() })
+        let folders = SequenceFolders { votes: LOOSE.into(), claims: CLAIMS.into(), marks: MARKS.into() };
+        self.0.sequence(folders).with_leases()
+    }
+
+    /// A claim to pass with the entry of this revision, which spares that most of its calls.
+    pub async fn claim(&self, revision: Revision) -> Result<Option<HeldClaim>, StoreError> {
+        self.loose().claim(revision.0).await
     }
 
     /// Returns `None` if another entry has taken this revision, and otherwise the claim to pass with the next entry.
     /// The call may be repeated after an error.
-    pub async fn write(&self, claim: Option<Claim>, entry: &Stored) -> Result<Option<Claim>, StoreError> {
-        self.loose().put(claim, entry.head.revision.0, entry.signed.encode_to_vec().into()).await
+    pub async fn write(
+        &self,
+        claim: Option<HeldClaim>,
+        entry: &Stored,
+    ) -> Result<Option<HeldClaim>, StoreError> {
+        self.loose().put(claim, entry.head.revision.0, entry.to_bytes()).await
     }
 
     /// The newest revision that has been used. If its entry is lost or damaged, this has no digest, and the
@@ -224,13 +240,13 @@ impl Shelf {
     /// Returns `false` if the store's entries have changed meanwhile.
     async fn finish(&self, head: &Head) -> Result<bool, StoreError> {
         let is_it = |entry: &Stored| entry.head.digest == head.digest;
-        let mut votes = self.loose().votes().await?;
+        let mut votes = self.loose().votes_from(head.revision.0).await?;
         // The next entry's name shows that this one was chosen, even if its own put was cut short.
         let is_chosen = votes.contains_key(&head.revision.next().0);
         if let Some(vote) = votes.remove(&head.revision.0)
             && let Some((bytes, claim)) = self.loose().get_with_claim(&vote).await?
             && let Some(entry) = parse(Some(bytes), vote.number).await.filter(is_it)
-            && (is_chosen || self.write(Some(claim), &entry).await?.is_some())
+            && (is_chosen || self.write(Some(claim.into()), &entry).await?.is_some())
         {
             return Ok(true);
         }
@@ -290,7 +306,7 @@ impl Shelf {
                 return Ok(tail);
             }
         }
-        let mut votes = Vec::from_iter(loose.votes().await?.into_values());
+        let mut votes = Vec::from_iter(loose.votes_from(first).await?.into_values());
         votes.retain(|vote| numbers.contains(&vote.number));
         *claim = votes.last().map(|vote| vote.claim);
         self.chain(votes, head).await
@@ -315,7 +331,7 @@ impl Shelf {
 
     /// Those of these loose entries that can be read, whether or not they lead anywhere. A later one must be chosen.
     async fn surviving_loose(&self, span: Span) -> Result<Vec<Stored>, StoreError> {
-        let mut votes = Vec::from_iter(self.loose().votes().await?.into_values());
+        let mut votes = Vec::from_iter(self.loose().votes_from(*span.start()).await?.into_values());
         votes.retain(|vote| span.contains(&vote.number));
         let reads = stream::iter(votes).map(|vote| async move { self.entry(&vote).await });
         let entries: Vec<_> = reads.buffered(READS_AT_ONCE).try_collect().await?;
@@ -450,7 +466,7 @@ async fn parse(bytes: Option<Bytes>, number: u64) -> Option<Stored> {
     blocking(move || parse_loose(bytes, number)).await
 }
 
-fn parse_loose(bytes: Bytes, number: u64) -> Option<Stored> {
+pub(super) fn parse_loose(bytes: Bytes, number: u64) -> Option<Stored> {
     Stored::parse(wire::StoredEntry::decode(bytes).ok()?).filter(|entry| entry.head.revision.0 == number)
 }
 

@@ -1,5 +1,5 @@
 use charter::{Contents, CustomerId, Manifest, Member, Publication};
-use cluster::store::StoreConfig;
+use cluster::store::{HeldClaim, StoreConfig};
 use commit::overlay::Summary;
 use data::CustomerList;
 use futures::TryStreamExt;
@@ -33,7 +33,7 @@ fn after(head: &Head, firsts: &[(u64, u64)]) -> Stored {
     Stored::sign((head.revision.next(), head.digest), summary, Vec::new(), &secret("bank"))
 }
 
-async fn extend(shelf: &Shelf, head: &mut Head, through: u64, firsts: &[(u64, u64)]) -> Option<Claim> {
+async fn extend(shelf: &Shelf, head: &mut Head, through: u64, firsts: &[(u64, u64)]) -> Option<HeldClaim> {
     let mut claim = None;
     while head.revision.0 < through {
         let entry = after(head, firsts);
@@ -62,6 +62,41 @@ async fn a_pack_or_an_entry_that_is_cut_short_is_told_from_a_whole_one() {
         let bytes = store.get(&name).await.unwrap().unwrap();
         assert!(!is_unreadable(&name, &bytes), "{name}");
         assert_eq!(is_unreadable(&name, &bytes.slice(..bytes.len() / 2)), !bytes.is_empty(), "{name}");
+    }
+}
+
+#[tokio::test]
+async fn copies_spare_a_reader_the_store_and_wrong_ones_are_passed_over() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(&StoreConfig::folder(folder.path())).unwrap();
+    let first = after(&Head::default(), &[(1, 1)]);
+    let (second, twin) = (after(&first.head, &[(1, 1)]), after(&Head::default(), &[(1, 1), (2, 1)]));
+    let forged = Stored::sign(
+        (Revision(2), first.head.digest),
+        second.head.summary.clone(),
+        Vec::new(),
+        &secret("telecom"),
+    );
+    let read_with = async |copies: &[&Stored]| {
+        let mut reader = Reader::new(&store, base(1));
+        assert_eq!(reader.lacking(&second.head), Some(1..=2));
+        reader.hand_copies(&second.head, copies.iter().map(|it| it.to_bytes()).collect()).await;
+        read(&mut reader, &second.head).await.ok()
+    };
+    let wrong: [&[&Stored]; 5] = [
+        &[&first],
+        &[&second],
+        &[&twin, &second],
+        &[&first, &forged],
+        &[&twin, &after(&twin.head, &[(1, 1)])],
+    ];
+    assert_eq!(read_with(&[&first, &second]).await, Some(vec![1, 2]), "the store has neither");
+    for copies in wrong {
+        assert_eq!(read_with(copies).await, None);
+    }
+    extend(&Shelf(store.clone()), &mut Head::default(), 2, &[(1, 1)]).await;
+    for copies in wrong {
+        assert_eq!(read_with(copies).await, Some(vec![1, 2]));
     }
 }
 

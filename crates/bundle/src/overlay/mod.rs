@@ -65,6 +65,11 @@ impl Overlay {
         self.follow(&head).await
     }
 
+    /// For a caller that can get entries sooner than the store gives them. See [`Reader::hand_copies`].
+    pub fn reader(&mut self) -> &mut Reader {
+        &mut self.reader
+    }
+
     /// Applies the entries up to this head, unless it is there already, and returns the newest snapshot.
     pub async fn follow(&mut self, head: &Head) -> Result<Arc<Snapshot>, ReadError> {
         loop {

@@ -95,7 +95,7 @@ impl Quota {
     /// The bank's coordinators at an embedder. They have an account apart from the gateways', so that
     /// relaying many roster changes slows no ping.
     const ASKING: Self =
-        Self { connections: 16, calls_in_flight: 8, bytes: Rate::per_second(64 << 20), ..Self::TRAINING };
+        Self { connections: 16, calls_in_flight: 9, bytes: Rate::per_second(64 << 20), ..Self::TRAINING };
 
     /// A member's own nodes at its workers, at its embedders or at the embedded ledger. Refusing them would protect nobody.
     const OWN: Self = Self {

@@ -7,10 +7,16 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use charter::Digest;
-use commit::claim::{Call, Claim, Put};
+use commit::{
+    Moment,
+    claim::{Call, Claim, LEASE, Put},
+    rollout::with_slack,
+};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 use super::{Store, StoreError};
+use crate::clock;
 
 /// A put fails once it has given way to others this often.
 const PAUSES: u32 = 12;
@@ -19,6 +25,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 const CLAIMS_KEPT: usize = 32;
 /// A listing would miss every mark only if this many in a row were cut short, or were left while it lasted.
 const MARKS_KEPT: usize = 32;
+/// One at a time, deletes would barely keep up with a writer that makes one call for each object.
+const DELETES_AT_ONCE: usize = 4;
 
 /// The folders of one sequence.
 pub struct SequenceFolders {
@@ -30,6 +38,21 @@ pub struct SequenceFolders {
 pub struct Sequence {
     store: Store,
     folders: SequenceFolders,
+    has_leases: bool,
+}
+
+/// What a writer passes from one put to the next.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct HeldClaim {
+    claim: Claim,
+    /// When the latest listing began that showed it to be the highest.
+    confirmed_at: Option<Moment>,
+}
+
+impl From<Claim> for HeldClaim {
+    fn from(claim: Claim) -> Self {
+        Self { claim, confirmed_at: None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,7 +66,7 @@ pub struct Vote {
 
 impl Store {
     pub fn sequence(&self, folders: SequenceFolders) -> Sequence {
-        Sequence { store: self.clone(), folders }
+        Sequence { store: self.clone(), folders, has_leases: false }
     }
 }
 
@@ -55,18 +78,41 @@ impl SequenceFolders {
 }
 
 impl Sequence {
-    /// If the number now has these bytes for good, returns the claim to pass with a higher number. That put then takes
-    /// two calls. With `None`, another writer has come as far. After an error, the call may be repeated as it was.
+    /// Gives its writers a [`LEASE`], if it is in a bucket, where a listing is slow. All of them must ask for that.
+    #[must_use]
+    pub fn with_leases(self) -> Self {
+        Self { has_leases: self.store.is_bucket(), ..self }
+    }
+
+    /// If the number now has these bytes for good, returns the claim to pass with a higher number. That put then waits for
+    /// two calls, or one with leases. With `None`, another writer has come as far. After an error, the call may be repeated
+    /// as it was.
     pub async fn put(
         &self,
-        claim: Option<Claim>,
+        held: Option<HeldClaim>,
         number: u64,
         bytes: Bytes,
-    ) -> Result<Option<Claim>, StoreError> {
+    ) -> Result<Option<HeldClaim>, StoreError> {
+        self.advance(held, number, Some(bytes)).await
+    }
+
+    /// Makes a claim ahead of time, to pass with this very number. With `None`, another writer has come as far.
+    pub async fn claim(&self, number: u64) -> Result<Option<HeldClaim>, StoreError> {
+        self.advance(None, number, None).await
+    }
+
+    /// With no bytes, it stops short of the vote.
+    async fn advance(
+        &self,
+        held: Option<HeldClaim>,
+        number: u64,
+        bytes: Option<Bytes>,
+    ) -> Result<Option<HeldClaim>, StoreError> {
         let failed = |reason: String| self.store.unwritten(&self.folders.votes, &reason.into());
         let random = || getrandom::u64().map_err(|error| failed(format!("no randomness: {error}")));
         let unclaimed = Put::new(number, random()?);
-        let mut put = claim.map_or(unclaimed, |claim| unclaimed.under(claim));
+        let mut put = held.map_or(unclaimed, |held| unclaimed.under(held.claim));
+        let mut confirmed_at = held.and_then(|held| held.confirmed_at);
         let mut began = Instant::now();
         let mut pauses = 0;
         loop {
@@ -74,15 +120,29 @@ impl Sequence {
             match put.call() {
                 Call::Look => {
                     let votes = self.votes().await?;
-                    if !self.admits(votes.values().next_back(), number, &bytes).await? {
+                    if !self.admits(votes.values().next_back(), number, bytes.as_ref()).await? {
                         return Ok(None);
                     }
                     highest = votes.values().map(|vote| vote.claim).max();
                 }
                 Call::ListClaims => highest = self.claims().await?.pop(),
-                Call::Claim(claim) => self.store.put_promptly(&self.claim_name(claim), Bytes::new()).await?,
+                Call::Claim(claim) => {
+                    confirmed_at = None;
+                    self.store.put_promptly(&self.claim_name(claim), Bytes::new()).await?;
+                }
+                Call::Outwait if self.has_leases => sleep(with_slack(LEASE)).await,
+                Call::Outwait => {}
                 Call::Vote(claim) => {
-                    self.store.put_promptly(&self.vote(number, claim).name, bytes.clone()).await?
+                    let Some(bytes) = bytes.clone() else { return Ok(Some(claim.into())) };
+                    let name = self.vote(number, claim).name;
+                    let vote = self.store.put_promptly(&name, bytes).map(|put| put.map(|()| clock::now()));
+                    let voted_at;
+                    (voted_at, confirmed_at) =
+                        tokio::try_join!(vote, self.renew(HeldClaim { claim, confirmed_at }))?;
+                    if confirmed_at.is_some_and(|at| voted_at.since(at) < LEASE) {
+                        put.voted_under_lease();
+                        continue;
+                    }
                 }
                 Call::Pause if pauses == PAUSES => {
                     return Err(failed("other writes got in the way, or new objects are not listed".into()));
@@ -94,15 +154,29 @@ impl Sequence {
                     sleep(longest.mul_f64(0.25 + 0.75 * random()? as f64 / u64::MAX as f64)).await;
                     began = Instant::now();
                 }
-                Call::Chosen(claim) => return Ok(Some(claim)),
+                Call::Chosen(claim) => return Ok(Some(HeldClaim { claim, confirmed_at })),
             }
             put.done(highest);
         }
     }
 
-    async fn admits(&self, newest: Option<&Vote>, number: u64, bytes: &Bytes) -> Result<bool, StoreError> {
+    /// When the claim's lease began, if it has one. It lists the claims again once half of that has passed.
+    async fn renew(&self, held: HeldClaim) -> Result<Option<Moment>, StoreError> {
+        let began = clock::now();
+        if !self.has_leases || held.confirmed_at.is_some_and(|at| began.since(at) < LEASE / 2) {
+            return Ok(held.confirmed_at);
+        }
+        Ok((self.claims().await?.pop() == Some(held.claim)).then_some(began))
+    }
+
+    async fn admits(
+        &self,
+        newest: Option<&Vote>,
+        number: u64,
+        bytes: Option<&Bytes>,
+    ) -> Result<bool, StoreError> {
         let is_open = match newest.filter(|vote| vote.number >= number) {
-            Some(vote) => vote.number == number && self.get(vote).await?.is_none_or(|it| it == bytes),
+            Some(vote) => vote.number == number && self.get(vote).await?.is_none_or(|it| Some(&it) == bytes),
             None => true,
         };
         // It is read last, since it is left before a vote is deleted.
@@ -111,15 +185,20 @@ impl Sequence {
 
     /// The highest vote for each number. The last may not be chosen yet, and those up to the mark count for nothing.
     pub async fn votes(&self) -> Result<BTreeMap<u64, Vote>, StoreError> {
+        self.votes_from(0).await
+    }
+
+    /// The highest vote for each number from this one on. Garage would otherwise walk all that were deleted in the last day.
+    pub async fn votes_from(&self, first: u64) -> Result<BTreeMap<u64, Vote>, StoreError> {
         let mut highest = BTreeMap::new();
-        for vote in self.every_vote().await? {
+        for vote in self.every_vote(first).await? {
             let outranked = highest.remove(&vote.number).map(Box::new);
             highest.insert(vote.number, Vote { outranked, ..vote });
         }
         Ok(highest)
     }
 
-    async fn every_vote(&self) -> Result<Vec<Vote>, StoreError> {
+    async fn every_vote(&self, first: u64) -> Result<Vec<Vote>, StoreError> {
         let parse = |name: String| {
             let leaf = name.rsplit('/').next()?;
             let (number, claim) = match leaf.split_once('.') {
@@ -128,8 +207,9 @@ impl Sequence {
             };
             Some(Vote { number: number.parse().ok()?, claim, name, outranked: None })
         };
-        let mut votes =
-            Vec::from_iter(self.store.list(&self.folders.votes).await?.into_iter().filter_map(parse));
+        let after = first.checked_sub(1).map(|before| format!("{}/{before:012}", self.folders.votes));
+        let names = self.store.list_after(&self.folders.votes, after.as_deref()).await?;
+        let mut votes = Vec::from_iter(names.into_iter().filter_map(parse).filter(|it| it.number >= first));
         votes.sort_unstable();
         Ok(votes)
     }
@@ -162,7 +242,7 @@ impl Sequence {
         {
             return Ok(Some(bytes));
         }
-        let Some(vote) = self.votes().await?.remove(&number) else { return Ok(None) };
+        let Some(vote) = self.votes_from(number).await?.remove(&number) else { return Ok(None) };
         let (bytes, mark) = (self.get(&vote).await?, self.mark().await?);
         // A loser's vote may land after the winner's was deleted.
         Ok(bytes.filter(|_| mark < number))
@@ -188,7 +268,7 @@ impl Sequence {
     /// A higher number must have been chosen.
     pub async fn delete_through(&self, number: u64) -> Result<(), StoreError> {
         let (marks, mark) = (self.store.series(&self.folders.marks), self.mark().await?);
-        let mut votes = self.every_vote().await?;
+        let mut votes = self.every_vote(0).await?;
         votes.retain(|vote| vote.number <= number);
         // A mark that is listed may not be durable.
         if number > mark || !votes.is_empty() {
@@ -202,9 +282,7 @@ impl Sequence {
                 self.store.delete(&self.claim_name(claim)).await?;
             }
         }
-        for vote in votes {
-            self.store.delete(&vote.name).await?;
-        }
-        Ok(())
+        let deletes = stream::iter(votes).map(|vote| async move { self.store.delete(&vote.name).await });
+        deletes.buffer_unordered(DELETES_AT_ONCE).try_collect().await
     }
 }

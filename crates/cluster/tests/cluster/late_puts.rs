@@ -224,6 +224,26 @@ fn erasure(customer: &str) -> [Submission; 1] {
 }
 
 #[tokio::test]
+async fn a_lease_is_waited_out_and_covers_no_vote_that_lands_after_it() {
+    let (server, store) = start();
+    let leased = || log(&store).with_leases();
+    let claim = leased().claim(6).await.unwrap();
+    let claim = leased().put(claim, 6, "earlier".into()).await.unwrap();
+    *server.stall_after.lock() = Some(0);
+    let own = leased();
+    let first = tokio::spawn(async move { own.put(claim, 7, "first".into()).await.unwrap() });
+    server.stalled.notified().await;
+
+    let began = std::time::Instant::now();
+    assert!(leased().put(None, 7, "second".into()).await.unwrap().is_some());
+    assert!(began.elapsed() > commit::claim::LEASE);
+    server.woken.notify_one();
+    assert_eq!(first.await.unwrap(), None);
+    assert_eq!(leased().chosen(7).await.unwrap().unwrap(), "second");
+    assert_eq!(leased().claim(7).await.unwrap(), None, "the number is taken");
+}
+
+#[tokio::test]
 async fn a_put_that_lands_late_does_not_overwrite_an_acknowledged_one() {
     // A new writer's claim, its vote, and the vote of one that has its claim.
     for (has_claim, after) in [(false, 0), (false, 1), (true, 0)] {
@@ -391,6 +411,18 @@ async fn a_put_to_garage_walks_no_deleted_name() {
     assert_eq!(*server.walked.lock(), 0);
     assert_eq!(store.list("log").await.unwrap(), [NAME]);
     assert_eq!(*server.walked.lock(), 1);
+}
+
+#[tokio::test]
+async fn a_reader_of_the_newest_votes_walks_none_of_those_that_garage_has_deleted() {
+    let ((server, store), mut claim) = (start_as_garage(), None);
+    for number in 8..=12 {
+        claim = log(&store).put(claim, number, "bytes".into()).await.unwrap();
+    }
+    log(&store).delete_through(9).await.unwrap();
+    *server.walked.lock() = 0;
+    assert_eq!(Vec::from_iter(log(&store).votes_from(11).await.unwrap().into_keys()), [11, 12]);
+    assert_eq!(*server.walked.lock(), 0);
 }
 
 #[tokio::test]

@@ -25,8 +25,6 @@ pub struct State {
     pub next_entry: Instant,
     /// When the members are to be asked for it.
     pub next_question: Instant,
-    /// Counts the bank's embedders that have been asked for changes. The last is the writer of its log.
-    pub banks_turn: usize,
     pub lagging: BTreeMap<String, String>,
     /// The members whose embedders have all been failing for some time.
     pub unanswering: BTreeSet<String>,

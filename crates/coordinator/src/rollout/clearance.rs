@@ -14,6 +14,7 @@ use cluster::{
     wire::{self, ExchangeRequest, embedder_client::EmbedderClient},
 };
 use commit::overlay::Head;
+use futures::{FutureExt, StreamExt, future, stream::FuturesUnordered};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
@@ -59,7 +60,7 @@ impl Clearance {
 
     pub async fn keep_clearing(&self, leader: &Leader) -> Infallible {
         let (hub, mut pending) = (&*leader.hub, BTreeMap::<String, Pending>::new());
-        let mut bank = BanksEmbedders { hub, client: None, tried: 0, followed: 0 };
+        let mut bank = BanksEmbedders { hub, quickest: None };
         loop {
             let has_arrived =
                 |member: &String, it: &mut Pending| hub.overlay.erasures.stored_by(member) >= it.erasures;
@@ -83,70 +84,79 @@ impl Clearance {
                 }
                 continue;
             }
-            bank.follow(state.borrow().banks_turn);
             let erasures = bank.fetch_erasures().await;
             pending.extend(due.into_iter().map(|(member, floor)| (member, Pending { floor, erasures })));
         }
     }
 }
 
+/// Any of them will do. But only the one that writes the log knows every erasure without asking the store, so the quickest
+/// is kept.
 struct BanksEmbedders<'a> {
     hub: &'a Hub,
-    /// The one that answered last.
-    client: Option<EmbedderClient<Channel>>,
-    tried: usize,
-    followed: usize,
+    quickest: Option<Embedder>,
+}
+
+struct Embedder {
+    address: String,
+    client: EmbedderClient<Channel>,
 }
 
 impl BanksEmbedders<'_> {
-    /// Turns to the one that is asked for changes. It writes the log, so it knows every erasure without asking the store.
-    fn follow(&mut self, turn: usize) {
-        if std::mem::replace(&mut self.followed, turn) != turn {
-            (self.client, self.tried) = (None, turn.saturating_sub(1));
-        }
-    }
-
     /// Returns once the coordinator has every erasure that was acknowledged before this call, with how many it then has.
     async fn fetch_erasures(&mut self) -> usize {
         let mut patience = timers::ASK_TIMEOUT;
         loop {
-            if self.client.is_none() {
-                self.client = self.next_in_turn().await;
-            }
-            match timeout(patience.wait(), self.ask(patience.wait())).await {
-                Ok(Some(())) => return self.hub.overlay.erasures.count(),
+            let quickest = self.quickest.take();
+            match timeout(patience.wait(), self.ask_any(quickest, patience.wait())).await {
                 Ok(None) => sleep(timers::ASK_RETRY).await,
+                Ok(answered) => {
+                    self.quickest = answered;
+                    return self.hub.overlay.erasures.count();
+                }
                 Err(_) => patience = patience.doubled(),
             }
-            self.client = None;
         }
     }
 
-    async fn ask(&self, patience: Duration) -> Option<()> {
-        let (client, erasures) = (self.client.as_ref()?, &self.hub.overlay.erasures);
+    /// Returns the first to answer.
+    async fn ask_any(&self, quickest: Option<Embedder>, patience: Duration) -> Option<Embedder> {
+        let (Hub { directory, node, .. }, known) = (self.hub, quickest.as_ref().map(|it| it.address.clone()));
+        let connect = |address: String| {
+            let channel = net::channel(&node.identity, &address, node.bank(Role::Embedder)).ok()?;
+            let client = EmbedderClient::new(channel).max_decoding_message_size(wire::MAX_MESSAGE_BYTES);
+            Some(Embedder { address, client })
+        };
+        let others = async {
+            if known.is_some() {
+                sleep(timers::CLEARANCE_HEAD_START).await;
+            }
+            let mut addresses =
+                directory.addresses(Role::Embedder).await.ok()?.swap_remove(node.charter.bank().index());
+            addresses.retain(|it| Some(it) != known.as_ref());
+            first_answer(addresses.into_iter().filter_map(connect).map(|it| self.ask(it, patience))).await
+        };
+        let quickest = async { self.ask(quickest?, patience).await };
+        first_answer([quickest.left_future(), others.right_future()]).await
+    }
+
+    async fn ask(&self, embedder: Embedder, patience: Duration) -> Option<Embedder> {
+        let (client, erasures) = (&embedder.client, &self.hub.overlay.erasures);
         let request = ExchangeRequest { reads_log_first: true, ..ExchangeRequest::default() };
         let reply = client.clone().exchange(request).await.ok()?.into_inner();
-        if reply.register == wire::bytes(erasures.digest()) {
-            return Some(());
+        if reply.register != wire::bytes(erasures.digest()) {
+            let member = self.hub.charter().bank();
+            let (account, quota) =
+                (self.hub.node.identity.accounts().of(member), TokenBucket::new(EXCHANGED_BYTES).into());
+            let exchanger = Exchanger { erasures, member, account, quota };
+            exchanger.exchange(client, &Given::default(), patience).await.ok()?;
         }
-        let member = self.hub.charter().bank();
-        let (account, quota) =
-            (self.hub.node.identity.accounts().of(member), TokenBucket::new(EXCHANGED_BYTES).into());
-        Exchanger { erasures, member, account, quota }
-            .exchange(client, &Given::default(), patience)
-            .await
-            .ok()
+        Some(embedder)
     }
+}
 
-    async fn next_in_turn(&mut self) -> Option<EmbedderClient<Channel>> {
-        let Hub { directory, node, .. } = self.hub;
-        let addresses =
-            directory.addresses(Role::Embedder).await.ok()?.swap_remove(node.charter.bank().index());
-        self.tried += 1;
-        let address = addresses.get(self.tried.checked_rem(addresses.len())?)?;
-        let channel = net::channel(&node.identity, address, node.bank(Role::Embedder)).ok()?;
-        Some(EmbedderClient::new(channel).max_decoding_message_size(wire::MAX_MESSAGE_BYTES))
-    }
+async fn first_answer<T>(calls: impl IntoIterator<Item = impl Future<Output = Option<T>>>) -> Option<T> {
+    FuturesUnordered::from_iter(calls).filter_map(future::ready).next().await
 }
 
 #[test]

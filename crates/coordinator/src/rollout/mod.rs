@@ -144,7 +144,11 @@ impl Gateways {
         // A gateway that returns must find this head in the ledger, and a restored one may lack it.
         if ledger.unbroken_since() <= read_at {
             match is_served {
-                true => _ = leader.put(SERVED, declared(leader, limited(head)), revision).await?,
+                true => {
+                    let number = head.revision.0;
+                    leader.put(SERVED, declared(leader, limited(head)), revision).await?;
+                    tracing::debug!(revision = number, "declared");
+                }
                 false => *awaited = Some(Awaited { head, read_at, answered }),
             }
         }
@@ -190,6 +194,7 @@ impl Gateways {
                         _ => record.enter(phase),
                     };
                     let written = leader.update(enter).await;
+                    tracing::debug!(?phase, "entered");
                     let unbroken_since = *leader.wrote_over.lock();
                     self.rollout.lock().await.on_written(&written, unbroken_since);
                     continue;

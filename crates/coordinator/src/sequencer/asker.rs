@@ -409,9 +409,6 @@ impl<'a> Asker<'a> {
 
     async fn connect(&self) -> Option<Embedder> {
         let tried = self.tried.fetch_add(1, Relaxed) + 1;
-        if self.member == self.session.leader.hub.charter().bank() {
-            self.session.state.send_modify(|state| state.banks_turn = tried);
-        }
         Some(Embedder {
             client: embedder_in_turn(&self.session.leader.hub, self.member, tried).await?,
             held: Mutex::default(),

@@ -177,7 +177,6 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
             may_write: has_recalled,
             next_entry: Instant::now(),
             next_question: Instant::now(),
-            banks_turn: 0,
             lagging: BTreeMap::new(),
             unanswering: BTreeSet::new(),
             barred: BTreeMap::new(),

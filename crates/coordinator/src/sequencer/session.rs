@@ -4,31 +4,31 @@ use std::{convert::Infallible, sync::Arc};
 
 use bundle::{
     changes::{MAX_ROWS, VerifiedChanges},
-    entries::{ReadError, Reader, Shelf, bank_keys},
+    entries::{ReadError, Reader, Shelf, Stored, bank_keys},
 };
 use charter::{Charter, Contents, PublicKey, Revision, Version};
 use cluster::{
     ledger::LedgerRevision,
     quota::{Rate, TokenBucket},
     retry,
-    store::unless_lost,
+    store::{HeldClaim, unless_lost},
     wire,
 };
 use commit::{
     PresentKeys,
-    claim::Claim,
     overlay::{Head, Judging, Origin, Sequencer, Wanted},
 };
 use control::{
     clock,
     ledger::keys::{self, LOST_ENTRIES, OVERLAY},
+    recent_entries::Sender,
 };
 use futures::{FutureExt, TryFutureExt};
 use tokio::{
     sync::watch,
     time::{Instant, sleep, sleep_until, timeout},
 };
-use tokio_util::sync::CancellationToken;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use super::recall;
 use crate::{
@@ -47,6 +47,43 @@ pub struct Session<'a> {
     pub leader: &'a Leader,
     /// Whoever changes it in a way that matters to others wakes them.
     pub state: Arc<watch::Sender<State>>,
+}
+
+/// What a session keeps from one entry to the next.
+struct Writing {
+    pace: TokenBucket,
+    claim: Option<HeldClaim>,
+    /// On a bucket a claim takes about a second, so it is made before any row waits for it.
+    claiming: Option<AbortOnDropHandle<Option<HeldClaim>>>,
+    recent: Option<Sender>,
+}
+
+impl Writing {
+    fn begin(hub: &Hub, head: &Head) -> Self {
+        let (shelf, next, is_bucket) = (shelf(hub), head.revision.next(), hub.store().is_bucket());
+        let claim = async move { shelf.claim(next).await.ok()? };
+        Self {
+            pace: TokenBucket::new(ENTRIES),
+            claim: None,
+            claiming: is_bucket.then(|| AbortOnDropHandle::new(tokio::spawn(claim))),
+            recent: is_bucket.then(|| Sender::start(hub.node.clone(), hub.directory.clone())),
+        }
+    }
+
+    /// Returns once the entry has its revision for good. It waits out an outage of the store.
+    async fn store(&mut self, shelf: &Shelf, entry: &Stored) -> Result<(), Setback> {
+        self.recent.iter_mut().for_each(|recent| recent.send(entry));
+        if let Some(claiming) = self.claiming.take() {
+            self.claim = claiming.await.ok().flatten();
+        }
+        let write = || {
+            shelf
+                .write(self.claim, entry)
+                .inspect_err(|error| tracing::warn!(%error, "cannot write the updates yet"))
+        };
+        self.claim = Some(retry::until_ok(timers::ENTRY_RETRY, write).await.ok_or(Setback::Overtaken)?);
+        Ok(())
+    }
 }
 
 /// Why a session ends.
@@ -104,15 +141,15 @@ impl<'a> Session<'a> {
     }
 
     pub async fn write(&self, replica: &mut Replica) -> Setback {
-        let (mut news, mut pace, mut looked) = (self.state.subscribe(), TokenBucket::new(ENTRIES), None);
-        let mut claim = None;
+        let (mut news, mut looked) = (self.state.subscribe(), None);
+        let mut writing = Writing::begin(&self.leader.hub, &self.head());
         loop {
             let turn = async {
                 self.take_handed_facts().await;
                 let is_at_the_head = self.follow(replica).await?;
                 let _turn = self.leader.sequencing.turn.lock().await;
                 if is_at_the_head {
-                    self.write_entry(replica, &mut pace, &mut claim).await?;
+                    self.write_entry(replica, &mut writing).await?;
                 }
                 // A slow ledger must not also delay the loading of a new version.
                 let announced = CancellationToken::new();
@@ -164,12 +201,7 @@ impl<'a> Session<'a> {
         Ok(true)
     }
 
-    async fn write_entry(
-        &self,
-        replica: &mut Replica,
-        pace: &mut TokenBucket,
-        claim: &mut Option<Claim>,
-    ) -> Result<(), Setback> {
+    async fn write_entry(&self, replica: &mut Replica, writing: &mut Writing) -> Result<(), Setback> {
         let hub = &self.leader.hub;
         // Another coordinator's disk may know of revisions that the store has lost, and none may be used again.
         if hub.overlay.facts.last_revision() > self.head().revision
@@ -196,19 +228,14 @@ impl<'a> Session<'a> {
         let (rows, began): (usize, _) = (draft.offers.iter().map(|offer| offer.rows).sum(), Instant::now());
         let (entry, facts) = replica.examine(draft, has_work, hub.secret.clone()).await;
         let _waiting = hub.overlay.begin_to_wait();
-        let (shelf, judged_in) = (shelf(hub), began.elapsed());
-        let write = || {
-            shelf
-                .write(*claim, &entry)
-                .inspect_err(|error| tracing::warn!(%error, "cannot write the updates yet"))
-        };
-        *claim = Some(retry::until_ok(timers::ENTRY_RETRY, write).await.ok_or(Setback::Overtaken)?);
+        let judged_in = began.elapsed();
+        writing.store(&shelf(hub), &entry).await?;
         tracing::debug!(revision = entry.head.revision.0, rows, ?judged_in, stored_in = ?began.elapsed() - judged_in, "entry");
         replica.on_written(&entry, facts).await;
         hub.last_revision.raise_to(entry.head.revision);
         hub.metrics.revision.set(entry.head.revision.0 as i64);
         // Only small entries are paced. The members' quotas bound the large ones, which catching up needs.
-        let rest = if rows < MAX_ROWS / 4 { pace.charge(spacing_ms(rows)) } else { None };
+        let rest = if rows < MAX_ROWS / 4 { writing.pace.charge(spacing_ms(rows)) } else { None };
         self.state.send_modify(|state| {
             state.next_entry = Instant::now() + rest.unwrap_or_default();
             state.next_question = Instant::now() + rest.unwrap_or_default().saturating_sub(timers::ASK_AHEAD);
@@ -259,6 +286,7 @@ impl<'a> Session<'a> {
             && let Some((at, revision)) = looked.take()
             && let Ok(Some(revision)) = self.leader.put(OVERLAY, wire::json(&head), revision).await
         {
+            tracing::debug!(revision = head.revision.0, "announced");
             self.consult(|sequencer| sequencer.on_announced(head));
             *looked = Some((at, revision));
         }

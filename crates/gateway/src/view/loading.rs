@@ -13,7 +13,7 @@ use commit::{
     overlay::{Head, Origin, Summary},
     view::LoadId,
 };
-use control::clock;
+use control::{clock, recent_entries::Fetcher};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
@@ -67,9 +67,14 @@ impl Views {
             }
         }
         let mut announced = self.announced.subscribe();
-        let mut reread = None;
+        let (mut reread, mut recent) = (None, Fetcher::new(self.node.clone()));
         loop {
-            let head = announced.borrow_and_update().clone();
+            let (head, began) = (announced.borrow_and_update().clone(), clock::now());
+            if let Some(revisions) = overlay.reader().lacking(&head).filter(|_| self.store.is_bucket()) {
+                let copies = recent.fetch(&self.mirrors(), revisions).await;
+                let taken = overlay.reader().hand_copies(&head, copies).await;
+                self.metrics.entries_from_memory.inc_by(taken as u64);
+            }
             let mut followed = overlay.follow(&head).await;
             // After a restore the entries may be sound, and only not follow on from those that this gateway has. Reading
             // them from the beginning forgets no erasure, since the floor still holds the cursors.
@@ -83,6 +88,8 @@ impl Views {
             }
             match followed {
                 Ok(snapshot) => {
+                    let took = clock::now().since(began);
+                    tracing::debug!(revision = head.revision.0, ?took, "applied");
                     self.tell(|viewer, now| {
                         viewer.on_applied(id, snapshot, &head, now);
                         self.show(viewer, now);

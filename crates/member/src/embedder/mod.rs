@@ -18,6 +18,7 @@ mod lack;
 mod mirror;
 mod newcomers;
 mod pings;
+mod recent_entries;
 mod recorded;
 mod sealed;
 mod stay;
@@ -149,6 +150,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     let service = embedder_server::EmbedderServer::new(Embedder(home.clone()));
     let routes = Routes::new(service.max_decoding_message_size(wire::MAX_MESSAGE_BYTES));
     let routes = routes.add_service(crate::holdings::Holdings::server(&node, &home.store));
+    let routes = recent_entries::RecentEntries::server(&node).into_iter().fold(routes, Routes::add_service);
     let intake = config.intake.map(|it| intake::Intake::new(home.clone(), it));
     let routes = intake.iter().fold(routes, |routes, it| routes.add_service(it.for_peers()));
     let own = node.identity.peer();

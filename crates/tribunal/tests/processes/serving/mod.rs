@@ -1,5 +1,6 @@
 //! Scoring while machines fail. [`scene::Scene::check`] also holds what its clients heard to the promises.
 
+mod buckets;
 mod campaign;
 mod checker;
 mod dismissals;

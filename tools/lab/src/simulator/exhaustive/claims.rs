@@ -4,8 +4,11 @@
 //! An object is *durable* from when a put of it succeeds until it is deleted. At any other time after it was first sent,
 //! each listing and each read may find it or not. That covers a put that is under way or was cut short, a late put that
 //! brings a deleted object back, and an object that is listed and then not found.
+//!
+//! With leases, a writer's listing is taken to happen at the moment when it begins, which is when its lease does. A wait
+//! after a claim ends just the leases that began before that claim was durable.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use commit::claim::{Call, Claim, Put};
 use stateright::{Model, Property};
@@ -24,6 +27,7 @@ struct Race {
     retries: u8,
     /// Whether objects are deleted, listings take time, and a reader asks for the first number.
     tidies: bool,
+    has_leases: bool,
     shortcut: Option<Shortcut>,
 }
 
@@ -40,6 +44,10 @@ enum Shortcut {
     ReaderReadingTheMarkLast,
     KeepingASecondClaim,
     KeepingAThirdMark,
+    OutwaitingLeases,
+    OutwaitingBeforeTheLook,
+    SeeingTheClaimHighest,
+    VotingWithinTheLease,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -66,6 +74,15 @@ struct Bucket {
     /// Each number and bytes that any client has taken to be chosen.
     chosen: BTreeSet<(u8, u8)>,
     retries: u8,
+    /// By writer.
+    leases: BTreeMap<usize, Lease>,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+struct Lease {
+    claim: Claim,
+    /// The writers whose claims have become durable since it began.
+    outwaited_by: BTreeSet<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -103,12 +120,15 @@ enum Step {
     /// These bytes stand unless their number is marked.
     ListMarks(u8),
     Pause,
+    Outwait,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Move {
     /// The bits say which of the [doubtful](Bucket::doubtful) objects the client finds.
     Turn(usize, u32),
+    /// A writer that is voting lists the claims, and finds none that it need not.
+    Renew(usize),
     /// A tidying's put of its mark is under way, or was cut short.
     SendMark(u8),
     /// `Sequence::delete_through`. It deletes all at once, which loses no case, as what is deleted may still be found.
@@ -249,14 +269,26 @@ impl Bucket {
                 return Some((task, Step::ListMarks(bytes)));
             }
             (Task::Write { put, number, bytes }, step, _) => {
-                if let Step::Put(object) = step {
-                    self.durable.insert(object);
+                match step {
+                    Step::Put(object) => _ = self.durable.insert(object),
+                    Step::Outwait if !race.skips(Shortcut::OutwaitingLeases) => self.outwait(at, race),
+                    _ => {}
                 }
                 (put, number, bytes)
             }
         };
+        if let Call::Claim(_) = put.call() {
+            self.leases.remove(&at);
+            self.leases.values_mut().for_each(|lease| _ = lease.outwaited_by.insert(at));
+        }
+        if matches!(put.call(), Call::Vote(_)) && race.skips(Shortcut::OutwaitingBeforeTheLook) {
+            self.leases.retain(|_, lease| !lease.outwaited_by.contains(&at));
+        }
         match put.call() {
-            Call::Claim(_) if race.skips(Shortcut::LookAfterTheClaim) => put.done(None),
+            Call::Outwait if race.skips(Shortcut::LookAfterTheClaim) => put.done(None),
+            Call::Vote(claim) if self.leases.get(&at).is_some_and(|lease| lease.claim == claim) => {
+                put.voted_under_lease();
+            }
             Call::Vote(claim) if race.skips(Shortcut::ListingAfterTheVote) => {
                 put.done(None);
                 highest = Some(claim);
@@ -268,9 +300,31 @@ impl Bucket {
         self.next_call((put, number, bytes), own, race)
     }
 
+    fn outwait(&mut self, at: usize, race: &Race) {
+        if race.skips(Shortcut::OutwaitingBeforeTheLook) {
+            return;
+        }
+        // With this shortcut, a vote counts if its put began within the lease.
+        let is_spared = |holder: usize| {
+            let step = self.clients[holder].as_ref().map(|it| &it.step);
+            race.skips(Shortcut::VotingWithinTheLease) && matches!(step, Some(Step::Put(Object::Vote(_))))
+        };
+        self.leases.retain(|&holder, lease| !lease.outwaited_by.contains(&at) || is_spared(holder));
+    }
+
+    fn renew(&mut self, at: usize, race: &Race) -> Option<()> {
+        let Step::Put(Object::Vote(Vote { claim, .. })) = self.clients[at].as_ref()?.step else {
+            return None;
+        };
+        let highest = self.durable.iter().rev().find_map(Object::claim);
+        (highest <= Some(claim) || race.skips(Shortcut::SeeingTheClaimHighest)).then_some(())?;
+        self.leases.insert(at, Lease { claim, outwaited_by: BTreeSet::new() });
+        Some(())
+    }
+
     fn next_call(
         &mut self,
-        (put, number, bytes): (Put, u8, u8),
+        (mut put, number, bytes): (Put, u8, u8),
         own: u8,
         race: &Race,
     ) -> Option<(Task, Step)> {
@@ -282,6 +336,11 @@ impl Bucket {
             Call::Vote(claim) => Step::Put(Object::Vote(Vote { number, claim, bytes })),
             Call::Pause if self.retries == 0 => return None,
             Call::Pause => Step::Pause,
+            Call::Outwait if race.has_leases || race.skips(Shortcut::LookAfterTheClaim) => Step::Outwait,
+            Call::Outwait => {
+                put.done(None);
+                Step::ListVotes
+            }
             Call::Chosen(claim) => {
                 if self.chosen.insert((number, bytes)) && number == 1 && race.tidies {
                     let reader = self.begin((Task::Read { number }, Step::ListClaims), race);
@@ -357,6 +416,7 @@ impl Model for Race {
         for (at, client) in state.clients.iter().enumerate() {
             let outcomes = client.as_ref().map_or(0, |it| 1 << state.doubtful(it, self).count());
             moves.extend((0..outcomes).map(|shown| Move::Turn(at, shown)));
+            moves.extend(self.has_leases.then_some(Move::Renew(at)));
         }
         if let Some(&(newest, _)) = state.chosen.last().filter(|_| self.tidies) {
             moves.extend((1..newest).map(Move::Tidy));
@@ -372,7 +432,9 @@ impl Model for Race {
         match chosen {
             Move::Turn(at, shown) => {
                 state.clients[at] = state.turn(at, shown, self).and_then(|next| state.begin(next, self));
+                state.leases.retain(|&holder, _| state.clients[holder].is_some());
             }
+            Move::Renew(at) => state.renew(at, self)?,
             Move::SendMark(number) => state.sent.extend([Object::Mark(number)]),
             Move::Tidy(number) => state.tidy(number, self),
         }
@@ -390,11 +452,15 @@ impl Model for Race {
 }
 
 fn untidied(writers: u8, retries: u8) -> Race {
-    Race { writers, numbers: 2, retries, tidies: false, shortcut: None }
+    Race { writers, numbers: 2, retries, tidies: false, has_leases: false, shortcut: None }
 }
 
 fn tidied(writers: u8, retries: u8) -> Race {
     Race { tidies: true, ..untidied(writers, retries) }
+}
+
+fn leased(race: Race) -> Race {
+    Race { has_leases: true, ..race }
 }
 
 /// Has enough numbers for a mark to be deleted.
@@ -416,6 +482,13 @@ fn tidying_gives_no_number_a_second_meaning() {
 }
 
 #[test]
+fn a_lease_can_stand_in_for_the_listing_after_a_vote() {
+    for race in [untidied(2, 3), untidied(3, 0), tidied(2, 1), Race { numbers: 3, ..untidied(2, 1) }] {
+        assert_eq!(check(leased(race)), [""; 0]);
+    }
+}
+
+#[test]
 fn no_step_can_be_left_out() {
     use Shortcut::*;
     for (shortcut, race) in [
@@ -429,6 +502,10 @@ fn no_step_can_be_left_out() {
         (ReaderReadingTheMarkLast, tidied(2, 1)),
         (KeepingAThirdMark, long()),
         (KeepingASecondClaim, tidied(3, 0)),
+        (OutwaitingLeases, leased(untidied(2, 0))),
+        (OutwaitingBeforeTheLook, leased(untidied(2, 0))),
+        (SeeingTheClaimHighest, leased(untidied(2, 0))),
+        (VotingWithinTheLease, leased(untidied(2, 0))),
     ] {
         assert!(check(Race { shortcut: Some(shortcut), ..race }).contains(&PROMISES), "{shortcut:?}");
     }
