@@ -10,9 +10,16 @@
 //! Any higher claim was put after that vote, so its writer sees the vote, and puts no other bytes. A chosen object is
 //! therefore always its number's highest vote. Anyone may finish a vote that it finds, by taking the second step again.
 //!
-//! A busy sequence has a [`LEASE`], which takes the listing off the path. All of its writers wait that long between a claim
-//! and their look at the votes. So a vote is also chosen if its put ends within a lease of the start of any listing that shows
-//! its claim to be the highest. That rests on the rates of two clocks, as a gateway's lease does.
+//! In a busy sequence, a writer that has had an object of its own chosen may skip that listing for the next ones under the
+//! same claim. It needs two things, and either is enough to show that a higher claim's writer will see the vote:
+//!
+//! - **A lease.** The put ended within [`LEASE`] of the start of a listing that showed the claim to be the highest. Every
+//!   writer waits that long between its claim and its look. This fails if the clock stops, as a paused virtual machine's does.
+//! - **The seat.** After the put, the ledger says that the writer has led ever since that listing. Every writer of new bytes
+//!   asks the same between its claim and its look. This fails if the ledger goes back with no connection breaking.
+//!
+//! Whoever only finishes a vote needs no seat. It may find a former leader's late vote, which is why a writer's first
+//! object is always followed by the listing.
 
 use std::{fmt, str::FromStr, time::Duration};
 
@@ -46,7 +53,7 @@ pub enum Call {
     Look,
     ListClaims,
     Claim(Claim),
-    /// Wait until every lease from before the claim has run out, if the sequence has leases.
+    /// If the sequence has leases, wait until all from before the claim have run out. Then give up unless still in the seat.
     Outwait,
     Vote(Claim),
     /// Wait for a random time, to let another writer finish.
@@ -103,7 +110,7 @@ impl Put {
         }
     }
 
-    /// In place of [`Self::done`], for a vote whose put has ended within a lease on its claim.
+    /// In place of [`Self::done`], for a vote that had both a lease and the seat.
     pub fn voted_under_lease(&mut self) {
         assert_eq!(self.stage, Stage::Voting);
         self.stage = Stage::Chosen;

@@ -10,7 +10,7 @@ use charter::{Digest, MemberId, PublicKey, Revision, Secret, Signature, Version}
 use cluster::{
     blocking,
     folders::delete_where,
-    store::{HeldClaim, Sequence, SequenceFolders, Store, StoreError, Vote},
+    store::{HeldClaim, Seat, Sequence, SequenceFolders, Store, StoreError, Vote},
     wire,
 };
 use commit::{
@@ -164,17 +164,31 @@ pub struct Shelf(pub Store);
 
 impl Shelf {
     fn loose(&self) -> Sequence {
+        self.loose_for(None)
+    }
+
+    fn loose_for(&self, seat: Option<&Seat>) -> Sequence {
         let folders = SequenceFolders { votes: LOOSE.into(), claims: CLAIMS.into(), marks: MARKS.into() };
-        self.0.sequence(folders).with_leases()
+        self.0.sequence(folders).with_leases(seat.cloned())
     }
 
     /// A claim to pass with the entry of this revision, which spares that most of its calls.
-    pub async fn claim(&self, revision: Revision) -> Result<Option<HeldClaim>, StoreError> {
-        self.loose().claim(revision.0).await
+    pub async fn claim(&self, seat: &Seat, revision: Revision) -> Result<Option<HeldClaim>, StoreError> {
+        self.loose_for(Some(seat)).claim(revision.0).await
     }
 
     /// Returns `None` if another entry has taken this revision, and otherwise the claim to pass with the next entry.
     /// The call may be repeated after an error.
+    pub async fn write_as_leader(
+        &self,
+        seat: &Seat,
+        claim: Option<HeldClaim>,
+        entry: &Stored,
+    ) -> Result<Option<HeldClaim>, StoreError> {
+        self.loose_for(Some(seat)).put(claim, entry.head.revision.0, entry.to_bytes()).await
+    }
+
+    /// [Writes](Self::write_as_leader) an entry with no seat. While there may be a leader, it must be one that was found there.
     pub async fn write(
         &self,
         claim: Option<HeldClaim>,

@@ -46,7 +46,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 pub use self::{
     hold::{Hold, UPDATES},
-    sequence::{HeldClaim, Sequence, SequenceFolders, Vote},
+    sequence::{HeldClaim, Seat, Sequence, SequenceFolders, Vote},
     series::{Series, SeriesReader},
     settling::SETTLING,
 };

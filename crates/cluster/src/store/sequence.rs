@@ -3,7 +3,7 @@
 //! A vote is `VOTES/NUMBER.CLAIM`, and a claim is the empty object `CLAIMS/CLAIM`. What was written before 5.0.0 has
 //! only its number for a name. A *mark* is left before any vote is deleted, and no number up to it is written again.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use charter::Digest;
@@ -12,8 +12,8 @@ use commit::{
     claim::{Call, Claim, LEASE, Put},
     rollout::with_slack,
 };
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use tokio::time::{Instant, sleep};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Store, StoreError};
 use crate::clock;
@@ -27,6 +27,12 @@ const CLAIMS_KEPT: usize = 32;
 const MARKS_KEPT: usize = 32;
 /// One at a time, deletes would barely keep up with a writer that makes one call for each object.
 const DELETES_AT_ONCE: usize = 4;
+/// A listing would hardly take longer.
+const SEAT_AWAITED_FOR: Duration = Duration::from_millis(50);
+
+/// Asks the ledger, until it answers, whether this writer still leads. If so, it gives the moment since which the ledger
+/// cannot have been restored.
+pub type Seat = Arc<dyn Fn() -> BoxFuture<'static, Option<Moment>> + Send + Sync>;
 
 /// The folders of one sequence.
 pub struct SequenceFolders {
@@ -39,13 +45,14 @@ pub struct Sequence {
     store: Store,
     folders: SequenceFolders,
     has_leases: bool,
+    seat: Option<Seat>,
 }
 
 /// What a writer passes from one put to the next.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct HeldClaim {
     claim: Claim,
-    /// When the latest listing began that showed it to be the highest.
+    /// When the latest listing began that showed it to be the highest, once an object has been chosen under it.
     confirmed_at: Option<Moment>,
 }
 
@@ -66,7 +73,7 @@ pub struct Vote {
 
 impl Store {
     pub fn sequence(&self, folders: SequenceFolders) -> Sequence {
-        Sequence { store: self.clone(), folders, has_leases: false }
+        Sequence { store: self.clone(), folders, has_leases: false, seat: None }
     }
 }
 
@@ -78,15 +85,17 @@ impl SequenceFolders {
 }
 
 impl Sequence {
-    /// Gives its writers a [`LEASE`], if it is in a bucket, where a listing is slow. All of them must ask for that.
+    /// Gives its writers a [`LEASE`], if it is in a bucket, where a listing is slow. All of them must ask for that,
+    /// and only one that finishes another's vote may have no seat.
     #[must_use]
-    pub fn with_leases(self) -> Self {
-        Self { has_leases: self.store.is_bucket(), ..self }
+    pub fn with_leases(self, seat: Option<Seat>) -> Self {
+        let has_leases = self.store.is_bucket();
+        Self { has_leases, seat: seat.filter(|_| has_leases), ..self }
     }
 
     /// If the number now has these bytes for good, returns the claim to pass with a higher number. That put then waits for
-    /// two calls, or one with leases. With `None`, another writer has come as far. After an error, the call may be repeated
-    /// as it was.
+    /// two calls, or one with leases. With `None`, another writer has come as far or has the seat. After an error, the call
+    /// may be repeated as it was.
     pub async fn put(
         &self,
         held: Option<HeldClaim>,
@@ -125,12 +134,22 @@ impl Sequence {
                     }
                     highest = votes.values().map(|vote| vote.claim).max();
                 }
-                Call::ListClaims => highest = self.claims().await?.pop(),
+                Call::ListClaims => {
+                    confirmed_at = Some(clock::now());
+                    highest = self.claims().await?.pop();
+                }
                 Call::Claim(claim) => {
                     confirmed_at = None;
                     self.store.put_promptly(&self.claim_name(claim), Bytes::new()).await?;
                 }
-                Call::Outwait if self.has_leases => sleep(with_slack(LEASE)).await,
+                Call::Outwait if self.has_leases => {
+                    sleep(with_slack(LEASE)).await;
+                    if let Some(seat) = &self.seat
+                        && seat().await.is_none()
+                    {
+                        return Ok(None);
+                    }
+                }
                 Call::Outwait => {}
                 Call::Vote(claim) => {
                     let Some(bytes) = bytes.clone() else { return Ok(Some(claim.into())) };
@@ -139,7 +158,9 @@ impl Sequence {
                     let voted_at;
                     (voted_at, confirmed_at) =
                         tokio::try_join!(vote, self.renew(HeldClaim { claim, confirmed_at }))?;
-                    if confirmed_at.is_some_and(|at| voted_at.since(at) < LEASE) {
+                    if let Some(at) = confirmed_at.filter(|&at| voted_at.since(at) < LEASE)
+                        && self.has_led_since(at).await
+                    {
                         put.voted_under_lease();
                         continue;
                     }
@@ -163,10 +184,15 @@ impl Sequence {
     /// When the claim's lease began, if it has one. It lists the claims again once half of that has passed.
     async fn renew(&self, held: HeldClaim) -> Result<Option<Moment>, StoreError> {
         let began = clock::now();
-        if !self.has_leases || held.confirmed_at.is_some_and(|at| began.since(at) < LEASE / 2) {
+        if self.seat.is_none() || held.confirmed_at.is_none_or(|at| began.since(at) < LEASE / 2) {
             return Ok(held.confirmed_at);
         }
         Ok((self.claims().await?.pop() == Some(held.claim)).then_some(began))
+    }
+
+    async fn has_led_since(&self, moment: Moment) -> bool {
+        let Some(seat) = &self.seat else { return false };
+        timeout(SEAT_AWAITED_FOR, seat()).await.ok().flatten().is_some_and(|since| since <= moment)
     }
 
     async fn admits(

@@ -1,7 +1,7 @@
 //! Agreement against an S3 server that looks for a name and only later writes it, as SeaweedFS does in a fault.
 //! It can also show an object that only one of its machines has, and walk deleted names, as Garage does.
 
-use std::{collections::BTreeMap, fs, sync::Arc};
+use std::{collections::BTreeMap, fs, sync::Arc, time::Duration};
 
 use axum::{
     Router,
@@ -15,6 +15,7 @@ use cluster::store::{
     Sequence, SequenceFolders, Store, StoreConfig,
     backup::{Backup, Owner, Restore},
 };
+use commit::Moment;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -223,24 +224,44 @@ fn erasure(customer: &str) -> [Submission; 1] {
     [Submission::of_erasures(id, id, vec![CustomerKey::of(customer)], sign)]
 }
 
+/// The log, for a writer to whom the ledger always says this.
+fn leased(store: &Store, seated_since: Option<Moment>) -> Sequence {
+    log(store).with_leases(Some(Arc::new(move || std::future::ready(seated_since).boxed())))
+}
+
+const ALL_ALONG: Option<Moment> = Some(Moment(Duration::ZERO));
+
 #[tokio::test]
-async fn a_lease_is_waited_out_and_covers_no_vote_that_lands_after_it() {
+async fn a_lease_is_waited_out_even_if_the_ledger_has_seated_two_writers() {
     let (server, store) = start();
-    let leased = || log(&store).with_leases();
-    let claim = leased().claim(6).await.unwrap();
-    let claim = leased().put(claim, 6, "earlier".into()).await.unwrap();
+    let claim = leased(&store, ALL_ALONG).claim(6).await.unwrap();
+    let claim = leased(&store, ALL_ALONG).put(claim, 6, "earlier".into()).await.unwrap();
     *server.stall_after.lock() = Some(0);
-    let own = leased();
+    let own = leased(&store, ALL_ALONG);
     let first = tokio::spawn(async move { own.put(claim, 7, "first".into()).await.unwrap() });
     server.stalled.notified().await;
 
     let began = std::time::Instant::now();
-    assert!(leased().put(None, 7, "second".into()).await.unwrap().is_some());
+    assert!(leased(&store, ALL_ALONG).put(None, 7, "second".into()).await.unwrap().is_some());
     assert!(began.elapsed() > commit::claim::LEASE);
     server.woken.notify_one();
     assert_eq!(first.await.unwrap(), None);
-    assert_eq!(leased().chosen(7).await.unwrap().unwrap(), "second");
-    assert_eq!(leased().claim(7).await.unwrap(), None, "the number is taken");
+    assert_eq!(log(&store).chosen(7).await.unwrap().unwrap(), "second");
+    assert_eq!(leased(&store, ALL_ALONG).claim(7).await.unwrap(), None, "the number is taken");
+}
+
+/// The successor does not wait, so to the first writer it is as if its own clock had stopped.
+#[tokio::test]
+async fn a_lease_counts_for_nothing_without_the_seat_or_over_a_new_connection_to_the_ledger() {
+    for seated_since in [None, Some(Moment(Duration::MAX))] {
+        let (_server, store) = start();
+        let claim = leased(&store, ALL_ALONG).put(None, 6, "earlier".into()).await.unwrap();
+        assert!(log(&store).put(None, 7, "second".into()).await.unwrap().is_some());
+        assert_eq!(leased(&store, seated_since).put(claim, 7, "first".into()).await.unwrap(), None);
+    }
+    let (_server, store) = start();
+    assert_eq!(leased(&store, None).put(None, 1, "deposed".into()).await.unwrap(), None);
+    assert!(log(&store).votes().await.unwrap().is_empty());
 }
 
 #[tokio::test]

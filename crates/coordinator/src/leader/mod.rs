@@ -14,7 +14,7 @@ use charter::{MemberSet, RunId, Secret, Step};
 use cluster::{
     ledger::{Entry, LedgerError, LedgerRevision},
     retry,
-    store::StoreError,
+    store::{Seat, StoreError},
     wire,
 };
 use commit::{Moment, Record};
@@ -25,7 +25,7 @@ use control::{
         mirror,
     },
 };
-use futures::TryFutureExt;
+use futures::{FutureExt, TryFutureExt};
 use tokio::{
     sync::{Mutex, OwnedRwLockWriteGuard, RwLock, watch},
     time::{sleep, timeout},
@@ -78,6 +78,21 @@ impl Leader {
     /// The latest record that both the ledger and the bank's store hold. Members hear of no other.
     pub fn record(&self) -> Arc<Record> {
         self.mirrored.borrow().clone()
+    }
+
+    /// For the agreement on entries in the bank's store.
+    pub fn seat(&self) -> Seat {
+        let (hub, seat) = (self.hub.clone(), self.seat);
+        Arc::new(move || {
+            let hub = hub.clone();
+            let ask = async move {
+                let leader = retry::until_ok(timers::BEAT, || hub.ledger.get(LEADER)).await?;
+                // After a restore of the ledger, two coordinators can hold the same revision.
+                let is_ours = leader.revision == seat && leader.value == hub.node.name.as_bytes();
+                is_ours.then(|| hub.ledger.unbroken_since())
+            };
+            ask.boxed()
+        })
     }
 
     /// Changes the record. It waits out an outage of the ledger or the store, and never returns

@@ -11,7 +11,7 @@ use cluster::{
     ledger::LedgerRevision,
     quota::{Rate, TokenBucket},
     retry,
-    store::{HeldClaim, unless_lost},
+    store::{HeldClaim, Seat, unless_lost},
     wire,
 };
 use commit::{
@@ -52,6 +52,7 @@ pub struct Session<'a> {
 /// What a session keeps from one entry to the next.
 struct Writing {
     pace: TokenBucket,
+    seat: Seat,
     claim: Option<HeldClaim>,
     /// On a bucket a claim takes about a second, so it is made before any row waits for it.
     claiming: Option<AbortOnDropHandle<Option<HeldClaim>>>,
@@ -59,11 +60,13 @@ struct Writing {
 }
 
 impl Writing {
-    fn begin(hub: &Hub, head: &Head) -> Self {
+    fn begin(leader: &Leader, head: &Head) -> Self {
+        let (hub, seat) = (&leader.hub, leader.seat());
         let (shelf, next, is_bucket) = (shelf(hub), head.revision.next(), hub.store().is_bucket());
-        let claim = async move { shelf.claim(next).await.ok()? };
+        let claim = async move { shelf.claim(&seat, next).await.ok()? };
         Self {
             pace: TokenBucket::new(ENTRIES),
+            seat: leader.seat(),
             claim: None,
             claiming: is_bucket.then(|| AbortOnDropHandle::new(tokio::spawn(claim))),
             recent: is_bucket.then(|| Sender::start(hub.node.clone(), hub.directory.clone())),
@@ -78,7 +81,7 @@ impl Writing {
         }
         let write = || {
             shelf
-                .write(self.claim, entry)
+                .write_as_leader(&self.seat, self.claim, entry)
                 .inspect_err(|error| tracing::warn!(%error, "cannot write the updates yet"))
         };
         self.claim = Some(retry::until_ok(timers::ENTRY_RETRY, write).await.ok_or(Setback::Overtaken)?);
@@ -142,7 +145,7 @@ impl<'a> Session<'a> {
 
     pub async fn write(&self, replica: &mut Replica) -> Setback {
         let (mut news, mut looked) = (self.state.subscribe(), None);
-        let mut writing = Writing::begin(&self.leader.hub, &self.head());
+        let mut writing = Writing::begin(self.leader, &self.head());
         loop {
             let turn = async {
                 self.take_handed_facts().await;

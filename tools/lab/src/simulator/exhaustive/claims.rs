@@ -6,7 +6,8 @@
 //! brings a deleted object back, and an object that is listed and then not found.
 //!
 //! With leases, a writer's listing is taken to happen at the moment when it begins, which is when its lease does. A wait
-//! after a claim ends just the leases that began before that claim was durable.
+//! after a claim ends just the leases that began before that claim was durable. The seat passes from each writer to the next,
+//! and one whose turn has yet to come can only finish votes, as a gateway does. Each race with leases breaks one of the two.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,8 +28,17 @@ struct Race {
     retries: u8,
     /// Whether objects are deleted, listings take time, and a reader asks for the first number.
     tidies: bool,
-    has_leases: bool,
+    /// If there is one, the sequence has leases.
+    fault: Option<Fault>,
     shortcut: Option<Shortcut>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Fault {
+    /// No lease ever runs out for its holder.
+    ClocksStop,
+    /// It tells every writer that it has the seat.
+    LedgerGoesBack,
 }
 
 /// A step that is left out, to show that each is needed.
@@ -48,6 +58,9 @@ enum Shortcut {
     OutwaitingBeforeTheLook,
     SeeingTheClaimHighest,
     VotingWithinTheLease,
+    SeatAfterTheClaim,
+    SeatAfterTheVote,
+    ListingAfterTheFirstVote,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -76,6 +89,8 @@ struct Bucket {
     retries: u8,
     /// By writer.
     leases: BTreeMap<usize, Lease>,
+    /// The writer that has it.
+    seat: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -121,6 +136,8 @@ enum Step {
     ListMarks(u8),
     Pause,
     Outwait,
+    /// After a vote within a lease.
+    AskForTheSeat,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -129,6 +146,7 @@ enum Move {
     Turn(usize, u32),
     /// A writer that is voting lists the claims, and finds none that it need not.
     Renew(usize),
+    PassTheSeat,
     /// A tidying's put of its mark is under way, or was cut short.
     SendMark(u8),
     /// `Sequence::delete_through`. It deletes all at once, which loses no case, as what is deleted may still be found.
@@ -221,6 +239,7 @@ impl Bucket {
         );
         let newest = found.last().and_then(Object::vote);
         let mut highest = found.last().and_then(Object::claim);
+        let is_seated = self.seat == at || race.fault != Some(Fault::ClocksStop);
         let (mut put, number, bytes) = match (client.task, client.step, newest) {
             (Task::Write { number, .. }, Step::ListVotes, Some(vote)) if vote.number > number => return None,
             (task, Step::ListVotes, Some(vote)) if !matches!(task, Task::Write { number, .. } if number > vote.number) =>
@@ -268,6 +287,18 @@ impl Bucket {
             (task @ Task::Write { bytes, .. }, Step::ListVotes | Step::Get(_), _) if race.tidies => {
                 return Some((task, Step::ListMarks(bytes)));
             }
+            (Task::Write { bytes, .. }, Step::Outwait, _)
+                if bytes == own && !is_seated && !race.skips(Shortcut::SeatAfterTheClaim) =>
+            {
+                return None;
+            }
+            (Task::Write { mut put, number, bytes }, Step::AskForTheSeat, _) => {
+                match is_seated || race.skips(Shortcut::SeatAfterTheVote) {
+                    true => put.voted_under_lease(),
+                    false => put.done(None),
+                }
+                return self.next_call((put, number, bytes), own, race);
+            }
             (Task::Write { put, number, bytes }, step, _) => {
                 match step {
                     Step::Put(object) => _ = self.durable.insert(object),
@@ -286,8 +317,13 @@ impl Bucket {
         }
         match put.call() {
             Call::Outwait if race.skips(Shortcut::LookAfterTheClaim) => put.done(None),
-            Call::Vote(claim) if self.leases.get(&at).is_some_and(|lease| lease.claim == claim) => {
-                put.voted_under_lease();
+            Call::Vote(claim)
+                if self.leases.get(&at).is_some_and(|lease| lease.claim == claim)
+                    && bytes == own
+                    && (self.chosen.contains(&(number - 1, own))
+                        || race.skips(Shortcut::ListingAfterTheFirstVote)) =>
+            {
+                return Some((Task::Write { put, number, bytes }, Step::AskForTheSeat));
             }
             Call::Vote(claim) if race.skips(Shortcut::ListingAfterTheVote) => {
                 put.done(None);
@@ -301,7 +337,7 @@ impl Bucket {
     }
 
     fn outwait(&mut self, at: usize, race: &Race) {
-        if race.skips(Shortcut::OutwaitingBeforeTheLook) {
+        if race.fault == Some(Fault::ClocksStop) || race.skips(Shortcut::OutwaitingBeforeTheLook) {
             return;
         }
         // With this shortcut, a vote counts if its put began within the lease.
@@ -336,7 +372,7 @@ impl Bucket {
             Call::Vote(claim) => Step::Put(Object::Vote(Vote { number, claim, bytes })),
             Call::Pause if self.retries == 0 => return None,
             Call::Pause => Step::Pause,
-            Call::Outwait if race.has_leases || race.skips(Shortcut::LookAfterTheClaim) => Step::Outwait,
+            Call::Outwait if race.fault.is_some() || race.skips(Shortcut::LookAfterTheClaim) => Step::Outwait,
             Call::Outwait => {
                 put.done(None);
                 Step::ListVotes
@@ -416,7 +452,10 @@ impl Model for Race {
         for (at, client) in state.clients.iter().enumerate() {
             let outcomes = client.as_ref().map_or(0, |it| 1 << state.doubtful(it, self).count());
             moves.extend((0..outcomes).map(|shown| Move::Turn(at, shown)));
-            moves.extend(self.has_leases.then_some(Move::Renew(at)));
+            moves.extend(self.fault.map(|_| Move::Renew(at)));
+        }
+        if self.fault == Some(Fault::ClocksStop) && state.seat + 1 < self.writers.into() {
+            moves.push(Move::PassTheSeat);
         }
         if let Some(&(newest, _)) = state.chosen.last().filter(|_| self.tidies) {
             moves.extend((1..newest).map(Move::Tidy));
@@ -435,6 +474,7 @@ impl Model for Race {
                 state.leases.retain(|&holder, _| state.clients[holder].is_some());
             }
             Move::Renew(at) => state.renew(at, self)?,
+            Move::PassTheSeat => state.seat += 1,
             Move::SendMark(number) => state.sent.extend([Object::Mark(number)]),
             Move::Tidy(number) => state.tidy(number, self),
         }
@@ -452,15 +492,15 @@ impl Model for Race {
 }
 
 fn untidied(writers: u8, retries: u8) -> Race {
-    Race { writers, numbers: 2, retries, tidies: false, has_leases: false, shortcut: None }
+    Race { writers, numbers: 2, retries, tidies: false, fault: None, shortcut: None }
 }
 
 fn tidied(writers: u8, retries: u8) -> Race {
     Race { tidies: true, ..untidied(writers, retries) }
 }
 
-fn leased(race: Race) -> Race {
-    Race { has_leases: true, ..race }
+fn leased(fault: Fault, race: Race) -> Race {
+    Race { fault: Some(fault), ..race }
 }
 
 /// Has enough numbers for a mark to be deleted.
@@ -482,14 +522,16 @@ fn tidying_gives_no_number_a_second_meaning() {
 }
 
 #[test]
-fn a_lease_can_stand_in_for_the_listing_after_a_vote() {
-    for race in [untidied(2, 3), untidied(3, 0), tidied(2, 1), Race { numbers: 3, ..untidied(2, 1) }] {
-        assert_eq!(check(leased(race)), [""; 0]);
+fn the_listing_after_a_vote_can_be_skipped_even_if_clocks_stop_or_the_ledger_goes_back() {
+    for race in [untidied(2, 3), untidied(3, 1), tidied(2, 1), Race { numbers: 3, ..untidied(2, 1) }] {
+        assert_eq!(check(leased(Fault::ClocksStop, race)), [""; 0]);
+        assert_eq!(check(leased(Fault::LedgerGoesBack, race)), [""; 0]);
     }
 }
 
 #[test]
 fn no_step_can_be_left_out() {
+    use Fault::*;
     use Shortcut::*;
     for (shortcut, race) in [
         (LookAfterTheClaim, untidied(2, 0)),
@@ -502,10 +544,13 @@ fn no_step_can_be_left_out() {
         (ReaderReadingTheMarkLast, tidied(2, 1)),
         (KeepingAThirdMark, long()),
         (KeepingASecondClaim, tidied(3, 0)),
-        (OutwaitingLeases, leased(untidied(2, 0))),
-        (OutwaitingBeforeTheLook, leased(untidied(2, 0))),
-        (SeeingTheClaimHighest, leased(untidied(2, 0))),
-        (VotingWithinTheLease, leased(untidied(2, 0))),
+        (OutwaitingLeases, leased(LedgerGoesBack, untidied(2, 0))),
+        (OutwaitingBeforeTheLook, leased(LedgerGoesBack, untidied(2, 0))),
+        (SeeingTheClaimHighest, leased(LedgerGoesBack, untidied(2, 0))),
+        (VotingWithinTheLease, leased(LedgerGoesBack, untidied(2, 0))),
+        (SeatAfterTheClaim, leased(ClocksStop, untidied(2, 1))),
+        (SeatAfterTheVote, leased(ClocksStop, untidied(2, 0))),
+        (ListingAfterTheFirstVote, leased(ClocksStop, untidied(3, 1))),
     ] {
         assert!(check(Race { shortcut: Some(shortcut), ..race }).contains(&PROMISES), "{shortcut:?}");
     }
