@@ -14,6 +14,7 @@
 //! | `balancer.rs` | which gateway to ask, how much to ask of it, and the retry budget, with no I/O |
 //! | `tally.rs` | how many of a reply's answers are full, degraded or refused |
 //! | `pool.rs`, `endpoint.rs`, `lane.rs` | the connections to one gateway |
+//! | `lanes.rs` | which of those connections takes the next request, with no I/O |
 //! | `intake.rs` | a member's updates, which go to its own embedders |
 
 mod answer;
@@ -23,6 +24,7 @@ mod endpoint;
 mod error;
 mod intake;
 mod lane;
+mod lanes;
 mod pool;
 mod tally;
 

@@ -6,9 +6,7 @@
 //! which would cause a longer one.
 
 use std::{
-    collections::BTreeMap,
     io,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -21,7 +19,12 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{Error, endpoint::Endpoint, lane::Lane};
+use crate::{
+    Error,
+    endpoint::Endpoint,
+    lane::Lane,
+    lanes::{Lanes, Taken},
+};
 
 const OPENED_AT_ONCE: usize = 4;
 /// An attempt that was lost on the way must not keep its turn for long.
@@ -32,18 +35,10 @@ const RECONNECT_PAUSE: Duration = Duration::from_millis(10);
 
 pub type Reply = (StatusCode, Bytes);
 
-/// Lanes are numbered in the order in which they were opened.
-type Numbered = (u64, Lane);
-
 pub struct Pool {
     endpoint: Endpoint,
-    idle: Mutex<BTreeMap<u64, Lane>>,
-    /// The next request takes the first idle lane from this number on. Streams of HTTP/2 go round in order, so
-    /// that neighbours share a connection's packets, and yet each of the gateway's threads gets its part.
-    /// Over HTTP/1.1 it stays at zero, which keeps requests on few connections after a burst has opened many.
-    next: AtomicU64,
-    opened: AtomicU64,
-    /// Counts `idle`, and serves those who wait for one in order.
+    lanes: Mutex<Lanes<Lane>>,
+    /// Counts the idle lanes, and serves those who wait for one in order.
     available: Semaphore,
     opening: Semaphore,
     /// One is held for each request under way.
@@ -58,9 +53,7 @@ impl Pool {
         let [available, opening, permits] = [0, OPENED_AT_ONCE, max_lanes].map(Semaphore::new);
         Self {
             endpoint,
-            idle: Mutex::default(),
-            next: AtomicU64::new(0),
-            opened: AtomicU64::new(0),
+            lanes: Mutex::new(Lanes::new()),
             available,
             opening,
             permits,
@@ -102,7 +95,7 @@ impl Pool {
 
     pub fn close_idle(&self) {
         for _ in 0..self.available.forget_permits(usize::MAX) {
-            self.idle.lock().pop_last();
+            self.lanes.lock().drop_newest();
         }
     }
 
@@ -120,7 +113,7 @@ impl Pool {
 
     fn forget_closed(&self) {
         // A lane whose permit has gone belongs to the request that is about to take it.
-        self.idle.lock().retain(|_, lane| !lane.is_closed() || self.available.forget_permits(1) == 0);
+        self.lanes.lock().retain(|lane| !lane.is_closed() || self.available.forget_permits(1) == 0);
     }
 
     fn under_way(&self) -> usize {
@@ -128,7 +121,7 @@ impl Pool {
     }
 
     /// Returns one lane of a new connection, and leaves any others idle.
-    async fn open(&self, _turn: Result<SemaphorePermit<'_>, AcquireError>) -> io::Result<Numbered> {
+    async fn open(&self, _turn: Result<SemaphorePermit<'_>, AcquireError>) -> io::Result<Taken<Lane>> {
         let last_failure = || self.last_failure.lock();
         if let Some((_, cause)) = last_failure().as_ref().filter(|(at, _)| at.elapsed() < RECONNECT_PAUSE) {
             return Err(io::Error::other(cause.clone()));
@@ -136,40 +129,35 @@ impl Pool {
         let opened = timeout(CONNECT_TIMEOUT, self.endpoint.connect()).await?;
         let lanes =
             opened.inspect_err(|cause| *last_failure() = Some((Instant::now(), cause.to_string())))?;
-        let mut lanes = (self.opened.fetch_add(lanes.len() as u64, Relaxed)..).zip(lanes);
-        let first = lanes.next().expect("a connection has a lane");
-        lanes.for_each(|lane| self.give_back(lane));
+        let others = lanes.len() - 1;
+        let first = self.lanes.lock().add_connection(lanes);
+        self.available.add_permits(others);
         Ok(first)
     }
 
     async fn exchange(
         &self,
-        (number, mut lane): Numbered,
+        mut taken: Taken<Lane>,
         request: impl FnOnce() -> Request<Bytes>,
     ) -> io::Result<Reply> {
-        let reply = lane.send(request).await?;
-        self.give_back((number, lane));
+        let reply = taken.lane.send(request).await?;
+        self.give_back(taken);
         Ok(reply)
     }
 
-    async fn take_idle(&self) -> Numbered {
+    async fn take_idle(&self) -> Taken<Lane> {
         loop {
             self.available.acquire().await.map(SemaphorePermit::forget).ok();
-            let mut idle = self.idle.lock();
-            let next = idle.range(self.next.load(Relaxed)..).chain(&*idle).next().map(|(&number, _)| number);
-            if let Some((number, mut lane)) = next.and_then(|number| idle.remove_entry(&number))
-                && !lane.is_closed()
+            if let Some(mut taken) = self.lanes.lock().take()
+                && !taken.lane.is_closed()
             {
-                if matches!(lane, Lane::Stream(_)) {
-                    self.next.store(number + 1, Relaxed);
-                }
-                return (number, lane);
+                return taken;
             }
         }
     }
 
-    fn give_back(&self, (number, lane): Numbered) {
-        self.idle.lock().insert(number, lane);
+    fn give_back(&self, taken: Taken<Lane>) {
+        self.lanes.lock().give_back(taken);
         self.available.add_permits(1);
     }
 }
