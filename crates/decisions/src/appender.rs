@@ -10,8 +10,8 @@ static ZEROS: [u8; 256 << 10] = [0; _];
 /// Zeros ahead of a write this long would spare too few syncs to be worth writing its blocks twice.
 const LONG_BYTES: usize = ZEROS.len() / 4;
 
-/// The most zeros that a file begins with. Those of 64 idle gateways must not use up a mirror's room for segments.
-const MAX_FIRST_ZEROS: u64 = 24 << 20;
+/// The most zeros that a file begins with. It is enough for a full segment of plain decisions.
+const MAX_FIRST_ZEROS: u64 = 40 << 20;
 /// Nor may they take the last of a disk, which the decisions themselves need.
 const ROOM_PER_FIRST_ZERO: u64 = 64;
 
@@ -29,8 +29,13 @@ pub struct Appender {
     unwritten: Vec<u8>,
 }
 
+/// The most that a file may take before it is needed, on a disk with this much room.
+pub fn most_zeros(room: u64) -> u64 {
+    MAX_FIRST_ZEROS.min(room / ROOM_PER_FIRST_ZERO)
+}
+
 impl Appender {
-    /// The file must be empty.
+    /// Unless the file is empty, it must be [prepared](Self::prepare) before anything rests on it.
     pub fn new(file: File) -> io::Result<Self> {
         let margin = getrandom::u64()? % (ZEROS.len() - LONG_BYTES) as u64;
         Ok(Self { file, size: 0, margin, length: 0, in_short_writes: 0, unwritten: Vec::new() })
@@ -45,22 +50,26 @@ impl Appender {
         if self.in_short_writes < self.length / 8 {
             0
         } else {
-            (self.length + self.length / 4).min(MAX_FIRST_ZEROS).min(room / ROOM_PER_FIRST_ZERO)
+            (self.length + self.length / 4).min(most_zeros(room))
         }
     }
 
     /// Writes zeros up to about this size, or until the file `is_needed`. Later writes then take no fresh memory, which
     /// a virtual machine may wait long for, and their syncs have no new blocks to record.
+    ///
+    /// Whatever a used file still holds beyond the zeros is cut off for good, since it would pass for further entries.
     pub fn prepare(&mut self, size: u64, is_needed: impl Fn() -> bool) -> io::Result<()> {
-        let before = self.size;
-        while self.size < size {
-            if is_needed() {
-                return Ok(());
-            }
+        let (before, used) = (self.size, self.file.metadata()?.len());
+        // Cutting a little off would free blocks, only to take them again next time.
+        let size = if used <= size + size / 4 { size.max(used) } else { size };
+        while self.size < size && !is_needed() {
             cluster::pacing::write_at(&self.file, &ZEROS, self.size)?;
             self.size += ZEROS.len() as u64;
         }
-        if self.size > before { self.file.sync_data() } else { Ok(()) }
+        if used > self.size {
+            self.file.set_len(self.size)?;
+        }
+        if used > before || (self.size > before && !is_needed()) { self.file.sync_data() } else { Ok(()) }
     }
 
     pub fn is_dirty(&self) -> bool {

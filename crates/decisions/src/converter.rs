@@ -236,11 +236,14 @@ fn replace_with_link(Listed { stream, path, .. }: &Listed, link: Option<(u64, Di
     cluster::durable::sync_name(path)?;
     match &link {
         Some(link) => fs::rename(path, link)?,
-        None => fs::remove_file(path)?,
+        None => {
+            segment::remove_used(&path.with_file_name(""), stream);
+            fs::remove_file(path)?;
+        }
     }
     // The segment's bytes and its old link may go only once it cannot come back under its old name.
     cluster::durable::sync_name(path)?;
-    link.iter().try_for_each(|link| fs::File::create(link).map(drop))?;
+    link.iter().try_for_each(|link| segment::empty(link, stream))?;
     let mut old_links =
         beside(path, stream)?.filter(|it| it.link.is_some() && Some(&it.path) != link.as_ref());
     Ok(old_links.try_for_each(|old| fs::remove_file(old.path))?)

@@ -6,6 +6,9 @@
 //!
 //! Each segment's successor is made ahead of time, as `.draft.<stream>.<first>` with that segment's `<first>`. It
 //! counts from the moment that the segment's mark of [continuing](End::Continued) is on the disk, named or not.
+//!
+//! A busy stream's converted segment is kept as `.draft.<stream>.used`, and zeroed to become a successor. A disk that
+//! is told of freed blocks can take 20 ms over a segment's, and every sync waits behind that.
 
 use std::{
     ffi::OsStr,
@@ -21,7 +24,7 @@ use cluster::identity::Endorsement;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    appender::Appender,
+    appender::{self, Appender},
     closing::{FormerSeat, Standing},
     stream::{Origin, Stream},
 };
@@ -29,6 +32,8 @@ use crate::{
 pub const EXTENSION: &str = "msgpack";
 /// Where a segment is written until it has its header and its lock.
 const DRAFT: &str = ".draft";
+/// A smaller file is freed too quickly to delay a sync.
+const LEAST_REUSED_BYTES: u64 = 1 << 20;
 /// No header is longer.
 pub const HEADER_BYTES: usize = 8 << 10;
 
@@ -92,22 +97,30 @@ pub struct Segment {
 impl Segment {
     /// No reader finds it until it is [named](Self::name).
     pub fn draft(folder: &Path, header: &Header) -> io::Result<Self> {
-        Self::at(folder.join(DRAFT), header)
+        let (path, file) = (folder.join(DRAFT), open_locked(&folder.join(DRAFT))?);
+        file.set_len(0)?;
+        Self::over(path, file, header)
     }
 
-    /// The successor of the segment that begins at `first`. It would survive a loss of power.
-    pub fn successor(folder: &Path, header: &Header, first: u64) -> io::Result<Self> {
+    /// The successor of the segment that begins at `first`. It would survive a loss of power, and has about so many
+    /// `zeros` unless it `is_needed` before they are written.
+    pub fn successor(
+        folder: &Path,
+        header: &Header,
+        first: u64,
+        zeros: u64,
+        is_needed: impl Fn() -> bool,
+    ) -> io::Result<Self> {
         let path = successor_path(folder, &header.stream, first);
         fs::remove_file(&path).ok();
-        let mut segment = Self::at(path, header)?;
+        fs::rename(used_path(folder, &header.stream), &path).ok();
+        let mut segment = Self::over(path.clone(), open_locked(&path)?, header)?;
         segment.sync()?;
-        cluster::durable::sync_names(folder).map(|()| segment)
+        cluster::durable::sync_names(folder)?;
+        segment.appender.prepare(zeros, is_needed).map(|()| segment)
     }
 
-    fn at(path: PathBuf, header: &Header) -> io::Result<Self> {
-        let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(&path)?;
-        file.try_lock()?;
-        file.set_len(0)?;
+    fn over(path: PathBuf, file: File, header: &Header) -> io::Result<Self> {
         let identity = Identity::of(&file.metadata()?);
         let mut segment =
             Self { path, due_path: None, appender: Appender::new(file)?, identity, entry: Vec::new() };
@@ -164,11 +177,6 @@ impl Segment {
         self.appender.zeros_for_another(room)
     }
 
-    /// See [`Appender::prepare`].
-    pub fn prepare(&mut self, zeros: u64, is_needed: impl Fn() -> bool) -> io::Result<()> {
-        self.appender.prepare(zeros, is_needed)
-    }
-
     pub fn is_dirty(&self) -> bool {
         self.appender.is_dirty()
     }
@@ -200,6 +208,12 @@ impl Segment {
     }
 }
 
+fn open_locked(path: &Path) -> io::Result<File> {
+    let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(path)?;
+    file.try_lock()?;
+    Ok(file)
+}
+
 fn name(stream: &Stream, first: u64) -> String {
     format!("{stream}.{first:012}.{EXTENSION}")
 }
@@ -210,6 +224,40 @@ pub fn is_a_draft(name: &OsStr) -> bool {
 
 fn successor_path(folder: &Path, stream: &Stream, first: u64) -> PathBuf {
     folder.join(format!("{DRAFT}.{stream}.{first:012}"))
+}
+
+fn used_path(folder: &Path, stream: &Stream) -> PathBuf {
+    folder.join(format!("{DRAFT}.{stream}.used"))
+}
+
+/// Leaves an empty file in place of a converted segment, which a successor may then be made of. It needs no free space.
+pub fn empty(converted: &Path, stream: &Stream) -> io::Result<()> {
+    let (folder, bytes) = (converted.with_file_name(""), fs::metadata(converted)?.len());
+    let room = crate::disk::room(&folder).map_or(0, |(free, _)| free);
+    if (LEAST_REUSED_BYTES..=appender::most_zeros(room)).contains(&bytes) {
+        // No writer may find the file while it still has its other name, or emptying that would destroy decisions.
+        let aside = aside_path(&folder, stream);
+        if File::create(&aside).and_then(|_| exchange(&aside, converted)).is_ok() {
+            return fs::rename(aside, used_path(&folder, stream));
+        }
+    }
+    File::create(converted).map(drop)
+}
+
+/// For a stream that has ended.
+pub fn remove_used(folder: &Path, stream: &Stream) {
+    for path in [aside_path(folder, stream), used_path(folder, stream)] {
+        fs::remove_file(path).ok();
+    }
+}
+
+fn aside_path(folder: &Path, stream: &Stream) -> PathBuf {
+    folder.join(format!("{DRAFT}.{stream}.aside"))
+}
+
+fn exchange(one: &Path, other: &Path) -> io::Result<()> {
+    use rustix::fs::{CWD, RenameFlags, renameat_with};
+    Ok(renameat_with(CWD, one, CWD, other, RenameFlags::EXCHANGE)?)
 }
 
 /// Deals with any successor that a finished segment's writer left unnamed. Unless the segment was continued in it, no
@@ -359,13 +407,43 @@ mod tests {
         assert_eq!(contents.standing, Standing::Former(None));
     }
 
+    fn header() -> Header {
+        let origin = Origin { gateway: "gateway".into(), members: Vec::new() };
+        let (stream, secret) = Stream::new(&origin.gateway, chrono::Utc::now()).unwrap();
+        Header { stream, origin, secret, endorsement: None, standing: Standing::Begun }
+    }
+
+    #[test]
+    fn a_successor_that_is_made_of_a_used_segment_has_none_of_its_decisions_however_soon_it_is_needed() {
+        let used_bytes = 2 * LEAST_REUSED_BYTES;
+        for (zeros, pieces_until_needed) in
+            [(0, 99), (used_bytes, 0), (used_bytes, 3), (used_bytes, 99), (2 * used_bytes, 99)]
+        {
+            let (folder, header) = (tempfile::tempdir().unwrap(), header());
+            let mut used = Segment::draft(folder.path(), &header).unwrap();
+            (0..used_bytes / 1024).for_each(|_| used.add_group(0, 1, &[1; 1024]).unwrap());
+            used.sync().unwrap();
+            let (path, inode) = (used.path.clone(), used.identity.inode);
+            drop(used);
+            empty(&path, &header.stream).unwrap();
+            assert!(fs::read(path).unwrap().is_empty());
+
+            let asked = std::cell::Cell::new(0);
+            let is_needed = || asked.replace(asked.get() + 1) >= pieces_until_needed;
+            let mut successor = Segment::successor(folder.path(), &header, 0, zeros, is_needed).unwrap();
+            successor.add_group(0, 7, &[2; 100]).and_then(|()| successor.sync()).unwrap();
+            successor.check_in_place().unwrap();
+            let bytes = fs::read(&successor.path).unwrap();
+            let contents = Contents::read(&bytes, successor.identity);
+            assert_eq!((contents.rows(), contents.end), (7, End::Interrupted));
+            assert_eq!(successor.identity.inode, inode);
+        }
+    }
+
     #[test]
     fn a_segment_is_finished_even_if_a_child_process_has_a_copy_of_its_descriptor() {
         let folder = tempfile::tempdir().unwrap();
-        let origin = Origin { gateway: "gateway".into(), members: Vec::new() };
-        let (stream, secret) = Stream::new(&origin.gateway, chrono::Utc::now()).unwrap();
-        let header = Header { stream, origin, secret, endorsement: None, standing: Standing::Begun };
-        let segment = Segment::draft(folder.path(), &header).unwrap();
+        let segment = Segment::draft(folder.path(), &header()).unwrap();
         let (reader, _copy) =
             (File::open(&segment.path).unwrap(), segment.appender.file.try_clone().unwrap());
         reader.try_lock_shared().unwrap_err();

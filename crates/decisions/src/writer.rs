@@ -118,7 +118,7 @@ impl Writer {
                 // The disk may have mended since it failed to take one.
                 let mut segment = match open.successor.take().and_then(|mut it| it.wait()) {
                     Some(segment) => segment,
-                    None => Segment::successor(&self.folder, &open.header, open.first)?,
+                    None => Segment::successor(&self.folder, &open.header, open.first, 0, || true)?,
                 };
                 open.segment.continue_in(&mut segment, &open.header.stream, open.next)?;
                 let zeros = open.segment.zeros_for_another(self.room());
@@ -214,10 +214,7 @@ impl Successor {
         let thread = thread::Builder::new().name("next-segment".into());
         let (zeros, is_needed) = (open.zeros, Arc::new(AtomicBool::new(false)));
         let must_stop = is_needed.clone();
-        let make = move || {
-            let mut segment = Segment::successor(&folder, &header, first)?;
-            segment.prepare(zeros, || must_stop.load(Relaxed)).map(|()| segment)
-        };
+        let make = move || Segment::successor(&folder, &header, first, zeros, || must_stop.load(Relaxed));
         Ok(Self { thread: Some(thread.spawn(make)?), is_needed })
     }
 

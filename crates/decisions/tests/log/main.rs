@@ -515,6 +515,31 @@ async fn with_an_unnamed_segment(site: &Site) -> [PathBuf; 2] {
     [first, draft]
 }
 
+#[tokio::test]
+async fn segments_that_are_long_enough_to_be_used_again_hold_each_decision_once_and_leave_no_file_after_a_crash()
+ {
+    let site = Site::new();
+    let log = site.start(&[]).await;
+    let busy = async {
+        for first in (0..5).map(|group| group * 30_000) {
+            record(&log, first..first + 30_000).await.unwrap();
+            eventually(|| log.counts().stored.get() == first + 30_000).await;
+        }
+        // The shipping must not be cut off in the middle of a step, which would go on beside the recovery.
+        eventually(|| {
+            log.counts().waiting.get() == 0 && site.files("disk", &format!(".{:012}.", 120_000)).is_empty()
+        })
+        .await;
+    };
+    tokio::select! {
+        () = log.ship() => unreachable!(),
+        () = busy => {}
+    }
+    crash(log).await;
+    site.recover().await;
+    assert_eq!((site.logged().await, site.files("disk/decisions", "")), (whole(0..150_000), Vec::new()));
+}
+
 /// Puts zeros in place of a segment's last entry, which is the mark that it was continued.
 fn forget_its_continuing(segment: &Path) {
     let mut bytes = fs::read(segment).unwrap();
