@@ -8,6 +8,7 @@ mod answer;
 mod application;
 pub mod auditor;
 mod console;
+mod core_time;
 mod edge;
 mod limits;
 mod log;

@@ -18,12 +18,14 @@ use control::ledger::{
     streams::{self, Call, Note},
 };
 use decisions::{Counts, Lines, Origin, Progress, Records, Settings, Stream};
+use prometheus_client::metrics::histogram::Histogram;
 use tokio::{sync::Mutex, task::JoinHandle, time::timeout};
 
 use crate::{
     answer::Refusal,
     application::Applications,
     limits,
+    metrics::LATENCY_BUCKETS_S,
     registrar::{Registrar, Round},
     scorer::Judged,
     view::View,
@@ -34,6 +36,7 @@ pub struct Log {
     gateway: String,
     members: Vec<String>,
     registrar: Mutex<Registrar>,
+    wait_seconds: Histogram,
 }
 
 impl Log {
@@ -66,7 +69,12 @@ impl Log {
         node.ready_only_while(move || checked.is_writable());
         let shipping = tokio::spawn(cluster::vital(async move { shipped.ship().await }));
         let (gateway, members) = (node.name.clone(), node.charter.member_names());
-        Ok((Self { log, gateway, members, registrar: Registrar::new(node, store).into() }, shipping))
+        let help = "How long a group of answers waits until two disks have it";
+        let wait_seconds = node.register("decision_wait_seconds", help, Histogram::new(LATENCY_BUCKETS_S));
+        Ok((
+            Self { log, gateway, members, registrar: Registrar::new(node, store).into(), wait_seconds },
+            shipping,
+        ))
     }
 
     /// How many decisions this disk holds for the store.
@@ -127,9 +135,12 @@ impl Log {
         let judged =
             Judged::new(applications, view, (token, &self.members), |decision| records.push(decision));
         let ticket = (records.rows() > 0).then(|| self.log.append(&records));
+        let (appended, wait_seconds) = (Instant::now(), self.wait_seconds.clone());
         (judged.clone(), async move {
             if let Some(ticket) = ticket {
-                match ticket.await {
+                let logged = ticket.await;
+                wait_seconds.observe(appended.elapsed().as_secs_f64());
+                match logged {
                     Ok(_) if dismissal.has_come() => {
                         return Judged::refused(judged.applications.clone(), Refusal::CatchingUp);
                     }

@@ -11,13 +11,15 @@ use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge,
 
 use super::{
     answer::{Answer, Refusal, Status},
+    core_time::CoreTime,
+    edge::listener,
     mark::Mark,
     referral::Cause,
     scorer::Judged,
 };
 
 /// One of them is the promised 150 ms, so that the share of late requests is exact.
-const LATENCY_BUCKETS_S: [f64; 13] =
+pub const LATENCY_BUCKETS_S: [f64; 13] =
     [0.001, 0.0025, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.25, 1.0, 5.0];
 
 pub struct Metrics {
@@ -74,6 +76,9 @@ impl Metrics {
             update_wait_seconds: waits.get_or_create_owned(&[("member", name.into())]),
             update_position: positions.get_or_create_owned(&[("member", name.into())]),
         };
+
+        let help = "How long the threads that serve clients have run, and waited for a core";
+        node.register("client_thread_seconds", help, CoreTime { thread_name: listener::CLIENTS_THREADS });
 
         let latency = |name, help| node.register(name, help, Histogram::new(LATENCY_BUCKETS_S));
         Self {

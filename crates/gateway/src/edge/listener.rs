@@ -11,6 +11,7 @@ use tokio::{
     runtime::{Builder, Handle},
 };
 
+pub const CLIENTS_THREADS: &str = "clients";
 /// A flood of hellos can take this share of the cores, and no more.
 const CORES_PER_HANDSHAKE_THREAD: usize = 4;
 
@@ -22,7 +23,7 @@ pub fn open(socket: TcpListener, tls: Option<Key>, max_connections: usize) -> an
             .map(|key| Tls::on_own_threads(key, cores.div_ceil(CORES_PER_HANDSHAKE_THREAD)))
             .transpose()?,
         max_connections,
-        runtimes: (0..cores).map(|_| own_thread("clients")).collect::<Result<_, _>>()?,
+        runtimes: (0..cores).map(|_| own_thread(CLIENTS_THREADS)).collect::<Result<_, _>>()?,
         runtime_for_floods: Some(own_thread("floods")?),
     })
 }

@@ -36,6 +36,9 @@ async fn every_node_tells_what_it_is_doing_and_what_is_wrong() {
     }
     reads(&gateway, "tribunal_request_seconds_count", 2.0).await;
     reads(&gateway, r#"tribunal_refusals_total{reason="unknown_customer"}"#, 1.0).await;
+    reads(&gateway, "tribunal_decision_wait_seconds_count", 2.0).await;
+    let running = gateway.metric(r#"tribunal_client_thread_seconds_total{state="running"}"#).await;
+    assert!(running > Some(0.0), "{running:?}");
     reads(&coordinator, "tribunal_coordinator_version", 1.0).await;
     the_rules_and_the_guide_name_only_what_is_exported(&consortium).await;
 
