@@ -27,6 +27,8 @@ consent:
   rawColumns: false
   # How often towers may be trained on raw columns.
   trainingsAYear: 24
+  # How many new IDs the bank may ask about, or "unlimited". By default a fiftieth of the roster, and at least 10,000.
+  # newIdsAMonth: 100000
 
 # A ConfigMap with charter.toml and charter.signatures. Restart the nodes after you amend it.
 charter: tribunal-charter

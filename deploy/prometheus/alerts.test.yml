@@ -339,6 +339,18 @@ tests:
         expr: sum without (alertname, severity) (ALERTS{alertname="EtcdFilling"})
         exp_samples: [{labels: '{alertstate="firing", job="tribunal-etcd"}', value: 1}]
 
+  - interval: 1m
+    input_series:
+      - {series: 'tribunal_new_ids{instance="a"}', values: 70x4 80x35}
+      - {series: 'tribunal_new_ids_limit{instance="a"}', values: 100x40}
+      - {series: 'tribunal_new_ids{instance="unlimited"}', values: 80x40}
+      - {series: 'tribunal_new_ids_limit{instance="unlimited"}', values: 0x40}
+    promql_expr_test:
+      - {eval_time: 4m, expr: 'ALERTS{alertname="NewIdsNearLimit"}', exp_samples: []}
+      - eval_time: 25m
+        expr: sum without (alertname, severity) (ALERTS{alertname="NewIdsNearLimit"})
+        exp_samples: [{labels: '{alertstate="firing", instance="a"}', value: 1}]
+
   # Old damage is no news, until a new process finds as much again. A member other than the bank hears nothing of its roles.
   - interval: 1m
     input_series:

@@ -231,6 +231,13 @@ groups:
           summary: "{{ $labels.member }}{{ $labels.token }} has exceeded its quota of {{ $labels.resource }} at {{ $labels.instance }}."
           runbook: docs/observability.md#quotaexceeded
 
+      - alert: NewIdsNearLimit
+        expr: tribunal_new_ids / (tribunal_new_ids_limit > 0) >= 0.75
+        labels: {severity: ticket}
+        annotations:
+          summary: "The bank has used {{ $value | humanizePercentage }} of this month's new IDs at {{ $labels.instance }}."
+          runbook: docs/observability.md#newidsnearlimit
+
       - alert: ChartersDiffer
         expr: count(count by (charter) (tribunal_node_info)) > 1
         for: 15m

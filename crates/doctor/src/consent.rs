@@ -1,7 +1,7 @@
 //! Whether a trainer's consent covers its table, and the charter's schedule.
 
 use cluster::{
-    config::{Consent, RoleConfig, Trainings},
+    config::{Consent, Limit, RoleConfig},
     identity::Identity,
 };
 use tokio::time::timeout;
@@ -22,10 +22,10 @@ pub async fn check(role: &RoleConfig, identity: &Identity) -> Option<Finding> {
     if !consent.raw_columns {
         return Some(subject.failed("its table has raw columns, so every run would halt", Consent::CHOICES));
     }
-    let (schedule, Trainings::AtMost(limit)) = (charter.schedule.as_ref()?, consent.trainings_a_year) else {
+    let (schedule, Limit::AtMost(limit)) = (charter.schedule.as_ref()?, consent.trainings_a_year) else {
         return None;
     };
-    let due = Trainings::YEAR
+    let due = Consent::YEAR
         .as_secs()
         .div_ceil(u64::from(schedule.every_seconds) * u64::from(schedule.towers_every_nights));
     (due > limit.into()).then(|| {

@@ -5,13 +5,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use charter::{CustomerKey, Digest, LogCursor, RunId, Version};
 use cluster::{
+    config::Consent,
     folders::SIGNATURES,
     store::{Store, StoreError},
 };
 use serde::{Deserialize, Serialize};
 use updates::LogView;
 
-pub use crate::signed::Signed;
+pub use crate::{
+    new_ids::account::{Additions, List, NewIds, is_near},
+    new_ids::{Kind, Verdict},
+    signed::Signed,
+};
 use crate::{
     notes::{Notes, unix_time},
     reasons::{RELEASES, Release, Released},
@@ -52,6 +57,7 @@ pub struct Audit {
     pub runs: Vec<Run>,
     /// The trainings on raw columns in the last 365 days that count against the limit.
     pub trainings: usize,
+    pub new_ids: NewIds,
     pub versions: Vec<Signed>,
     /// The hashes of the IDs that the bank has added between versions.
     pub added: BTreeSet<Digest>,
@@ -115,7 +121,7 @@ pub(crate) async fn note_signature(signatures: &Notes, run: RunId, signed: Signe
 }
 
 /// It lists the releases from this Unix time on.
-pub async fn audit(store: &Store, member: &str, releases_since: u64) -> Result<Audit> {
+pub async fn audit(store: &Store, member: &str, consent: Consent, releases_since: u64) -> Result<Audit> {
     let (mut runs, mut versions) = (BTreeMap::<RunId, Run>::new(), BTreeMap::new());
     let mut damaged_notes = 0;
     for (number, _, part) in Notes::in_store(store, PARTS).read::<Part>(|_, _| true).await? {
@@ -155,11 +161,14 @@ pub async fn audit(store: &Store, member: &str, releases_since: u64) -> Result<A
         releases.extend(note.into_iter().flatten().map(given));
     }
     let trainings = allowance::spent(store).await?;
+    let new_ids = NewIds::read(store, consent.new_ids_a_month).await?;
+    damaged_notes += new_ids.damaged_notes;
     let log = LogView::read(store, &LogCursor::EMPTY).await?;
     let (index, hash) = (log.index(), |key: &CustomerKey| Digest(key.0));
     Ok(Audit {
         runs: runs.into_iter().map(|(run, rest)| Run { run, ..rest }).collect(),
         trainings,
+        new_ids,
         versions: versions.into_values().collect(),
         added: added.iter().map(hash).collect(),
         erased: index.register().customers().map(hash).collect(),

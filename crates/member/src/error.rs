@@ -49,6 +49,11 @@ pub enum TrainerError {
          needs none. For new towers, it must raise `consent.trainings_a_year` in its trainers' configuration, or grade"
     )]
     TrainingsSpent { limit: u32 },
+    #[error(
+        "the bank's tables have {new} IDs that are new to it, and its consent leaves {left} of {limit} this month. If \
+         they are customers, it must raise `consent.new_ids_a_month` in its trainers' configuration"
+    )]
+    NewIdsSpent { new: u64, left: u64, limit: u64 },
     #[error("{0}; restore it, or train afresh")]
     Irreplaceable(StoreError),
     #[error("{0}, so it may be an old copy; see \"An old ledger\" in docs/recovery.md")]

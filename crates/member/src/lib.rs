@@ -12,6 +12,7 @@ mod enlist;
 mod error;
 mod holdings;
 mod listing;
+mod new_ids;
 mod notes;
 mod nulls;
 mod precision;

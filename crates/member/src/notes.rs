@@ -3,6 +3,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use bytes::Bytes;
 use charter::Digest;
 use cluster::{
     store::{Series, Store, StoreError, unless_lost},
@@ -86,6 +87,24 @@ impl Notes {
             }
         }
         Ok(())
+    }
+
+    /// For something that a later note will name. It is not announced.
+    pub async fn keep_bytes(&self, number: u64, bytes: Bytes) -> Result<Digest, StoreError> {
+        if let Some(disk) = &self.own {
+            _ = disk.save(number, bytes.clone()).await.inspect_err(warn);
+        }
+        self.shared.save(number, bytes).await
+    }
+
+    /// From the disk, or else the store. It is `None` if neither has it whole.
+    pub async fn load(&self, number: u64, digest: Digest) -> Result<Option<Bytes>, StoreError> {
+        if let Some(disk) = &self.own
+            && let Ok(bytes) = disk.load(number, digest).await
+        {
+            return Ok(Some(bytes));
+        }
+        unless_lost(self.shared.load(number, digest).await)
     }
 
     /// The wanted ones among the store's, lowest number first. A damaged one is `None`.

@@ -22,7 +22,8 @@ store = {{ include "tribunal.store" $values.store }}
 data = "/srv/tribunal/data"
 {{- end }}
 {{- if and (eq .role "trainer") $values.consent }}
-consent = { raw_columns = {{ $values.consent.rawColumns | default false }}, trainings_a_year = {{ dig "trainingsAYear" 24 $values.consent | int64 }} }
+consent = { raw_columns = {{ $values.consent.rawColumns | default false }}, trainings_a_year = {{ dig "trainingsAYear" 24 $values.consent | int64 }}
+{{- if hasKey $values.consent "newIdsAMonth" }}{{ $most := $values.consent.newIdsAMonth }}, new_ids_a_month = {{ kindIs "string" $most | ternary (quote $most) (int64 $most) }}{{ end }} }
 {{- end }}
 {{- if has .role (list "trainer" "embedder" "coordinator") }}
 secret = "/etc/tribunal/member/secret.toml"

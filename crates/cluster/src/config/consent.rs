@@ -6,7 +6,7 @@ use charter::Charter;
 use data::GRADE_COLUMN;
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Consent {
     /// Take a table that has other columns than `grade`.
@@ -16,7 +16,11 @@ pub struct Consent {
     /// `journal/safe-defaults.md`.
     pub raw_columns: bool,
     /// How often towers may be trained on raw columns in 365 days. Each training shows an honest bank more of them.
-    pub trainings_a_year: Trainings,
+    pub trainings_a_year: Limit,
+    /// How many IDs that are new to the member the bank may ask about in a calendar month. Each tells the bank whether
+    /// the member holds that person. The default is a fiftieth of the roster, and at least 10,000.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub new_ids_a_month: Option<Limit>,
 }
 
 /// Consent for a trainer to release reason codes whenever the bank's operator asks.
@@ -36,14 +40,20 @@ pub struct ReasonCodes {
 /// Written as a number, or `"unlimited"`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "toml::Value", into = "toml::Value")]
-pub enum Trainings {
+pub enum Limit {
     Unlimited,
     AtMost(u32),
 }
 
 impl Consent {
     /// For the bank's own trainer, and for a trial, where one person holds all of the data.
-    pub const FULL: Self = Self { raw_columns: true, trainings_a_year: Trainings::Unlimited };
+    pub const FULL: Self = Self {
+        raw_columns: true,
+        trainings_a_year: Limit::Unlimited,
+        new_ids_a_month: Some(Limit::Unlimited),
+    };
+
+    pub const YEAR: Duration = Duration::from_hours(365 * 24);
 
     /// What a member can do about a raw table that is refused.
     pub const CHOICES: &str = "either give its trainers only a grade, from `tribunal grade`, or, if it trusts the \
@@ -61,34 +71,30 @@ impl Consent {
     }
 }
 
-impl Trainings {
-    pub const YEAR: Duration = Duration::from_hours(365 * 24);
-}
-
-impl Default for Trainings {
-    /// Twice what the default schedule needs.
+impl Default for Consent {
+    /// The trainings are twice what the default schedule needs.
     fn default() -> Self {
-        Self::AtMost(24)
+        Self { raw_columns: false, trainings_a_year: Limit::AtMost(24), new_ids_a_month: None }
     }
 }
 
-impl TryFrom<toml::Value> for Trainings {
+impl TryFrom<toml::Value> for Limit {
     type Error = String;
 
     fn try_from(value: toml::Value) -> Result<Self, String> {
         match value.as_integer().map(u32::try_from) {
             Some(Ok(most)) => Ok(Self::AtMost(most)),
             _ if value.as_str() == Some("unlimited") => Ok(Self::Unlimited),
-            _ => Err(format!("`trainings_a_year` must be a whole number or \"unlimited\", not {value}")),
+            _ => Err(format!("a limit must be a whole number or \"unlimited\", not {value}")),
         }
     }
 }
 
-impl From<Trainings> for toml::Value {
-    fn from(trainings: Trainings) -> Self {
-        match trainings {
-            Trainings::Unlimited => "unlimited".into(),
-            Trainings::AtMost(most) => most.into(),
+impl From<Limit> for toml::Value {
+    fn from(limit: Limit) -> Self {
+        match limit {
+            Limit::Unlimited => "unlimited".into(),
+            Limit::AtMost(most) => most.into(),
         }
     }
 }
@@ -101,9 +107,9 @@ mod tests {
     fn consent_to_raw_columns_comes_with_a_limit_unless_that_is_lifted() {
         let read = toml::from_str::<Consent>;
         assert!(read("").unwrap().covers(["grade"]) && !read("").unwrap().covers(["grade", "income"]));
-        assert_eq!(read("raw_columns = true").unwrap().trainings_a_year, Trainings::AtMost(24));
+        assert_eq!(read("raw_columns = true").unwrap().trainings_a_year, Limit::AtMost(24));
         assert_eq!(read(&toml::to_string(&Consent::FULL).unwrap()), Ok(Consent::FULL));
-        for bad in ["trainings_a_year = -1", "trainings_a_year = 'many'", "trainings_a_year = 1.5"] {
+        for bad in ["trainings_a_year = -1", "trainings_a_year = 'many'", "new_ids_a_month = 1.5"] {
             assert!(toml::from_str::<Consent>(bad).unwrap_err().to_string().contains("a whole number"));
         }
     }

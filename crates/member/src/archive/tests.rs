@@ -176,7 +176,8 @@ async fn a_version_lasts_for_its_days_once_retired_and_longer_if_another_leans_o
     assert_eq!(left().await, [2, 9]);
     nights.tidy(&[9], 1182).await;
     assert_eq!(left().await, [9]);
-    let listed = crate::audit::audit(&nights.archive.store, "bank", 0).await.unwrap().versions;
+    let listed =
+        crate::audit::audit(&nights.archive.store, "bank", Default::default(), 0).await.unwrap().versions;
     assert!(listed.iter().map(|it| (it.version.0, it.run.0)).eq((1..=9).zip(1..)));
     let mut names = nights.archive.store.list("").await.unwrap();
     assert_eq!(names.extract_if(.., |name| name.starts_with("signatures/")).count(), 9);

@@ -77,6 +77,12 @@ impl Home {
             }
             listed = through;
         }
+        // Otherwise the bank could ask here about anyone, and uncounted. It is safe to say that a row may be waiting.
+        let book = &self.admissions.book;
+        if book.limit().is_some() {
+            let known = book.known.read();
+            added.iter_mut().filter(|(id, _)| !known.has(**id)).for_each(|(_, it)| *it = Some(false));
+        }
         let asked = (request.first_added..=u32::MAX).zip(&request.added);
         for (row, removes) in sealed.into_iter().chain(asked.filter_map(|(row, it)| Some((row, added[it]?))))
         {

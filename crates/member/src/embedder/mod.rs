@@ -37,7 +37,7 @@ use cluster::{
     wire::{self, PresenceReply, PresenceRequest, embedder_server},
 };
 use commit::{Chain, Declaration, Floor, Link};
-use futures::future::try_join3;
+use futures::future::{try_join, try_join3};
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::{
@@ -49,7 +49,13 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use tonic::{Request, Response, Status, service::Routes};
 use updates::{Index, UpdateLog};
 
-use self::{changes::Told, gateways::Gateways, lack::StoreCheck, sealed::Versions, stay::StayState};
+use self::{
+    changes::{Admissions, Told},
+    gateways::Gateways,
+    lack::StoreCheck,
+    sealed::Versions,
+    stay::StayState,
+};
 use crate::{consent_note::ConsentNote, enlist::Enlistment, timers, witness};
 
 /// Pings need the log's index too, so longer work lets go of it after this many customers.
@@ -84,11 +90,11 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     }
     floor.take_if_later(declared);
     let lack = StoreCheck::default();
-    let consent = ConsentNote::default();
+    let (consent, admissions) = (ConsentNote::default(), Admissions::new(cache.store()));
     let read = retry::until_ok_warning(AWAITING_THE_STORE, timers::START_RETRY, || {
         try_join3(
             lack.look(cache.store(), floor.version),
-            consent.read(cache.store()),
+            try_join(consent.read(cache.store()), admissions.book.glance()),
             StoredStays::read(cache.store(), node.identity.name()),
         )
     });
@@ -114,6 +120,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         rested: Mutex::default(),
         lack,
         consent,
+        admissions,
         stay: stay.into(),
         voter,
         versions: Versions::new(cache, upkeep::own_notes(&node), node.identity.name()),
@@ -215,6 +222,7 @@ struct Home {
     rested: Mutex<Option<Instant>>,
     lack: StoreCheck,
     consent: ConsentNote,
+    admissions: Admissions,
     stay: Mutex<StayState>,
     /// Only the bank's embedders have one.
     voter: Option<Arc<voter::Voter>>,

@@ -1,5 +1,7 @@
 //! Answering from the member's table for people whom the bank has added since it was read.
 
+use std::{collections::HashMap, sync::Arc};
+
 use anyhow::{Result, ensure};
 use charter::CustomerKey;
 use cluster::{folders, store::Store};
@@ -9,7 +11,10 @@ use tokio::sync::{Mutex, OnceCell};
 use super::lack::LACKS_THE_VERSION;
 use crate::{
     archive::TableId,
-    strangers::{Found, Strangers, given::Notebook},
+    strangers::{
+        Found, Strangers,
+        given::{self, Notebook},
+    },
     waiting::Waiting,
 };
 
@@ -21,7 +26,8 @@ pub struct Newcomers {
     preprocessing: Preprocessing,
     strangers: OnceCell<Strangers>,
     notebook: OnceCell<Mutex<Notebook>>,
-    additions: OnceCell<Mutex<Notebook>>,
+    /// By their folders.
+    additions: parking_lot::Mutex<HashMap<String, Arc<OnceCell<Mutex<Notebook>>>>>,
 }
 
 impl Newcomers {
@@ -33,27 +39,32 @@ impl Newcomers {
             preprocessing,
             strangers: OnceCell::new(),
             notebook: OnceCell::new(),
-            additions: OnceCell::new(),
+            additions: Default::default(),
         }
     }
 
-    /// Notes whom the bank has added, before it hears the member's answer for them.
-    pub async fn note_added(&self, customers: Vec<CustomerKey>) -> Result<()> {
+    /// This version's folder among some notes of additions.
+    pub fn folder(&self, notes: &str) -> String {
+        given::folder_in(notes, self.table)
+    }
+
+    /// Notes some whom the bank has added, and gives the names that it has written.
+    pub fn note(
+        &self,
+        folder: String,
+        customers: Vec<CustomerKey>,
+    ) -> impl Future<Output = Result<Vec<String>>> + use<> {
         let added = Found::from_iter(customers.into_iter().map(|customer| (customer, Vec::new())));
-        if !added.is_empty() {
+        let notebook =
+            (!added.is_empty()).then(|| self.additions.lock().entry(folder.clone()).or_default().clone());
+        let (store, disk, run) = (self.store.clone(), self.disk.clone(), self.table.run);
+        async move {
+            let Some(notebook) = notebook else { return Ok(Vec::new()) };
             // A note on the bare mount point would be lost.
-            let towers = self.store.list(&folders::sealed(self.table.run, "towers")).await?;
-            ensure!(!towers.is_empty(), LACKS_THE_VERSION);
-            let open = Notebook::of_additions(&self.store, self.disk.clone(), self.table);
-            self.additions
-                .get_or_try_init(async || open.await.map(Mutex::new))
-                .await?
-                .lock()
-                .await
-                .note(&added)
-                .await?;
+            ensure!(!store.list(&folders::sealed(run, "towers")).await?.is_empty(), LACKS_THE_VERSION);
+            let open = async || Notebook::of_additions(&store, disk, folder).await.map(Mutex::new);
+            notebook.get_or_try_init(open).await?.lock().await.note(&added).await
         }
-        Ok(())
     }
 
     /// The same as [`Self::find`], for rows that the bank is to hear of.

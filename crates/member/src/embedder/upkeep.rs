@@ -125,11 +125,17 @@ impl Home {
     }
 
     pub async fn tend_log(self: Arc<Self>) {
-        let level = async || match &self.versions.own_notes {
-            Some(disk) if !self.is_bank && is_mounted(&self.store).await? => {
-                Ok(given::level_additions(&self.store, disk).await?)
+        let level = async || {
+            if self.is_bank || !is_mounted(&self.store).await? {
+                return Ok(());
             }
-            _ => Ok(()),
+            let levelled = match &self.versions.own_notes {
+                Some(disk) => given::level_additions(&self.store, disk).await,
+                None => Ok(()),
+            };
+            self.admissions.book.look().await?;
+            self.admissions.book.learn().await?;
+            Ok(levelled?)
         };
         let chore = Chore::default();
         let level_additions = || {

@@ -23,7 +23,7 @@ use super::{Found, PARALLEL_READS, volume};
 use crate::{archive::TableId, timers::WAIT_FOR_DISKS_ADDITIONS};
 
 /// These notes hold only hashes, and outlive their runs.
-const ADDITIONS: &str = "sealed/added";
+pub const ADDITIONS: &str = "sealed/added";
 const NOTE_ROWS: usize = 512;
 /// This bounds what the bank can make a member store. It is room for twice the additions that a version can have.
 const MAX_NOTES: usize = 16_384;
@@ -51,8 +51,8 @@ impl Notebook {
         Self::open_in(store, folder(table), Packing::of(preprocessing)).await
     }
 
-    pub async fn of_additions(store: &Store, disk: Option<Store>, table: TableId) -> Result<Self> {
-        Ok(Self { disk, ..Self::open_in(store, additions(table), Packing::default()).await? })
+    pub async fn of_additions(store: &Store, disk: Option<Store>, folder: String) -> Result<Self> {
+        Ok(Self { disk, ..Self::open_in(store, folder, Packing::default()).await? })
     }
 
     async fn open_in(store: &Store, folder: String, packing: Packing) -> Result<Self> {
@@ -68,10 +68,10 @@ impl Notebook {
         })
     }
 
-    /// When this returns, the rows are durable.
-    pub async fn note(&mut self, rows: &Found) -> Result<()> {
+    /// When this returns, the rows are durable. It gives the names of the editions that it has written.
+    pub async fn note(&mut self, rows: &Found) -> Result<Vec<String>> {
         let new = Vec::from_iter(rows.keys().copied().filter(|it| !self.noted.contains(it)));
-        let mut rest = &new[..];
+        let (mut rest, mut written) = (&new[..], Vec::new());
         while !rest.is_empty() {
             let (number, mut page) = match &self.open {
                 Some(note) => (note.number, note.page.clone()),
@@ -95,9 +95,10 @@ impl Notebook {
                 Some(shorter) => _ = self.store.delete(&self.name(&shorter)).await,
                 None => self.notes += 1,
             }
+            written.push(name);
             rest = later;
         }
-        Ok(())
+        Ok(written)
     }
 
     async fn copy_to_disk(&self, note: &OpenNote) {
@@ -132,10 +133,23 @@ pub async fn find(
 
 /// Whom the bank has added to the versions that have this table, or to any. The bank itself notes none.
 pub async fn added(store: &Store, table: Option<TableId>) -> Result<HashSet<CustomerKey>, StoreError> {
-    Ok(read(store, &table.map_or(ADDITIONS.into(), additions), Packing::default(), |_| true)
-        .await?
-        .into_keys()
-        .collect())
+    added_in(store, &table.map_or(ADDITIONS.into(), additions)).await
+}
+
+pub async fn added_in(store: &Store, folder: &str) -> Result<HashSet<CustomerKey>, StoreError> {
+    Ok(read(store, folder, Packing::default(), |_| true).await?.into_keys().collect())
+}
+
+/// Those of the keys in one edition of a note of additions, unless it is gone.
+pub async fn prefixes(store: &Store, name: &str) -> Result<Option<Vec<u64>>, StoreError> {
+    let prefixes =
+        |page: Bytes| volume::rows(&page, &Packing::default()).map(|(key, _)| key.prefix()).collect();
+    Ok(page(store, name).await?.map(prefixes))
+}
+
+/// How many rows an edition has, by its name.
+pub fn rows_in(name: &str) -> u64 {
+    name.rsplit(['/', '-']).nth(1).and_then(|rows| rows.parse().ok()).unwrap_or_default()
 }
 
 async fn read(
@@ -203,8 +217,13 @@ async fn editions(store: &Store, folder: &str) -> Result<BTreeMap<String, Vec<St
     Ok(notes)
 }
 
-fn additions(TableId { run, listing }: TableId) -> String {
-    format!("{ADDITIONS}/{run}-{listing}")
+fn additions(table: TableId) -> String {
+    folder_in(ADDITIONS, table)
+}
+
+/// A table's own folder among notes of additions.
+pub fn folder_in(notes: &str, TableId { run, listing }: TableId) -> String {
+    format!("{notes}/{run}-{listing}")
 }
 
 fn folder(TableId { run, listing }: TableId) -> String {

@@ -9,7 +9,7 @@ use std::{
 
 use charter::{Digest, RunId};
 use cluster::{
-    config::Trainings,
+    config::{Consent, Limit},
     store::{Store, StoreError},
 };
 use serde::{Deserialize, Serialize};
@@ -58,8 +58,8 @@ impl Session {
         let (material, charter) = (self.material()?, self.charter());
         // Without a limit it counts all the same, against any that is set within the year.
         let limit = match self.home.consent.trainings_a_year {
-            Trainings::AtMost(limit) => limit,
-            Trainings::Unlimited => u32::MAX,
+            Limit::AtMost(limit) => limit,
+            Limit::Unlimited => u32::MAX,
         };
         let inputs = (
             charter.digest(),
@@ -151,7 +151,7 @@ impl Year {
     /// A note from the future counts too, so that a clock which goes back frees nothing.
     fn before(now: Duration, notes: &[(Duration, Note)]) -> Self {
         let mut year = Self::default();
-        for (_, note) in notes.iter().filter(|(time, _)| now.saturating_sub(*time) < Trainings::YEAR) {
+        for (_, note) in notes.iter().filter(|(time, _)| now.saturating_sub(*time) < Consent::YEAR) {
             year.results.entry(note.inputs).or_default().extend(note.towers);
             year.allowed.extend(note.towers.filter(|_| !note.is_refused));
             year.free.extend(note.is_free.then_some(note.charter));

@@ -4,7 +4,7 @@
 use std::convert::Infallible;
 
 use anyhow::Result;
-use cluster::{config::Trainings, folders::SIGNATURES};
+use cluster::{config::Limit, folders::SIGNATURES};
 use tokio::time::Instant;
 
 use super::Home;
@@ -26,7 +26,7 @@ impl Home {
                     *seen == latest && at.elapsed() < timers::LEVEL_IDLE_NOTES_EVERY
                 };
                 if latest.is_none() || !levelled.as_ref().is_some_and(is_level) {
-                    let is_limited = matches!(self.consent.trainings_a_year, Trainings::AtMost(_));
+                    let is_limited = matches!(self.consent.trainings_a_year, Limit::AtMost(_));
                     let trainings =
                         async { if is_limited { Ok(self.trainings.level().await?) } else { Ok(()) } };
                     tokio::try_join!(trainings, self.level_the_rest())?;
@@ -55,6 +55,8 @@ impl Home {
         for folder in [SIGNATURES, PARTS] {
             Notes::open(store, &self.disk, folder).level().await?;
         }
-        Ok(given::level_additions(store, &self.disk).await?)
+        let levelled = given::level_additions(store, &self.disk).await;
+        self.follow_new_ids().await?;
+        Ok(levelled?)
     }
 }

@@ -245,6 +245,7 @@ impl Session {
 
     /// The roster goes to the store while the tables are being made.
     async fn read_files(&self, order: &Order) -> Result<(Ingested, Vec<String>), TrainerError> {
+        Box::pin(self.count_new_ids(order)).await?;
         let keep_roster = async {
             // Once its shards are joined, the term has its only copy.
             self.roster(order.roster).await?;

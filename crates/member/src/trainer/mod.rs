@@ -11,6 +11,7 @@ mod ingest;
 mod joining;
 mod lesson;
 mod merging;
+mod new_ids;
 mod reading;
 mod seal;
 pub(crate) mod seal_tasks;
@@ -57,6 +58,7 @@ use tonic::{
 use self::{
     allowance::TRAININGS,
     ingest::Storing,
+    new_ids::NewIds,
     reading::{Reader, Wanted},
     session::Session,
     shares::Losses,
@@ -107,6 +109,7 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
         consent: Consent::in_force(config.consent, &node.charter, node.identity.name()),
         secret: config::read_secret(&config.secret)?,
         trainings: Notes::open(&store, &disk, TRAININGS),
+        new_ids: NewIds::new(&node, &store, &disk),
         parts: Notes::open(&store, &disk, PARTS),
         releases,
         disk,
@@ -206,6 +209,7 @@ struct Home {
     data: PathBuf,
     consent: Consent,
     trainings: Notes,
+    new_ids: NewIds,
     /// Of the member's part in each run.
     parts: Notes,
     releases: Notes,
@@ -374,7 +378,8 @@ impl trainer_server::Trainer for Trainer {
         if order.pinned.is_none() {
             session.in_turn(session.refuse_file_without_consent()).await?;
         }
-        let (ingested, checked) = session.in_turn(session.ingest(order)).await?;
+        let (ingested, mut checked) = session.in_turn(session.ingest(order)).await?;
+        checked.warnings.splice(..0, self.home.measure_new_ids());
         // This is the call that may take as long as a table is large. A run that fits its own preprocessing trains.
         if order.preprocessing.is_none() {
             session.in_turn(session.deal_rows()).await?;

@@ -60,6 +60,7 @@ impl Session {
             (sealer.whole(&roster.shards(), &sealed, &pages), View::of(&roster, &records, &sealed), records)
         };
         let (seal, view, records) = blocking(finish).await;
+        self.note_new_matches(&material.current.roster, &records).await?;
         view.keep(self.store(), towers_digest).await?;
         // The embedders need this charter to round the version's updates, whatever is amended later.
         self.store().save(&folders::sealed(self.run, "charter"), self.charter().to_toml().into()).await?;

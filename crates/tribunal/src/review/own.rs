@@ -11,12 +11,12 @@ use charter::{CustomerId, Digest, Role};
 use chrono::{DateTime, NaiveTime, Utc};
 use clap::Args;
 use cluster::{
-    config::{self, Consent, NodeConfig, RoleConfig, Trainings},
+    config::{self, Consent, Limit, NodeConfig, RoleConfig},
     net::metrics_page,
     store::Store,
 };
 use decisions::Day;
-use member::audit::{Act, Audit, Given, Run, Signed, audit};
+use member::audit::{Act, Additions, Audit, Given, Kind, List, NewIds, Run, Signed, Verdict, audit, is_near};
 use serde::Serialize;
 use serde_json::json;
 
@@ -45,7 +45,7 @@ pub struct Own {
 struct Account {
     member: String,
     is_label_holder: bool,
-    trainings_a_year: Trainings,
+    trainings_a_year: Limit,
     /// There is none unless the member has consented to release codes by itself.
     daily_limit: Option<usize>,
     #[serde(flatten)]
@@ -67,7 +67,8 @@ impl Own {
     pub async fn run(self) -> Result<()> {
         let since = self.since.map_or(0, midnight);
         let mut account = Account::of(enter_node(&self.config)?, since).await?;
-        let Audit { runs, added, erased, releases, .. } = &mut account.audit;
+        let Audit { runs, new_ids, added, erased, releases, .. } = &mut account.audit;
+        new_ids.lists.retain(|list| list.unix_seconds >= since);
         runs.retain(|run| run.unix_seconds.unwrap_or_default() >= since);
         let Some(customer) = self.customer else { return print(self.json, &account, account.in_full()?) };
         let hash = Digest(customer.key().0);
@@ -97,9 +98,10 @@ impl Account {
         };
         let (charter, identity) = config.identity.load()?;
         let (member, _spinner) = (identity.name(), spinner("reading the member's store"));
+        let consent = Consent::in_force(trainer.consent, &charter, member);
         Ok(Self {
-            audit: audit(&Store::open(&trainer.store)?, member, releases_since).await?,
-            trainings_a_year: Consent::in_force(trainer.consent, &charter, member).trainings_a_year,
+            audit: audit(&Store::open(&trainer.store)?, member, consent, releases_since).await?,
+            trainings_a_year: consent.trainings_a_year,
             daily_limit: trainer.reason_codes.map(|it| it.daily_limit),
             is_label_holder: member == charter.label_holder,
             member: member.into(),
@@ -108,10 +110,19 @@ impl Account {
 
     fn trainings(&self) -> String {
         match self.trainings_a_year {
-            Trainings::AtMost(most) => {
+            Limit::AtMost(most) => {
                 format!("Trainings on raw columns in the last 365 days: {} of {most}.", self.audit.trainings)
             }
-            Trainings::Unlimited => "Trainings of its towers have no limit.".into(),
+            Limit::Unlimited => "Trainings of its towers have no limit.".into(),
+        }
+    }
+
+    fn new_ids(&self) -> String {
+        match self.audit.new_ids {
+            NewIds { this_month, limit: Some(limit), .. } => {
+                format!("IDs that were new to it this month: {this_month} of {limit}.")
+            }
+            _ => "IDs that are new to it have no limit, and are not counted.".into(),
         }
     }
 
@@ -130,15 +141,20 @@ impl Account {
     }
 
     fn warnings(&self) -> String {
-        let Audit { lost_updates, damaged_notes, .. } = &self.audit;
+        let Audit { lost_updates, damaged_notes, new_ids, .. } = &self.audit;
         let lost = lost_updates.iter().map(|it| format!("warning: its store has lost updates ({it}).\n"));
         let damaged =
             (*damaged_notes > 0).then(|| format!("warning: {damaged_notes} damaged notes are left out.\n"));
-        lost.chain(damaged).collect()
+        let near = new_ids.limit.filter(|&limit| is_near(new_ids.this_month, limit)).map(|_| {
+            "warning: at `consent.new_ids_a_month` runs halt, and it is missing for added customers; `tribunal audit` \
+             shows what has used it.\n"
+                .into()
+        });
+        lost.chain(damaged).chain(near).collect()
     }
 
     fn in_full(&self) -> Result<String> {
-        let Audit { runs, versions, added, erased, releases, .. } = &self.audit;
+        let Audit { runs, new_ids, versions, added, erased, releases, .. } = &self.audit;
         let mut words = format!(
             "What {} has given, by its own store.\n{}\nRuns: {}.\n",
             self.member,
@@ -148,6 +164,14 @@ impl Account {
         runs.iter().try_for_each(|run| writeln!(words, "  {}", describe_run(run)))?;
         let trained = runs.iter().filter(|run| run.acts.contains(&Act::Trained)).count();
         writeln!(words, "\nIts towers were trained in {trained} of those. {}", self.trainings())?;
+        writeln!(words, "\n{}", self.new_ids())?;
+        words.extend(new_ids.lists.iter().map(describe_list));
+        for (month, Additions { new_ids, matches }) in &new_ids.additions {
+            writeln!(words, "  additions in {month}: {new_ids} new, of which it holds {matches}")?;
+        }
+        if new_ids.refused_additions > 0 {
+            writeln!(words, "  additions that were refused: {}", new_ids.refused_additions)?;
+        }
         writeln!(words, "\nVersions that it has signed: {}.", versions.len())?;
         for Signed { version, run, customers, towers, .. } in versions {
             let towers = towers.unwrap_or_default();
@@ -191,6 +215,21 @@ fn describe_run(Run { run, unix_seconds, acts, .. }: &Run) -> String {
     format!("run {run}{when}: {}", Vec::from_iter(acts.iter().map(act)).join(", "))
 }
 
+fn describe_list(List { run, unix_seconds, kind, ids, new_ids, verdict, matches }: &List) -> String {
+    let kind = match kind {
+        Kind::Roster => "a roster",
+        Kind::History => "a history",
+        Kind::Additions => "additions",
+    };
+    let outcome = match (verdict, matches) {
+        (Verdict::Free, _) => "free".into(),
+        (Verdict::Refused | Verdict::Claimed, _) => format!("{new_ids} new, refused"),
+        (Verdict::Counted, Some(matches)) => format!("{new_ids} new, of which it holds {matches}"),
+        (Verdict::Counted, None) => format!("{new_ids} new"),
+    };
+    format!("  run {run}, {}: {kind} of {ids} IDs, {outcome}\n", time(*unix_seconds))
+}
+
 fn describe_release(Given { unix_seconds, by_hand, release }: &Given) -> String {
     let codes = Vec::from_iter(release.codes.iter().map(|it| it.code.as_str())).join(", ");
     format!(
@@ -225,7 +264,7 @@ pub fn trainer_in(dir: &Path) -> Option<PathBuf> {
 pub async fn status(trainer: &Path, json: bool) -> Result<()> {
     let trainer = absolute(trainer)?;
     let account = Account::of(enter_node(&trainer)?, midnight(Utc::now().date_naive())).await?;
-    let (member, Audit { runs, versions, position, lost_updates, trainings, .. }) =
+    let (member, Audit { runs, versions, position, lost_updates, trainings, new_ids, .. }) =
         (&account.member, &account.audit);
     let signed = versions.last().map(|it| it.version);
     let mut words = match signed {
@@ -237,8 +276,9 @@ pub async fn status(trainer: &Path, json: bool) -> Result<()> {
     runs.last().into_iter().try_for_each(|run| writeln!(words, "Its latest is {}.", describe_run(run)))?;
     writeln!(
         words,
-        "Its log of updates is at position {position}.\n{}\n{}",
+        "Its log of updates is at position {position}.\n{}\n{}\n{}",
         account.trainings(),
+        account.new_ids(),
         account.consent()
     )?;
     let mut nodes = Vec::new();
@@ -256,6 +296,7 @@ pub async fn status(trainer: &Path, json: bool) -> Result<()> {
     let status = json!({
         "member": member, "signed_version": signed, "run": runs.last(), "position": position, "lost_updates": lost_updates,
         "trainings": trainings, "trainings_a_year": account.trainings_a_year,
+        "new_ids": new_ids.this_month, "new_ids_a_month": new_ids.limit,
         "released_today": account.released_today(), "daily_limit": account.daily_limit, "nodes": nodes,
     });
     print(json, &status, words + &account.warnings())

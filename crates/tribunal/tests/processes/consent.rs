@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use cluster::config::{Consent, RoleConfig, Trainings};
+use cluster::config::{Consent, Limit, RoleConfig};
 use local::Lifetime;
 
 use crate::support::*;
@@ -56,7 +56,7 @@ async fn without_consent_only_a_graded_table_or_the_banks_own_is_taken() {
     ];
     success(tribunal(&fit).await);
     success(tribunal(&["grade", "apply", "--table", raw, "--grader", grader, "--out", text(&graded)]).await);
-    let no_trainings = Consent { trainings_a_year: Trainings::AtMost(0), ..Consent::default() };
+    let no_trainings = Consent { trainings_a_year: Limit::AtMost(0), ..Consent::default() };
     restart_with(&mut consortium, "telecom-trainer", Some(no_trainings)).await;
     assert!(!String::from_utf8_lossy(&doctor().await.stdout).contains("consent"));
 
@@ -70,7 +70,7 @@ async fn without_consent_only_a_graded_table_or_the_banks_own_is_taken() {
 #[tokio::test]
 async fn trainings_beyond_the_yearly_limit_halt_but_retries_refits_and_amendments_are_free() {
     let mut consortium = Consortium::without_standbys().await;
-    let once = Some(Consent { raw_columns: true, trainings_a_year: Trainings::AtMost(1) });
+    let once = Some(Consent { raw_columns: true, trainings_a_year: Limit::AtMost(1), ..Consent::default() });
     restart_with(&mut consortium, "telecom-trainer", once).await;
     let train = |consortium: &Consortium, epochs| consortium.command(&["train", "--epochs", epochs]);
     let refusal = ["telecom", "`consent.trainings_a_year`"];
@@ -98,7 +98,7 @@ async fn trainings_beyond_the_yearly_limit_halt_but_retries_refits_and_amendment
 async fn trainings_from_before_a_limit_was_set_count_against_it() {
     let mut consortium = Consortium::without_standbys().await;
     success(consortium.command(&["train", "--epochs", "1"]).await);
-    let once = Some(Consent { raw_columns: true, trainings_a_year: Trainings::AtMost(1) });
+    let once = Some(Consent { raw_columns: true, trainings_a_year: Limit::AtMost(1), ..Consent::default() });
     restart_with(&mut consortium, "telecom-trainer", once).await;
     let another = consortium.command(&["train", "--epochs", "2"]).await;
     assert_fails_naming(another, &["telecom", "`consent.trainings_a_year`"]);

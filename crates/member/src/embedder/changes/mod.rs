@@ -4,6 +4,7 @@
 //! An answer is made in three stages. [`reach`] moves the cursor, and notes whom the batches on the way touch.
 //! [`values`] has [the rule](updates::rule) decide what stands for each of them there. [`signing`] embeds and signs that.
 
+mod admission;
 mod reach;
 mod roster_changes;
 mod signing;
@@ -25,7 +26,7 @@ use updates::{
 };
 
 use self::told::{Followed, Question, Scope, Turn};
-pub use self::{roster_changes::MAX_ROSTER_CHANGES, told::Told, values::Contribution};
+pub use self::{admission::Admissions, roster_changes::MAX_ROSTER_CHANGES, told::Told, values::Contribution};
 use super::{Home, lack::LACKS_THE_VERSION, sealed::Sealed};
 use crate::{timers, waiting::Absent};
 
@@ -68,6 +69,8 @@ struct Draft<'a> {
     limit: usize,
     /// The version catches up [without the store](super::fallback).
     is_storeless: bool,
+    /// If the member limits new IDs, how many of the roster changes have been [held to that](admission).
+    limited_to: Option<usize>,
 }
 
 impl Home {
@@ -186,8 +189,17 @@ impl Home {
         let is_behind = !followed.floor.is_covered_by(&since);
         let limit = REPLY_ROWS.min(REPLY_BYTES / sealed.embedding_bytes);
         let is_storeless = is_behind && !self.follows_log() && self.is_cleared(&sealed);
-        let mut draft =
-            Draft { home: self, sealed: &sealed, table: &table, followed, since, limit, is_storeless };
+        let mut draft = Draft {
+            home: self,
+            sealed: &sealed,
+            table: &table,
+            followed,
+            since,
+            limit,
+            is_storeless,
+            limited_to: None,
+        };
+        draft.admit_additions().await?;
 
         let gaps = self.log.index().gaps().clone();
         let reach = draft.reach()?;

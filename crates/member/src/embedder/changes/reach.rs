@@ -191,7 +191,11 @@ impl Draft<'_> {
     /// its sender too soon that it is served, so it waits for the next question.
     fn must_wait(&self, stride: &Stride) -> bool {
         let changes = &self.followed.roster_changes;
-        let is_unknown = |customer| changes.row(&self.table.roster, customer, changes.len()).is_none();
+        let is_unknown = |customer| {
+            changes
+                .row(&self.table.roster, customer, changes.len())
+                .is_none_or(|row| self.is_refused(customer, row))
+        };
         !self.home.is_bank
             && stride.touch == Touch::Row
             && !stride.was_offered
@@ -235,10 +239,11 @@ impl Draft<'_> {
         let changes = &self.followed.roster_changes;
         // An added customer is noted in the store before the bank hears of them.
         let most = if self.is_storeless { 0 } else { self.limit / 2 };
-        let mut places = reach.answered..changes.len().min(reach.answered + most);
-        let mut looked_up = changes.additions(places.clone()).filter(|it| self.table.may_keep_a_row(&it.key));
+        let mut places = reach.answered..self.limited_to.unwrap_or(changes.len().min(reach.answered + most));
+        let admitted = |places| changes.additions(places).filter(|it| self.is_admitted(&it.key));
+        let mut looked_up = admitted(places.clone()).filter(|it| self.table.may_keep_a_row(&it.key));
         places.end = looked_up.nth(REPLY_STRANGERS).map_or(places.end, |it| it.place);
-        let uncertain = self.home.with_index(changes.additions(places.clone()), |index, addition| {
+        let uncertain = self.home.with_index(admitted(places.clone()), |index, addition| {
             let gap = index.gap().filter(|_| !self.is_certain(index, &addition.key, &reach.until))?;
             Some((addition.place, gap))
         });

@@ -15,6 +15,8 @@ pub struct RosterChanges {
     additions: Vec<u32>,
     /// For each customer who is in a change, the place of their latest.
     latest: HashMap<CustomerKey, u32>,
+    /// Of so many changes, this embedder knows for which additions the member has answered.
+    pub checked: usize,
 }
 
 struct Held {
@@ -57,6 +59,7 @@ impl RosterChanges {
                 None => self.latest.remove(&key),
             };
         }
+        self.checked = self.checked.min(len);
         self.additions.truncate(self.additions_before(len));
     }
 

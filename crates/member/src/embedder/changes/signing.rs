@@ -41,13 +41,10 @@ fn withhold_values(lines: &mut BTreeMap<Row, Line>) -> bool {
 impl Draft<'_> {
     /// Gives nothing if the cursor has not moved.
     pub async fn sign(&mut self, reach: &Reach, decisions: Vec<Decision>) -> Result<Option<wire::Changes>> {
-        let added = self
-            .followed
-            .roster_changes
-            .additions(self.followed.since.roster_changes as usize..reach.answered);
-        let noted = self.sealed.newcomers.note_added(added.map(|it| it.key).collect());
+        let noted = self.note_additions(reach);
         let may_embed = self.home.may_embed(self.sealed);
         let (decisions, ()) = tokio::try_join!(self.look_up_strangers(decisions, may_embed), noted)?;
+        self.note_matches(reach, &decisions);
         let found = self.fetch(&decisions).await?;
         let held = self.followed.roster_changes.len();
         let mut has_withheld = false;

@@ -88,9 +88,10 @@ impl Home {
 }
 
 impl Draft<'_> {
-    /// The customer's place after the first `changes` of the version's roster changes.
+    /// The customer's place after the first `changes` of the version's roster changes, unless they are beyond the limit.
     pub fn place(&self, index: &Index, customer: &CustomerKey, changes: usize) -> Option<Place> {
-        let row = self.followed.roster_changes.row(&self.table.roster, customer, changes)?;
+        let row = self.followed.roster_changes.row(&self.table.roster, customer, changes);
+        let row = row.filter(|&row| !self.is_refused(customer, row))?;
         let is_current = match self.followed.roster_changes.added_for(customer) {
             Some(life) => life == index.register().life(customer),
             None => self.table.lives.is_unchanged(customer, index.register()),
@@ -101,6 +102,10 @@ impl Draft<'_> {
     pub fn decide(&self, reach: &Reach) -> Vec<Decision> {
         let decisions = self.home.with_index(&reach.touched, |index, (customer, &touch)| {
             let place = self.place(index, customer, reach.answered);
+            if touch == Touch::Addition && place.is_none() {
+                let row = self.followed.roster_changes.row(&self.table.roster, customer, reach.answered)?;
+                return Some(Decision::Give(row, Contribution::Withheld));
+            }
             if touch == Touch::Erasure && !self.is_certain(index, customer, &reach.until) {
                 let removes = self.home.is_bank && place.is_some_and(|it| it.has_ended);
                 return removes.then_some(Decision::Remove(*customer));

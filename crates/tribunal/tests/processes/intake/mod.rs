@@ -19,6 +19,7 @@ mod journals;
 mod late_journals;
 mod lost_erasures;
 mod memory;
+mod new_ids;
 mod newcomers;
 mod nights;
 mod old_stores;

@@ -55,7 +55,7 @@ fn values_of(member: &str) -> Value {
         "image": {"repository": "registry.example/tribunal"},
         "coordinators": ["tribunal-coordinator-0.bank.svc.cluster.local:7003", "tribunal-coordinator-1.bank.svc.cluster.local:7003"],
         "data": claim("exports"),
-        "consent": {"rawColumns": member != "bank"},
+        "consent": {"rawColumns": member != "bank", "newIdsAMonth": if member == "insurer" { json!("unlimited") } else { json!(5_000_000) }},
         "store": {"volume": claim("store")},
         "updates": {"secret": if member == "insurer" { "" } else { "tribunal-updates" }},
         "trainer": {"replicas": 1, "threads": 1},

@@ -1,0 +1,90 @@
+//! What a member's audit shows of the IDs that were new to it.
+
+use std::collections::BTreeMap;
+
+use charter::RunId;
+use cluster::{
+    config::Limit,
+    store::{Store, StoreError},
+};
+use serde::Serialize;
+
+use super::{Book, Kind, MATCHED, REFUSED, Verdict, day_folder, month_of, now};
+use crate::strangers::given::added_in;
+
+#[derive(Serialize)]
+pub struct NewIds {
+    pub this_month: u64,
+    /// There is none if the consent is `"unlimited"`.
+    pub limit: Option<u64>,
+    /// The free ones, and those that had any new ID.
+    pub lists: Vec<List>,
+    /// By the month, as `2026-01`.
+    pub additions: BTreeMap<String, Additions>,
+    /// For how many added customers the member has ever been missing because of its limit.
+    pub refused_additions: usize,
+    #[serde(skip)]
+    pub damaged_notes: usize,
+}
+
+#[derive(Serialize)]
+pub struct List {
+    pub run: RunId,
+    pub unix_seconds: u64,
+    pub kind: Kind,
+    pub ids: u64,
+    pub new_ids: u64,
+    pub verdict: Verdict,
+    /// Of how many of a counted roster's new IDs the member holds a record, once they have been sealed.
+    pub matches: Option<u64>,
+}
+
+#[derive(Default, Serialize)]
+pub struct Additions {
+    pub new_ids: usize,
+    pub matches: usize,
+}
+
+/// Whether it is time to warn.
+pub fn is_near(spent: u64, limit: u64) -> bool {
+    spent > 0 && 4 * spent >= 3 * limit
+}
+
+impl NewIds {
+    pub(crate) async fn read(store: &Store, stated: Option<Limit>) -> Result<Self, StoreError> {
+        let book = Book::new(store, None);
+        book.look().await?;
+        let tally = std::mem::take(&mut *book.tally());
+        // A run notes each step, and a later run may be let through with the list of one that was refused.
+        let mut lists = Vec::from_iter(tally.asked());
+        lists.sort_by_key(|(_, it)| (it.kind, it.digest, std::cmp::Reverse(it.verdict)));
+        lists.dedup_by_key(|(_, it)| (it.kind, it.digest));
+        lists.retain(|(_, it)| it.new_ids > 0 || it.verdict == Verdict::Free);
+        lists.sort_by_key(|&(seconds, it)| (it.run, it.kind, seconds));
+
+        let (matched, mut additions) = (added_in(store, MATCHED).await?, BTreeMap::<_, Additions>::new());
+        for &day in tally.added.keys() {
+            let new = added_in(store, &day_folder(day)).await?;
+            let month = additions.entry(month_of(day).to_string()).or_default();
+            month.new_ids += new.len();
+            month.matches += new.intersection(&matched).count();
+        }
+        let list = |(unix_seconds, it): (_, &super::Asked)| List {
+            run: it.run,
+            unix_seconds,
+            kind: it.kind,
+            ids: it.ids,
+            new_ids: it.new_ids,
+            verdict: it.verdict,
+            matches: tally.matches(it.digest).filter(|_| it.kind == Kind::Roster),
+        };
+        Ok(Self {
+            this_month: tally.spent(now(), &[]),
+            limit: tally.limit(stated, now()),
+            lists: lists.into_iter().map(list).collect(),
+            additions,
+            refused_additions: added_in(store, REFUSED).await?.len(),
+            damaged_notes: tally.damaged(),
+        })
+    }
+}

@@ -1,0 +1,237 @@
+//! The count of the IDs that are new to a member, which its consent limits so that the bank cannot sweep its customers.
+//!
+//! An ID counts once, when a trainer or an embedder first lets it through, and whether or not the member holds it. So
+//! nothing here depends on the member's table. There are no notes until some trainer has had a limit.
+
+pub mod account;
+mod known;
+mod tally;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use charter::Digest;
+use cluster::{
+    blocking,
+    store::{Store, StoreError},
+    wire,
+};
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::{Mutex, MutexGuard, RwLock};
+
+pub use self::{
+    known::{Known, Page},
+    tally::{Asked, Kind, Note, Tally, Verdict, month_of, month_start},
+};
+use crate::{
+    notes::{LATEST, Notes, unix_time},
+    strangers::given,
+};
+
+/// [`Notes`], numbered by the Unix time in seconds. Each is a [`Note`].
+const NOTES: &str = "sealed/new-ids/notes";
+/// [`Notes`], all numbered 0. Each is a [`Page`].
+const PAGES: &str = "sealed/new-ids/pages";
+/// These have [notes of additions](given). A folder for each day has the IDs that were new. One for each table has
+/// those that were beyond the limit, and another those of whom the member held a record.
+pub const NEW: &str = "sealed/added/new";
+pub const REFUSED: &str = "sealed/added/refused";
+pub const MATCHED: &str = "sealed/added/matched";
+
+const DAY_SECONDS: u64 = 86_400;
+const PAGES_AT_ONCE: usize = 4;
+const NOTES_AT_ONCE: usize = 64;
+
+pub fn now() -> u64 {
+    unix_time().as_secs()
+}
+
+/// The folder for the new additions of the day that has this Unix time.
+pub fn day_folder(unix_seconds: u64) -> String {
+    format!("{NEW}/{}", unix_seconds - unix_seconds % DAY_SECONDS)
+}
+
+/// One node's reading of the notes. It forgets none, so a store that goes back frees nothing while the node runs.
+pub struct Book {
+    store: Store,
+    notes: Notes,
+    pages: Notes,
+    seen: Mutex<Seen>,
+    pub known: Arc<RwLock<Known>>,
+    learning: tokio::sync::Mutex<()>,
+}
+
+#[derive(Default)]
+struct Seen {
+    tally: Tally,
+    /// What [`LATEST`] held when the notes were last listed.
+    latest: Option<Option<Bytes>>,
+    /// The name of the longest edition of each note of additions.
+    editions: BTreeMap<String, String>,
+    /// Whose IDs have yet to be put in [`Book::known`].
+    unread: BTreeSet<Piece>,
+    /// The store may get these back.
+    lost: BTreeSet<Piece>,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Piece {
+    /// With its note's time.
+    Page(u64, Digest),
+    Additions(String),
+}
+
+impl Seen {
+    /// Returns whether it is longer than any edition of its note so far.
+    fn take_edition(&mut self, name: &str) -> bool {
+        let Some((note, _)) = name.rsplit_once('/') else { return false };
+        if self.editions.get(note).is_some_and(|held| held.as_str() >= name) {
+            return false;
+        }
+        let shorter = self.editions.insert(note.into(), name.into());
+        if let Some(day) = name.strip_prefix(NEW).and_then(|it| it.split('/').nth(1)?.parse().ok()) {
+            let more = given::rows_in(name).saturating_sub(shorter.as_deref().map_or(0, given::rows_in));
+            *self.tally.added.entry(day).or_default() += more;
+        }
+        shorter.map(|it| self.unread.remove(&Piece::Additions(it)));
+        true
+    }
+}
+
+impl Book {
+    /// A trainer has a `disk`, which gets a copy of every note and page.
+    pub fn new(store: &Store, disk: Option<&Store>) -> Self {
+        let open = |folder| disk.map_or(Notes::in_store(store, folder), |it| Notes::open(store, it, folder));
+        let (seen, known, learning) = Default::default();
+        Self { store: store.clone(), notes: open(NOTES), pages: open(PAGES), seen, known, learning }
+    }
+
+    pub fn tally(&self) -> parking_lot::MappedMutexGuard<'_, Tally> {
+        MutexGuard::map(self.seen.lock(), |seen| &mut seen.tally)
+    }
+
+    /// What a trainer has last stated. `None` is no limit.
+    pub fn limit(&self) -> Option<u64> {
+        let tally = self.tally();
+        tally.limit(tally.stated()?.1, now())
+    }
+
+    /// Brings the tally up to date. A trainer first gives a restored store what it lacks.
+    pub async fn look(&self) -> Result<(), StoreError> {
+        self.notes.level().await?;
+        self.read_notes(self.store.get(LATEST).await?).await?;
+        if !self.tally().notes.is_empty() {
+            self.pages.level().await?;
+            self.list_additions(NEW).await?;
+        }
+        let seen = &mut *self.seen.lock();
+        seen.unread.append(&mut seen.lost);
+        Ok(())
+    }
+
+    /// Finds in one round trip what other nodes have noted since [a look](Self::look) of a few minutes ago, if any.
+    pub async fn glance(&self) -> Result<(), StoreError> {
+        let was_limited = self.limit().is_some();
+        let notes = async {
+            let latest = self.store.get(LATEST).await?;
+            if self.seen.lock().latest.as_ref() == Some(&latest) {
+                Ok(())
+            } else {
+                self.read_notes(latest).await
+            }
+        };
+        let days = BTreeSet::from([now().saturating_sub(600), now()].map(day_folder));
+        let days = days.iter().filter(|_| was_limited).map(|folder| self.list_additions(folder));
+        tokio::try_join!(notes, futures::future::try_join_all(days)).map(drop)
+    }
+
+    async fn read_notes(&self, latest: Option<Bytes>) -> Result<(), StoreError> {
+        let mut listed = self.store.series(NOTES).list().await?;
+        listed.retain(|it| self.tally().notes.get(it).is_none_or(Option::is_none));
+        let read = |(seconds, digest)| async move {
+            let json = self.notes.load(seconds, digest).await?;
+            Ok::<_, StoreError>(((seconds, digest), json.and_then(|it| wire::document(&it).ok())))
+        };
+        let notes: Vec<_> = stream::iter(listed).map(read).buffered(NOTES_AT_ONCE).try_collect().await?;
+        // Whoever sees a limit must find all that is known by then, so this comes before the notes are shown.
+        if !notes.is_empty() {
+            self.list_additions(NEW).await?;
+        }
+        let mut seen = self.seen.lock();
+        for (name, note) in notes {
+            if let Some(Note::Asked(asked)) = &note {
+                seen.unread.extend(asked.pages.iter().map(|&page| Piece::Page(name.0, page)));
+            }
+            seen.tally.notes.insert(name, note);
+        }
+        seen.latest = Some(latest);
+        Ok(())
+    }
+
+    /// Those in this folder will be known, but count only if it is below [`NEW`].
+    pub async fn list_additions(&self, folder: &str) -> Result<(), StoreError> {
+        let names = self.store.list(folder).await?;
+        let mut seen = self.seen.lock();
+        for name in names {
+            if seen.take_edition(&name) {
+                seen.unread.insert(Piece::Additions(name));
+            }
+        }
+        Ok(())
+    }
+
+    /// For notes of additions that this node has written, and so need not read.
+    pub fn wrote(&self, editions: &[String]) {
+        editions.iter().for_each(|name| _ = self.seen.lock().take_edition(name));
+    }
+
+    /// Brings [`Self::known`] level with the tally. A call that is abandoned keeps what it has read.
+    pub async fn learn(&self) -> Result<(), StoreError> {
+        if self.seen.lock().unread.is_empty() {
+            return Ok(());
+        }
+        let _turn = self.learning.lock().await;
+        let (pages, additions): (Vec<_>, _) =
+            self.seen.lock().unread.iter().cloned().partition(|it| matches!(it, Piece::Page(..)));
+        for (pieces, at_once) in [(pages, PAGES_AT_ONCE), (additions, NOTES_AT_ONCE)] {
+            let learn = |piece| async move {
+                let page = match &piece {
+                    Piece::Page(_, digest) => self.page(*digest).await?,
+                    Piece::Additions(name) => given::prefixes(&self.store, name).await?.map(Page::of),
+                };
+                let known = self.known.clone();
+                let is_lost = blocking(move || page.map(|page| known.write().add_page(page))).await.is_none();
+                let mut seen = self.seen.lock();
+                if seen.unread.remove(&piece) && is_lost && matches!(piece, Piece::Page(..)) {
+                    tracing::warn!(
+                        "the store has lost some of the IDs that this member has been asked about"
+                    );
+                    seen.lost.insert(piece);
+                }
+                Ok::<_, StoreError>(())
+            };
+            stream::iter(pieces).map(learn).buffered(at_once).try_collect::<()>().await?;
+        }
+        Ok(())
+    }
+
+    pub async fn page(&self, digest: Digest) -> Result<Option<Page>, StoreError> {
+        let bytes = self.pages.load(0, digest).await?;
+        Ok(blocking(move || bytes.as_deref().map(Page::from_bytes)).await)
+    }
+
+    /// Nobody knows their IDs until a note names them.
+    pub async fn store_pages(&self, pages: Vec<Page>) -> Result<Vec<Digest>, StoreError> {
+        let store = |page: Page| self.pages.keep_bytes(0, page.to_bytes());
+        stream::iter(pages).map(store).buffered(PAGES_AT_ONCE).try_collect().await
+    }
+
+    /// When this returns, the tally has it, and every note that another trainer had kept before.
+    pub async fn keep(&self, note: &Note) -> Result<(), StoreError> {
+        self.notes.keep(now(), note).await?;
+        self.read_notes(None).await
+    }
+}
