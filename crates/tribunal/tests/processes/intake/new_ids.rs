@@ -321,6 +321,11 @@ async fn another_month_of_a_dated_history_costs_only_its_new_customers() {
     later.write(&it.settings.data, |_| ()).unwrap();
     assert!(it.train().await.rows > loans + 60);
     let new_ids = it.new_ids().await;
-    assert_eq!(new_ids["this_month"], later.roster().end - it.world.roster().end);
-    assert!(new_ids["lists"][1]["ids"].as_u64().unwrap() < loans, "{new_ids}");
+    let figure = |list: usize, name| new_ids["lists"][list][name].as_u64().unwrap();
+    assert_eq!(figure(2, "new_ids"), later.roster().end - it.world.roster().end, "{new_ids}");
+    // Some who have just joined the history had left before the first roster.
+    assert!(
+        figure(1, "ids") < loans && figure(3, "new_ids") < figure(3, "ids") - figure(1, "ids"),
+        "{new_ids}"
+    );
 }
