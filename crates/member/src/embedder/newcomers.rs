@@ -48,6 +48,15 @@ impl Newcomers {
         given::folder_in(notes, self.table)
     }
 
+    /// Call this before [`Self::note`], since a note on the bare mount point would be lost.
+    pub async fn require_store(&self) -> Result<()> {
+        ensure!(
+            !self.store.list(&folders::sealed(self.table.run, "towers")).await?.is_empty(),
+            LACKS_THE_VERSION
+        );
+        Ok(())
+    }
+
     /// Notes some whom the bank has added, and gives the names that it has written.
     pub fn note(
         &self,
@@ -57,11 +66,9 @@ impl Newcomers {
         let added = Found::from_iter(customers.into_iter().map(|customer| (customer, Vec::new())));
         let notebook =
             (!added.is_empty()).then(|| self.additions.lock().entry(folder.clone()).or_default().clone());
-        let (store, disk, run) = (self.store.clone(), self.disk.clone(), self.table.run);
+        let (store, disk) = (self.store.clone(), self.disk.clone());
         async move {
             let Some(notebook) = notebook else { return Ok(Vec::new()) };
-            // A note on the bare mount point would be lost.
-            ensure!(!store.list(&folders::sealed(run, "towers")).await?.is_empty(), LACKS_THE_VERSION);
             let open = async || Notebook::of_additions(&store, disk, folder).await.map(Mutex::new);
             notebook.get_or_try_init(open).await?.lock().await.note(&added).await
         }

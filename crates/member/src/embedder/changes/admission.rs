@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use charter::{CustomerKey, Row};
 use cluster::store::Store;
 use parking_lot::Mutex;
@@ -48,12 +48,15 @@ impl Draft<'_> {
             (self.followed.since.roster_changes as usize, self.followed.roster_changes.len());
         let unanswered =
             answered..if self.is_storeless { answered } else { held.min(answered + self.limit / 2) };
-        if self.home.is_bank || held == 0 {
+        if held == 0 || book.limit().is_none() {
             return Ok(());
         }
         let _turn = if unanswered.is_empty() { None } else { Some(turn.lock().await) };
         if !unanswered.is_empty() {
-            self.write_admitted().await?;
+            if !unwritten.lock().is_empty() {
+                self.sealed.newcomers.require_store().await?;
+                self.write_admitted().await?;
+            }
             book.glance().await?;
         }
         let Some(limit) = book.limit() else { return Ok(()) };
@@ -107,7 +110,8 @@ impl Draft<'_> {
     /// Notes whom the bank has added, before it hears the member's answer for them. Those who were refused are noted
     /// apart, so that no reason code is released for them.
     pub async fn note_additions(&self, reach: &Reach) -> Result<()> {
-        let (Admissions { unwritten, turn, .. }, newcomers) = (&self.home.admissions, &self.sealed.newcomers);
+        let (Admissions { book, unwritten, turn }, newcomers) =
+            (&self.home.admissions, &self.sealed.newcomers);
         let (admitted, refused): (Vec<_>, _) =
             self.answered_in(reach).map(|it| it.key).partition(|it| self.is_admitted(it));
         if !refused.is_empty() {
@@ -116,11 +120,21 @@ impl Draft<'_> {
                 "this member is missing for {count} added customers, by its `consent.new_ids_a_month`"
             );
         }
-        let count = async {
-            if self.is_storeless || unwritten.lock().is_empty() {
-                return Ok(());
+        let must_count = !self.is_storeless && !unwritten.lock().is_empty();
+        if admitted.is_empty() && refused.is_empty() && !must_count {
+            return Ok(());
+        }
+        // With no limit, looking for one takes no round trip of its own.
+        let look_for_a_limit = async {
+            if self.limited_to.is_none() {
+                book.glance().await?;
+                ensure!(book.limit().is_none(), "it has just heard of its limit on new IDs");
             }
-            let _turn = turn.lock().await;
+            Ok(())
+        };
+        tokio::try_join!(newcomers.require_store(), look_for_a_limit)?;
+        let count = async {
+            let _turn = if must_count { turn.lock().await } else { return Ok(()) };
             self.write_admitted().await
         };
         let note = |folder, customers| newcomers.note(newcomers.folder(folder), customers);
