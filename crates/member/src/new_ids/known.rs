@@ -72,8 +72,9 @@ pub struct Known {
 }
 
 impl Known {
+    /// It is asked about additions, which are in the latest pages if anywhere.
     pub fn has(&self, id: u64) -> bool {
-        self.loose.contains(&id) || self.pages.iter().any(|page| page.has(id))
+        self.loose.contains(&id) || self.pages.iter().rev().any(|page| page.has(id))
     }
 
     pub fn add(&mut self, ids: impl IntoIterator<Item = u64>) {

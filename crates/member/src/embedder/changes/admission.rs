@@ -125,8 +125,9 @@ impl Draft<'_> {
             return Ok(());
         }
         // With no limit, looking for one takes no round trip of its own.
+        let is_unchecked = self.limited_to.is_none() && !admitted.is_empty();
         let look_for_a_limit = async {
-            if self.limited_to.is_none() {
+            if is_unchecked {
                 book.glance().await?;
                 ensure!(book.limit().is_none(), "it has just heard of its limit on new IDs");
             }
