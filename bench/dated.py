@@ -19,11 +19,16 @@ import tomllib
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import duckdb
 
 TICKS = os.sysconf("SC_CLK_TCK")
+
+
+class Cost(NamedTuple):
+    clock: float
+    processor: float
 
 
 class Cluster:
@@ -43,13 +48,14 @@ class Cluster:
         fields = [(node / "stat").read_text().rsplit(")")[-1].split() for node in self.nodes()]
         return sum(int(it[11]) + int(it[12]) for it in fields) / TICKS
 
-    def timed(self, name: str, command: str) -> tuple[float, dict[str, Any]]:
+    def timed(self, name: str, command: str) -> tuple[Cost, dict[str, Any]]:
         began, used = time.monotonic(), self.processor_seconds()
         published = json.loads(self.run(command, "--json"))
         seconds, used = time.monotonic() - began, self.processor_seconds() - used
         peaks = [(node / "status").read_text().split("VmHWM:")[1].split()[0] for node in self.nodes("trainer")]
-        print(f"{name:<28}{seconds:7.1f} s {used:8.1f} s {max(map(int, peaks)) >> 10:6} MB", flush=True)
-        return seconds, published
+        peak, ingest = max(map(int, peaks)) >> 10, published["stage_seconds"]["ingest"]
+        print(f"{name:<28}{seconds:7.1f} s {used:8.1f} s {peak:6} MB, ingest {ingest:.1f} s", flush=True)
+        return Cost(seconds, used), published
 
     def dated_rows(self, member: str) -> int:
         config = self.pid_files[f"{member}-trainer-0"].with_suffix(".toml")
@@ -68,7 +74,7 @@ def cluster_on(data: Path, program: Path) -> Iterator[Cluster]:
         shutil.rmtree(cluster.folder)
 
 
-def join(book: Path, joined: Path) -> tuple[float, dict[str, int]]:
+def join(book: Path, joined: Path) -> tuple[Cost, dict[str, int]]:
     """Writes an undated history with a row for each loan. Also gives how many loans have found a row at each member."""
     began, used, found = time.monotonic(), time.process_time(), {}
     tables = {file.stem: tomllib.loads(file.read_text()) for file in (book / "history").glob("*.toml")}
@@ -91,15 +97,18 @@ def join(book: Path, joined: Path) -> tuple[float, dict[str, int]]:
             label = 'l."default",' if member == "bank" else ""
             query = f"select application_id as customer_id, {label} r.* exclude (customer_id, {dates}) from {both}"
             found[member] = db.execute(f"copy ({query}) to '{joined / 'history' / member}.parquet'").fetchall()[0][0]
-    seconds = time.monotonic() - began
-    print(f"{'DuckDB, the join':<28}{seconds:7.1f} s {time.process_time() - used:8.1f} s", flush=True)
-    return seconds, found
+    cost = Cost(time.monotonic() - began, time.process_time() - used)
+    print(f"{'DuckDB, the join':<28}{cost.clock:7.1f} s {cost.processor:8.1f} s", flush=True)
+    return cost, found
 
 
 def measure(folder: Path, options: argparse.Namespace) -> None:
     book, joined, program = folder / "book", folder / "joined", options.program.resolve()
     world = [f"--{name}={getattr(options, name)}" for name in ["customers", "features", "months"]]
-    subprocess.run([program, "synth", "--out", book, *world], check=True, capture_output=True)
+    if options.book:
+        book.symlink_to(options.book.resolve())
+    else:
+        subprocess.run([program, "synth", "--out", book, *world], check=True, capture_output=True)
     (joined / "history").mkdir(parents=True)
     for today in book.glob("*.parquet"):
         (joined / today.name).symlink_to(today)
@@ -114,8 +123,10 @@ def measure(folder: Path, options: argparse.Namespace) -> None:
             assert ours == found, f"Tribunal has found {ours}, and DuckDB {found}"
             cluster.timed("  a refresh", "refresh")
             cluster.timed("  a second training", "train")
-        ratios.append(dated / (joining + training))
-    print(f"{published['rows']} loans; ratios {', '.join(f'{it:.2f}' for it in ratios)}; median {statistics.median(ratios):.2f}")
+        ratios.append([own / (first + second) for own, first, second in zip(dated, joining, training, strict=True)])
+    for name, its in zip(Cost._fields, zip(*ratios, strict=True), strict=True):
+        each = ", ".join(f"{it:.2f}" for it in its)
+        print(f"{published['rows']} loans; ratios by the {name}: {each}; median {statistics.median(its):.2f}")
 
 
 def main() -> None:
@@ -124,6 +135,7 @@ def main() -> None:
     parser.add_argument("program", type=Path)
     for name, default in {"customers": 600_000, "features": 20, "months": 36, "repeats": 3}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("--book", type=Path, help="one that `synth --months` has written, in place of a new one")
     options = parser.parse_args()
     options.folder.mkdir(parents=True)
     try:

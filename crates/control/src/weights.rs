@@ -102,9 +102,15 @@ pub async fn require_usable(
         .await
         .with_context(|| format!("cannot read version {version}'s heads"))?;
     let bans = |it: &Charter| BTreeSet::from_iter(it.banned_columns.iter().map(|name| column_key(name)));
-    ensure!(
-        bans(&earlier) == bans(charter),
-        "`banned_columns` has changed since version {version}, so its weights cannot be served again"
-    );
+    let changes = [
+        ("banned_columns", bans(&earlier) != bans(charter)),
+        ("privacy.disclosure", earlier.privacy.disclosure != charter.privacy.disclosure),
+        ("top_layer", earlier.top_layer != charter.top_layer),
+    ];
+    if let Some((term, _)) = changes.into_iter().find(|&(_, has_changed)| has_changed) {
+        bail!(
+            "`{term}` has changed since version {version}, so its weights cannot be served again; amend it back, or train"
+        );
+    }
     Ok(())
 }

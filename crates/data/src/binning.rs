@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     DataError, Doubt, Join, KeyRange, Preprocessing, Problem, Profile, Roster, RowBinner, SortedFile, Source,
     Stretch,
+    checks::Followed,
     doubt::Concern,
     ingest::carry_on,
     preprocessing::{Binner, ColumnBinner, Learnt},
@@ -24,6 +25,7 @@ pub struct Binning {
     runs: Vec<Run>,
     leaves: Vec<Leaves>,
     counts: Counts,
+    followed: Followed,
     learnt: Learnt,
     stretches: usize,
     /// As in its task.
@@ -35,6 +37,8 @@ pub struct Binning {
 pub struct BinStretch {
     pub stretch: Stretch,
     known: Learnt,
+    /// See [`Followed::highest`].
+    highest_followed: u64,
     /// Whether all the stretches before it had been taken in.
     is_in_turn: bool,
 }
@@ -49,6 +53,7 @@ impl Binning {
             runs: Vec::new(),
             leaves: Vec::new(),
             counts: Counts::new(width),
+            followed: Followed::default(),
             learnt: Learnt::new(width),
             stretches: 0,
             is_in_turn: true,
@@ -58,7 +63,8 @@ impl Binning {
     /// A task that begins from what is known so far.
     pub fn task(&self, stretch: &Stretch) -> BinStretch {
         let is_in_turn = stretch.number == self.stretches;
-        BinStretch { stretch: stretch.clone(), known: self.learnt.fork(), is_in_turn }
+        let highest_followed = self.followed.highest();
+        BinStretch { stretch: stretch.clone(), known: self.learnt.fork(), highest_followed, is_in_turn }
     }
 
     /// Takes in the next stretch's outcome, unless the stretches since its task was made have shown that a column
@@ -72,6 +78,7 @@ impl Binning {
         self.runs.extend(next.runs);
         self.leaves.extend(next.leaves);
         self.counts.join(&next.counts);
+        self.followed.join(next.followed);
         self.learnt.join(next.learnt);
         true
     }
@@ -93,8 +100,9 @@ impl Binning {
         doubts.extend(source.doubts_of_unnamed()?);
         let is_of_periods = source.has_periods();
         let rows = KeyRange::whole(self.runs, preprocessing.columns().len());
+        let breaks = self.followed.breaks(preprocessing, &source.tolerance());
         let profile =
-            Profile { is_of_periods, ..Profile::of(preprocessing, &self.counts, source.tolerance()) };
+            Profile { is_of_periods, breaks, ..Profile::of(preprocessing, &self.counts, source.tolerance()) };
         Ok(UncheckedFile(SortedFile { rows, profile, doubts, is_joined: source.is_dated() }))
     }
 }
@@ -127,12 +135,17 @@ impl BinStretch {
         let mut binner = Binner::resume(bins, self.is_in_turn.then_some(source), self.known.clone());
         let names = Vec::from_iter(bins.preprocessing.columns());
         let (mut runs, mut counts) = (Vec::new(), Counts::new(names.len()));
+        let mut followed = Followed::default();
         let mut write = |slab: &mut Slab, columns: &mut [ColumnBinner]| {
             held.give_way();
             let bytes = Vec::from_iter(columns.iter().map(|column| &column.bytes[..]));
             let cells = transpose(&bytes, slab.entries.len());
             let sort = || slab.sort((&cells, names.len()), source.is_dated(), spill);
             let (run, ()) = rayon::join(sort, || counts.add(&slab.entries, &bytes, &cells));
+            if let Some(join) = join {
+                let highest = self.highest_followed.min(followed.highest());
+                followed.add(join.rows_up_to(highest, &slab.entries, &cells));
+            }
             drop(cells);
             runs.extend(run?.map(|run| spill.shelve(run)).transpose()?);
             columns.iter_mut().for_each(|column| column.bytes.clear());
@@ -172,6 +185,7 @@ impl BinStretch {
             runs,
             leaves,
             counts,
+            followed,
             learnt: binner.into_learnt(),
             stretches: 1,
             is_in_turn: self.is_in_turn,

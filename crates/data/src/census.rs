@@ -80,6 +80,7 @@ impl Census {
             has_others_rows: false,
             is_of_periods: false,
             tolerance,
+            breaks: Vec::new(),
         }
     }
 }

@@ -5,7 +5,20 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 use charter::{CustomerKey, Row};
 use serde::{Deserialize, Serialize};
 
-use crate::{DataError, Moment, Month, Months, Period, Roster, source::Batch};
+use crate::{
+    DataError, Moment, Month, Months, Period, Roster,
+    known_keys::KnownKeys,
+    source::{
+        Batch,
+        dated::{customers_part, id_hash, period_in},
+    },
+    spill::Entry,
+};
+
+/// The join remembers so many customers' keys for each loan, in 16 bytes each, and works out any others' each time.
+const KNOWN_PER_LOAN: usize = 2;
+/// How many rows before its turn a customer's key is fetched from memory.
+const AHEAD: usize = 16;
 
 /// What only the whole of a dated table shows of how long each row held.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -41,32 +54,34 @@ pub struct Join {
     months: Months,
     /// For each month in which any loan began, in order. Few rows pass these, and the roster is too long for a cache.
     sieves: Vec<(Month, Sieve)>,
+    known: KnownKeys,
 }
 
-/// A bit for each range of keys, which is set if a borrower's lies there.
+/// A word for each range of keys, in which each borrower's sets three bits.
 struct Sieve(Vec<u64>);
 
 impl Sieve {
-    /// With 32 bits for each loan, it passes 3% of the other customers.
+    /// With 32 bits for each loan, it passes under 0.3% of the other customers.
     fn for_loans(count: usize) -> Self {
         Self(vec![0; count.div_ceil(2)])
     }
 
-    /// The word and the bit.
+    /// The word and the bits.
     #[inline]
     fn place(&self, prefix: u64) -> (usize, u64) {
-        (((u128::from(prefix) * self.0.len() as u128) >> u64::BITS) as usize, 1 << (prefix % 64))
+        let bits = 1 << (prefix % 64) | 1 << ((prefix >> 6) % 64) | 1 << ((prefix >> 12) % 64);
+        (((u128::from(prefix) * self.0.len() as u128) >> u64::BITS) as usize, bits)
     }
 
     fn add(&mut self, prefix: u64) {
-        let (word, bit) = self.place(prefix);
-        self.0[word] |= bit;
+        let (word, bits) = self.place(prefix);
+        self.0[word] |= bits;
     }
 
     #[inline]
     fn passes(&self, prefix: u64) -> bool {
-        let (word, bit) = self.place(prefix);
-        self.0[word] & bit != 0
+        let (word, bits) = self.place(prefix);
+        self.0[word] & bits == bits
     }
 }
 
@@ -82,28 +97,53 @@ impl Join {
             let at = sieves.partition_point(|it| it.0 < months.of(row));
             sieves[at].1.add(roster.fingerprint(row).stable());
         }
-        Ok(Self { calendar, roster, months, sieves })
+        let known = KnownKeys::with_room_for(KNOWN_PER_LOAN * roster.len());
+        Ok(Self { calendar, roster, months, sieves, known })
     }
 
     /// Each position in the batch, with its customer and a loan that learns from it. A table that has passed its
     /// [check](crate::Source::check_dates) gives no loan twice.
     pub(crate) fn matches(&self, batch: &Batch) -> Vec<(usize, CustomerKey, Row)> {
-        let (mut matches, mut last) = (Vec::new(), None);
-        for (at, _) in batch.live() {
+        if batch.periods.shared().is_some_and(|period| self.sieves_of(period).is_empty()) {
+            return Vec::new();
+        }
+        let (mut passed, mut last) = (Vec::new(), None);
+        for (at, row) in batch.live() {
+            batch.ids.keys.get(at + AHEAD).inspect(|later| self.known.prefetch(id_hash(later)));
             let period = batch.periods[at];
             last.take_if(|(known, _)| *known != period);
             let &mut (_, sieves) = last.get_or_insert_with(|| (period, self.sieves_of(period)));
             let Some(((first, _), (latest, _))) = sieves.first().zip(sieves.last()) else { continue };
-            let customer = batch.ids.customers_key(at);
-            if sieves.iter().any(|(_, sieve)| sieve.passes(customer.prefix())) {
-                let own = customer.fingerprint(&self.roster.salt());
-                let loans =
-                    self.roster.rows_with(own.stable()).filter(|&row| self.roster.fingerprint(row) == own);
-                let loans = loans.filter(|&row| (*first..=*latest).contains(&self.months.of(row)));
-                matches.extend(loans.map(|row| (at, customer, row)));
+            let prefix = self.known.prefix(id_hash(row), || batch.ids.customers_key(at).prefix());
+            if sieves.iter().any(|(_, sieve)| sieve.passes(prefix)) {
+                passed.push((at, prefix, *first..=*latest));
             }
         }
-        matches
+        // With nothing else between them, the processor waits for several of these at once.
+        let mut loans = Vec::with_capacity(passed.len());
+        for (at, prefix, months) in passed {
+            let own = self.roster.rows_with(prefix).filter(|&row| months.contains(&self.months.of(row)));
+            loans.extend(own.map(|row| (at, row)));
+        }
+        let confirm = |(at, row)| {
+            let customer = batch.ids.customers_key(at);
+            (self.roster.fingerprint(row) == customer.fingerprint(&self.roster.salt()))
+                .then_some((at, customer, row))
+        };
+        loans.into_iter().filter_map(confirm).collect()
+    }
+
+    /// Those of some binned rows whose customers' hashes are no higher than this, each with that hash and the months that
+    /// would learn from it. The loans play no part.
+    pub(crate) fn rows_up_to<'a>(
+        &self,
+        highest: u64,
+        entries: &'a [Entry],
+        cells: &'a [u8],
+    ) -> impl Iterator<Item = (u64, RangeInclusive<Month>, &'a [u8])> {
+        let rows = entries.iter().zip(cells.chunks((cells.len() / entries.len().max(1)).max(1)));
+        rows.filter(move |(it, _)| customers_part(&it.key()) <= highest && it.is_live())
+            .map(|(it, cells)| (customers_part(&it.key()), self.calendar.months(period_in(&it.key())), cells))
     }
 
     /// Those of the months that learn from a row.

@@ -15,6 +15,7 @@ mod doubt;
 mod error;
 mod ingest;
 mod join;
+mod known_keys;
 mod labelled;
 mod loan_terms;
 mod month;

@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    Far, Kind, MISSING, Preprocessing, Tolerance, has_record,
+    Far, Kind, MISSING, Preprocessing, Tolerance,
+    checks::Break,
+    has_record,
     preprocessing::{Cohort, OTHER, Spread},
     source::ROWS_PER_TASK,
     spill::Entry,
@@ -31,6 +33,9 @@ pub struct Profile {
     pub(crate) is_of_periods: bool,
     #[serde(default, skip_serializing_if = "Tolerance::is_default")]
     pub(crate) tolerance: Tolerance,
+    /// In a dated history, how each month differs from the one before.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) breaks: Vec<Break>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,6 +82,7 @@ impl Profile {
             has_others_rows: false,
             is_of_periods: false,
             tolerance,
+            breaks: Vec::new(),
         }
     }
 }

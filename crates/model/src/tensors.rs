@@ -38,7 +38,8 @@ pub enum WeightsError {
     #[error("the weights are not a whole safetensors file of this model: {0}")]
     Format(#[from] SafeTensorError),
     #[error(
-        "tensor `{name}` is {found}, not {expected}: it was trained under another charter or on other columns"
+        "the weights were trained under another `privacy.disclosure` or `learning` than the charter's, or on other \
+         columns; train afresh (tensor `{name}` is {found}, not {expected})"
     )]
     Shape { name: String, found: String, expected: String },
     #[error("the heads were fitted to other application fields than the charter lists; train afresh")]

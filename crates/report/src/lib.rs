@@ -44,7 +44,7 @@ pub use scored::AtCutoff;
 use serde::{Deserialize, Serialize};
 pub use stability::Baseline;
 pub use swap_set::{Swap, SwapSet, TokenChanges};
-pub use vintages::{DatedOutcomes, LoanDates, Vintage, Vintages};
+pub use vintages::{DatedOutcomes, LoanDates, Nulls, Vintage, Vintages};
 
 const FEW_APPROVALS: f64 = 0.05;
 

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Baseline, Calibration, Challenge, Challenges, DatedOutcomes, Ranking, Vintages,
     stability::{self, Shares},
+    vintages::Answered,
 };
 
 /// One answer in the decision log.
@@ -96,6 +97,7 @@ enum Prediction {
     Last {
         unix_us: i64,
         risk: f64,
+        action: Action,
         asker: u64,
     },
     /// Lenders choose their own IDs, so two may choose the same, and one must not replace the other's decision.
@@ -141,7 +143,7 @@ impl Tallies {
             settled @ (Prediction::Ambiguous | Prediction::LeftOut) => settled,
             Prediction::Last { asker: earlier, .. } if earlier != asker => Prediction::Ambiguous,
             last @ Prediction::Last { unix_us, .. } if unix_us > served.unix_us => last,
-            _ => Prediction::Last { unix_us: served.unix_us, risk, asker },
+            _ => Prediction::Last { unix_us: served.unix_us, risk, action: served.action, asker },
         };
     }
 
@@ -149,22 +151,22 @@ impl Tallies {
     pub fn leave_out(&mut self, at: usize) {
         self.predictions[at] = Prediction::LeftOut;
         if let Known::Dated(dated) = &mut self.known {
-            dated.loans[at].began = None;
+            (dated.loans[at].began, dated.loans[at].is_null) = (None, false);
         }
     }
 
     /// A challenger, which has its name in words, is judged on the same outcomes.
     pub fn finish(self, gaps: Vec<String>, challenger: Option<(Challenges, String)>) -> Monitoring {
         let answered = self.predictions.iter().map(|prediction| match prediction {
-            Prediction::Last { unix_us, .. } => {
-                DateTime::from_timestamp_micros(*unix_us).map(|it| it.date_naive())
+            &Prediction::Last { unix_us, action, .. } => {
+                DateTime::from_timestamp_micros(unix_us).map(|it| Answered { day: it.date_naive(), action })
             }
             _ => None,
         });
         let (vintages, defaulted) = match self.known {
             Known::Final(defaulted) => (None, defaulted),
             Known::Dated(dated) => {
-                let (vintages, at_horizon) = dated.judge(answered);
+                let (vintages, at_horizon) = dated.judge(&Vec::from_iter(answered));
                 (Some(vintages), at_horizon)
             }
         };

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use chrono::{Datelike, Months, NaiveDate};
+use model::offer::Action;
 use serde::{Deserialize, Serialize};
 
 /// No curve is longer, whatever a mistyped year says.
@@ -14,6 +15,15 @@ pub struct LoanDates {
     /// If it has none, the loan began when its application was last answered.
     pub began: Option<NaiveDate>,
     pub defaulted: Option<NaiveDate>,
+    /// It has neither a `default` nor the date of one. That may be a running loan, or an application that made none.
+    pub is_null: bool,
+}
+
+/// What the lender means by a [null](LoanDates::is_null).
+#[derive(Clone, Copy, PartialEq)]
+pub enum Nulls {
+    Running,
+    LeftOut,
 }
 
 /// The file's loans, and when to judge them.
@@ -22,6 +32,15 @@ pub struct DatedOutcomes {
     /// The last day whose defaults are all in the file.
     pub as_of: NaiveDate,
     pub horizon_months: u32,
+    /// If the lender has not said, a null is a running loan unless the log shows that it was turned away.
+    pub nulls: Option<Nulls>,
+}
+
+/// An application's last answer.
+#[derive(Clone, Copy)]
+pub(crate) struct Answered {
+    pub day: NaiveDate,
+    pub action: Action,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,6 +54,10 @@ pub struct Vintages {
     pub young: usize,
     /// The loans that are left out, since they defaulted before their application was last answered.
     pub defaulted_before_answer: usize,
+    /// The nulls that are left out, as no loans.
+    pub nulls_left_out: usize,
+    /// The nulls that are taken for running loans on nobody's word, though their last answer was no approval.
+    pub nulls_in_doubt: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,14 +68,27 @@ pub struct Vintage {
 }
 
 impl DatedOutcomes {
-    /// Takes the day of each loan's last answer. Also returns whether each had defaulted by the horizon, if it is that old
+    /// Takes each loan's last answer. Also returns whether each had defaulted by the horizon, if it is that old
     /// and its answer came before its default.
-    pub(crate) fn judge(
-        &self,
-        answered: impl Iterator<Item = Option<NaiveDate>>,
-    ) -> (Vintages, Vec<Option<bool>>) {
+    pub(crate) fn judge(&self, answers: &[Option<Answered>]) -> (Vintages, Vec<Option<bool>>) {
+        let loans = || self.loans.iter().zip(answers.iter().copied());
+        let is_declined = |answer: Option<Answered>| answer.is_some_and(|it| it.action == Action::Decline);
+        // A lender that overrides declines would otherwise keep only those of them that have defaulted.
+        let lends_to_declined = loans().any(|(loan, answer)| is_declined(answer) && !loan.is_null);
+        let is_no_loan = |loan: &LoanDates, answer| {
+            let by_log = is_declined(answer) && !lends_to_declined;
+            loan.is_null && self.nulls.map_or(by_log, |nulls| nulls == Nulls::LeftOut)
+        };
+        let is_in_doubt = |&(loan, answer): &(&LoanDates, Option<Answered>)| {
+            let is_unapproved = answer.is_some_and(|it| matches!(it.action, Action::Decline | Action::Refer));
+            loan.is_null && self.nulls.is_none() && is_unapproved && !is_no_loan(loan, answer)
+        };
         let (mut months, mut young, mut defaulted_before_answer) = (BTreeMap::<_, Vec<_>>::new(), 0, 0);
-        let judge = |(loan, answered): (&LoanDates, Option<NaiveDate>)| {
+        let judge = |(loan, answer): (&LoanDates, Option<Answered>)| {
+            if is_no_loan(loan, answer) {
+                return None;
+            }
+            let answered = answer.map(|it| it.day);
             let is_late =
                 loan.defaulted.zip(answered).is_some_and(|(defaulted, answered)| defaulted < answered);
             defaulted_before_answer += usize::from(is_late);
@@ -62,7 +98,7 @@ impl DatedOutcomes {
             young += usize::from(horizon > self.as_of);
             (horizon <= self.as_of && !is_late).then(|| loan.defaulted.is_some_and(|day| day <= horizon))
         };
-        let at_horizon = self.loans.iter().zip(answered).map(judge).collect();
+        let at_horizon = loans().map(judge).collect();
         let vintage =
             |((year, month), loans): (_, Vec<_>)| (format!("{year}-{month:02}"), self.vintage(&loans));
         let vintages = Vintages {
@@ -71,6 +107,8 @@ impl DatedOutcomes {
             months: months.into_iter().map(vintage).collect(),
             young,
             defaulted_before_answer,
+            nulls_left_out: loans().filter(|&(loan, answer)| is_no_loan(loan, answer)).count(),
+            nulls_in_doubt: loans().filter(is_in_doubt).count(),
         };
         (vintages, at_horizon)
     }
@@ -101,10 +139,33 @@ mod tests {
         let dates = |[began, _, defaulted]: &[&str; 3]| LoanDates {
             began: began.parse().ok(),
             defaulted: defaulted.parse().ok(),
+            is_null: false,
         };
         let (as_of, horizon_months) = (as_of.parse().unwrap(), 3);
-        let outcomes = DatedOutcomes { loans: loans.iter().map(dates).collect(), as_of, horizon_months };
-        outcomes.judge(loans.iter().map(|[_, answered, _]| answered.parse().ok()))
+        let outcomes =
+            DatedOutcomes { loans: loans.iter().map(dates).collect(), as_of, horizon_months, nulls: None };
+        let answer =
+            |[_, day, _]: &[&str; 3]| Some(Answered { day: day.parse().ok()?, action: Action::Approve });
+        outcomes.judge(&Vec::from_iter(loans.iter().map(answer)))
+    }
+
+    #[test]
+    fn a_null_is_a_running_loan_unless_the_lender_says_otherwise_or_has_lent_to_nobody_who_was_declined() {
+        let day = NaiveDate::from_ymd_opt(2026, 1, 10).unwrap();
+        let judged = |nulls, defaulter| {
+            let loan =
+                |is_null: bool| LoanDates { began: None, defaulted: (!is_null).then_some(day), is_null };
+            let (loans, as_of) = ([false, true, true, true].map(loan).into(), after(day, 3));
+            let actions = [defaulter, Action::Approve, Action::Refer, Action::Decline];
+            let (vintages, at_horizon) = DatedOutcomes { loans, as_of, horizon_months: 3, nulls }
+                .judge(&actions.map(|action| Some(Answered { day, action })));
+            assert_eq!(at_horizon.iter().flatten().count(), vintages.months["2026-01"].loans);
+            (vintages.months["2026-01"].loans, vintages.nulls_left_out, vintages.nulls_in_doubt)
+        };
+        assert_eq!(judged(None, Action::Approve), (3, 1, 1));
+        assert_eq!(judged(None, Action::Decline), (4, 0, 2));
+        assert_eq!(judged(Some(Nulls::Running), Action::Approve), (4, 0, 0));
+        assert_eq!(judged(Some(Nulls::LeftOut), Action::Decline), (1, 3, 0));
     }
 
     #[test]

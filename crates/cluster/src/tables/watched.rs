@@ -127,6 +127,11 @@ impl Storage for Watched {
     fn is_remote(&self) -> bool {
         self.storage.is_remote()
     }
+
+    fn vouches_for(&self, file: &Entry) -> bool {
+        let file = file.clone();
+        self.call(move |storage| Ok(storage.vouches_for(&file))).unwrap_or(false)
+    }
 }
 
 #[cfg(test)]

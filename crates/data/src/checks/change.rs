@@ -1,12 +1,14 @@
 //! What the tests find, in words that show no cell and no count.
 
-use crate::Kind;
+use serde::{Deserialize, Serialize};
+
+use crate::{Kind, Month};
 
 /// A halt lists this many findings and counts the rest.
 const MAX_LISTED: usize = 4;
 
 /// How a table differs from an earlier one.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Change {
     #[error("its file has lost more of its customers than `max_loss` allows")]
     FewerCustomers,
@@ -48,9 +50,11 @@ pub enum Change {
     CopiedHistory,
     #[error("its history has under a tenth as many rows as today's table")]
     ShortHistory,
+    #[error("by the end of {0}, {1}")]
+    InMonth(Month, Box<Change>),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Finding {
     pub change: Change,
     /// Whether a run must stop unless the change is accepted. The others only draw a warning.
@@ -109,6 +113,9 @@ impl Change {
             }
             Self::CopiedHistory | Self::ShortHistory => {
                 "a history that was accepted once passes until it changes"
+            }
+            Self::InMonth(..) => {
+                "export that month's rows again; or accept the change, and that month then passes for good"
             }
         }
     }

@@ -78,6 +78,11 @@ impl Tables {
         let mut findings = Vec::new();
         let mut add = |place, found: Vec<Finding>| findings.extend(found.into_iter().map(|it| (place, it)));
         add("", self.parted_columns(earlier).into_iter().map(|it| Change::Apart(it).halting()).collect());
+        let earlier_history = earlier.and_then(|it| it.history.as_ref());
+        add(
+            "in its history, ",
+            self.history.iter().flat_map(|it| it.broken_months(earlier_history)).collect(),
+        );
         add("beside its history, ", self.findings_beside_history(earlier));
         if let Some((current, history)) = earlier.map(|it| self.successions(it, refitted)) {
             add("", Succession { withdrawn, ..current }.findings());

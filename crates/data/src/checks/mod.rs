@@ -5,6 +5,8 @@
 //! - [identity]: rows do not resemble the same customers' last ones.
 //! - [shift]: a column's distribution has moved.
 //!
+//! [months] applies them within a dated history.
+//!
 //! A [`Change`] is told to the bank, so it names a column but gives no value of it, and no count either. A profile
 //! covers the member's whole file: if it covered the roster, the bank could ask about one customer's cells.
 
@@ -12,6 +14,7 @@ mod change;
 mod history;
 mod identity;
 mod loss;
+mod months;
 mod range;
 mod shift;
 
@@ -20,11 +23,14 @@ use std::collections::{BTreeSet, HashMap};
 use charter::CustomerKey;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::range::Limits;
 pub use self::{
     change::{Change, Fall, Finding},
     history::Tables,
     range::Far,
+};
+pub(crate) use self::{
+    months::{Break, Followed},
+    range::Limits,
 };
 use crate::{
     Kind, Preprocessing, Profile,

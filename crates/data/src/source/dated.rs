@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::{Cells, Description, Source, Value, YEARS, parts::Part};
-use crate::{DataError, Moment, Problem};
+use crate::{DataError, Moment, Problem, known_keys::IdHash};
 
 /// The columns of a table whose rows each held for a while.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +52,11 @@ impl Periods {
     #[inline]
     pub fn get(&self, at: usize) -> Option<Period> {
         self.0.get(if self.0.len() == 1 { 0 } else { at }).copied()
+    }
+
+    /// The one period of all the rows, if they are known to have just one.
+    pub fn shared(&self) -> Option<Period> {
+        if let [only] = self.0[..] { Some(only) } else { None }
     }
 }
 
@@ -156,16 +161,34 @@ fn are_all_alike(cells: &Cells) -> bool {
 /// Samples go by its start, and so take in other customers at each date. A customer's own key would cost far more to
 /// work out, and most rows never need it.
 #[inline]
-pub(super) fn row_key(id: &str, Period { from, to }: Period) -> CustomerKey {
-    let (id, dates) = (xxh3_128(id.as_bytes()), [from.0.to_le_bytes(), to.0.to_le_bytes()]);
-    let [start, customer] =
-        [id as u64 ^ xxh3_64(dates.as_flattened()), (id >> 64) as u64].map(u64::to_be_bytes);
-    CustomerKey(bytemuck::cast([start, customer, dates[0], dates[1]]))
+pub(super) fn row_key(id: &[u8], period: Period) -> CustomerKey {
+    let id = xxh3_128(id);
+    let [start, customer] = [id as u64 ^ hash_of(period), (id >> 64) as u64].map(u64::to_be_bytes);
+    CustomerKey(bytemuck::cast([start, customer, period.from.0.to_le_bytes(), period.to.0.to_le_bytes()]))
+}
+
+#[inline]
+fn hash_of(Period { from, to }: Period) -> u64 {
+    xxh3_64([from.0.to_le_bytes(), to.0.to_le_bytes()].as_flattened())
 }
 
 /// The part of a [`row_key`] that all of one customer's rows have alike.
-pub(super) fn customers_part(row: &CustomerKey) -> u64 {
+#[inline]
+pub(crate) fn customers_part(row: &CustomerKey) -> u64 {
     u64::from_be_bytes(row.0.as_chunks().0[1])
+}
+
+/// The period in a [`row_key`].
+#[inline]
+pub(crate) fn period_in(row: &CustomerKey) -> Period {
+    let [from, to] = [2, 3].map(|at| Moment(i64::from_le_bytes(row.0.as_chunks().0[at])));
+    Period { from, to }
+}
+
+/// The whole hash of the ID in a [`row_key`].
+#[inline]
+pub(crate) fn id_hash(row: &CustomerKey) -> IdHash {
+    [customers_part(row), row.prefix() ^ hash_of(period_in(row))]
 }
 
 /// Reads a column that holds nothing but dates, so that `20260131` and `202601` are dates too. A month stands for its

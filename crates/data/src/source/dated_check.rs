@@ -3,10 +3,7 @@
 //! It covers every row, and knows nothing of the loans. Only short hashes of the IDs are sorted, so a clash among those is
 //! a mere suspicion, which a second reading confirms and names.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::SystemTime,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytemuck::Pod;
 use charter::{CustomerKey, Digest};
@@ -15,7 +12,8 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Batch, Period, Source, Stretch, dated::customers_part, first_error, lowest::Lowest, piles::Piles,
+    Batch, Period, Source, Stretch, contents::Stamps, dated::customers_part, first_error, lowest::Lowest,
+    piles::Piles,
 };
 use crate::{Calendar, DataError, Doubt, Moment, Problem, doubt::Concern, preprocessing::SAMPLE_ROWS};
 
@@ -28,8 +26,10 @@ const MAX_SUSPECTS: usize = 64;
 /// The files that have passed together, which spares the next check those that have not changed. It names no customer.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CheckedDates {
-    /// By a digest of each file's stamp, and of how it is read.
+    /// By a digest of each file's [contents](Source::contents).
     files: BTreeMap<Digest, Days>,
+    #[serde(default)]
+    stamps: Stamps,
     /// For periods. See [`Calendar::Periods`].
     last_step: Option<i64>,
 }
@@ -41,6 +41,11 @@ type Days = BTreeMap<Moment, u64>;
 type CarryOn<'a> = &'a (dyn Fn() -> Result<(), DataError> + Sync);
 
 impl CheckedDates {
+    /// Of all the files' bytes and names, and of how they are read.
+    pub fn digest(&self) -> Digest {
+        Digest::of_json(&Vec::from_iter(self.files.keys()))
+    }
+
     /// How many rows each snapshot has, or how many periods begin on each day.
     pub fn days(&self) -> BTreeMap<Moment, u64> {
         let mut all = Days::new();
@@ -68,19 +73,18 @@ impl Source {
     /// Refuses two rows of one customer and date, periods that overlap, and any date that cannot be read. It does not
     /// read again what has passed `earlier`, unless a new file could clash with that.
     pub fn check_dates(&self, earlier: &CheckedDates, carry_on: CarryOn) -> Result<CheckedDates, DataError> {
-        let digest = |file: usize| {
-            let (entry, reading) = (&self.files[file], self.description.reading());
-            let written = entry.written.duration_since(SystemTime::UNIX_EPOCH).ok();
-            (file, Digest::of_json(&(reading, &entry.name, entry.len, written, &entry.stamp)))
+        let check = || {
+            let (files, stamps) = self.contents(&earlier.stamps, carry_on)?;
+            let checked = match self.description.valid {
+                None => self.check_snapshots(&files, earlier, carry_on)?,
+                Some(_) if BTreeSet::from_iter(files.values()).into_iter().eq(earlier.files.keys()) => {
+                    earlier.clone()
+                }
+                Some(_) => self.check_periods(&files, carry_on)?,
+            };
+            Ok(CheckedDates { stamps, ..checked })
         };
-        let files = BTreeMap::from_iter(self.filled().map(digest));
-        self.unless_changed(match self.description.valid {
-            None => self.check_snapshots(&files, earlier, carry_on),
-            Some(_) if BTreeSet::from_iter(files.values()).into_iter().eq(earlier.files.keys()) => {
-                Ok(earlier.clone())
-            }
-            Some(_) => self.check_periods(&files, carry_on),
-        })
+        self.unless_changed(check())
     }
 
     /// What a member should hear of a table that has passed that check.
@@ -105,7 +109,7 @@ impl Source {
         self.pile_up(&Vec::from_iter(shared), (&piles, record), carry_on)?;
 
         let repeats = piles.map(|sorted| suspects(sorted.windows(2).filter(|it| it[0] == it[1])))?;
-        let checked = CheckedDates { files: by_digest(days, files), last_step: None };
+        let checked = CheckedDates { files: by_digest(days, files), ..<_>::default() };
         self.refuse_clashes(&checked.calendar(), &repeats.concat(), CustomerKey::prefix)?;
         Ok(checked)
     }
@@ -136,7 +140,8 @@ impl Source {
                 |it: &&[[i64; 3]]| it[0][0] == it[1][0] && it[1][1] < it[0][2].saturating_add(last_step);
             suspects(held.windows(2).filter(overlap))
         })?;
-        let checked = CheckedDates { files: by_digest(days, files), last_step: Some(last_step) };
+        let checked =
+            CheckedDates { files: by_digest(days, files), last_step: Some(last_step), ..<_>::default() };
         self.refuse_clashes(&checked.calendar(), &overlaps.concat(), customers_part)?;
         Ok(checked)
     }
@@ -163,14 +168,20 @@ impl Source {
                 own.add(batch, || Some(false));
                 sample.lock().join(own);
             }
-            let mut own = Vec::from_iter(batch.live().map(|(at, _)| batch.periods[at].from));
-            own.sort_unstable();
-            let counts =
-                Vec::from_iter(own.chunk_by(Moment::eq).map(|it| (it[0].midnight(), it.len() as u64)));
+            let mut records = Vec::with_capacity(batch.ids.keys.len());
+            records.extend(batch.live().map(|(at, _)| record(batch, at)));
+            let counts = match batch.periods.shared().filter(|_| !records.is_empty()) {
+                Some(period) => vec![(period.from.midnight(), records.len() as u64)],
+                None => {
+                    let mut own = Vec::from_iter(batch.live().map(|(at, _)| batch.periods[at].from));
+                    own.sort_unstable();
+                    own.chunk_by(Moment::eq).map(|it| (it[0].midnight(), it.len() as u64)).collect()
+                }
+            };
             if let Some(days) = days.lock().get_mut(&file) {
                 counts.into_iter().for_each(|(day, rows)| *days.entry(day).or_default() += rows);
             }
-            piles.add(&Vec::from_iter(batch.live().map(|(at, _)| record(batch, at))))
+            piles.add(&records)
         })?;
         sample.into_iter().for_each(|sample| _ = self.sampled.set(sample.into_inner()));
         Ok(days.into_inner())

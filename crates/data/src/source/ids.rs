@@ -1,6 +1,10 @@
 //! The column of IDs: reading it, and putting a whole file's IDs in a roster's order.
 
-use std::{collections::BTreeMap, io::Write, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io::Write,
+    sync::{Arc, LazyLock},
+};
 
 use arrow_array::{
     Array, ArrayRef, BinaryArray, StringArray,
@@ -26,7 +30,8 @@ pub(crate) const ROWS_PER_TASK: usize = 1_024;
 
 /// A batch's IDs. Each is taken exactly as it is written, with any spaces or leading zeros, unless an [`IdForm`] says otherwise.
 pub(crate) struct Ids {
-    pub text: StringArray,
+    /// A dated table's integers are written out only if that is asked for, which it seldom is.
+    pub text: LazyLock<StringArray, Box<dyn FnOnce() -> StringArray + Send>>,
     /// The column itself, if the file holds integers there.
     pub(super) integers: Option<ArrayRef>,
     /// The customers' keys or, in a dated table, [the rows' own](row_key).
@@ -45,6 +50,14 @@ impl Ids {
         form: &IdForm,
         first_row: u64,
     ) -> Result<Self, Problem> {
+        if let Cells::Typed(typed) = cells
+            && periods.get(0).is_some()
+            && *form == IdForm::default()
+            && let Some(ids) =
+                Self::dated::<Int64Type>(typed, periods).or_else(|| Self::dated::<UInt64Type>(typed, periods))
+        {
+            return Ok(ids);
+        }
         let bad =
             |at: usize, cause| Problem::BadId { column: column.into(), row: first_row + at as u64, cause };
         let bytes = as_text(column, cells, form, first_row)?;
@@ -90,15 +103,38 @@ impl Ids {
             _ => None,
         };
         let key = |at: usize| match periods.get(at) {
-            Some(period) => row_key(text.value(at), period),
+            Some(period) => row_key(text.value(at).as_bytes(), period),
             None => CustomerKey::of(text.value(at)),
         };
-        Ok(Self { keys: positions.map(key).collect(), text, integers, first_dotted, decimals })
+        let keys = positions.map(key).collect();
+        Ok(Self { keys, text: LazyLock::new(Box::new(|| text)), integers, first_dotted, decimals })
+    }
+
+    /// What [`Self::read`] gives for a dated table's integers, each of which is a sound ID. `None` for any other cells.
+    fn dated<T: ArrowPrimitiveType<Native: itoa::Integer>>(
+        cells: &ArrayRef,
+        periods: &Periods,
+    ) -> Option<Self> {
+        let numbers = cells.as_primitive_opt::<T>().filter(|it| it.null_count() == 0)?.values();
+        let key =
+            |(at, &id): (usize, &T::Native)| row_key(itoa::Buffer::new().format(id).as_bytes(), periods[at]);
+        let (keys, integers) = (numbers.iter().enumerate().map(key).collect(), cells.clone());
+        let text =
+            move || cast(&integers, &DataType::Utf8).expect("integers can be written").as_string().clone();
+        let text = LazyLock::new(Box::new(text) as _);
+        Some(Self {
+            keys,
+            text,
+            integers: Some(cells.clone()),
+            first_dotted: None,
+            decimals: BTreeMap::new(),
+        })
     }
 
     pub fn of(customers: impl Iterator<Item = CustomerId>) -> Self {
         let (text, keys): (Vec<_>, _) = customers.map(|it| (it.to_string(), it.key())).unzip();
-        Self { text: text.into(), integers: None, keys, first_dotted: None, decimals: BTreeMap::new() }
+        let text = LazyLock::new(Box::new(|| text.into()) as _);
+        Self { text, integers: None, keys, first_dotted: None, decimals: BTreeMap::new() }
     }
 
     pub fn are_integers(&self) -> bool {
@@ -112,7 +148,16 @@ impl Ids {
 
     /// Works out the customer's key afresh, which is the only way in a dated table.
     pub fn customers_key(&self, position: usize) -> CustomerKey {
-        CustomerKey::of(self.text.value(position))
+        let mut digits = itoa::Buffer::new();
+        let integers = self.integers.as_ref();
+        match (
+            integers.and_then(|it| it.as_primitive_opt::<Int64Type>()),
+            integers.and_then(|it| it.as_primitive_opt::<UInt64Type>()),
+        ) {
+            (Some(ids), _) => CustomerKey::of(digits.format(ids.value(position))),
+            (_, Some(ids)) => CustomerKey::of(digits.format(ids.value(position))),
+            _ => CustomerKey::of(self.text.value(position)),
+        }
     }
 
     pub fn customer(&self, position: usize) -> CustomerId {

@@ -63,10 +63,10 @@ impl Lowest {
 
     /// `label` is called for each row in turn. One that has none is left out.
     pub fn add(&mut self, batch: &Batch, mut label: impl FnMut() -> Option<bool>) {
-        let mut ids = batch.ids.text.iter().flatten();
+        let ids = || batch.ids.text.iter().flatten();
         self.ids.has_dotted |= batch.ids.first_dotted.is_some();
         batch.ids.decimals.keys().for_each(|it| self.ids.decimals |= it.bit());
-        self.ids.has_fractions |= !batch.ids.are_integers() && ids.any(|id| without_fraction(id).is_some());
+        self.ids.has_fractions |= !batch.ids.are_integers() && ids().any(|id| without_fraction(id).is_some());
         for (at, &key) in batch.ids.keys.iter().enumerate() {
             if let Some(label) = label().filter(|_| key.prefix() <= self.highest && !batch.is_deleted(at)) {
                 self.kept.push((key, batch.row_number(at), label));

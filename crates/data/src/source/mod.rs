@@ -4,6 +4,7 @@ mod cells;
 mod changes;
 mod coded;
 mod comparison;
+mod contents;
 mod csv;
 pub(crate) mod dated;
 mod dated_check;

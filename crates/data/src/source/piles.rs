@@ -90,7 +90,11 @@ where
                 let read = file.read_exact_at(bytemuck::cast_slice_mut(&mut all[start..]), offset);
                 read.map_err(DataError::disk(Scratch::folder()))?;
             }
-            all.sort_unstable();
+            // One number compares much faster than an array.
+            all.sort_unstable_by_key(|record| record[0]);
+            if N > 1 {
+                all.chunk_by_mut(|a, b| a[0] == b[0]).for_each(<[_]>::sort_unstable);
+            }
             Ok(look(&all))
         };
         first_error(self.piles.par_iter().map(sort))

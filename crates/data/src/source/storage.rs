@@ -43,6 +43,10 @@ pub trait Storage: Send + Sync {
     fn is_remote_at(&self, _file: &Entry, _offset: u64) -> bool {
         self.is_remote()
     }
+    /// Whether no write can leave a listed file's stamp as it is, even one that keeps its length and its time.
+    fn vouches_for(&self, file: &Entry) -> bool {
+        self.is_remote() && !file.stamp.is_empty()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -89,6 +93,10 @@ impl Storage for OpenFile {
     fn read(&self, _: &Entry, range: Range<u64>) -> Result<Bytes, Problem> {
         read_at(&self.file, range)
     }
+
+    fn vouches_for(&self, _: &Entry) -> bool {
+        has_sure_stamp(&self.file)
+    }
 }
 
 /// A folder of partitions. They may be too many to keep open, so a change to one while it is read is an error.
@@ -126,6 +134,10 @@ impl Storage for Folder {
     fn read(&self, file: &Entry, range: Range<u64>) -> Result<Bytes, Problem> {
         read_at(&File::open(self.0.join(&file.name))?, range)
     }
+
+    fn vouches_for(&self, file: &Entry) -> bool {
+        File::open(self.0.join(&file.name)).is_ok_and(|file| has_sure_stamp(&file))
+    }
 }
 
 impl Storage for Bytes {
@@ -142,6 +154,15 @@ impl Storage for Bytes {
 /// A writer can put the modification time back, but not the change time.
 fn stamp(file: &Metadata) -> String {
     format!("{} {}.{}", file.ino(), file.ctime(), file.ctime_nsec())
+}
+
+/// FUSE, SMB and FAT may make the change time up from the other, and one in whole seconds misses a quick second write.
+fn has_sure_stamp(file: &File) -> bool {
+    /// ext4, XFS, Btrfs, ZFS, tmpfs, overlayfs and NFS.
+    const KEEP_CHANGE_TIMES: [u32; 7] =
+        [0xEF53, 0x5846_5342, 0x9123_683E, 0x2FC1_2FC1, 0x0102_1994, 0x794C_7630, 0x6969];
+    rustix::fs::fstatfs(file).is_ok_and(|it| KEEP_CHANGE_TIMES.contains(&(it.f_type as u32)))
+        && file.metadata().is_ok_and(|it| it.ctime_nsec() != 0)
 }
 
 fn read_at(file: &File, range: Range<u64>) -> Result<Bytes, Problem> {

@@ -5,7 +5,7 @@ use std::{
     fs,
     ops::Range,
     sync::{Arc, atomic::AtomicBool},
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use arrow_array::{Date32Array, Int32Array, TimestampMillisecondArray, types::Date32Type};
@@ -318,17 +318,140 @@ fn todays_lost_values_halt_beside_snapshots_but_dormant_customers_do_not_beside_
     assert!(!halts(PERIODS, "from,to", periods.collect(), 2));
 }
 
+/// A month from 1 to 26, a customer, and the cells that it would have then if nothing were amiss.
+type Spoil<'a> = &'a dyn Fn(u32, u64, [String; 6]) -> [String; 6];
+
+/// Customers come and go. They have steady pay, a sum for the year to date, a bonus in December, a rate that is the same
+/// for all and changes once, the day of a last payment, and a column that begins late.
+fn honest(month: u32, id: u64) -> [String; 6] {
+    let (first, of_year) = (Month::new(2024, month).start().date(), (month - 1) % 12 + 1);
+    let pay = 1500 + random([id, 0, 7], 3000) + 5 * u64::from(month) + random([id, month.into(), 8], 100);
+    let bonus = random([id, month.into(), 9], 100) + if of_year == 12 { pay } else { 0 };
+    let paid = first + Days::new(random([id, month.into(), 10], 28));
+    let late = if month > 9 { random([id, 0, 11], 500).to_string() } else { String::new() };
+    let rate = if month > 15 { 5 } else { 2 };
+    let [pay, to_date, bonus, rate] = [pay, pay * u64::from(of_year), bonus, rate].map(|it| it.to_string());
+    [pay, to_date, bonus, rate, paid.to_string(), late]
+}
+
+/// What a run would find in a history, in words, each with whether it halts. Also what the next run would be given.
+fn months_findings(lines: &str, spoil: Spoil, earlier: Option<&Tables>) -> (Vec<(String, bool)>, Tables) {
+    let row = |month: u32, id| {
+        let [from, to] =
+            [month, month + 1].map(|it| Month::new(2024, it).plus(1).start().date() - Days::new(1));
+        format!("{id},{from},{to},{}\n", spoil(month, id, honest(month, id)).join(","))
+    };
+    let rows =
+        (1..=26).flat_map(|month| (40 * month..3000 + 60 * month).map(move |id| row(month, id.into())));
+    let export = csv(
+        lines,
+        &format!("customer_id,from,to,pay,to_date,bonus,rate,paid,late\n{}", String::from_iter(rows)),
+    );
+    let (_, bins, (history, _)) = join(&export, &[(1, 3)]).unwrap();
+    let tables = Tables::new(bins, history.clone(), Some(history));
+    let found =
+        tables.findings(earlier, true, &[]).into_iter().map(|(_, it)| (it.change.to_string(), it.halts));
+    (found.filter(|(words, _)| words.starts_with("by the end of")).collect(), tables)
+}
+
+#[test]
+fn a_broken_month_halts_until_it_is_accepted_and_what_comes_with_the_seasons_does_not() {
+    let in_august = |change: fn(u64, &str) -> String| {
+        move |month, id, mut cells: [String; 6]| {
+            if month == 20 {
+                cells[0] = change(id, &cells[0]);
+            }
+            cells
+        }
+    };
+    let shuffled = |month, id, cells| if month == 20 { honest(month, id + 1) } else { cells };
+    let spoils: [(Spoil, _); 5] = [
+        (&in_august(|_, pay| format!("{pay}00")), "most values in column `pay` have moved"),
+        (
+            &in_august(|id, pay| if id % 3 == 0 { format!("{pay}00") } else { pay.into() }),
+            "some values in column `pay`",
+        ),
+        (&in_august(|_, _| String::new()), "column `pay` has lost"),
+        (&in_august(|_, _| "0".into()), "column `pay`"),
+        (&shuffled, "IDs are shuffled"),
+    ];
+    for lines in ["as_of = 'from'\nignore = ['to']", PERIODS] {
+        let (found, sound) = months_findings(lines, &|_, _, cells| cells, None);
+        assert_eq!(found, [], "{lines}");
+        for (spoil, words) in spoils {
+            let (found, accepted) = months_findings(lines, spoil, Some(&sound));
+            let (first, halts) = found.first().expect(words);
+            assert!(
+                first.starts_with("by the end of 2025-08, ") && first.contains(words) && *halts,
+                "{found:?}"
+            );
+            assert_eq!(months_findings(lines, spoil, Some(&accepted)).0, []);
+        }
+        assert_eq!(months_findings(&format!("{lines}\nvolatile = ['pay']"), spoils[0].0, None).0, []);
+    }
+}
+
 /// Notes the name of each file that is read.
-struct Watched(Arc<dyn Storage>, Mutex<Vec<String>>);
+struct Watched {
+    storage: Arc<dyn Storage>,
+    read: Mutex<Vec<String>>,
+    /// Whether it is like a file system that keeps no time of change, and on which every file has the same time.
+    is_forgetful: bool,
+}
 
 impl Storage for Watched {
     fn list(&self) -> Result<Vec<Entry>, Problem> {
-        self.0.list()
+        let forget = |it| Entry { written: SystemTime::UNIX_EPOCH, stamp: String::new(), ..it };
+        Ok(self
+            .storage
+            .list()?
+            .into_iter()
+            .map(|it| if self.is_forgetful { forget(it) } else { it })
+            .collect())
     }
 
     fn read(&self, file: &Entry, range: Range<u64>) -> Result<Bytes, Problem> {
-        self.1.lock().push(file.name.clone());
-        self.0.read(file, range)
+        self.read.lock().push(file.name.clone());
+        self.storage.read(file, range)
+    }
+
+    fn vouches_for(&self, _: &Entry) -> bool {
+        !self.is_forgetful
+    }
+}
+
+/// Also gives the name of a file for each time that it was read.
+fn check_watched(
+    export: &Export,
+    earlier: &CheckedDates,
+    is_forgetful: bool,
+) -> Result<(CheckedDates, Vec<String>), DataError> {
+    let table = Description::find(export.0.path(), "bank")?;
+    let storage = Arc::new(Watched { storage: table.local_storage()?, read: Mutex::default(), is_forgetful });
+    let source: Source = table.open_in(storage.clone())?;
+    storage.read.lock().clear();
+    let kept: CheckedDates = serde_json::from_slice(&serde_json::to_vec(earlier).unwrap()).unwrap();
+    let checked = source.check_dates(&kept, &|| Ok(()))?;
+    let read = storage.read.lock().clone();
+    assert_eq!(checked, source.check_dates(&CheckedDates::default(), &|| Ok(()))?);
+    Ok((checked, read))
+}
+
+#[test]
+fn a_snapshot_is_known_by_its_bytes_whatever_its_length_and_its_time() {
+    for is_forgetful in [false, true] {
+        let export = history(SNAPSHOTS, []);
+        let check = |last_row: &str, earlier: &CheckedDates| {
+            add(&export, "all.csv", format!("customer_id,month,a\n1,202501,5\n{last_row}\n"));
+            let file = fs::File::open(export.0.path().join("rows/all.csv")).unwrap();
+            file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+            check_watched(&export, earlier, is_forgetful)
+        };
+        let (first, _) = check("2,202501,6", &CheckedDates::default()).unwrap();
+        let (again, read) = check("2,202501,6", &first).unwrap();
+        assert_eq!((again.digest(), read.len()), (first.digest(), 1), "it is read only for its digest");
+        assert_ne!(check("2,202501,7", &again).unwrap().0.digest(), first.digest());
+        assert_refused(check("1,202501,6", &again), &["row 2 has the same customer and date as row 1"]);
     }
 }
 
@@ -341,16 +464,10 @@ fn a_snapshot_is_checked_once_unless_it_changes_or_a_new_file_has_its_date() {
     let export = history(SNAPSHOTS, [1, 2].map(|month| (format!("{month}.parquet"), file(month, 0..100))));
     let mut checked = CheckedDates::default();
     let mut check = || {
-        let table = Description::find(export.0.path(), "bank")?;
-        let storage = Arc::new(Watched(table.local_storage()?, Mutex::default()));
-        let source: Source = table.open_in(storage.clone())?;
-        storage.1.lock().clear();
-        let kept: CheckedDates = serde_json::from_slice(&serde_json::to_vec(&checked).unwrap()).unwrap();
-        checked = source.check_dates(&kept, &|| Ok(()))?;
-        let mut read = storage.1.lock().clone();
+        let mut read;
+        (checked, read) = check_watched(&export, &checked, false)?;
         read.sort();
         read.dedup();
-        assert_eq!(checked, source.check_dates(&CheckedDates::default(), &|| Ok(()))?);
         Ok(read)
     };
     assert_eq!(check().unwrap(), ["1.parquet", "2.parquet"]);

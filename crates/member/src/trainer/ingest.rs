@@ -293,8 +293,13 @@ impl Session {
                 Some(self.shard(file, (roster, preprocessing), self.history_folder(order)).await?)
             }
             (Some((History::Dated(table, dates), roster)), Some(months)) => Some(
-                Box::pin(self.join((*table, dates), (roster, months), preprocessing, order.served_run))
-                    .await?,
+                Box::pin(self.join(
+                    (*table, dates, &current.profile),
+                    (roster, months),
+                    preprocessing,
+                    order.served_run,
+                ))
+                .await?,
             ),
             (Some((History::Dated(..), _)), None) => return Err(TrainerError::NoLoans),
             (_, Some(_)) => return Err(TrainerError::HistoryUndated),

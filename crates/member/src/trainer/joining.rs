@@ -9,7 +9,7 @@ use charter::{Digest, RunId};
 use cluster::{
     blocking, folders, shards::Source as _, store::unless_lost, tables::watched, wire, work::Workshop,
 };
-use data::{Calendar, CheckedDates, Doubt, HISTORY, Join, Months, Roster, Source};
+use data::{Calendar, CheckedDates, Doubt, HISTORY, Join, Months, Profile, Roster, Source};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
@@ -96,15 +96,16 @@ impl Session {
     }
 
     /// Stores a row for each loan, and returns those with any doubts about the history. It is not read if the `served`
-    /// version was made from the same files, loans and bins.
+    /// version was made from the same bytes, loans and bins.
     pub async fn join(
         &self,
-        (table, dates): (Unsorted, CheckedDates),
+        (mut table, dates, todays): (Unsorted, CheckedDates, &Profile),
         (roster, months): (Digest, Digest),
         preprocessing: Digest,
         served: Option<RunId>,
     ) -> Result<(Part, Vec<String>), TrainerError> {
-        let files = (table.source.outline(), table.source.stamp(), table.source.tolerance());
+        table.source.tolerate_as_in(todays);
+        let files = (table.source.outline(), dates.digest(), table.source.tolerance());
         let basis = Digest::of_json(&(files, roster, months, preprocessing));
         let outcome = match self.copy_join(served, basis, &table).await? {
             Some(outcome) => outcome,

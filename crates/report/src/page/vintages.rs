@@ -27,7 +27,21 @@ impl Vintages {
                  their application's last answer."
             )
         });
-        all_young.into_iter().chain(late).collect()
+        let left_out = (self.nulls_left_out > 0).then(|| {
+            format!(
+                "{} applications with a null `default` are left out, as no loans. If they are running loans, give \
+                 `--nulls running`.",
+                self.nulls_left_out
+            )
+        });
+        let in_doubt = (self.nulls_in_doubt > 0).then(|| {
+            format!(
+                "{} applications with a null `default` count as running loans, though they were declined or referred. \
+                 If they are no loans, the default rates are too low: take them out of the file.",
+                self.nulls_in_doubt
+            )
+        });
+        all_young.into_iter().chain(late).chain(left_out).chain(in_doubt).collect()
     }
 
     pub(super) fn section(&self) -> Result<Markup> {

@@ -5,9 +5,9 @@ use std::path::Path;
 use anyhow::{Context, anyhow, bail, ensure};
 use charter::Row;
 use chrono::{Months, NaiveDate, Utc};
-use clap::Args;
+use clap::{Args, ValueEnum};
 use data::{CustomerList, Description, LoanTerms, Moment, Roster};
-use report::{DatedOutcomes, Known, LoanDates};
+use report::{DatedOutcomes, Known, LoanDates, Nulls};
 
 const DEFAULT_DATE: &str = "default_date";
 const APPLIED_ON: &str = "applied_on";
@@ -25,6 +25,17 @@ pub struct Ageing {
     /// The last day whose defaults are all among the outcomes [default: their latest `default_date`]
     #[arg(long, value_name = "YYYY-MM-DD", requires = "outcomes")]
     as_of: Option<NaiveDate>,
+    /// With a `default_date`, what a null `default` is [default: a running loan, unless it was declined]
+    #[arg(long, value_name = "MEANING", requires = "outcomes")]
+    nulls: Option<NullMeaning>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum NullMeaning {
+    /// A loan that has not defaulted so far
+    Running,
+    /// No loan, as in the table of loans that a training reads
+    LeftOut,
 }
 
 pub struct Outcomes {
@@ -50,8 +61,8 @@ pub fn read(file: &Path, ageing: &Ageing, product: Option<&str>) -> anyhow::Resu
         }
         let Some(defaulted) = source.dates(DEFAULT_DATE, &roster)? else {
             ensure!(
-                ageing.horizon.is_none() && ageing.as_of.is_none(),
-                "{}: `--horizon` and `--as-of` need a column `{DEFAULT_DATE}`",
+                ageing.horizon.is_none() && ageing.as_of.is_none() && ageing.nulls.is_none(),
+                "{}: `--horizon`, `--as-of` and `--nulls` need a column `{DEFAULT_DATE}`",
                 file.display()
             );
             return Ok(Outcomes { applications: roster, known: Known::Final(labels), of_other_products });
@@ -63,11 +74,13 @@ pub fn read(file: &Path, ageing: &Ageing, product: Option<&str>) -> anyhow::Resu
             file.display()
         );
         let began = began.unwrap_or_else(|| vec![None; labels.len()]);
-        let dates = |(began, defaulted): (Option<Moment>, Option<Moment>)| LoanDates {
-            began: began.map(Moment::date),
-            defaulted: defaulted.map(Moment::date),
-        };
-        let loans = began.into_iter().zip(defaulted).map(dates).collect();
+        let dates =
+            |((began, defaulted), label): ((Option<Moment>, Option<Moment>), &Option<bool>)| LoanDates {
+                began: began.map(Moment::date),
+                defaulted: defaulted.map(Moment::date),
+                is_null: label.is_none() && defaulted.is_none(),
+            };
+        let loans = began.into_iter().zip(defaulted).zip(&labels).map(dates).collect();
         let dated = dated(&applications, &labels, loans, ageing);
         let known = Known::Dated(dated.map_err(|error| anyhow!("{}: {error}", file.display()))?);
         Ok(Outcomes { applications: roster, known, of_other_products })
@@ -98,6 +111,17 @@ fn dated(
             _ => {}
         }
     }
+    // A table of loans may leave its young loans null. An older null, beside loans that have a 0, may be either kind.
+    let with_zero = labels.iter().zip(&loans).filter(|(label, _)| **label == Some(false));
+    let last_zero = with_zero.filter_map(|(_, loan)| loan.began).max();
+    let unclear = loans.iter().position(|it| it.is_null && it.began.is_some() && it.began < last_zero);
+    if let Some(at) = unclear.filter(|_| ageing.nulls.is_none()) {
+        bail!(
+            "application {:?} has a null `default`, and later ones have 0. Give `--nulls left-out` if a null is no loan, as \
+             when it was declined, or `--nulls running` if it is a loan that has not ended",
+            id(at).as_str()
+        );
+    }
     let as_of = match ageing.as_of {
         Some(day) => day,
         None => {
@@ -122,7 +146,11 @@ fn dated(
             as_of
         }
     };
-    Ok(DatedOutcomes { loans, as_of, horizon_months: ageing.horizon.unwrap_or(USUAL_HORIZON_MONTHS) })
+    let nulls = ageing.nulls.map(|it| match it {
+        NullMeaning::Running => Nulls::Running,
+        NullMeaning::LeftOut => Nulls::LeftOut,
+    });
+    Ok(DatedOutcomes { loans, as_of, horizon_months: ageing.horizon.unwrap_or(USUAL_HORIZON_MONTHS), nulls })
 }
 
 /// A mistyped year would otherwise make every young loan count as repaid. `days` must not be empty.

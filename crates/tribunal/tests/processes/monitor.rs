@@ -141,11 +141,22 @@ async fn with_dates_a_loan_meets_its_prediction_only_at_the_horizon() {
     assert_eq!(vintages.months["2020-01"].defaulted[..4], [0.0, 0.0, 0.5, 0.5]);
     assert_eq!((vintages.as_of.as_str(), vintages.months["2020-02"].defaulted.len()), ("2021-06-30", 16));
 
+    // The table of loans has a null for a declined application, and other files for a running loan.
+    fs::write(&file, format!("application_id,default,applied_on,default_date\n{earlier}D,,2020-01-12,\n"))
+        .unwrap();
+    assert_fails_naming(
+        consortium.command(&command).await,
+        &["\"D\"", "--nulls left-out", "--nulls running"],
+    );
+    for (meaning, loans) in [("left-out", 2), ("running", 3)] {
+        assert_eq!(monitor(&["--nulls", meaning]).await.vintages.unwrap().months["2020-01"].loans, loans);
+    }
+
     let ids = Vec::from_iter((0..400).map(|at| format!("A-{at}")));
     let apply =
         |(customer, id)| Application { application_id: Some(id), ..Application::new(customer, false) };
     let applications = consortium.customers().into_iter().zip(ids.iter().map(String::as_str)).map(apply);
-    consortium.client().decide_all(&Vec::from_iter(applications)).await.unwrap();
+    let answers = consortium.client().decide_all(&Vec::from_iter(applications)).await.unwrap();
     // One loan in ten defaults in its third month, and as many in their ninth. The rest are running.
     let day = |days| chrono::Utc::now().date_naive() + chrono::Days::new(days);
     let row = |at: usize| match at % 10 {
@@ -163,6 +174,18 @@ async fn with_dates_a_loan_meets_its_prediction_only_at_the_horizon() {
     assert_eq!(at_twelve.outcomes.unwrap().default_rate, 0.2);
     assert_eq!(at_twelve.challenge.unwrap().challenger_outcomes.unwrap().default_rate, 0.2);
     assert!(fs::read_to_string(&page).unwrap().contains("Defaults by months on book"));
+
+    // If no declined application has an outcome, those made no loan.
+    let is_declined = |at: usize| answers[at].action == client::Action::Decline;
+    let (declined, lent) = (|at| format!("A-{at},,\n"), (0..400).filter(|&at| !is_declined(at)).count());
+    let all = (0..400).map(|at| if is_declined(at) { declined(at) } else { row(at) });
+    fs::write(&file, format!("application_id,default,default_date\n{}", String::from_iter(all))).unwrap();
+    let obeyed = monitor(&["--horizon", "6"]).await;
+    assert!(lent < 400);
+    assert_eq!(
+        (obeyed.outcomes.unwrap().applications, obeyed.vintages.unwrap().nulls_left_out),
+        (lent, 400 - lent)
+    );
 
     // A mistyped year or two ages no loan.
     for strays in [format!("X,1,{}\n", day(600)), "X,1,2999-01-01\nY,1,2999-02-01\n".into()] {

@@ -1,11 +1,16 @@
 //! The members' side of dated histories.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, sync::Arc};
 
+use arrow_array::Float32Array;
+use cluster::store::{Store, StoreConfig};
 use control::{operator::Published, reports::Report};
 use data::synth::{self, World};
+use local::Records;
 use member::disclosure;
+use rustix::process::Signal;
 use serde_json::Value;
+use servers::S3;
 
 use super::{
     damage::files,
@@ -125,6 +130,89 @@ async fn a_refresh_keeps_the_last_join_until_the_files_or_the_loans_change_and_e
     consortium.world.write(&consortium.settings.data, drop).unwrap();
     success(consortium.command(&["refresh"]).await);
     assert!(dated_rows(&consortium, member).await > joined);
+
+    // The same bytes, exported again, are not joined again.
+    let times = consortium.times_joined();
+    consortium.world.write(&consortium.settings.data, drop).unwrap();
+    success(consortium.command(&["refresh"]).await);
+    assert_eq!(consortium.times_joined(), times);
+}
+
+#[tokio::test]
+async fn a_month_with_an_emptied_column_halts_the_first_training_and_once_accepted_no_other_run() {
+    let consortium = Consortium::under(book(3000), &TERMS).await;
+    let member = consortium.world.members().nth(1).unwrap();
+    let file = consortium.settings.data.join(format!("history/{member}-rows/2024-03-31.parquet"));
+    let table = data::Source::at(&consortium.file(member)).unwrap();
+    let records = Records::read(&file).unwrap();
+    let has_fractions = |column: &&str| records.texts(column).unwrap().iter().any(|it| it.contains('.'));
+    let column = table.features(false).into_iter().find(has_fractions).unwrap();
+    let nulls = Float32Array::new_null(records.customers().unwrap().len());
+    records.with(column, Arc::new(nulls)).unwrap().write(&file).unwrap();
+    let words = format!("in its history, by the end of 2024-03, column `{column}` has lost");
+    assert_fails_naming(consortium.command(&["train"]).await, &[member, &words]);
+    assert!(consortium.train_accepting(&[member]).await.warning.unwrap().contains(&words));
+    for command in ["refresh", "train"] {
+        assert!(
+            !consortium.json::<Published>(&[command]).await.warning.unwrap_or_default().contains("2024-03")
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn histories_and_loans_in_a_bucket_give_the_same_model_and_a_replaced_object_is_checked_again() {
+    let s3 = S3::start(&["exports"]).unwrap();
+    let config = s3.config("exports");
+    let consortium = Consortium::up_with(book(3000), |settings| {
+        (settings.replicas, settings.workers) = (1, 1);
+        settings.amendments.extend(TERMS.map(String::from));
+    })
+    .await;
+    let (expected, store) = (consortium.train().await.model_digest, Store::open(&config).unwrap());
+    let history = consortium.settings.data.join("history");
+    let StoreConfig { endpoints, credentials: Some(key), authority: Some(pem), .. } = &config else {
+        panic!()
+    };
+    let access = format!("s3 = {{ endpoints = {endpoints:?}, credentials = {key:?}, authority = {pem:?} }}");
+    for file in files(&history) {
+        let bytes = fs::read(&file).unwrap();
+        if file.extension().unwrap() == "toml" {
+            let lines = String::from_utf8(bytes).unwrap().replace("source = \"", "source = \"s3://exports/");
+            fs::write(file, format!("{lines}\n{access}")).unwrap();
+        } else {
+            store.put(text(file.strip_prefix(&history).unwrap()), bytes.into()).await.unwrap();
+            fs::remove_file(file).unwrap();
+        }
+    }
+    assert_eq!(consortium.train().await.model_digest, expected);
+    success(consortium.command(&["refresh"]).await);
+    assert_eq!(consortium.times_joined(), [2; 3]);
+    let doctor = success(consortium.command(&["doctor"]).await);
+    assert!(doctor.contains("100.0% of the loans find a row"), "{doctor}");
+
+    let member = consortium.world.members().nth(1).unwrap();
+    let [march, april] = ["03-31", "04-30"].map(|day| format!("{member}-rows/2024-{day}.parquet"));
+    store.put(&april, store.get(&march).await.unwrap().unwrap()).await.unwrap();
+    assert_fails_naming(
+        consortium.command(&["refresh"]).await,
+        &[member, "has the same customer and date as row"],
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bank_on_two_sites_learns_the_same_from_its_loans_after_it_has_lost_one() {
+    let consortium = Consortium::up_with(book(3000), |settings| {
+        settings.two_sites = true;
+        settings.amendments.extend(TERMS.map(String::from));
+    })
+    .await;
+    let (expected, cluster) = (consortium.train().await.model_digest, &consortium.cluster);
+    let site = consortium.leader().await.site.unwrap();
+    cluster.nodes.iter().filter(|it| it.site.as_ref() == Some(&site)).for_each(|it| it.signal(Signal::KILL));
+    cluster.servers.iter().filter(|it| it.site == site).for_each(|it| it.signal(Signal::KILL));
+    for command in ["refresh", "train"] {
+        assert_eq!(consortium.json::<Published>(&[command]).await.model_digest, expected);
+    }
 }
 
 #[tokio::test]

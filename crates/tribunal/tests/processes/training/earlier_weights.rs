@@ -149,13 +149,18 @@ async fn earlier_weights_meet_the_gates_and_wait_for_approval() {
 }
 
 #[tokio::test]
-async fn no_weights_come_back_across_a_new_ban_or_a_new_secret() {
+async fn no_weights_come_back_across_a_new_ban_disclosure_or_secret() {
     let mut consortium = forgetful(&[]).await;
     publish(&consortium, &["train"]).await;
     restart_under(&mut consortium, "banned_columns=['postcode']").await;
     publish(&consortium, &["train", "--epochs", "7"]).await;
     assert_fails_naming(consortium.command(&["refresh", "--weights-of", "1"]).await, &["`banned_columns`"]);
     publish(&consortium, &["refresh", "--weights-of", "2"]).await;
+
+    restart_under(&mut consortium, "privacy.disclosure='rich'").await;
+    let refused = consortium.command(&["refresh", "--weights-of", "2"]).await;
+    assert_fails_naming(refused, &["`privacy.disclosure` has changed since version 2"]);
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["`privacy.disclosure`", "train"]);
 
     let member = consortium.world.members().nth(1).unwrap().to_owned();
     consortium.stop("").await;
