@@ -2,6 +2,7 @@
 
     python3 bench/broken_data.py target/release/tribunal --years 24 --seed 100
     python3 bench/broken_data.py target/release/tribunal --taiwan FOLDER
+    python3 bench/broken_data.py target/release/tribunal --snapshots    # each year as a dated history, with one month broken
 
 It needs NumPy, pandas and PyArrow. Each year has a trial cluster of its own, which trains once and then refreshes every
 month. Each month it is first offered a broken table, and then the honest one. A broken table that is published is rolled
@@ -13,6 +14,7 @@ as Parquet files with `customer_id` and the original columns between them.
 import argparse
 import collections
 import json
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -152,18 +154,60 @@ def follow(program: str, group: str, months: list[Table], breaks_a_month: int, r
     return verdicts
 
 
+def learn(program: str, group: str, months: list[Table], rng: Rng) -> list[Verdict]:
+    """The same for trainings on a dated history: three that each have one broken month, and then the honest one."""
+    verdicts, days = [], pd.date_range("2024-01-31", periods=len(months), freq="ME").date
+    with tempfile.TemporaryDirectory() as scratch:
+        data, history = Path(scratch, "data"), Path(scratch, "data/history")
+
+        def run(*words: str) -> str:
+            command = [program, *words, "--dir", f"{scratch}/cluster"]
+            done = subprocess.run(command, capture_output=True, text=True, check=False)
+            if done.returncode and "looks broken" not in done.stderr:
+                raise RuntimeError(done.stderr)
+            return done.stderr if done.returncode else ""
+
+        def write(member: str, tables: list[Table], lines: str = "") -> None:
+            tables[-1].to_parquet(data / f"{member}.parquet")
+            dated = pd.concat(it.assign(month=day) for it, day in zip(tables, days, strict=True))
+            dated.to_parquet(history / f"{member}.parquet", index=False)
+            (history / f"{member}.toml").write_text(f"source = '{member}.parquet'\nas_of = 'month'\n{lines}")
+
+        history.mkdir(parents=True)
+        own = Table({"customer_id": months[0].customer_id[:3000]}).assign(score=lambda it: rng.normal(size=len(it)))
+        loans = own.assign(loan=own.customer_id, day=days[2], default=(own.score + rng.normal(size=len(own)) > 1.5))
+        loans.to_parquet(history / "loans.parquet")
+        write("bank", [own] * len(days), "loans = { source = 'loans.parquet', id = 'loan', date = 'day', matures_months = 0 }")
+        write("insurer", [own] * len(days))
+        for kind in [*rng.choice(list(BREAKS), 3, replace=False), "honest"]:
+            at = rng.integers(1, len(months) - 1)
+            write("telecom", [BREAKS[kind](it, rng) if kind in BREAKS and n == at else it for n, it in enumerate(months)])
+            run("up", "--data", str(data), "--replicas", "1", "--label-epsilon", "off", "--seed", "1", "--detach")
+            try:
+                halt = run("train", "--epochs", "1")
+            finally:
+                run("down")
+                shutil.rmtree(f"{scratch}/cluster")
+            if halt and kind == "honest":
+                print(f"{group}, {months[0].shape}: {halt.split('What changed:')[-1].strip()}", file=sys.stderr)
+            verdicts.append((group, kind, bool(halt)))
+    return verdicts
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("program")
     parser.add_argument("--years", type=int, default=24)
     parser.add_argument("--seed", type=int, default=100, help="of the first year")
     parser.add_argument("--taiwan", type=Path, metavar="FOLDER")
+    parser.add_argument("--snapshots", action="store_true", help="train on each generated year as a dated history")
     parser.add_argument("--jobs", type=int, default=4)
     options = parser.parse_args()
 
     def generated(seed: int) -> list[Verdict]:
         rng, temper = np.random.default_rng(seed), list(TEMPERS)[seed % len(TEMPERS)]
-        verdicts = follow(options.program, temper, list(year(rng, temper)), 1, rng)
+        program, months = options.program, list(year(rng, temper))
+        verdicts = learn(program, temper, months, rng) if options.snapshots else follow(program, temper, months, 1, rng)
         print(f"year {seed}: {json.dumps([(group, str(kind), halted) for group, kind, halted in verdicts])}", file=sys.stderr)
         return verdicts
 

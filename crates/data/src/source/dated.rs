@@ -126,7 +126,7 @@ impl Source {
         }
         let read = |(name, mut cells): (&str, Cells)| {
             self.interpret((part, name), &mut cells, deleted, first_row)?;
-            moments(&cells, name, first_row)
+            read_moments(&cells, (name, self.description.valid.iter().any(|it| it.to == name)), first_row)
         };
         let columns: Vec<_> = self.date_columns().zip(columns).map(read).collect::<Result<_, _>>()?;
         let name = |column: usize| self.date_columns().nth(column).unwrap_or_default().into();
@@ -194,6 +194,15 @@ pub(crate) fn id_hash(row: &CustomerKey) -> IdHash {
 /// Reads a column that holds nothing but dates, so that `20260131` and `202601` are dates too. A month stands for its
 /// first day. Each cell is read by itself, so that no other row decides which is the day in `01/02/2026`.
 pub(crate) fn moments(cells: &Cells, column: &str, first_row: u64) -> Result<Vec<Option<Moment>>, Problem> {
+    read_moments(cells, (column, false), first_row)
+}
+
+/// The ends of periods may also be `infinity`, as PostgreSQL and DuckDB write an open one.
+fn read_moments(
+    cells: &Cells,
+    (column, are_ends): (&str, bool),
+    first_row: u64,
+) -> Result<Vec<Option<Moment>>, Problem> {
     let moment = |at: usize, value| {
         let (column, row) = (|| column.into(), first_row + at as u64);
         let read = match value {
@@ -206,7 +215,10 @@ pub(crate) fn moments(cells: &Cells, column: &str, first_row: u64) -> Result<Vec
         read.map(Some).ok_or_else(|| Problem::BadDate { column: column(), row })
     };
     if let Some(text) = cells.text() {
-        let read = |at, cell| moment(at, cells.notation().read(cell));
+        let read = |at, cell: &[u8]| match are_ends && cell.trim_ascii().eq_ignore_ascii_case(b"infinity") {
+            true => Ok(None),
+            false => moment(at, cells.notation().read(cell)),
+        };
         return in_runs(text.iter().map(Option::unwrap_or_default), read);
     }
     let has_dates = cells.typed().is_some_and(|it| {
@@ -239,7 +251,8 @@ fn in_runs<T: PartialEq + Copy>(
 fn date_of_digits(number: f64) -> Option<NaiveDate> {
     let day = if YEARS.contains(&(number / 100.0)) { 100.0 * number + 1.0 } else { number };
     let is_date = number.fract() == 0.0 && (1e7..1e8).contains(&day);
-    let day =
-        is_date.then_some(day as u32).filter(|day| super::dates::is_likely_year(*day as i32 / 10_000))?;
+    // Oracle's applications end all time on 31 December 4712.
+    let is_likely = |&day: &u32| super::dates::is_likely_year(day as i32 / 10_000) || day == 47_121_231;
+    let day = is_date.then_some(day as u32).filter(is_likely)?;
     NaiveDate::from_ymd_opt(day as i32 / 10_000, day / 100 % 100, day % 100)
 }

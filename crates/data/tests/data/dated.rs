@@ -239,8 +239,13 @@ fn bad_dates_are_refused_by_their_row_whichever_loans_are_named() {
             assert_refused(join(&export, &[loan]), phrases);
         }
     }
-    // A gap, and a row that was replaced as it began, are sound.
-    for line in ["31337,2025-06-01,,3", "31337,2025-01-01,2025-01-01,3"] {
+    // A gap, an open end however it is written, and a row that was replaced as it began, are sound.
+    for line in [
+        "31337,2025-06-01,,3",
+        "31337,2025-06-01,infinity,3",
+        "5,20250601,47121231,3",
+        "31337,2025-01-01,2025-01-01,3",
+    ] {
         join(&periods(line), &[(31337, 2)]).unwrap();
     }
 }

@@ -245,7 +245,8 @@ fn write_lines(file: &std::fs::File, notices: &[Notice]) -> Result<()> {
 impl Summary<'_> {
     fn in_words(&self) -> String {
         let Self { day, written, complete, vague, vague_share, lacking, gaps, .. } = self;
-        let mut lines = vec![format!("{written} notices for {day}, of which {complete} lack no codes.")];
+        let mut lines =
+            vec![format!("{written} notices for {day}, of which {complete} have all their codes.")];
         if *written == 0 {
             lines.push("What the operator's token asks, as `tribunal score` does, is no application.".into());
         } else {
