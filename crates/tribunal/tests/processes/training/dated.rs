@@ -8,7 +8,6 @@ use control::{operator::Published, reports::Report};
 use data::synth::{self, World};
 use local::Records;
 use member::disclosure;
-use rustix::process::Signal;
 use serde_json::Value;
 use servers::S3;
 
@@ -23,6 +22,7 @@ use crate::support::*;
 const TERMS: [&str; 3] = ["held_out = 0.2", "privacy.label_epsilon = 'off'", "learning.epochs = 2"];
 /// Of [`book`]'s months.
 const MATURED: u32 = 8;
+const JOINING: &str = "reading the history to join it";
 
 /// Its three members keep partitions, a column of dates, and periods.
 fn book(customers: u64) -> synth::Settings {
@@ -40,10 +40,7 @@ fn book(customers: u64) -> synth::Settings {
 
 impl Consortium {
     fn times_joined(&self) -> Vec<usize> {
-        self.nodes("trainer")
-            .iter()
-            .map(|it| it.log().matches("reading the history to join it").count())
-            .collect()
+        self.nodes("trainer").iter().map(|it| it.log().matches(JOINING).count()).collect()
     }
 
     /// The runs whose joined rows a member's store has.
@@ -200,19 +197,21 @@ async fn histories_and_loans_in_a_bucket_give_the_same_model_and_a_replaced_obje
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_bank_on_two_sites_learns_the_same_from_its_loans_after_it_has_lost_one() {
+async fn a_banks_other_site_refreshes_from_the_join_that_the_first_has_stored() {
     let consortium = Consortium::up_with(book(3000), |settings| {
         settings.two_sites = true;
         settings.amendments.extend(TERMS.map(String::from));
     })
     .await;
-    let (expected, cluster) = (consortium.train().await.model_digest, &consortium.cluster);
-    let site = consortium.leader().await.site.unwrap();
-    cluster.nodes.iter().filter(|it| it.site.as_ref() == Some(&site)).for_each(|it| it.signal(Signal::KILL));
-    cluster.servers.iter().filter(|it| it.site == site).for_each(|it| it.signal(Signal::KILL));
-    for command in ["refresh", "train"] {
-        assert_eq!(consortium.json::<Published>(&[command]).await.model_digest, expected);
+    let (expected, auc) = (consortium.train().await.model_digest, consortium.auc().await);
+    let times = consortium.times_joined();
+    // Which trainer has the run is the coordinator's choice.
+    let joined = consortium.nodes("bank-trainer").into_iter().find(|it| it.log().contains(JOINING)).unwrap();
+    for node in [joined, consortium.leader().await] {
+        consortium.kill(&node.name).await;
     }
+    assert_eq!(consortium.json::<Published>(&["refresh"]).await.model_digest, expected);
+    assert_eq!((consortium.times_joined(), consortium.auc().await), (times, auc));
 }
 
 #[tokio::test]
