@@ -21,6 +21,8 @@ The bank also files what the weights have not learned from: the highest held-out
 The alerts treat the returning towers as new ones, since every view moves at once. The schedule does not, so the next training comes when it would have.
 If a draw was found to be reversed after those weights were served, they are suspect again, and no night fits heads to them.
 
+The terms that give the weights their shape are compared when the run is ordered. Another `privacy.disclosure` used to fail only as the heads were read, with the name and shape of a tensor.
+
 ## What it costs
 
 The bank sees today's rows under towers that it has already had, and so learns more of them than from the served towers alone. It could already ask for that within `explain_days`. `disclosure` counts each such seal.

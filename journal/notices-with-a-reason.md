@@ -44,6 +44,30 @@ From `bench/reasons.py`, on seeds that no rule was tried on, but for the one tha
 
 Small books stay vague, since truth outranks the target. So does `synth` at 148,000 with 5% of defaults and 30% absent, whose members have no more information than the planted world at 30,000: 97%, with a standard error well above the last test's limit.
 
+## Measured again
+
+On new seeds, with no member left out. Each is for up to 150 declined customers.
+
+| world | customers | ε | seeds | results |
+|---|---|---|---|---|
+| `synth`, 200 columns, a fifth absent | 148,000 | 1 | 101 to 103 | 0, 0, 0 |
+| the same with 40 columns, and with 20 | 148,000 | 1 | 104, 105 | 0, 0 |
+| planted | 148,000 | 1 | 101 to 103 | 0 / 98.8, 0 / 98.8, 0 / 99.5 |
+| planted, two members useless | 148,000 | 1 | 108 | 0.8 / 99.3 |
+| planted, 100 noise columns | 148,000 | 1 | 109 | 0 / 100 |
+| planted | 100,000 | 1 | 106, 107 | 0 / 99.8, 0 / 95.9 |
+| planted | 75,000 | 1 | 106, 107 | 0 / 97.9, 0 / 98.9 |
+| planted | 60,000 | 1 | 106, 107 | 0.7 / 97.4, 0.7 / 99.4 |
+| planted | 40,000 | 1 | 106, 107 | **92** / 98.6, **99** / 100 |
+| planted | 40,000 | 2 | 110 | 0 / 99.8 |
+| planted | 20,000 | 3 | 110 | 0 / 98.3 |
+| `synth --months 36` | 600,000 | 1 | the default | 0 |
+| the tutorial's book after its year, with about 28,000 labels | 50,000 | 1 | two draws | **99**, **91** |
+| the same | 50,000 | 3 | one draw | 0 |
+
+No new rule was tried. What a small book lacks is information: the same customers get reasons once their labels are less noisy, and at 30,000 every rule above that named a code was under 90% true.
+A rule might still be found for the narrow band from 40,000 to 60,000.
+
 ## Who holds a record
 
 The log has each member's values, and values other than its blank prove a record. But rounding gives some real records the blank too.

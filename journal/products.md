@@ -30,6 +30,14 @@ A labelled loan of no listed product counts as one other product, with a warning
 
 We expected a rollback to be refused across a change of products, as a refresh is. It is not: a rollback brings back its whole charter, list and cut-offs included, and the next refresh applies today's.
 
-## Not measured
+## What it costs
 
-Without products, an answer gains a few tests for `None` and two null columns in the log. That cost was not timed. With products, the layer weighs each row once more, at its own cut-off.
+With products, the layer weighs each row once more, at its own cut-off, and the request, the answer and the log each have the name. Two clusters on one book took turns under `tribunal load --rate 40000 --seconds 10`, on a busy machine:
+
+| a gateway's processor time for a request, µs | | | | | mean |
+|---|---|---|---|---|---|
+| no products | 18.0 | 18.6 | 22.0 | 20.3 | 19.8 |
+| two products | 18.0 | 21.5 | 20.2 | 22.6 | 20.6 |
+
+The 4% between the means is less than the turns differ by, so a cost of that size is neither shown nor ruled out. In the second turn with products 65 of 400,000 answers were late, while the sender itself lagged by 95 ms.
+Without products, an answer gains a few tests for `None` and two null columns in the log. That was not timed.

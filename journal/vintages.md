@@ -16,4 +16,12 @@ These are reasons, not measurements.
 | When did it begin? | On its `applied_on`, or else at its last answer. | Only by the log, which leaves out the book from before Tribunal. |
 | How far does a month's curve go? | As far as its youngest loan. | Further for its older loans, which changes the population along the curve. |
 
+A null `default` first counted as a running loan, always. But the table of loans, which the tutorial hands to `monitor`, has a null for a declined application, and those then diluted every vintage.
+
+| a null could always be | but |
+|---|---|
+| left out, as it is without dates | A list with 1 for written off, 0 for paid off and null for running would again show nearly 100%. |
+| left out if the log declined it | A lender that overrides declines would keep only those of them that default. |
+| **refused where the file can mean either, and otherwise decided by the log** | It needs a flag, `--nulls`. A declined application that is in no log, and later than every 0, still counts as running. |
+
 A loan that defaulted before its application's last answer is never compared with that answer, which may have been scored on rows that show the default.

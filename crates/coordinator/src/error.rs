@@ -118,7 +118,8 @@ pub enum RunError {
     Breach { step: Step, breach: Breach },
     #[error(
         "{0} has data on none of the roster's customers; its `customer_id` must hold the label holder's IDs, \
-         with the same case, spaces and leading zeros, or its TOML file needs an `id_form`"
+         with the same case, spaces and leading zeros, or its TOML file needs an `id_form`. A dated history also \
+         needs rows from before the loans' months"
     )]
     NoRecords(&'static str),
     #[error(

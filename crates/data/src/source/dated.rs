@@ -162,8 +162,33 @@ fn are_all_alike(cells: &Cells) -> bool {
 /// work out, and most rows never need it.
 #[inline]
 pub(super) fn row_key(id: &[u8], period: Period) -> CustomerKey {
-    let id = xxh3_128(id);
-    let [start, customer] = [id as u64 ^ hash_of(period), (id >> 64) as u64].map(u64::to_be_bytes);
+    key_of_hashes(xxh3_128(id), (period, hash_of(period)))
+}
+
+/// The [`row_key`] of each of a batch's rows, whose IDs are these integers.
+pub(super) fn row_keys<T: itoa::Integer>(ids: &[T], periods: &Periods) -> Vec<CustomerKey> {
+    const AT_ONCE: usize = 32;
+    let (mut keys, mut buffers) = (Vec::with_capacity(ids.len()), [itoa::Buffer::new(); AT_ONCE]);
+    let with_hash = |period| (period, hash_of(period));
+    let shared = periods.shared().map(with_hash);
+    for ids in ids.chunks(AT_ONCE) {
+        // The processor stalls if it reads as one word the digits that it has only just written in pairs.
+        let mut texts = [""; AT_ONCE];
+        texts
+            .iter_mut()
+            .zip(&mut buffers)
+            .zip(ids)
+            .for_each(|((text, buffer), &id)| *text = buffer.format(id));
+        let period = |at| shared.unwrap_or_else(|| with_hash(periods[at]));
+        let rows = texts[..ids.len()].iter().zip(keys.len()..);
+        keys.extend(rows.map(|(text, at)| key_of_hashes(xxh3_128(text.as_bytes()), period(at))));
+    }
+    keys
+}
+
+#[inline(always)]
+fn key_of_hashes(id: u128, (period, of_period): (Period, u64)) -> CustomerKey {
+    let (start, customer) = ((id as u64 ^ of_period).to_be_bytes(), ((id >> 64) as u64).to_be_bytes());
     CustomerKey(bytemuck::cast([start, customer, period.from.0.to_le_bytes(), period.to.0.to_le_bytes()]))
 }
 

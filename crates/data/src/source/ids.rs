@@ -20,7 +20,7 @@ use rayon::prelude::*;
 
 use super::{
     Cells,
-    dated::{Periods, row_key},
+    dated::{Periods, row_key, row_keys},
     id_form::{Decimals, IdForm, Rounded, has_lost_digits, is_name, says_total},
 };
 use crate::{CustomerList, Problem, Roster, Scratch};
@@ -116,9 +116,7 @@ impl Ids {
         periods: &Periods,
     ) -> Option<Self> {
         let numbers = cells.as_primitive_opt::<T>().filter(|it| it.null_count() == 0)?.values();
-        let key =
-            |(at, &id): (usize, &T::Native)| row_key(itoa::Buffer::new().format(id).as_bytes(), periods[at]);
-        let (keys, integers) = (numbers.iter().enumerate().map(key).collect(), cells.clone());
+        let (keys, integers) = (row_keys(numbers, periods), cells.clone());
         let text =
             move || cast(&integers, &DataType::Utf8).expect("integers can be written").as_string().clone();
         let text = LazyLock::new(Box::new(text) as _);

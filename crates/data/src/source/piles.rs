@@ -79,7 +79,8 @@ where
         file.write_all_at(bytes, offset).map(|()| offset)
     }
 
-    /// What `look` finds in each pile, once that is sorted. Records that begin alike are in one pile.
+    /// What `look` finds in each pile, once that is sorted. Records that begin alike are in one pile, and one that begins
+    /// like no other may be left out.
     pub fn map<T: Send>(&self, look: impl Fn(&[[i64; N]]) -> T + Sync) -> Result<Vec<T>, DataError> {
         let sort = |pile: &Mutex<Pile<N>>| {
             let Pile { written, latest } = &*pile.lock();
@@ -90,15 +91,28 @@ where
                 let read = file.read_exact_at(bytemuck::cast_slice_mut(&mut all[start..]), offset);
                 read.map_err(DataError::disk(Scratch::folder()))?;
             }
-            // One number compares much faster than an array.
-            all.sort_unstable_by_key(|record| record[0]);
-            if N > 1 {
-                all.chunk_by_mut(|a, b| a[0] == b[0]).for_each(<[_]>::sort_unstable);
-            }
+            keep_those_that_may_repeat(&mut all);
+            all.sort_unstable();
             Ok(look(&all))
         };
         first_error(self.piles.par_iter().map(sort))
     }
+}
+
+/// A sound snapshot has no repeats, and this leaves a sixteenth of its records to sort.
+fn keep_those_that_may_repeat<const N: usize>(records: &mut Vec<[i64; N]>) {
+    let words = records.len().div_ceil(4).next_power_of_two();
+    let place = |record: &[i64; N]| ((record[0] as usize / 64) & (words - 1), 1u64 << (record[0] & 63));
+    let mut marks = vec![(0, 0); words];
+    for (word, bit) in records.iter().map(place) {
+        let (once, twice) = &mut marks[word];
+        *twice |= *once & bit;
+        *once |= bit;
+    }
+    records.retain(|record| {
+        let (word, bit) = place(record);
+        marks[word].1 & bit != 0
+    });
 }
 
 #[test]
