@@ -59,7 +59,10 @@ pub const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 // What the bank asks of an embedder.
 
 /// However often the floor rises, the bank can make this node's disk take no more writes than this allows.
-pub const FLOOR_WRITE_SPACING: Duration = Duration::from_millis(100);
+/// The bank's updates are not reported as served until these writes have ended.
+pub const FLOOR_WRITE_SPACING: Duration = Duration::from_millis(25);
+/// A gateway that has not fetched an entry by then reads it from the store.
+pub const RECENT_ENTRY_KEPT_FOR: Duration = Duration::from_secs(5);
 /// How long the leader's call waits for a mirror's disk to take a gateway's dismissal, which the store has too.
 pub const DISMISSAL_WRITE_AWAITED_FOR: Duration = Duration::from_millis(500);
 /// The same for the member's store, and how long a write that it has refused is put off.
@@ -77,8 +80,13 @@ pub const ASKED_WITHIN: Duration = Duration::from_secs(3);
 
 /// For so long after the file has shown a token to be good, it is not read again for that one.
 pub const TOKEN_TRUSTED_FOR: Duration = Duration::from_millis(250);
+/// A bucket's word that the table's TOML file is current stands for this long. It is renewed this often, until this long after
+/// the last submission.
+pub const APPROVAL_STANDS_FOR: Duration = Duration::from_secs(3);
+pub const RENEW_APPROVAL_EVERY: Duration = Duration::from_secs(1);
+pub const APPROVAL_RENEWED_FOR: Duration = Duration::from_mins(1);
 /// While calls are forwarded to the writer, it is probed this often. It is passed over once it takes this long to answer,
-/// or once one of its commits has taken this long.
+/// or once one of its commits has taken this long while the store answers promptly here.
 pub const PROBE_WRITER_EVERY: Duration = Duration::from_millis(500);
 pub const WRITER_SILENCE: Duration = Duration::from_secs(1);
 pub const LONGEST_COMMIT: Duration = Duration::from_secs(5);
