@@ -94,7 +94,7 @@ The model's digest stayed the same throughout. These are release builds in turns
 | 6 million, 4,723,792 | before | 19.9, 19.7, 20.7 | 35.7, 33.8, 37.4 | 1.80, 1.72, 1.81 | 2.58, 2.50, 2.66 | 1.65, 1.58 |
 | | after | 21.6, 19.5, 20.5 | 33.4, 33.3, 34.4 | 1.55, 1.71, 1.68 | 2.19, 2.33, 2.31 | 1.60, 1.60 |
 
-Ten times the rows take 4.4 times as long, and 6.6 times the processor time. At 6 million a trainer needs no more memory than for the joined rows alone, which are a fortieth as many.
+Ten times the rows take 4.4 times as long, and 6.6 times the processor time. At 6 million a trainer needs no more memory than for the joined rows alone, which are under a fortieth as many.
 
-**What stands in the way.** A dated row costs about 430 ns of processor time at both sizes, and 90 ns in DuckDB's join. DuckDB reads the IDs once, and skips the third of the snapshots that no loan needs. We read every ID twice, since the calendar and the bins must be known before any row is joined, and bin and count every cell, so that the loans can steer nothing.
+**What stands in the way.** A dated row costs about 430 ns of processor time at both sizes, and 90 ns in DuckDB's join. DuckDB reads the IDs once, and may skip the third of the snapshots that no loan needs. We read every ID twice, since the calendar and the bins must be known before any row is joined, and bin and count every cell, so that the loans can steer nothing.
 No function now has over 5% of a trainer's samples, but for the kernel's waking of threads and clearing of pages. We had guessed that BLAKE3 was most of the cost, and it was a third. By processor time the larger book is still over the limit, so on few cores it may take over twice as long.
