@@ -9,10 +9,24 @@
 //!
 //! Any higher claim was put after that vote, so its writer sees the vote, and puts no other bytes. A chosen object is
 //! therefore always its number's highest vote. Anyone may finish a vote that it finds, by taking the second step again.
+//!
+//! In a busy sequence, a writer that has had an object of its own chosen may skip that listing for the next ones under the
+//! same claim. It needs two things, and either is enough to show that a higher claim's writer will see the vote:
+//!
+//! - **A lease.** The put ended within [`LEASE`] of the start of a listing that showed the claim to be the highest. Every
+//!   writer waits that long between its claim and its look. This fails if the clock stops, as a paused virtual machine's does.
+//! - **The seat.** After the put, the ledger says that the writer has led ever since that listing. Every writer of new bytes
+//!   asks the same between its claim and its look. This fails if the ledger goes back with no connection breaking.
+//!
+//! Whoever only finishes a vote needs no seat. It may find a former leader's late vote, which is why a writer's first
+//! object is always followed by the listing.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, str::FromStr, time::Duration};
 
 use serde::{Deserialize, Serialize};
+
+/// A writer that takes over waits this long, and a busy one lists the claims twice as often.
+pub const LEASE: Duration = Duration::from_millis(600);
 
 const ROUNDS_PER_NUMBER: u64 = 1000;
 const MAX_RANKED_NUMBER: u64 = 1 << 48;
@@ -39,6 +53,8 @@ pub enum Call {
     Look,
     ListClaims,
     Claim(Claim),
+    /// If the sequence has leases, wait until all from before the claim have run out. Then give up unless still in the seat.
+    Outwait,
     Vote(Claim),
     /// Wait for a random time, to let another writer finish.
     Pause,
@@ -52,6 +68,7 @@ enum Stage {
     Starting,
     Ranking,
     Claiming,
+    Outwaiting,
     Claimed,
     Voting,
     Voted,
@@ -86,10 +103,17 @@ impl Put {
             Stage::Starting | Stage::Claimed => Call::Look,
             Stage::Ranking | Stage::Voted => Call::ListClaims,
             Stage::Claiming => Call::Claim(self.claim),
+            Stage::Outwaiting => Call::Outwait,
             Stage::Voting => Call::Vote(self.claim),
             Stage::Outranked => Call::Pause,
             Stage::Chosen => Call::Chosen(self.claim),
         }
+    }
+
+    /// In place of [`Self::done`], for a vote that had both a lease and the seat.
+    pub fn voted_under_lease(&mut self) {
+        assert_eq!(self.stage, Stage::Voting);
+        self.stage = Stage::Chosen;
     }
 
     /// The call has been made. `highest` is the highest claim that it showed, if any.
@@ -105,7 +129,8 @@ impl Put {
                 self.claim = self.claim.max(highest).max(self.least).outbid_by(self.least.writer);
                 Stage::Claiming
             }
-            Stage::Claiming => Stage::Claimed,
+            Stage::Claiming => Stage::Outwaiting,
+            Stage::Outwaiting => Stage::Claimed,
             Stage::Claimed => Stage::Voting,
             Stage::Voting => Stage::Voted,
             // A claim that a restore has taken away would not be outranked by the next.

@@ -245,6 +245,7 @@ impl Session {
 
     /// The roster goes to the store while the tables are being made.
     async fn read_files(&self, order: &Order) -> Result<(Ingested, Vec<String>), TrainerError> {
+        Box::pin(self.count_new_ids(order)).await?;
         let keep_roster = async {
             // Once its shards are joined, the term has its only copy.
             self.roster(order.roster).await?;
@@ -293,8 +294,13 @@ impl Session {
                 Some(self.shard(file, (roster, preprocessing), self.history_folder(order)).await?)
             }
             (Some((History::Dated(table, dates), roster)), Some(months)) => Some(
-                Box::pin(self.join((*table, dates), (roster, months), preprocessing, order.served_run))
-                    .await?,
+                Box::pin(self.join(
+                    (*table, dates, &current.profile),
+                    (roster, months),
+                    preprocessing,
+                    order.served_run,
+                ))
+                .await?,
             ),
             (Some((History::Dated(..), _)), None) => return Err(TrainerError::NoLoans),
             (_, Some(_)) => return Err(TrainerError::HistoryUndated),
