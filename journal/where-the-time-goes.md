@@ -31,7 +31,7 @@ With 250 million customers, 100,000 applications and 5,000 changed rows a second
 ## The machines and the method
 
 There were 49 virtual AMD EPYC machines with 197 cores, as before but for that embedder, with Garage 2.2 and etcd 3.4.16. Their speeds differed twofold, and traffic passed through a tunnel in user space. The bank's sites were 1.5 ms apart, and the members 20 ms away.
-The build was a release build of `b0e0df23`. After the first night, the bank's coordinators and trainers ran [the fix below](#a-fault-large-objects-were-sent-five-times) in the `quick` profile, **which overstates their processor time**.
+The visit took 254 core-hours. The build was a release build of `b0e0df23`. After the first night, the bank's coordinators and trainers ran [the fix below](#a-fault-large-objects-were-sent-five-times) in the `quick` profile, **which overstates their processor time**.
 The world and the commands were [the earlier ones](the-number-at-the-target.md#the-machines), with keys by Zipf's law. `churn` was patched to print each submission's times.
 
 [`bench/sample.py`](../bench/sample.py) ran on every machine, and [`bench/stalls.py`](../bench/stalls.py) on those that answers pass through. The proxies listed every call to a store. [`bench/where.py`](../bench/where.py) turns those records into tables.
@@ -76,7 +76,9 @@ While south was away there were two bursts. In one the host took 4.5 of a client
 
 Syncs are what scoring costs: each gateway made 1,000 to 1,800 a second, and each mirror 2,900 to 4,600.
 
-CHECKS
+`tribunal check` recomputed 216,042,067 answers, and none was wrong. That is all of the retrain's and the lost site's, and south's of the rollback. North's 37.6 million of the rollback had not been done when our time ran out.
+The three loads referred 0.6%, 1.2% and 2.2%, and no answer was degraded. The log had 306,757,151 decisions and no gap, and 5 million more were on their way to it.
+Each of the 13,978,095 answers to the client of the site that lost power had its own decision there. We did not look for the other clients'.
 
 ### Until it breaks
 
