@@ -1,4 +1,4 @@
-# K17. Changed rows waited 44 s after a switch (not reproduced)
+# K17. Changed rows waited 44 s after a switch
 
 **Found by** [our run at 250 million customers](../the-number-at-the-target.md), on separate machines and Garage.
 
@@ -17,3 +17,6 @@ No row was wrong, and none waited as at full size. So the wait needs a larger si
 
 **Since 7.0.0.** Three things that could hold every row up around a switch [have gone](../replies-and-entries.md): the next version's backlog shared a reply with the fresh rows, the leader read all the day's facts into that version between two entries, and one slow call to the store was waited out.
 None is shown to be the cause, since the wait came after the switch, and the full size has not been run again. On Garage before 2.6 an entry's put is still not repeated.
+
+**Seen again** at 250 million customers on Garage 2.2, before [an entry took one put](../one-put-for-an-entry.md). Rows took 18 to 33 s just before a switch, while four entries were judged for 11 to 13 s each. After it they took 10 to 30 s, while the bank's trainer read 200 MB a second from the store, and one entry took 19.7 s to store.
+So it stays open. An entry still waits for one put, however busy the store is.

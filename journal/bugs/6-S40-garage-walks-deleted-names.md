@@ -28,3 +28,4 @@ We planted 12,000 commits' names on three Garage servers, and fed 20 rows a seco
 The ceiling is real all the same. A feed's rate is what it has under way divided by an acknowledgement's time, which is now seven calls to the store in a row. An embedder takes 4,096 connections, and more under way did not help: with 4,000, 8,000 and 20,000, the generator shed 18,594, 27,306 and 24,481, and the median wait was 1.1, 3.2 and 44 s. Such a feed must send several rows in a submission.
 
 **Since 7.0.0** this is closed. [The writer](../one-writer.md) lists one folder, which sorts after the rest of the log, from its last commit's name on. The test now passes, with no deleted name walked in 30 commits.
+The bank's entries had the same fault, which was [found on real servers and mended](../one-put-for-an-entry.md#after-a-day-on-garage) later.
