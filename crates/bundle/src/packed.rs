@@ -27,14 +27,16 @@ pub fn pack(values: &[u8]) -> Bytes {
 
     let mut file = [&[bits as u8], &palette[..]].concat();
     let length = file.len() + (values.len() * bits).div_ceil(8) + PADDING;
-    file.reserve_exact(length);
-    for group in values.chunks(CODES_PER_WORD) {
-        let word = group.iter().rfold(0, |word, &value| word << bits | codes[usize::from(value)]);
-        // A whole word is quicker to write than a part of one.
-        file.extend_from_slice(&word.to_le_bytes());
-        file.truncate(file.len() - CODES_PER_WORD + bits);
-    }
+    let start = file.len();
     file.resize(length, 0);
+    let (groups, rest) = values.as_chunks::<CODES_PER_WORD>();
+    // A whole word is quicker to write than a part of one, and the padding has room for it.
+    let mut write = |nth: usize, group: &[u8]| {
+        let word = group.iter().rfold(0, |word, &value| word << bits | codes[usize::from(value)]);
+        file[start + nth * bits..][..PADDING].copy_from_slice(&word.to_le_bytes());
+    };
+    groups.iter().enumerate().for_each(|(nth, group)| write(nth, group));
+    write(groups.len(), rest);
     file.into()
 }
 
@@ -42,7 +44,13 @@ pub fn pack(values: &[u8]) -> Bytes {
 pub fn unpack(file: Bytes, count: usize) -> Option<Vec<u8>> {
     let packed = Packed::from_bytes(file, count)?;
     let mut values = vec![0; count];
-    packed.read(0, &mut values);
+    // Members' 15 levels take four bits, so each byte of codes stands for two values.
+    let (pairs, _) = values[..if packed.bits == 4 { count } else { 0 }].as_chunks_mut::<2>();
+    let (done, pair_of) =
+        (2 * pairs.len(), |byte: usize| [byte & 15, byte >> 4].map(|it| packed.palette[it]));
+    let table: [_; 256] = std::array::from_fn(pair_of);
+    pairs.iter_mut().zip(&packed.codes[..]).for_each(|(pair, &byte)| *pair = table[usize::from(byte)]);
+    packed.read(done, &mut values[done..]);
     Some(values)
 }
 

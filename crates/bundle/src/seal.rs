@@ -13,7 +13,7 @@
 use std::{io, ops::Range, sync::OnceLock};
 
 use bytes::{Buf, Bytes};
-use charter::{Contents, Digest, Fingerprint, Manifest, MemberId, Row, Seal, Secret};
+use charter::{Contents, Digest, Fingerprint, Manifest, MemberId, Row, Seal, Secret, hash_each};
 use cluster::shards::{Index, Shard};
 use data::Roster;
 use rayon::prelude::*;
@@ -298,7 +298,7 @@ impl Leaves {
     ) -> Vec<u8> {
         let salts = salts(salt_key, first, values.len() / width);
         let rows = customers.iter().zip(values.chunks(width)).zip(salts);
-        // Each is a [`Self::leaf`]. Bytes that have only just been written in parts are slow to load whole.
+        // Each is a [`Self::leaf`].
         let (length, mut joined) = (Fingerprint::BYTES + size_of::<Salt>() + width, Vec::new());
         joined.reserve(customers.len() * length);
         for ((customer, value), salt) in rows {
@@ -306,8 +306,9 @@ impl Leaves {
             joined.extend_from_slice(&salt);
             joined.extend_from_slice(value);
         }
-        let leaves = joined.chunks(length).map(|row| *blake3::keyed_hash(&self.key, row).as_bytes());
-        leaves.collect::<Vec<_>>().into_flattened()
+        let mut leaves = Vec::with_capacity(customers.len());
+        hash_each(Some(&self.key), joined.chunks(length), |hashes| leaves.extend_from_slice(hashes));
+        leaves.into_flattened()
     }
 }
 

@@ -12,7 +12,7 @@ use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use siphasher::sip::SipHasher24;
 
-use crate::{Digest, Secret};
+use crate::{Digest, Secret, hash_each};
 
 /// A customer, as every member knows them: a string of 1 to 128 bytes, compared exactly.
 ///
@@ -170,12 +170,21 @@ impl CustomerKey {
         Self(blake3::hash(id).into())
     }
 
+    /// The keys of many IDs, in two thirds of the time that each would take alone.
+    pub fn of_each(ids: impl IntoIterator<Item: AsRef<[u8]>>) -> Vec<Self> {
+        let ids = ids.into_iter();
+        let mut keys = Vec::with_capacity(ids.size_hint().0);
+        hash_each(None, ids, |hashes| keys.extend(hashes.iter().copied().map(Self)));
+        keys
+    }
+
     /// The first eight bytes, as a number that rises with the key.
     #[inline]
     pub fn prefix(&self) -> u64 {
-        u64::from_be_bytes(std::array::from_fn(|at| self.0[at]))
+        u64::from_be_bytes(self.0.as_chunks().0[0])
     }
 
+    #[inline]
     pub fn fingerprint(&self, salt: &RosterSalt) -> Fingerprint {
         let mut fingerprint = [0; Fingerprint::BYTES];
         fingerprint[..8].copy_from_slice(&self.0[..8]);
@@ -201,7 +210,7 @@ impl Fingerprint {
     /// customer's random numbers, but is too short to tell customers apart.
     #[inline]
     pub fn stable(&self) -> u64 {
-        u64::from_be_bytes(std::array::from_fn(|at| self.0[at]))
+        u64::from_be_bytes(self.0.as_chunks().0[0])
     }
 }
 

@@ -39,14 +39,17 @@ impl CustomerList {
     /// Checks every ID, so that reading one cannot fail.
     pub fn from_bytes(file: Bytes) -> Result<Self, DataError> {
         let Ok(([_], ids)) = IDS.read(&file) else { return Self::from_former(&file) };
-        let (mut marks, mut rows, mut at) = (Vec::new(), 0, 0);
+        let (mut marks, mut rows, mut at, mut has_an_empty) = (Vec::new(), 0, 0, false);
         while let Some(&length) = ids.get(at) {
             if rows % ROWS_PER_MARK == 0 {
                 marks.push(at);
             }
             (rows, at) = (rows + 1, at + 1 + usize::from(length));
+            has_an_empty |= length == 0;
         }
-        marks.par_iter().try_for_each(|&mark| {
+        // If the lengths are ASCII too, none is too great.
+        let is_plain = at == ids.len() && !has_an_empty && ids.par_chunks(1 << 20).all(<[u8]>::is_ascii);
+        marks[..if is_plain { 0 } else { marks.len() }].par_iter().try_for_each(|&mark| {
             let mut rest = &ids[mark..];
             std::iter::from_fn(|| take(&mut rest)).take(ROWS_PER_MARK).try_for_each(|id| id.map(drop))
         })?;
@@ -119,26 +122,22 @@ impl CustomerList {
     }
 
     /// Those of consecutive rows, which is quicker than asking for each.
-    pub fn keys(&self, rows: Range<usize>) -> impl Iterator<Item = CustomerKey> {
+    pub fn keys(&self, rows: Range<usize>) -> Vec<CustomerKey> {
         let mut rest = &self.ids[self.start(rows.start)..];
-        rows.map(move |_| {
-            CustomerKey::of_bytes(&rest.split_off(..=usize::from(rest[0])).expect("it was checked")[1..])
-        })
+        CustomerKey::of_each(
+            rows.map(|_| &rest.split_off(..=usize::from(rest[0])).expect("it was checked")[1..]),
+        )
     }
 
-    /// Every row with its key, for all threads to work on.
-    pub fn par_keys(&self) -> impl ParallelIterator<Item = (Row, CustomerKey)> {
-        (0..self.rows).into_par_iter().step_by(ROWS_PER_TASK).flat_map_iter(|first| {
-            (first as u32..).map(Row).zip(self.keys(first..self.rows.min(first + ROWS_PER_TASK)))
-        })
+    /// Those of any rows, which is quicker than asking for each.
+    pub fn keys_of(&self, rows: impl IntoIterator<Item = Row>) -> Vec<CustomerKey> {
+        CustomerKey::of_each(rows.into_iter().map(|row| self.id(row)))
     }
 
-    /// Has all threads fill in what follows from each row's key.
-    pub(crate) fn fill<T: Send>(&self, by_row: &mut [T], of: impl Fn(CustomerKey) -> T + Sync) {
-        by_row.par_chunks_mut(ROWS_PER_TASK).enumerate().for_each(|(task, places)| {
-            let keys = self.keys(task * ROWS_PER_TASK..task * ROWS_PER_TASK + places.len());
-            places.iter_mut().zip(keys).for_each(|(place, key)| *place = of(key));
-        });
+    /// Every key, for all threads to work on: those of a few rows at a time, with the first of those rows.
+    pub fn par_keys(&self) -> impl IndexedParallelIterator<Item = (Row, Vec<CustomerKey>)> {
+        let keys = |first| (Row(first as u32), self.keys(first..self.rows.min(first + ROWS_PER_TASK)));
+        (0..self.rows).into_par_iter().step_by(ROWS_PER_TASK).map(keys)
     }
 
     fn text(&self, row: Row) -> &str {

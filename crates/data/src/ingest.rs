@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     DataError, Doubt, KeyRange, MISSING, Preprocessing, Profile, Roster, RosterSlice, SHARD_ROWS, Search,
     Shelf, Sifted, has_record,
+    roster_slice::Finder,
     source::first_error,
     spill::{Entry, PARTS, part_of},
     table::SHARD,
@@ -26,6 +27,12 @@ use crate::{
 
 /// Bounds the memory of the ranges that one machine merges at once.
 pub const MAX_RANGES_AT_ONCE: usize = 16;
+
+/// In place of a row.
+const NOWHERE: u32 = u32::MAX;
+
+/// A customer, and the position of their entry in a range of keys.
+type Chosen = (CustomerKey, usize);
 
 /// A member's whole file, binned and checked. Making one is nearly all of an ingest, and needs no roster.
 /// So it can begin before the bank has one, and no roster can steer what it finds.
@@ -106,11 +113,12 @@ impl SortedFile {
         wanted.iter().for_each(|key| is_wanted[part_of(key.prefix())] = true);
         ranges.retain(|keys| is_wanted[keys.parts.clone()].contains(&true));
         let pick = |keys: &KeyRange| {
-            let entries = keys.entries()?;
-            keys.rows_at(
-                &entries,
-                (0..entries.len()).filter(|&at| wanted.contains(&entries[at].key())).collect(),
-            )
+            let (mut chosen, mut positions) = (Vec::new(), 0..);
+            keys.for_entries(|entries| {
+                let live = entries.iter().zip(&mut positions).filter(|(it, _)| it.is_live());
+                chosen.extend(live.map(|(it, at)| (it.key(), at)).filter(|(key, _)| wanted.contains(key)));
+            })?;
+            keys.rows_at(chosen)
         };
         for wave in ranges.chunks(ranges_at_once()) {
             for KeyedRows { keys, cells } in first_error(wave.par_iter().map(pick))? {
@@ -128,13 +136,8 @@ impl SortedFile {
         may_be_left_off: impl Fn(&CustomerKey) -> bool + Sync,
     ) -> Result<bool, DataError> {
         let count = |keys: KeyRange| {
-            let entries = keys.entries()?;
-            let (live, strangers) = (
-                entries.iter().filter(|it| it.is_live()),
-                strangers_among(&entries, roster.slice(keys.rows_in(roster))),
-            );
-            let are_excused = strangers.iter().all(|&at| may_be_left_off(&entries[at].key()));
-            Ok(are_excused.then_some(live.count() - strangers.len()))
+            let (listed, strangers) = keys.against(roster.slice(keys.rows_in(roster)))?;
+            Ok(strangers.iter().all(|(key, _)| may_be_left_off(key)).then_some(listed))
         };
         let listed = first_error(self.ranges().into_par_iter().map(count))?;
         Ok(listed.into_iter().sum::<Option<usize>>() == Some(roster.len()))
@@ -180,18 +183,21 @@ impl Merge {
     /// `roster` must be the task's own rows.
     pub fn run(&self, roster: RosterSlice) -> Result<(Vec<Bytes>, u64), DataError> {
         let (rows, width, mut records) = (&self.rows, self.keys.columns, 0);
-        let entries = self.keys.entries()?;
+        let (finder, mut places) = (Finder::new(roster), Vec::with_capacity(self.keys.rows()));
         let loan =
             |it: &Entry| rows.contains(&(it.row() as usize)).then(|| it.row() as u32 - rows.start as u32);
-        let places = match self.is_joined {
-            true => entries.iter().map(loan).collect(),
-            false => roster.find(entries.iter().map(Entry::key)),
+        let mut place = |entry: &Entry, row: Option<u32>| {
+            places.push(row.filter(|_| entry.is_live()).unwrap_or(NOWHERE));
         };
+        self.keys.for_entries(|entries| match self.is_joined {
+            true => entries.iter().for_each(|entry| place(entry, loan(entry))),
+            false => finder.find(entries, &mut place),
+        })?;
         let heights = rows.clone().step_by(SHARD_ROWS).map(|first| SHARD_ROWS.min(rows.end - first));
         let mut shards: Vec<_> =
             heights.map(|height| SHARD.zeros_in_memory(&[height, width])).collect::<Result<_, _>>()?;
         self.keys.for_each_row(|at, cells| {
-            if let Some(row) = places[at].filter(|_| entries[at].is_live()).map(|row| row as usize) {
+            if let Some(row) = (places[at] != NOWHERE).then_some(places[at] as usize) {
                 let (file, start) = &mut shards[row / SHARD_ROWS];
                 file[*start + row % SHARD_ROWS * width..][..width].copy_from_slice(cells);
                 records += u64::from(has_record(cells));
@@ -204,26 +210,28 @@ impl Merge {
 impl KeyRange {
     /// The first two rows of a customer who has more than one that is not deleted.
     pub fn repeated_rows(&self) -> Result<Option<[u64; 2]>, DataError> {
-        let mut entries = self.entries()?;
-        entries.retain(Entry::is_live);
-        let mut prefixes = Vec::from_iter(entries.iter().map(|entry| entry.key().prefix()));
-        prefixes.sort_unstable();
-        let shared =
-            Vec::from_iter(prefixes.windows(2).filter(|pair| pair[0] == pair[1]).map(|pair| pair[0]));
-        let suspects = entries.iter().filter(|entry| shared.binary_search(&entry.key().prefix()).is_ok());
-        let mut suspects = Vec::from_iter(suspects.map(|entry| (entry.key(), entry.row())));
+        let mut prefixes = Vec::with_capacity(self.rows());
+        self.for_entries(|all| {
+            prefixes.extend(all.iter().filter(|it| it.is_live()).map(|it| it.key().prefix()))
+        })?;
+        let (shared, mut suspects) = (shared_among(prefixes), Vec::new());
+        if !shared.is_empty() {
+            let is_suspect = |it: &&Entry| it.is_live() && shared.binary_search(&it.key().prefix()).is_ok();
+            self.for_entries(|all| {
+                suspects.extend(all.iter().filter(is_suspect).map(|it| (it.key(), it.row())))
+            })?;
+        }
         suspects.sort_unstable();
         Ok(suspects.windows(2).find(|pair| pair[0].0 == pair[1].0).map(|pair| [pair[0].1, pair[1].1]))
     }
 
     /// This range's part in a search's current pass.
     pub fn sift(&self, search: &Search) -> Result<Sifted, DataError> {
-        let (entries, mut sieve) = (self.entries()?, search.sieve());
-        self.for_each_row(|at, row| {
-            if entries[at].is_live() {
-                sieve.add(entries[at].key().prefix(), row);
-            }
+        let (mut prefixes, mut sieve) = (Vec::with_capacity(self.rows()), search.sieve());
+        self.for_entries(|all| {
+            prefixes.extend(all.iter().map(|it| it.is_live().then(|| it.key().prefix())))
         })?;
+        self.for_each_row(|at, row| prefixes[at].into_iter().for_each(|prefix| sieve.add(prefix, row)))?;
         Ok(sieve.into())
     }
 
@@ -240,28 +248,55 @@ impl KeyRange {
         roster: RosterSlice,
         is_wanted: impl Fn(&CustomerKey) -> bool,
     ) -> Result<(Vec<CustomerKey>, KeyedRows), DataError> {
-        let entries = self.entries()?;
-        let mut chosen = strangers_among(&entries, roster);
-        let all = chosen.iter().map(|&at| entries[at].key()).collect();
-        chosen.retain(|&at| is_wanted(&entries[at].key()));
-        Ok((all, self.rows_at(&entries, chosen)?))
+        let (_, mut chosen) = self.against(roster)?;
+        let all = chosen.iter().map(|it| it.0).collect();
+        chosen.retain(|(key, _)| is_wanted(key));
+        Ok((all, self.rows_at(chosen)?))
     }
 
-    /// The live rows among some that are chosen by their positions among its entries.
-    fn rows_at(&self, entries: &[Entry], mut chosen: Vec<usize>) -> Result<KeyedRows, DataError> {
+    /// How many of its live rows are on the roster, and the others.
+    fn against(&self, roster: RosterSlice) -> Result<(usize, Vec<Chosen>), DataError> {
+        let (finder, mut listed, mut strangers, mut at) = (Finder::new(roster), 0, Vec::new(), 0);
+        self.for_entries(|entries| {
+            finder.find(entries, |entry, row| {
+                match row {
+                    Some(_) => listed += usize::from(entry.is_live()),
+                    None => strangers.extend(entry.is_live().then_some((entry.key(), at))),
+                }
+                at += 1;
+            });
+        })?;
+        Ok((listed, strangers))
+    }
+
+    fn rows_at(&self, mut chosen: Vec<Chosen>) -> Result<KeyedRows, DataError> {
         let width = self.columns;
-        chosen.retain(|&at| entries[at].is_live());
-        chosen.sort_by_cached_key(|&at| (entries[at].key().prefix(), entries[at].key()));
+        chosen.sort_unstable_by_key(|&(key, at)| (key.prefix(), key, at));
         let mut cells = vec![MISSING; chosen.len() * width];
         if !chosen.is_empty() {
-            let mut places = vec![None; entries.len()];
-            chosen.iter().enumerate().for_each(|(place, &at)| places[at] = Some(place));
+            let mut places = vec![NOWHERE; self.rows()];
+            chosen.iter().zip(0..).for_each(|(&(_, at), place)| places[at] = place);
             self.for_each_row(|at, row| {
-                places[at].into_iter().for_each(|place| cells[place * width..][..width].copy_from_slice(row));
+                if places[at] != NOWHERE {
+                    cells[places[at] as usize * width..][..width].copy_from_slice(row);
+                }
             })?;
         }
-        Ok(KeyedRows { keys: chosen.into_iter().map(|at| entries[at].key()).collect(), cells })
+        Ok(KeyedRows { keys: chosen.into_iter().map(|it| it.0).collect(), cells })
     }
+}
+
+/// Those that come more than once, in rising order. Their last bits rule out most, so that only a few are sorted.
+fn shared_among(mut prefixes: Vec<u64>) -> Vec<u64> {
+    let words = prefixes.len().div_ceil(8).next_power_of_two();
+    let (mut seen, place) = (vec![[0u64; 2]; words], |prefix: u64| (prefix >> 6) as usize & (words - 1));
+    for &prefix in &prefixes {
+        let ([once, twice], bit) = (&mut seen[place(prefix)], 1 << (prefix % 64));
+        (*once, *twice) = (*once | bit, *twice | *once & bit);
+    }
+    prefixes.retain(|&prefix| seen[place(prefix)][1] >> (prefix % 64) & 1 == 1);
+    prefixes.sort_unstable();
+    prefixes.windows(2).filter(|pair| pair[0] == pair[1]).map(|pair| pair[0]).collect()
 }
 
 fn ranges_at_once() -> usize {
@@ -272,12 +307,6 @@ fn ranges_at_once() -> usize {
 fn parts_of(roster: &Roster, rows: &Range<usize>) -> Range<usize> {
     let [first, last] = [rows.start, rows.end - 1].map(|row| part_of(roster.fingerprints()[row].stable()));
     first..last + 1
-}
-
-/// The positions of the live ones that are not on the roster.
-fn strangers_among(entries: &[Entry], roster: RosterSlice) -> Vec<usize> {
-    let rows = roster.find(entries.iter().map(Entry::key));
-    (0..entries.len()).filter(|&at| rows[at].is_none() && entries[at].is_live()).collect()
 }
 
 /// Fails once the work has been cancelled.

@@ -52,7 +52,7 @@ pub use prefetch::prefetch;
 pub use preprocessing::{Gauges, Kind, MISSING, OTHER, Preprocessing, RowBinner, Search, Sifted, has_record};
 pub use profile::Profile;
 pub use record::Record;
-pub use roster::Roster;
+pub use roster::{NewRoster, Roster};
 pub use roster_slice::RosterSlice;
 pub use rows::{LoneRow, Rows};
 pub use scratch::Scratch;

@@ -1,11 +1,11 @@
-use std::{cmp::Ordering, fmt, ops::Range, sync::Arc};
+use std::{fmt, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use charter::{CustomerId, CustomerKey, Digest, Fingerprint, RosterSalt, Row, Secret, Sharding};
 use rayon::prelude::*;
 use safetensors::Dtype;
 
-use crate::{CustomerList, DataError, Scratch, prefetch, tensor::Tensor};
+use crate::{CustomerList, DataError, Scratch, prefetch, source::ROWS_PER_TASK, tensor::Tensor};
 
 /// A fingerprint for each row, at the end of the file.
 const ROSTER: Tensor = Tensor { name: "roster", dtype: Dtype::U8 };
@@ -31,50 +31,66 @@ pub struct Roster {
     list_digest: Digest,
 }
 
+/// What the bank makes of a list of its customers.
+pub struct NewRoster<T> {
+    pub roster: Roster,
+    /// See [`Roster::tags`].
+    pub tags: Bytes,
+    /// In the order of the rows.
+    pub picked: Vec<T>,
+}
+
 impl Roster {
     pub(crate) const MAX_ROWS: usize = u32::MAX as usize;
 
     /// The list must be in strictly rising order of [`CustomerId::key`], as
     /// [`Source::labels`](crate::Source::labels) gives it.
     pub fn new(list: &CustomerList, bank_secret: &Secret) -> Result<Self, DataError> {
-        Self::of_stored(list, Digest::of(&list.to_bytes()), bank_secret)
+        Ok(Self::of_stored((list, Digest::of(&list.to_bytes())), false, bank_secret, |_, _| None::<()>)?
+            .roster)
     }
 
-    /// The same, for a list that is stored under this digest.
-    pub fn of_stored(list: &CustomerList, digest: Digest, bank_secret: &Secret) -> Result<Self, DataError> {
-        Self::in_order(list, digest, bank_secret, Ordering::is_lt)
-    }
-
-    /// The roster of a dated history, which has a row for each loan. So its stored list may name a customer in several
+    /// The same for a list that is stored under this digest, with all else that a run needs of its keys, so that each is worked
+    /// out once. `pick` is shown those of some consecutive rows, with the first of the rows.
+    ///
+    /// A dated history's roster `is_of_loans`, and has a row for each. So its list may name a customer in several
     /// consecutive rows, of which a look-up gives the first. [`Months`](crate::Months) tell them apart.
-    pub fn of_loans(list: &CustomerList, digest: Digest, bank_secret: &Secret) -> Result<Self, DataError> {
-        Self::in_order(list, digest, bank_secret, Ordering::is_le)
-    }
-
-    /// `may_follow` is asked how each key compares with the next.
-    fn in_order(
-        list: &CustomerList,
-        digest: Digest,
+    pub fn of_stored<P: IntoIterator<Item: Send>>(
+        (list, digest): (&CustomerList, Digest),
+        is_of_loans: bool,
         bank_secret: &Secret,
-        may_follow: fn(Ordering) -> bool,
-    ) -> Result<Self, DataError> {
-        let key = |row: usize| list.key(Row(row as u32));
-        let roster = Self::of_keys(list.len(), key, RosterSalt::derive(bank_secret, digest), digest)?;
+        pick: impl Fn(Row, &[CustomerKey]) -> P + Sync,
+    ) -> Result<NewRoster<P::Item>, DataError> {
+        let (key, salt) = (|row: usize| list.key(Row(row as u32)), RosterSalt::derive(bank_secret, digest));
+        let (mut tags, tag, mut picked) = (Scratch::zeros(2 * list.len()), tagger(bank_secret), Vec::new());
+        let roster = Self::filled((list.len(), key), (salt, digest), |fingerprints| {
+            let places =
+                fingerprints.par_chunks_mut(ROWS_PER_TASK).zip(tags.par_chunks_mut(2 * ROWS_PER_TASK));
+            picked.par_extend(places.zip(list.par_keys()).flat_map_iter(
+                |((fingerprints, tags), (first, keys))| {
+                    fingerprints.iter_mut().zip(&keys).for_each(|(it, key)| *it = key.fingerprint(&salt));
+                    tag(tags, &keys);
+                    pick(first, &keys)
+                },
+            ));
+        })?;
         let rises = |(row, pair): (usize, &[Fingerprint])| {
-            may_follow(pair[0].stable().cmp(&pair[1].stable()).then_with(|| key(row).cmp(&key(row + 1))))
+            let order = pair[0].stable().cmp(&pair[1].stable()).then_with(|| key(row).cmp(&key(row + 1)));
+            order.is_lt() || is_of_loans && order.is_eq()
         };
         let is_sorted = roster.fingerprints().par_windows(2).enumerate().all(rises);
-        if is_sorted { Ok(roster) } else { Err(ROSTER.damaged("its keys do not rise")) }
+        let made = NewRoster { roster, tags: tags.into(), picked };
+        if is_sorted { Ok(made) } else { Err(ROSTER.damaged("its keys do not rise")) }
     }
 
     /// For each row, two bytes that are the same for its customer every night, and that only the bank can work out. They
     /// show a member that a stable key has passed to another customer, which salted fingerprints cannot. Only trainers
     /// need them, so they are no part of the roster's file.
     pub fn tags(list: &CustomerList, bank_secret: &Secret) -> Bytes {
-        // No list has this digest, so this salt is never published.
-        let salt = RosterSalt::derive(bank_secret, Digest::default());
-        let mut tags = Scratch::zeros(2 * list.len());
-        list.fill(tags.as_chunks_mut().0, |key| key.fingerprint(&salt).0.as_chunks::<2>().0[7]);
+        let (mut tags, tag) = (Scratch::zeros(2 * list.len()), tagger(bank_secret));
+        tags.par_chunks_mut(2 * ROWS_PER_TASK)
+            .zip(list.par_keys())
+            .for_each(|(tags, (_, keys))| tag(tags, &keys));
         tags.into()
     }
 
@@ -83,16 +99,16 @@ impl Roster {
         Self::new(list, &Secret::new([0; 32]))
     }
 
-    fn of_keys(
-        rows: usize,
-        key: impl Fn(usize) -> CustomerKey + Sync,
-        salt: RosterSalt,
-        list_digest: Digest,
+    /// `fill` must write the fingerprint of each row's `key`.
+    fn filled(
+        (rows, key): (usize, impl Fn(usize) -> CustomerKey + Sync),
+        (salt, list_digest): (RosterSalt, Digest),
+        fill: impl FnOnce(&mut [Fingerprint]),
     ) -> Result<Self, DataError> {
         let before = [(&LIST_DIGEST, &list_digest.0[..]), (&SALT, &salt.0)];
         let (mut file, start) = ROSTER.zeros_after(&before, &[rows, Fingerprint::BYTES])?;
         let fingerprints: &mut [Fingerprint] = bytemuck::cast_slice_mut(&mut file[start..]);
-        fingerprints.par_iter_mut().enumerate().for_each(|(row, it)| *it = key(row).fingerprint(&salt));
+        fill(fingerprints);
         // Even two IDs that were made to share a prefix have only one chance in 2^64 of this.
         let is_anothers = |row: usize| {
             let (own, before) = (fingerprints[row], fingerprints[..row].iter().rev());
@@ -272,6 +288,16 @@ impl Roster {
     }
 }
 
+/// Writes the [tags](Roster::tags) of some keys.
+fn tagger(bank_secret: &Secret) -> impl Fn(&mut [u8], &[CustomerKey]) + Sync {
+    // No list has this digest, so this salt is never published.
+    let salt = RosterSalt::derive(bank_secret, Digest::default());
+    move |tags, keys| {
+        let tags = tags.as_chunks_mut().0.iter_mut();
+        tags.zip(keys).for_each(|(tag, key)| *tag = key.fingerprint(&salt).0.as_chunks::<2>().0[7]);
+    }
+}
+
 /// Divides the range of prefixes into `count` equal parts.
 #[inline]
 fn bucket(stable: u64, count: usize) -> usize {
@@ -298,7 +324,9 @@ mod tests {
     fn roster(keys: impl Iterator<Item = CustomerKey>) -> Result<Roster, DataError> {
         let salt = RosterSalt([1; 16]);
         let keys = Vec::from_iter(keys);
-        Roster::of_keys(keys.len(), |row| keys[row], salt, Digest::default())
+        let fill =
+            |all: &mut [_]| all.iter_mut().zip(&keys).for_each(|(it, key)| *it = key.fingerprint(&salt));
+        Roster::filled((keys.len(), |row| keys[row]), (salt, Digest::default()), fill)
     }
 
     #[test]

@@ -30,6 +30,7 @@ use crate::{DataError, SHARD_ROWS};
 pub(crate) const PARTS: usize = FILES * PARTS_PER_FILE;
 const FILES: usize = 64;
 const PARTS_PER_FILE: usize = 64;
+const FILES_PER_TASK: usize = 4;
 /// So much stays in memory, so that a small table needs no disk.
 const IN_MEMORY_BYTES: u64 = 64 << 20;
 /// A task reads twice from every run on a shelf, however few its rows. So it takes up to this many bytes of them,
@@ -148,12 +149,12 @@ impl Spill {
 
     /// Sorts some rows. A run for a shelf stays in memory until [`Self::shelve`].
     pub(crate) fn write(&self, entries: &[Entry], cells: &[u8], columns: usize) -> Result<Run, DataError> {
-        let parts = Vec::from_iter(entries.iter().map(|entry| part_of(entry.key().prefix())));
+        let parts = Vec::from_iter(entries.iter().map(|entry| part_of(entry.key().prefix()) as u16));
         let mut starts = [0; PARTS + 1];
-        parts.iter().for_each(|&part| starts[part + 1] += 1);
+        parts.iter().for_each(|&part| starts[usize::from(part) + 1] += 1);
         (0..PARTS).for_each(|part| starts[part + 1] += starts[part]);
         let (mut next, mut order) = (starts, vec![0; entries.len()]);
-        for (row, part) in (0u32..).zip(parts) {
+        for (row, part) in (0u32..).zip(parts.into_iter().map(usize::from)) {
             order[next[part] as usize] = row;
             next[part] += 1;
         }
@@ -161,17 +162,21 @@ impl Spill {
             let all = &starts[file * PARTS_PER_FILE..][..=PARTS_PER_FILE];
             let order = &order[all[0] as usize..all[PARTS_PER_FILE] as usize];
             let starts = Vec::from_iter(all.iter().map(|start| start - all[0]));
-            let block = |rows: &[u8], width: usize| {
-                let mut bytes = Vec::with_capacity(order.len() * width);
-                order.iter().for_each(|&row| bytes.extend_from_slice(&rows[row as usize * width..][..width]));
+            let block = |bytes: Vec<u8>, width: usize| {
                 let parts = (0..PARTS_PER_FILE).map(|at| &bytes[place(&starts, at..at + 1, width)]);
                 let checksums = parts.map(checksum).collect();
                 self.keep(file, bytes).map(|place| Block { place, checksums })
             };
-            let entries = block(bytemuck::cast_slice(entries), size_of::<Entry>())?;
-            Ok(Segment { entries, cells: block(cells, columns)?, starts })
+            let entries =
+                block(gather(bytemuck::cast_slice(entries), size_of::<Entry>(), order), size_of::<Entry>())?;
+            Ok(Segment { entries, cells: block(gather(cells, columns, order), columns)?, starts })
         };
-        (0..FILES).into_par_iter().map(segment).collect::<Result<_, _>>().map(Run)
+        (0..FILES)
+            .into_par_iter()
+            .with_min_len(FILES_PER_TASK)
+            .map(segment)
+            .collect::<Result<_, _>>()
+            .map(Run)
     }
 
     fn keep(&self, file: usize, bytes: Vec<u8>) -> Result<Place, DataError> {
@@ -247,19 +252,20 @@ impl KeyRange {
 
     /// Cuts the whole of a table into ranges of about a task's rows, or of one part if that is more.
     pub(crate) fn split(&self) -> Vec<Self> {
-        let rows =
-            self.files.iter().flat_map(|it| it.iter()).map(|it| it.starts[PARTS_PER_FILE] as usize).sum();
+        let rows = self.rows();
         let tasks = usize::div_ceil(rows, SHARD_ROWS * self.shards_per_task(rows));
         let step = PARTS / tasks.next_power_of_two().min(PARTS);
         (0..PARTS).step_by(step).map(|first| self.narrowed(first..first + step)).collect()
     }
 
-    /// In no order, and including those that are deleted.
-    pub(crate) fn entries(&self) -> Result<Vec<Entry>, DataError> {
-        let mut entries = Vec::new();
-        let take = |bytes: &[u8]| entries.extend_from_slice(bytemuck::cast_slice(bytes));
-        self.read(|segment| &segment.entries, size_of::<Entry>(), take)?;
-        Ok(entries)
+    /// Those that are deleted count too.
+    pub(crate) fn rows(&self) -> usize {
+        self.slices(1).map(|(.., rows)| rows.len()).sum()
+    }
+
+    /// Visits its entries a few at a time, in no order, and including those that are deleted.
+    pub(crate) fn for_entries(&self, mut visit: impl FnMut(&[Entry])) -> Result<(), DataError> {
+        self.read(|segment| &segment.entries, size_of::<Entry>(), |bytes| visit(bytemuck::cast_slice(bytes)))
     }
 
     /// Visits the cells of those same rows, each with its position among them. A table with no columns has none.
@@ -271,18 +277,23 @@ impl KeyRange {
         self.read(|segment| &segment.cells, self.columns, take)
     }
 
+    /// Each segment that has any of its rows, with their parts, and their bytes in a block whose rows have this width.
+    fn slices(&self, width: usize) -> impl Iterator<Item = (&Segment, Range<usize>, Range<usize>)> + Clone {
+        let firsts = (self.parts.start / PARTS_PER_FILE..).map(|file| file * PARTS_PER_FILE);
+        let slices = self.files.iter().zip(firsts).flat_map(move |(segments, first)| {
+            let parts = self.parts.start.saturating_sub(first)..PARTS_PER_FILE.min(self.parts.end - first);
+            segments.iter().map(move |it| (it, parts.clone(), place(&it.starts, parts.clone(), width)))
+        });
+        slices.filter(|(.., all)| !all.is_empty())
+    }
+
     fn read(
         &self,
         block: fn(&Segment) -> &Block,
         width: usize,
         mut visit: impl FnMut(&[u8]),
     ) -> Result<(), DataError> {
-        let firsts = (self.parts.start / PARTS_PER_FILE..).map(|file| file * PARTS_PER_FILE);
-        let slices = self.files.iter().zip(firsts).flat_map(|(segments, first)| {
-            let parts = self.parts.start.saturating_sub(first)..PARTS_PER_FILE.min(self.parts.end - first);
-            segments.iter().map(move |it| (it, parts.clone(), place(&it.starts, parts.clone(), width)))
-        });
-        let slices = slices.filter(|(.., all)| !all.is_empty());
+        let slices = self.slices(width);
         let shelved = slices.clone().filter_map(|(segment, _, all)| match block(segment).place {
             Place::Shelf(object, at) => Some((object, at + all.start as u64..at + all.end as u64)),
             _ => None,
@@ -331,6 +342,14 @@ impl KeyRange {
     }
 }
 
+/// Some rows of this width, in an `order`.
+#[inline(always)]
+fn gather(rows: &[u8], width: usize, order: &[u32]) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(order.len() * width);
+    order.iter().for_each(|&row| bytes.extend_from_slice(&rows[row as usize * width..][..width]));
+    bytes
+}
+
 /// Where some of a segment's parts lie in a block whose rows have this many bytes.
 fn place(starts: &[u32], parts: Range<usize>, width: usize) -> Range<usize> {
     starts[parts.start] as usize * width..starts[parts.end] as usize * width
@@ -345,7 +364,7 @@ fn keys_and_cells_that_change_on_the_disk_are_refused() {
     let scratch = tempfile::tempdir().unwrap();
     let spill = Spill { bytes: IN_MEMORY_BYTES.into(), ..Spill::on_disk(scratch.path()).unwrap() };
     let rows = KeyRange::whole(vec![spill.write(&[Entry::zeroed(); 2], &[1; 100], 50).unwrap()], 50);
-    let are_read = || [rows.entries().is_ok(), rows.for_each_row(|_, _| {}).is_ok()];
+    let are_read = || [rows.for_entries(|_| {}).is_ok(), rows.for_each_row(|_, _| {}).is_ok()];
     assert_eq!(are_read(), [true, true]);
     for (offset, expected) in [(100, [true, false]), (7, [false, false])] {
         spill.files[0].file.get().unwrap().write_all_at(&[2], offset).unwrap();

@@ -13,7 +13,7 @@ use crate::{
     Layout, Levels, Loaded, Loader,
     coarse::{self, CoarseTowers, Scratch, Trace, add_to},
     encoding::{GRADIENT_BYTES, squash},
-    kernel::{Rounded, add_input_product, widely},
+    kernel::{MAX_SHALLOW_INPUTS, Rounded, ShallowTowers, add_input_product, widely},
     learner::Learner,
     matrix::Floats,
     network::{BLOCK_ROWS, Block, Network, Shape},
@@ -63,7 +63,17 @@ impl RoundedTowers {
         let (first, rows) = (index * BLOCK_ROWS, out.len() / self.rest.shape.all_outputs());
         block.inputs.resize(rows * self.first.depth, Input::ZERO);
         fill(first..first + rows, &mut block.inputs);
-        self.rest.forward_with(block, rows, |hidden, inputs| add_input_product(hidden, inputs, &self.first));
+        let (first, Network { shape, weights }) = (&self.first, &self.rest);
+        // Only towers with several outputs are trained from this block, and so need its hidden units.
+        if shape.outputs == 1 && first.depth <= MAX_SHALLOW_INPUTS {
+            let at = shape.ranges();
+            let [hidden_bias, output_weight, output_bias] =
+                [at.hidden_bias, at.output_weight, at.output_bias].map(|part| &weights[part]);
+            let towers = ShallowTowers { first, hidden_bias, output_weight, output_bias };
+            towers.forward(&block.inputs, block.outputs.reuse(out.len()));
+        } else {
+            self.rest.forward_with(block, rows, |hidden, inputs| add_input_product(hidden, inputs, first));
+        }
         let values = out.iter_mut().zip(block.outputs.iter()).zip(dithers);
         widely(
             #[inline(always)]

@@ -218,17 +218,25 @@ impl Applicants<'_> {
         let action = |((assessment, &alerted), cutoff): ((&Assessment, &bool), f64)| {
             if alerted { Action::Refer } else { assessment.action(policy, cutoff) }
         };
-        let book = |assessments: &[Assessment]| {
-            let actions = assessments.iter().zip(self.alerted).zip(cutoffs.clone()).map(action);
-            Book::of(actions.map(|action| action.share_lent(policy)), self.defaulted)
-        };
-        let worst = |told: fn(&Lies) -> &[Assessment], harm: fn(Book) -> f64| {
-            let books = lies.iter().map(|lies| (lies.member, book(told(lies))));
+        let labelled = self.defaulted.iter().flatten().count() as u32;
+        let lent = |action: Action| action.share_lent(policy);
+        let actions: Vec<_> = honest.iter().zip(self.alerted).zip(cutoffs.clone()).map(action).collect();
+        let book = Book::of(actions.iter().copied().map(lent), self.defaulted);
+        // A lie is told only of those with one outcome, so the other half of its book is the honest one's.
+        let worst = |victims: bool, told: fn(&Lies) -> &[Assessment]| {
+            let book_under = |lies: &Lies| {
+                let all = told(lies).iter().zip(self.alerted).zip(cutoffs.clone()).zip(self.defaulted);
+                let of_victims = all.filter(|&(_, &defaulted)| defaulted == Some(victims));
+                let share =
+                    of_victims.fold(0.0, |sum, (it, _)| sum + lent(action(it))) / f64::from(labelled.max(1));
+                if victims { Book { defaulted: share, ..book } } else { Book { repaid: share, ..book } }
+            };
+            let harm = |book: Book| if victims { book.defaulted } else { -book.repaid };
+            let books = lies.iter().map(|lies| (lies.member, book_under(lies)));
             let (member, book) =
                 books.max_by(|a, b| harm(a.1).total_cmp(&harm(b.1))).expect("there are several members");
             WorstLie { member: self.charter.name(member).to_owned(), book }
         };
-        let actions: Vec<_> = honest.iter().zip(self.alerted).zip(cutoffs.clone()).map(action).collect();
         let [approve, approve_limited, decline, refer] =
             Action::ALL.map(|chosen| share(actions.iter().map(|&it| it == chosen)).unwrap_or_default());
         let approved = actions.iter().zip(self.defaulted).filter(|(it, _)| it.share_lent(policy) > 0.0);
@@ -247,11 +255,11 @@ impl Applicants<'_> {
             decline,
             refer,
             default_rate: share(approved.filter_map(|(_, &defaulted)| defaulted)),
-            book: book(honest),
+            book,
             discounted_in_full: discounted(Action::Approve),
             discounted_limited: discounted(Action::ApproveLimited),
-            sold: worst(|lies| &lies.selling, |book| book.defaulted),
-            spoiled: worst(|lies| &lies.spoiling, |book| -book.repaid),
+            sold: worst(true, |lies| &lies.selling),
+            spoiled: worst(false, |lies| &lies.spoiling),
         }
     }
 }

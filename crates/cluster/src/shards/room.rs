@@ -5,6 +5,7 @@ use std::{fs::File, io, ops::Range, path::Path, sync::Arc};
 use bytes::Bytes;
 use data::Scratch;
 use memmap2::{Mmap, MmapMut, MmapRaw};
+use parking_lot::Mutex;
 
 /// An object up to this size is not worth a file, and is freed at once.
 pub(super) const SMALL_BYTES: usize = Scratch::SMALL_BYTES;
@@ -18,7 +19,8 @@ enum Backing {
     /// Anonymous memory, in huge pages where the system has them, since rows are looked up at random.
     Memory(Option<MmapRaw>),
     /// A file with no name, whose pages the system may take back. Nothing else can open it to change it.
-    File { file: File, is_paced: bool },
+    /// The system lets one thread write a file at a time, and has the others spin. They sleep until their `turn` instead.
+    File { file: File, is_paced: bool, turn: Mutex<()> },
 }
 
 /// The only way to one range of a [`Room`].
@@ -34,7 +36,7 @@ impl Room {
 
     pub fn on_disk(dir: &Path, bytes: usize, is_paced: bool) -> io::Result<Self> {
         Scratch::require_room(dir, bytes)?;
-        Ok(Self(Backing::File { file: tempfile::tempfile_in(dir)?, is_paced }.into()))
+        Ok(Self(Backing::File { file: tempfile::tempfile_in(dir)?, is_paced, turn: Mutex::default() }.into()))
     }
 
     /// Cuts it into consecutive slots of these sizes. The second result gives the contents, once those are gone.
@@ -78,11 +80,13 @@ impl Slot {
                 };
                 place.chunks_mut(PIECE_BYTES).try_for_each(fill)
             }
-            Backing::File { file, is_paced } => {
+            Backing::File { file, is_paced, turn } => {
                 let mut buffer = vec![0; range.len().min(PIECE_BYTES)];
                 range.clone().step_by(PIECE_BYTES).try_for_each(|start| {
                     let piece = &mut buffer[..PIECE_BYTES.min(range.end - start)];
                     fill(piece)?;
+                    // A paced write mostly waits for the disk.
+                    let _turn = (!is_paced).then(|| turn.lock());
                     Ok(crate::pacing::write_at_if(*is_paced, file, piece, start as u64)?)
                 })
             }

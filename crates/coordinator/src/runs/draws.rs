@@ -186,12 +186,12 @@ impl Known {
     }
 
     fn among(&self, rows: Range<usize>) -> Vec<Entry> {
-        let entry = |row: Row| {
-            let label = self.labels[row.0 as usize]?;
+        let rows = rows.filter_map(|row| Some((Row(row as u32), self.labels[row]?)));
+        let entry = |((row, label), customer)| {
             let month = self.months.as_ref().map_or(0, |months| month_number(months.of(row)));
-            Some(Entry { customer: self.customers.key(row), month, label })
+            Entry { customer, month, label }
         };
-        rows.filter_map(|row| entry(Row(row as u32))).collect()
+        rows.clone().zip(self.customers.keys_of(rows.map(|it| it.0))).map(entry).collect()
     }
 }
 

@@ -1,7 +1,7 @@
 //! The customers that training never sees, so that every candidate can be measured on them.
 
 use bytes::Bytes;
-use charter::{CustomerKey, Row, Secret};
+use charter::{CustomerKey, Row, Secret, hash_each};
 use data::{CustomerList, DataError, Tensor};
 use rayon::prelude::*;
 use safetensors::Dtype;
@@ -17,6 +17,9 @@ const SAMPLE: Tensor = Tensor { name: "sample", dtype: Dtype::U8 };
 /// Gives each customer a number that never changes, and that no member can work out. Those with the
 /// lowest are held out, so a smaller share always lies within a larger one.
 pub struct HoldOutHash(Secret);
+
+/// A customer's number by a [`HoldOutHash`], and their row.
+pub type Lot = (u64, Row);
 
 /// Some rows in rising order, with their true labels. It has no wire encoding.
 #[derive(Clone, Default)]
@@ -44,29 +47,40 @@ impl HoldOutHash {
     }
 
     pub fn of(&self, customer: CustomerKey) -> u64 {
-        let hash = blake3::keyed_hash(self.0.expose(), &customer.0);
-        u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
+        lot_in(blake3::keyed_hash(self.0.expose(), &customer.0).as_bytes())
     }
 
-    /// A list of loans may name a customer many times, and all of those rows are on one side. The `latest` rows, which must
-    /// rise, are kept from training too, whoever's they are.
-    pub fn split(
-        &self,
-        share: f64,
-        customers: &CustomerList,
-        mut labels: Vec<Option<bool>>,
-        latest: &[Row],
-    ) -> Split {
+    /// Takes the keys of some consecutive rows, from the `first` on, and picks those who are held out if a `share` is.
+    pub fn pick(&self, share: f64, first: Row, keys: &[CustomerKey]) -> Vec<Lot> {
         let limit = (share * u64::MAX as f64) as u64;
-        let hash = customers.par_keys().map(|(row, key)| (self.of(key), row));
-        let mut held: Vec<_> = hash.filter(|&(lot, _)| lot < limit).collect();
-        let labelled =
-            |held: &[(u64, Row)]| held.iter().filter(|(_, row)| labels[row.0 as usize].is_some()).count();
+        self.below(|lot| lot < limit, first, keys)
+    }
+
+    fn below(&self, is_below: impl Fn(u64) -> bool, first: Row, keys: &[CustomerKey]) -> Vec<Lot> {
+        let (mut picked, mut rows) = (Vec::new(), (first.0..).map(Row));
+        hash_each(Some(self.0.expose()), keys.iter().map(|key| &key.0), |hashes| {
+            picked.extend(hashes.iter().map(lot_in).zip(&mut rows).filter(|&(lot, _)| is_below(lot)));
+        });
+        picked
+    }
+}
+
+fn lot_in(hash: &[u8; 32]) -> u64 {
+    u64::from_le_bytes(hash.as_chunks().0[0])
+}
+
+impl Split {
+    /// `held` are all whom [`HoldOutHash::pick`] has picked. A list of loans may name a customer many times, and all of those
+    /// rows are on one side. The `latest` rows, which must rise, are kept from training too, whoever's they are.
+    pub fn new(mut held: Vec<Lot>, mut labels: Vec<Option<bool>>, latest: &[Row]) -> Self {
+        let labelled = |held: &[Lot]| held.iter().filter(|(_, row)| labels[row.0 as usize].is_some()).count();
         if labelled(&held) < MIN_LABELLED {
             held.clear();
         }
         let hidden = labelled(&held);
-        held.par_sort_unstable();
+        if held.len() > MAX_SAMPLE_ROWS {
+            held.select_nth_unstable(MAX_SAMPLE_ROWS);
+        }
         let mut assessed: Vec<_> = held.iter().take(MAX_SAMPLE_ROWS).map(|&(_, row)| row).collect();
         assessed.sort_unstable();
         let held_out = Sample::new(assessed, &labels);
@@ -78,7 +92,7 @@ impl HoldOutHash {
         let trained = || (0..).map(Row).zip(&labels).filter_map(|(row, label)| label.map(|_| row));
         let stride = trained().count().div_ceil(MAX_SAMPLE_ROWS).max(1);
         let trained = Sample::new(trained().step_by(stride).collect(), &labels);
-        Split { training: labels, hidden, held_out, trained, out_of_time }
+        Self { training: labels, hidden, held_out, trained, out_of_time }
     }
 }
 
@@ -88,8 +102,9 @@ impl Sample {
     pub fn for_drift(bank_secret: &Secret, customers: &CustomerList) -> Self {
         let hash = HoldOutHash(bank_secret.derive("watched for drift"));
         let limit = (MAX_SAMPLE_ROWS as f64 / customers.len() as f64 * u64::MAX as f64) as u64;
-        let rows: Vec<_> =
-            customers.par_keys().filter_map(|(row, key)| (hash.of(key) <= limit).then_some(row)).collect();
+        let lots =
+            customers.par_keys().flat_map_iter(|(first, keys)| hash.below(|lot| lot <= limit, first, &keys));
+        let rows: Vec<_> = lots.map(|(_, row)| row).collect();
         Self { labels: vec![None; rows.len()], rows }
     }
 
@@ -134,9 +149,10 @@ mod tests {
 
     /// One customer in four has no label. Returns those who are assessed, too.
     fn split(secret: u8, share: f64, customers: Range<u64>) -> (Split, BTreeSet<u64>) {
-        let list = customers.clone().map(CustomerId::from).collect();
+        let keys = Vec::from_iter(customers.clone().map(|id| CustomerId::from(id).key()));
         let labels = customers.clone().map(|id| (id % 4 > 0).then_some(id % 4 == 1)).collect();
-        let split = HoldOutHash::new(&Secret::new([secret; 32])).split(share, &list, labels, &[]);
+        let split =
+            Split::new(HoldOutHash::new(&Secret::new([secret; 32])).pick(share, Row(0), &keys), labels, &[]);
         let assessed = split.held_out.rows.iter().map(|row| customers.start + u64::from(row.0)).collect();
         (split, assessed)
     }
@@ -157,10 +173,10 @@ mod tests {
 
     #[test]
     fn a_customers_loans_are_all_on_one_side_and_the_latest_are_never_taught() {
-        let list = (0..9000).map(|row| CustomerId::from(row / 3)).collect();
+        let keys = Vec::from_iter((0..9000).map(|row| CustomerId::from(row / 3).key()));
         let latest = Vec::from_iter((2..9000).step_by(3).map(Row));
-        let split =
-            HoldOutHash::new(&Secret::new([1; 32])).split(0.2, &list, vec![Some(true); 9000], &latest);
+        let held = HoldOutHash::new(&Secret::new([1; 32])).pick(0.2, Row(0), &keys);
+        let split = Split::new(held, vec![Some(true); 9000], &latest);
         for (loans, first) in split.training.chunks(3).zip((0..).step_by(3)) {
             let held = (first..first + 3).filter(|&row| split.held_out.rows.contains(&Row(row))).count();
             let taught = (held == 0).then_some(true);

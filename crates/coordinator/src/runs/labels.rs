@@ -6,14 +6,14 @@ use std::{ops::Range, sync::Arc};
 use bytes::Bytes;
 use charter::{Charter, Digest, Epsilon, Fingerprint, Lives, MemberSet, Row, RunId, Secret, Sharding};
 use cluster::{
-    blocking,
-    cache::Cache,
-    folders,
+    blocking, folders,
     shards::{Cut, Source, Spool},
     tables::watched,
 };
 use commit::{Draw, Inputs, Job, Record, Run};
-use data::{CustomerList, DataError, Labelled, LoanBook, LoanTerms, Months, Roster, SHARD_ROWS, Tensor};
+use data::{
+    CustomerList, DataError, Labelled, LoanBook, LoanTerms, Months, NewRoster, Roster, SHARD_ROWS, Tensor,
+};
 use futures::future::try_join_all;
 use model::Plan;
 use safetensors::Dtype;
@@ -22,11 +22,11 @@ use updates::tables::{self, Erased, MembersLog};
 
 use super::{
     draws::{self, Known},
-    held_out::{HoldOutHash, Sample, Split},
+    held_out::{HoldOutHash, Lot, Sample, Split},
     label_checks,
     loans::{self, Loans},
 };
-use crate::{error::RunError, leader::Leader};
+use crate::{error::RunError, hub::Hub, leader::Leader};
 
 /// A row for each labelled customer: the true label, then the noisy one.
 const LABELS: Tensor = Tensor { name: "labels", dtype: Dtype::U8 };
@@ -72,6 +72,8 @@ pub struct Pinned {
     pub loan_terms: LoanTerms,
     /// If the history is dated.
     pub loans: Option<Loans>,
+    /// See [`Roster::tags`]. They are also among what the members are supplied with.
+    pub tags: Digest,
     /// What the members are supplied with.
     pub for_members: Vec<Cut>,
     /// The roster and its list, which are stored with the version from the start.
@@ -106,7 +108,7 @@ impl Pinned {
 pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, RunError> {
     let hub = &leader.hub;
     if let Some(inputs) = &run.inputs {
-        match load(&hub.cache, run.id, inputs).await {
+        match load(hub, run.id, inputs, None).await {
             Err(RunError::Store(error)) if error.is_lost() => {}
             loaded => return loaded,
         }
@@ -114,6 +116,7 @@ pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, RunError> {
     let (file, warnings) = read_file(leader, run).await?;
     // While these are held, `load` need not fetch them.
     let _mapped = Vec::from_iter(file.books().map(|book| book.files.clone()));
+    let tags = file.books().next().map(|scored| scored.tags.clone());
     let (mut inputs, draw, doubt) = read(leader, run, file).await?;
     // Other files may make up for lost inputs, if they give the same ones.
     inputs.sources = run.inputs.as_ref().map_or(inputs.sources, |pinned| pinned.sources);
@@ -128,7 +131,7 @@ pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, RunError> {
             RunError::LabelsLost(run.id)
         });
     }
-    let pinned = load(&hub.cache, run.id, &inputs).await?;
+    let pinned = load(hub, run.id, &inputs, tags).await?;
     let (bank, warning) = (hub.charter().label_holder.clone(), cluster::quote(warnings.join("; ")));
     let is_stale = draw.is_none() && draws::is_stale_and_in_force(hub, &leader.record()).await?;
     let doubt = if is_stale { Some(draws::IS_STALE) } else { doubt };
@@ -164,8 +167,9 @@ pub async fn export(leader: &Arc<Leader>, run: &Run) -> Result<Digest, RunError>
     Ok(file.await?.save(leader.hub.store(), &folders::exported_labels(run.id)).await?)
 }
 
-async fn load(cache: &Cache, run: RunId, inputs: &Inputs) -> Result<Pinned, RunError> {
-    let folder = folders::scratch(run, "labels");
+/// The roster's `tags` are not stored, so they are worked out unless they are given.
+async fn load(hub: &Hub, run: RunId, inputs: &Inputs, tags: Option<Bytes>) -> Result<Pinned, RunError> {
+    let (cache, folder) = (&hub.cache, folders::scratch(run, "labels"));
     let load = |digest| cache.cut(&folder, digest);
     let (labelled, labels, held_out, trained) = tokio::try_join!(
         load(inputs.labelled),
@@ -183,8 +187,11 @@ async fn load(cache: &Cache, run: RunId, inputs: &Inputs) -> Result<Pinned, RunE
         Ok::<_, RunError>((roster, blocking(|| CustomerList::from_bytes(bytes)).await?, [file, list]))
     };
     let (roster, customers, for_bundle) = load_roster(bundle::folder(run), inputs.roster).await?;
+    let (list, secret, shards) = (customers.clone(), hub.secret.clone(), roster.shards());
+    let tags =
+        blocking(move || Cut::even(tags.unwrap_or_else(|| Roster::tags(&list, &secret)), &shards, 2)).await;
     let (mut for_members, mut history, mut lives) =
-        (vec![for_bundle[0].clone(), labelled.clone()], None, Lives::default());
+        (vec![tags.clone(), for_bundle[0].clone(), labelled.clone()], None, Lives::default());
     if let Some(digest) = inputs.lives {
         let file = load(digest).await?;
         lives = Lives::from_bytes(&file.file).map_err(|it| RunError::Erasures(it.into()))?;
@@ -217,6 +224,7 @@ async fn load(cache: &Cache, run: RunId, inputs: &Inputs) -> Result<Pinned, RunE
         roster,
         customers,
         history,
+        tags: tags.digest,
         for_members,
         for_bundle,
     })
@@ -227,20 +235,26 @@ struct Book {
     roster: Roster,
     customers: CustomerList,
     files: [Cut; 2],
+    tags: Bytes,
+    held_out: Vec<Lot>,
 }
 
 impl Book {
-    /// It blocks.
+    /// Any `share` of the customers is held out. It blocks.
     fn of(
         customers: CustomerList,
-        bank_secret: &Secret,
-        roster_of: fn(&CustomerList, Digest, &Secret) -> Result<Roster, DataError>,
+        is_of_loans: bool,
+        share: Option<f64>,
+        secret: &Secret,
     ) -> Result<Self, RunError> {
         let shards = customers.shards(Sharding::of(customers.len()));
         let list = Cut::new(customers.to_bytes(), &shards, |rows| customers.bytes_of(rows));
-        let roster = roster_of(&customers, list.digest, bank_secret)?;
+        let hash = HoldOutHash::new(secret);
+        let pick = |first, keys: &[_]| share.map_or_else(Vec::new, |share| hash.pick(share, first, keys));
+        let NewRoster { roster, tags, picked } =
+            Roster::of_stored((&customers, list.digest), is_of_loans, secret, pick)?;
         let files = [Cut::even(roster.to_bytes(), &shards, Fingerprint::BYTES), list];
-        Ok(Self { roster, customers, files })
+        Ok(Self { roster, customers, files, tags, held_out: picked })
     }
 
     fn digest(&self) -> Digest {
@@ -268,7 +282,8 @@ impl LabelledBook {
         secret: &Secret,
     ) -> Result<Self, RunError> {
         let (customers, mut outcomes) = source.labels()?;
-        let book = Book::of(customers.without(&erased.gone, &mut outcomes), secret, Roster::of_stored)?;
+        let book =
+            Book::of(customers.without(&erased.gone, &mut outcomes), false, Some(charter.held_out), secret)?;
         let products = charter.product_names();
         let loan_terms = LoanTerms::read(source, &charter.application, &products, &book.roster)?;
         let copies = source.label_copies(true, &book.roster, &outcomes)?;
@@ -289,7 +304,7 @@ impl LabelledBook {
         if outcomes.is_empty() {
             return Err(RunError::NoLabels { bank: charter.label_holder.clone() });
         }
-        let book = Book::of(loans.customers(), secret, Roster::of_loans)?;
+        let book = Book::of(loans.customers(), true, Some(charter.held_out), secret)?;
         let months = Months::new(&Vec::from_iter(loans.matured().map(|(_, month)| month)));
         let loan_terms = loans.terms(&charter.application, &charter.product_names())?;
         let warnings = loan_terms.check_products(loans.source(), &charter.product_names(), &outcomes)?;
@@ -333,11 +348,7 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
         let contains = runtime.block_on(tables::expect(&log, table.stated_position()?, digest));
         let erased = contains.and_then(|contains| Ok(log.erased(&contains)?)).map_err(RunError::Erasures)?;
         let current = history.as_ref().map(|_| {
-            Book::of(
-                table.customers()?.without(&erased.gone, &mut Vec::<()>::new()),
-                &secret,
-                Roster::of_stored,
-            )
+            Book::of(table.customers()?.without(&erased.gone, &mut Vec::<()>::new()), false, None, &secret)
         });
         let current = current.transpose()?;
         let history = history.map(|folder| watched::describe(&folder, &bank)).transpose()?;
@@ -407,13 +418,13 @@ async fn read(
     run: &Run,
     BankFile { current, labels, lives, sources, .. }: BankFile,
 ) -> Result<(Inputs, Option<Draw>, Option<&'static str>), RunError> {
-    let LabelledBook { book, outcomes, loan_terms, months, .. } = labels;
+    let LabelledBook { mut book, outcomes, loan_terms, months, .. } = labels;
     let (hub, charter) = (&leader.hub, leader.hub.charter());
-    let (hash, share, everyone) = (HoldOutHash::new(&hub.secret), charter.held_out, book.customers.clone());
+    let (held, rows) = (std::mem::take(&mut book.held_out), book.customers.len());
     let (dates, count) = (months.clone(), charter.held_out_months.unwrap_or_default());
     let split = blocking(move || {
-        let latest = dates.map(|months| loans::in_latest_months(&months, everyone.len(), count));
-        hash.split(share, &everyone, outcomes, &latest.unwrap_or_default())
+        let latest = dates.map(|months| loans::in_latest_months(&months, rows, count));
+        Split::new(held, outcomes, &latest.unwrap_or_default())
     });
     let Split { training, hidden, held_out, trained, out_of_time } = split.await;
     // A refresh learns from nobody.

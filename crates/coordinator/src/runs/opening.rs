@@ -8,9 +8,8 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use charter::{Contents, Digest, LogCursor, MemberId, RunId, Version};
-use cluster::{blocking, shards::Cut, wire};
+use cluster::{shards::Cut, wire};
 use commit::{Ingested, Record};
-use data::Roster;
 use futures::{StreamExt, stream};
 
 use super::{
@@ -47,18 +46,12 @@ impl Attempt<'_> {
         reading: Option<Reading<'_>>,
         head_start: Duration,
     ) -> Result<Vec<Ingested>, RunError> {
-        let (mut files, mut tags) = (Vec::new(), Digest::default());
-        if let Some(Reading { pinned, .. }) = reading {
-            let (customers, secret) = (pinned.customers.clone(), self.leader.hub.secret.clone());
-            let shards = pinned.roster.shards();
-            let file = blocking(move || Cut::even(Roster::tags(&customers, &secret), &shards, 2)).await;
-            tags = file.digest;
-            files.extend([&file].into_iter().chain(&pinned.for_members).flat_map(Cut::pieces));
-        }
+        let files =
+            Vec::from_iter(reading.iter().flat_map(|it| &it.pinned.for_members).flat_map(Cut::pieces));
         let open = async |member, mut trainer| {
             let memory = self.begin(member, &mut trainer, &files).await?;
             if let Some(reading) = reading {
-                self.ingest(member, &mut trainer, reading, tags).await?;
+                self.ingest(member, &mut trainer, reading).await?;
             }
             Ok(memory)
         };
@@ -107,7 +100,6 @@ impl Attempt<'_> {
         member: MemberId,
         trainer: &mut Client,
         Reading { pinned, epochs, served }: Reading<'_>,
-        tags: Digest,
     ) -> Result<(), RunError> {
         // An earlier try's pin may still be on its way to the ledger.
         self.leader.settled().await;
@@ -126,7 +118,7 @@ impl Attempt<'_> {
             accept_change: self.pinned(|run| run.accepted_changes.contains(member)),
             served_run: self.served_run_of(member).map(|run| run.0),
             floor: announced.floor(self.charter().name(member)).to_bytes().into(),
-            tags: wire::bytes(tags),
+            tags: wire::bytes(pinned.tags),
             lives: inputs.lives.map(wire::bytes).unwrap_or_default(),
             sources: inputs
                 .sources

@@ -1,6 +1,6 @@
-//! The column of IDs: reading it, and putting a whole file's IDs in a roster's order.
+//! Reading the column of IDs.
 
-use std::{collections::BTreeMap, io::Write, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use arrow_array::{
     Array, ArrayRef, BinaryArray, StringArray,
@@ -10,8 +10,7 @@ use arrow_array::{
 };
 use arrow_cast::cast;
 use arrow_schema::DataType::{self, Decimal32, Decimal64, Decimal128, Decimal256};
-use bytes::{Buf, Bytes};
-use charter::{CustomerId, CustomerKey, InvalidId};
+use charter::{CustomerId, CustomerKey, InvalidId, hash_each};
 use rayon::prelude::*;
 
 use super::{
@@ -19,7 +18,7 @@ use super::{
     dated::{Periods, row_key},
     id_form::{Decimals, IdForm, Rounded, has_lost_digits, is_name, says_total},
 };
-use crate::{CustomerList, Problem, Roster, Scratch};
+use crate::Problem;
 
 /// Fewer rows than this are not worth another thread's while.
 pub(crate) const ROWS_PER_TASK: usize = 1_024;
@@ -82,18 +81,14 @@ impl Ids {
         for (at, cell) in text.iter().enumerate() {
             CustomerId::check(cell.unwrap_or_default()).map_err(|cause| bad(at, cause))?;
         }
-        // A row's key costs too little to share out.
-        let least = if periods.get(0).is_some() { text.len() } else { ROWS_PER_TASK };
-        let positions = (0..text.len()).into_par_iter().with_min_len(least);
         let integers = match cells {
             Cells::Typed(typed) if typed.data_type().is_integer() && !is_rewritten => Some(typed.clone()),
             _ => None,
         };
-        let key = |at: usize| match periods.get(at) {
-            Some(period) => row_key(text.value(at), period),
-            None => CustomerKey::of(text.value(at)),
-        };
-        Ok(Self { keys: positions.map(key).collect(), text, integers, first_dotted, decimals })
+        // A row's key costs too little to share out.
+        let of_row = |at: usize| Some(row_key(text.value(at), periods.get(at)?));
+        let keys = (0..text.len()).map(of_row).collect::<Option<_>>().unwrap_or_else(|| keys_of(&text));
+        Ok(Self { keys, text, integers, first_dotted, decimals })
     }
 
     pub fn of(customers: impl Iterator<Item = CustomerId>) -> Self {
@@ -118,6 +113,17 @@ impl Ids {
     pub fn customer(&self, position: usize) -> CustomerId {
         self.text.value(position).parse().expect("every cell was checked")
     }
+}
+
+fn keys_of(ids: &StringArray) -> Vec<CustomerKey> {
+    const HASHED_PER_TASK: usize = 4 * ROWS_PER_TASK;
+    let mut keys = vec![CustomerKey([0; _]); ids.len()];
+    keys.par_chunks_mut(HASHED_PER_TASK).enumerate().for_each(|(task, keys)| {
+        let own = (task * HASHED_PER_TASK..).take(keys.len()).map(|at| ids.value(at));
+        let mut keys = keys.iter_mut();
+        hash_each(None, own, |hashes| hashes.iter().zip(&mut keys).for_each(|(&hash, key)| key.0 = hash));
+    });
+    keys
 }
 
 /// Parquet keeps a UUID as 16 bytes. Everyone else knows it by its usual text, in lower case.
@@ -180,138 +186,4 @@ fn digits_of<T: ArrowPrimitiveType<Native: itoa::Integer>>(cells: &ArrayRef) -> 
     let mut text = BinaryBuilder::with_capacity(numbers.len(), 12 * numbers.len());
     numbers.iter().for_each(|number| text.append_option(number.map(|it| digits.format(it))));
     Some(text.finish())
-}
-
-/// IDs from one file, gathered so that they can be sorted and checked for duplicates. All but the latest wait in [`Scratch`].
-#[derive(Default)]
-pub(crate) struct FileIds {
-    /// By the first byte of the key. Each is sorted by itself.
-    buckets: Vec<Bucket>,
-    /// The position of the next row.
-    end: usize,
-}
-
-/// Some IDs, each after four bytes that say where it was read and one that gives its length.
-#[derive(Default)]
-struct Bucket {
-    earlier: Vec<Bytes>,
-    latest: Vec<u8>,
-    rows: usize,
-}
-
-/// For each row of a list, where it was read.
-pub(crate) struct Positions(Scratch);
-
-const POSITION_BYTES: usize = size_of::<u32>();
-
-impl Positions {
-    pub fn by_row(&self) -> &[u32] {
-        bytemuck::cast_slice(&self.0)
-    }
-}
-
-impl Bucket {
-    fn pieces(&self) -> impl Iterator<Item = &[u8]> {
-        self.earlier.iter().map(|piece| &piece[..]).chain([&self.latest[..]])
-    }
-
-    /// Sorts by key. If an ID comes twice, it stops, and returns it with where it came again.
-    fn sort_into(self, mut list: &mut [u8], positions: &mut [u32]) -> Result<(), (String, u32)> {
-        let (mut entries, key) = (Vec::with_capacity(self.rows), |id: &[u8]| CustomerKey::of_bytes(&id[1..]));
-        for mut rest in self.pieces() {
-            while let Ok(position) = rest.try_get_u32_le() {
-                let id = rest.split_off(..=usize::from(rest[0])).expect("each position has its ID");
-                entries.push((key(id).prefix(), position, id));
-            }
-        }
-        entries.sort_unstable_by_key(|entry| entry.0);
-        for alike in entries.chunk_by_mut(|a, b| a.0 == b.0).filter(|alike| alike.len() > 1) {
-            alike.sort_by_cached_key(|&(_, position, id)| (key(id), position));
-            if let Some([_, (_, again, id)]) = alike.windows(2).find(|pair| pair[0].2 == pair[1].2) {
-                return Err((String::from_utf8_lossy(&id[1..]).into(), *again));
-            }
-        }
-        for ((_, position, id), place) in entries.into_iter().zip(positions) {
-            list.write_all(id).expect("its room was measured");
-            *place = position;
-        }
-        Ok(())
-    }
-}
-
-impl FileIds {
-    /// For the rows from this position on.
-    pub fn starting_at(position: usize) -> Self {
-        Self { buckets: Vec::new(), end: position }
-    }
-
-    /// Takes the next batch, of which only these `rows` are kept.
-    pub fn extend<'a>(
-        &mut self,
-        ids: &Ids,
-        rows: impl Iterator<Item = (usize, &'a CustomerKey)>,
-    ) -> Result<(), Problem> {
-        if self.end + ids.keys.len() > Roster::MAX_ROWS {
-            return Err(Problem::TooMany { what: "rows", limit: Roster::MAX_ROWS });
-        }
-        self.buckets.resize_with(1 << u8::BITS, Bucket::default);
-        for (at, key) in rows {
-            let (bucket, id) = (&mut self.buckets[usize::from(key.0[0])], ids.text.value(at));
-            bucket.latest.extend(((self.end + at) as u32).to_le_bytes());
-            bucket.latest.push(id.len() as u8);
-            bucket.latest.extend_from_slice(id.as_bytes());
-            bucket.rows += 1;
-        }
-        self.end += ids.keys.len();
-        self.make_room();
-        Ok(())
-    }
-
-    /// Takes in the rows that come next.
-    pub fn append(&mut self, next: Self) {
-        self.buckets.resize_with(1 << u8::BITS, Bucket::default);
-        for (bucket, more) in self.buckets.iter_mut().zip(next.buckets) {
-            bucket.earlier.extend(more.earlier);
-            bucket.latest.extend(more.latest);
-            bucket.rows += more.rows;
-        }
-        self.end = next.end;
-        self.make_room();
-    }
-
-    fn make_room(&mut self) {
-        let bytes = self.buckets.iter().map(|it| it.latest.len()).sum();
-        if bytes <= 2 * Scratch::SMALL_BYTES {
-            return;
-        }
-        let mut run = Scratch::zeros(bytes);
-        let mut rest = &mut run[..];
-        let places = self.buckets.iter().filter_map(|it| Some((rest.split_off_mut(..it.latest.len())?, it)));
-        Vec::from_iter(places).into_par_iter().for_each(|(place, it)| place.copy_from_slice(&it.latest));
-        let mut run = Bytes::from(run);
-        for bucket in &mut self.buckets {
-            bucket.earlier.push(run.split_to(bucket.latest.len()));
-            bucket.latest.clear();
-        }
-    }
-
-    /// For the IDs of every row of a file: the customers in a roster's order, and where each was read.
-    pub fn into_sorted(self, column: &str) -> Result<(CustomerList, Positions), Problem> {
-        let mut positions =
-            Scratch::zeros(self.buckets.iter().map(|it| it.rows).sum::<usize>() * POSITION_BYTES);
-        let mut rest: &mut [u32] = bytemuck::cast_slice_mut(&mut positions);
-        let part = |it: Bucket| {
-            let bytes = it.pieces().map(<[u8]>::len).sum::<usize>() - it.rows * POSITION_BYTES;
-            Some((bytes, (rest.split_off_mut(..it.rows)?, it)))
-        };
-        let parts = self.buckets.into_iter().filter_map(part).collect();
-        let list =
-            CustomerList::of_parts(parts, |(positions, bucket), list| bucket.sort_into(list, positions));
-        let duplicate = |(customer, again): (String, u32)| Problem::DuplicateId {
-            column: column.into(),
-            row: u64::from(again) + 1,
-            customer,
-        };
-        Ok((list.map_err(duplicate)?, Positions(positions)))
-    }
 }

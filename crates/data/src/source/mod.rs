@@ -15,6 +15,7 @@ mod encoding;
 mod envelope;
 mod feed;
 mod fetched;
+mod file_ids;
 mod hashing;
 mod header;
 mod helpers;
@@ -63,7 +64,7 @@ pub(crate) use self::{
     declared::NullCode,
     feed::first_placeholder,
     hashing::Leaves,
-    ids::{FileIds, Ids, ROWS_PER_TASK},
+    ids::{Ids, ROWS_PER_TASK},
     names::find_columns,
     notation::{DecimalMark, NO_NUMBER, Notation, Value, unless_null},
     points::Points,
@@ -75,6 +76,7 @@ use self::{
     description::ContainsUpdates,
     feed::Feed,
     fetched::Fetched,
+    file_ids::{FileIds, SortedIds},
     parts::{Format, Header, Part, Schema},
 };
 pub use self::{
@@ -489,29 +491,23 @@ impl Source {
             let read = stored.cells().labels().map(|read| labels.extend(read));
             read.map_err(|Misfit(at)| Problem::BadLabel { row: first_row + at as u64 })
         };
+        let ids = FileIds::new(self);
         let read = |stretch: &Stretch| {
-            let mut ids = FileIds::starting_at(stretch.first_row as usize - 1);
-            let mut labels = vec![Vec::new(); names.len()];
-            self.scan_stretch(stretch, (names, &mut labels), take, |_, batches| {
-                batches
-                    .iter()
-                    .try_for_each(|batch| ids.extend(&batch.ids, batch.live()))
-                    .map_err(|it| self.error(it))
-            })?;
-            Ok((ids, labels.pop().unwrap_or_default()))
+            self.scan_stretch(
+                stretch,
+                (names, &mut vec![Vec::new(); names.len()]),
+                take,
+                |labels, batches| {
+                    let labels = labels.first_mut().map(std::mem::take).unwrap_or_default();
+                    ids.add(batches, &labels, |batch, at| !batch.is_deleted(at)).map_err(|it| self.error(it))
+                },
+            )
         };
-        let (mut ids, mut labels) = (FileIds::default(), Vec::new());
-        self.unless_changed(self.waves(names.len()).iter().try_for_each(|wave| {
-            for stretch in first_error::<_, DataError>(wave.par_iter().map(read))? {
-                ids.append(stretch.0);
-                labels.extend(stretch.1);
-            }
-            Ok(())
-        }))?;
-        let (customers, positions) = ids.into_sorted(self.description.id()).map_err(|it| self.error(it))?;
-        if !names.is_empty() {
-            labels = positions.by_row().par_iter().map(|&position| labels[position as usize]).collect();
-        }
+        let waves = self.waves(names.len());
+        self.unless_changed(
+            waves.iter().try_for_each(|wave| first_error(wave.par_iter().map(read)).map(drop)),
+        )?;
+        let SortedIds { customers, labels, .. } = ids.into_sorted()?;
         Ok((customers, labels))
     }
 
@@ -549,13 +545,12 @@ impl Source {
         deletions: Deletions,
         mut visit: impl FnMut(&Batch) -> Result<(), Problem> + Send,
     ) -> Result<usize, DataError> {
-        let mut ids = FileIds::default();
+        let ids = FileIds::new(self);
+        let counts = |batch: &Batch, at| deletions == Deletions::Count || !batch.is_deleted(at);
         self.scan(names, |batch| {
-            let counts = |&(at, _): &(usize, _)| deletions == Deletions::Count || !batch.is_deleted(at);
-            let rows = batch.ids.keys.iter().enumerate().filter(counts);
-            visit(&batch).and_then(|()| ids.extend(&batch.ids, rows)).map_err(|it| self.error(it))
+            visit(&batch).and_then(|()| ids.add(&[batch], &[], counts)).map_err(|it| self.error(it))
         })?;
-        Ok(ids.into_sorted(self.description.id()).map_err(|problem| self.error(problem))?.0.len())
+        Ok(ids.into_sorted()?.customers.len())
     }
 
     /// The names of the feature columns, sorted.

@@ -7,7 +7,7 @@ use std::{
 
 use charter::{CustomerKey, Row};
 
-use super::{Batch, FileIds, Kind, LABEL_COLUMN, Source, id_form::loosely, take_within};
+use super::{Batch, FileIds, Kind, LABEL_COLUMN, SortedIds, Source, id_form::loosely, take_within};
 use crate::{
     CustomerList, DataError, Doubt, Preprocessing, Problem,
     preprocessing::{Binner, Column, ColumnSample, Extent, SAMPLE_ROWS, Sample, ordinary_among},
@@ -80,7 +80,7 @@ impl Source {
         }
         let share =
             |passes: u32| Instant::now() + deadline.saturating_duration_since(Instant::now()) / passes;
-        let (mut ids, mut outcomes, mut dated) = (FileIds::default(), [0; 2], BTreeMap::new());
+        let (ids, mut outcomes, mut dated) = (FileIds::new(self), [0; 2], BTreeMap::new());
         let label = Vec::from_iter(has_labels.then_some(LABEL_COLUMN));
         let (rows, has_every_id) = self.scan_until(&label, share(2), usize::MAX, |batch| {
             if self.is_dated() {
@@ -90,11 +90,11 @@ impl Source {
             if has_labels {
                 batch.labels(0)?.into_iter().flatten().for_each(|label| outcomes[usize::from(label)] += 1);
             }
-            ids.extend(&batch.ids, batch.live())
+            ids.add(std::slice::from_ref(batch), &[], |batch, at| !batch.is_deleted(at))
         })?;
-        let (customers, positions) = ids.into_sorted(self.description.id()).map_err(|it| self.error(it))?;
+        let SortedIds { customers, positions, .. } = ids.into_sorted()?;
 
-        let chosen = positions.by_row().iter().take(SAMPLE_ROWS).zip(0..);
+        let chosen = positions.iter().zip(0..);
         let chosen = chosen.map(|(&at, row)| (u64::from(at), customers.key(Row(row))));
         let chosen = BTreeMap::from_iter(chosen.chain(dated.into_iter().map(|(key, at)| (at, key))));
         let (chosen, keys): (Vec<_>, Vec<_>) = chosen.into_iter().unzip();

@@ -107,7 +107,8 @@ fn join(export: &Export, loans: &[Loan]) -> Result<(Table, Preprocessing, Said),
     let checked = source.check_dates(&CheckedDates::default(), &|| Ok(()))?;
     assert!(Preprocessing::fit(&source, false)? == bins, "the check has drawn another sample");
     let list = CustomerList::from_iter(loans.iter().map(|it| CustomerId::from(it.0)));
-    let roster = Roster::of_loans(&list, Digest::default(), &Secret::new([1; 32]))?;
+    let roster =
+        Roster::of_stored((&list, Digest::default()), true, &Secret::new([1; 32]), |_, _| None::<()>)?.roster;
     let months = Months::new(&Vec::from_iter(loans.iter().map(|it| month(it.1))));
     let join =
         Join::new(checked.calendar(), roster.clone(), Months::from_bytes(months.to_bytes(), &roster)?)?;

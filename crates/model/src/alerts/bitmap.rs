@@ -24,6 +24,7 @@ impl Records {
         Self((0..Self::bytes(rows)).into_par_iter().map(byte).collect())
     }
 
+    #[inline]
     pub fn holds(&self, row: usize) -> bool {
         self.0[row / 8] >> (row % 8) & 1 == 1
     }
@@ -31,7 +32,12 @@ impl Records {
     /// Those of one shard, counted from its first row.
     #[must_use]
     pub fn among(&self, rows: Range<usize>) -> Self {
-        Self::from_fn(rows.len(), |row| self.holds(rows.start + row))
+        let byte = |at: usize| self.0.get(at).copied().unwrap_or_default();
+        let from = |row: usize| {
+            let both = u16::from_le_bytes([byte(row / 8), byte(row / 8 + 1)]);
+            (both >> (row % 8) & ((1 << (rows.end - row).min(8)) - 1)) as u8
+        };
+        Self(rows.clone().step_by(8).map(from).collect())
     }
 
     /// Adds the records in one shard's bitmap, which counts from the first of its `rows`.
@@ -55,9 +61,18 @@ impl Records {
     }
 
     /// The bitmap grows to hold the row.
+    #[inline]
     pub(super) fn set(&mut self, row: usize, holds: bool) {
-        self.0.resize(self.0.len().max(row / 8 + 1), 0);
+        if self.0.len() <= row / 8 {
+            self.0.resize(row / 8 + 1, 0);
+        }
         self.0[row / 8] = self.0[row / 8] & !(1 << (row % 8)) | u8::from(holds) << (row % 8);
+    }
+
+    /// The rows that it holds.
+    pub(super) fn rows(&self) -> impl Iterator<Item = usize> {
+        let bytes = self.0.iter().enumerate().filter(|&(_, &byte)| byte != 0);
+        bytes.flat_map(|(at, _)| 8 * at..8 * at + 8).filter(|&row| self.holds(row))
     }
 
     pub(super) fn count(&self) -> usize {

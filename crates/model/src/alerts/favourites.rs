@@ -5,7 +5,6 @@
 //! or those that are so many that they outnumber the honest customers who look the same.
 
 use charter::Row;
-use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -33,10 +32,17 @@ pub struct Disputes(Vec<(Steps, Option<Steps>)>);
 
 impl Favourites {
     pub fn of(members: &[Examined], member: usize) -> Self {
-        let favourite = |(row, &view): (usize, &Steps)| {
-            (view < FAVOURITE).then(|| (view, others_view(members, member, row).max(RISKY)))
-        };
-        Self(Counts::of(members[member].views.par_iter().enumerate().filter_map(favourite).collect()))
+        let (views, mut undisputed, mut disputed) = (&members[member].views, Vec::new(), Vec::new());
+        for row in rows_below(views, FAVOURITE) {
+            match others_view(members, member, row) {
+                ..=RISKY => undisputed.push(views[row]),
+                others => disputed.push((views[row], others)),
+            }
+        }
+        // Most are undisputed, and those need no sorting.
+        let mut counts = Counts::of(disputed);
+        counts.0.extend(Counts::of_views(&undisputed).iter().map(|(view, count)| ((view, RISKY), count)));
+        Self(counts)
     }
 
     pub fn add(&mut self, other: Self) {
@@ -67,12 +73,26 @@ impl Disputes {
     /// The member's disputed favourites in one shard.
     pub fn among(&self, members: &[Examined], member: usize) -> Vec<Row> {
         let limit = |view| self.0.get(self.0.partition_point(|&(last, _)| last < view))?.1;
-        let is_disputed = |&(row, &view): &(usize, &Steps)| {
-            view < FAVOURITE && limit(view).is_some_and(|limit| others_view(members, member, row) > limit)
-        };
-        let views = members[member].views.par_iter().enumerate();
-        views.filter(is_disputed).map(|(row, _)| Row(row as u32)).collect()
+        let Some(&(last, _)) = self.0.iter().rfind(|(_, limit)| limit.is_some()) else { return Vec::new() };
+        let views = &members[member].views;
+        let is_disputed =
+            |&row: &usize| limit(views[row]).is_some_and(|limit| others_view(members, member, row) > limit);
+        let rows = rows_below(views, FAVOURITE.min(last.saturating_add(1)));
+        rows.filter(is_disputed).map(|row| Row(row as u32)).collect()
     }
+}
+
+/// The rows whose views are below an edge. No branch could foresee which, so each is written, and kept only by being counted.
+fn rows_below(views: &[Steps], edge: Steps) -> impl Iterator<Item = usize> {
+    const TILE_ROWS: usize = 256;
+    views.chunks(TILE_ROWS).enumerate().flat_map(move |(tile, views)| {
+        let (mut rows, mut count) = ([0u8; TILE_ROWS], 0);
+        for (row, &view) in views.iter().enumerate() {
+            rows[count] = row as u8;
+            count += usize::from(view < edge);
+        }
+        rows.into_iter().take(count).map(move |row| tile * TILE_ROWS + usize::from(row))
+    })
 }
 
 /// Whether a member's view and the others' keep up the dispute over an `updated` view. A later version ranks it among all

@@ -177,7 +177,7 @@ pub fn remember(views: &[Steps], memories: &mut Memories, fade: Steps, terms: Te
     let faded = |peak: Steps| if peak == UNKNOWN_PEAK { peak } else { peak.saturating_sub(fade) };
     let updated = memories.notes.iter().filter(|it| it.1.is_updated).map(|it| it.0.0 as usize);
     let unserved = Vec::from_iter(updated.map(|row| (row, faded(memories.peaks[row]))));
-    memories.peaks.par_iter_mut().zip(views).for_each(|(peak, &view)| *peak = faded(*peak).max(view));
+    memories.peaks.iter_mut().zip(views).for_each(|(peak, &view)| *peak = faded(*peak).max(view));
     unserved.into_iter().for_each(|(row, peak)| memories.peaks[row] = peak);
 }
 
@@ -259,12 +259,16 @@ pub fn borne_out(members: &[Examined], history: &[Memories], member: usize, row:
 }
 
 fn leaps_of(members: &[Examined], history: &[Memories], member: usize, threshold: Steps) -> Vec<usize> {
-    let fall = |row: usize| history[member].peaks[row].saturating_sub(members[member].views[row]);
+    let falls = history[member]
+        .peaks
+        .iter()
+        .zip(&members[member].views)
+        .map(|(peak, &view)| peak.saturating_sub(view));
     // The first test only saves asking the others about every row.
-    let leaps = |&row: &usize| {
-        fall(row) > threshold && is_leap(fall(row), borne_out(members, history, member, row), threshold)
+    let leaps = |&(row, fall): &(usize, Steps)| {
+        fall > threshold && is_leap(fall, borne_out(members, history, member, row), threshold)
     };
-    (0..members[member].views.len()).into_par_iter().filter(leaps).collect()
+    falls.enumerate().filter(leaps).map(|(row, _)| row).collect()
 }
 
 /// A member that changes its grader or its columns gets new towers that move most of its views, both ways, and

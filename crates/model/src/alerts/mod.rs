@@ -287,8 +287,13 @@ impl ByMember {
     /// The lower and the upper median of the other members' numbers.
     fn middle_of_others(mut self, member: usize) -> [Steps; 2] {
         self.steps[member] = Steps::MAX;
-        self.steps.sort_unstable();
+        // An insertion sort with no branch, in one register.
+        let insert = |sorted: [Steps; MAX_MEMBERS], &new: &Steps| {
+            let before = |at: usize| if at == 0 { Steps::MIN } else { sorted[at - 1] };
+            std::array::from_fn(|at| sorted[at].min(new).max(before(at)))
+        };
+        let sorted = self.steps[..self.members].iter().fold([Steps::MAX; MAX_MEMBERS], insert);
         let others = self.members - 1;
-        [self.steps[(others - 1) / 2], self.steps[others / 2]]
+        [sorted[(others - 1) / 2], sorted[others / 2]]
     }
 }

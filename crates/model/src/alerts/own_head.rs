@@ -7,7 +7,7 @@
 use charter::MemberId;
 use rayon::prelude::*;
 
-use super::spread::{Spread, discriminant, dot};
+use super::spread::{Spread, TILE_ROWS, TILES_PER_TASK, discriminant, dot};
 use crate::{
     Layout,
     tensors::{Reader, WeightsError, Writer},
@@ -83,7 +83,7 @@ impl OwnHead {
         self.scores(layout, member, embeddings, |score| self.scale.steps(score - self.mean))
     }
 
-    fn scores<T: Send>(
+    fn scores<T: Clone + Default + Send>(
         &self,
         layout: &Layout,
         member: MemberId,
@@ -91,9 +91,19 @@ impl OwnHead {
         convert: impl Fn(f32) -> T + Sync,
     ) -> Vec<T> {
         let values = layout.sealed_levels(member).values();
-        let term = |(&byte, weight): (&u8, &f32)| values[usize::from(byte)] * weight;
-        let rows = embeddings.par_chunks(self.weights.len());
-        rows.map(|row| convert(row.iter().zip(&self.weights).map(term).sum())).collect()
+        let (width, mut scores) =
+            (self.weights.len(), vec![T::default(); embeddings.len() / self.weights.len()]);
+        let tiles = scores.par_chunks_mut(TILE_ROWS).zip(embeddings.par_chunks(TILE_ROWS * width));
+        tiles.with_min_len(TILES_PER_TASK).for_each(|(scores, rows)| {
+            // A row's terms are added in their order, and one column's side by side.
+            let mut sums = [-0.0; TILE_ROWS];
+            for (at, weight) in self.weights.iter().enumerate() {
+                let column = sums.iter_mut().zip(rows.chunks_exact(width));
+                column.for_each(|(sum, row)| *sum += values[usize::from(row[at])] * weight);
+            }
+            scores.iter_mut().zip(sums).for_each(|(score, sum)| *score = convert(sum));
+        });
+        scores
     }
 
     pub fn write(&self, member: MemberId, writer: &mut Writer) {

@@ -3,7 +3,7 @@
 //! A member can force referrals by denying the records that it holds. So the bank remembers each record that
 //! a member has *withdrawn*, for as long as it stays away, and small denials add up from night to night.
 
-use charter::{Charter, MemberId, MemberSet, TopLayer};
+use charter::{Charter, MAX_MEMBERS, MemberId, MemberSet, TopLayer};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -93,8 +93,12 @@ pub fn compare(members: &[Examined], history: &mut History) -> (Vec<Alerts>, Vec
     }
     let (rows, everyone) = (members[0].views.len(), || (0..).map(MemberId).zip(&history.members));
     let rule = members[0].record_rule;
+    let by_holders: [_; 1 << MAX_MEMBERS] =
+        std::array::from_fn(|bits| rule.alerts(|member| bits >> member & 1 == 1));
     let of_row = |row| {
-        let alerts = rule.alerts(|member| members[member].records.holds(row));
+        let holders =
+            members.iter().rfold(0, |bits, member| bits << 1 | usize::from(member.records.holds(row)));
+        let alerts = by_holders[holders];
         if !alerts.no_record {
             return alerts;
         }
@@ -106,7 +110,7 @@ pub fn compare(members: &[Examined], history: &mut History) -> (Vec<Alerts>, Vec
     let is_referred = |row| rule.alerts(|member| held[member].holds(row)).no_record;
     let denials = |(denied, by_update): (&Records, bool)| Denials {
         customers: denied.count(),
-        referred: (0..rows).into_par_iter().filter(|&row| denied.holds(row) && is_referred(row)).count(),
+        referred: denied.rows().filter(|&row| row < rows && is_referred(row)).count(),
         by_update,
     };
     (alerts, denied.iter().zip(by_update).map(denials).collect())

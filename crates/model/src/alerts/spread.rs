@@ -7,7 +7,7 @@ use charter::MemberId;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::{Layout, rng::SeededRng};
+use crate::{Layout, kernel::widely, rng::SeededRng};
 
 const SAMPLE_ROWS: usize = 1 << 16;
 /// The squared distance, for each value, beyond which a row is an outlier. The average row's is below 1.
@@ -21,7 +21,9 @@ const FARTHEST: f32 = 9.0;
 /// Otherwise any rare category would stand out, however little it mattered.
 const MAX_LEVELS: usize = 13;
 /// Rows measured side by side, so that the compiler can use vectors without reordering a sum.
-const LANES: usize = 16;
+pub const TILE_ROWS: usize = 64;
+/// Fewer are not worth another thread's while.
+pub const TILES_PER_TASK: usize = 256;
 
 /// Where a member's usual embeddings end.
 #[derive(Clone, Serialize, Deserialize)]
@@ -51,7 +53,8 @@ impl Boundary {
 
     /// The places of the embeddings that lie beyond it.
     pub fn outliers(&self, embeddings: &[u8]) -> Vec<usize> {
-        self.spread.distances(embeddings).into_par_iter().positions(|distance| distance > self.far).collect()
+        let distances = self.spread.distances(embeddings).into_iter().enumerate();
+        distances.filter(|&(_, distance)| distance > self.far).map(|(row, _)| row).collect()
     }
 }
 
@@ -113,21 +116,33 @@ impl Spread {
     fn distances(&self, embeddings: &[u8]) -> Vec<f32> {
         let (width, value) = (self.mean.len(), |byte: u8| self.values[usize::from(byte)]);
         let mut distances = vec![0.0; embeddings.len() / width];
-        let blocks = distances.par_chunks_mut(LANES).zip(embeddings.par_chunks(LANES * width));
-        blocks.for_each_init(Vec::new, |whitened: &mut Vec<[f32; LANES]>, (distances, rows)| {
-            whitened.clear();
-            for (at, (weights, mean)) in self.factor.iter().zip(&self.mean).enumerate() {
-                let mut rest = [0.0; LANES];
-                rest.iter_mut().zip(rows.chunks(width)).for_each(|(rest, row)| *rest = value(row[at]) - mean);
-                for (earlier, weight) in whitened.iter().zip(weights) {
-                    rest = std::array::from_fn(|lane| rest[lane] - weight * earlier[lane]);
-                }
-                let rest = rest.map(|rest| rest / weights[at]);
-                distances.iter_mut().zip(rest).for_each(|(distance, rest)| *distance += rest * rest);
-                whitened.push(rest);
+        let tiles = distances.par_chunks_mut(TILE_ROWS).zip(embeddings.par_chunks(TILE_ROWS * width));
+        let room = || vec![[0.0; TILE_ROWS]; width];
+        tiles.with_min_len(TILES_PER_TASK).for_each_init(room, |whitened, (distances, rows)| {
+            for (at, column) in whitened.iter_mut().enumerate() {
+                column.iter_mut().zip(rows.chunks_exact(width)).for_each(|(it, row)| *it = value(row[at]));
             }
+            widely(
+                #[inline(always)]
+                || self.whiten(whitened, distances),
+            );
         });
         distances
+    }
+
+    /// Takes a tile's values, column by column, and adds the squares of what it makes of them to the `distances`.
+    #[inline(always)]
+    fn whiten(&self, columns: &mut [[f32; TILE_ROWS]], distances: &mut [f32]) {
+        for (at, (weights, mean)) in self.factor.iter().zip(&self.mean).enumerate() {
+            let mut rest = columns[at];
+            rest.iter_mut().for_each(|rest| *rest -= mean);
+            for (earlier, weight) in columns[..at].iter().zip(weights) {
+                rest.iter_mut().zip(earlier).for_each(|(rest, earlier)| *rest -= weight * earlier);
+            }
+            rest.iter_mut().for_each(|rest| *rest /= weights[at]);
+            distances.iter_mut().zip(&rest).for_each(|(distance, rest)| *distance += rest * rest);
+            columns[at] = rest;
+        }
     }
 }
 

@@ -7,6 +7,7 @@ mod floats;
 mod integers;
 mod lanes;
 mod rounded;
+mod shallow;
 mod sigmoids;
 #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
 mod tiles;
@@ -14,6 +15,7 @@ mod tiles;
 pub use floats::{add_product, add_transposed_product};
 pub use integers::{add_input_product, add_transposed_input_product};
 pub use rounded::{Rounded, nearest};
+pub use shallow::{MAX_SHALLOW_INPUTS, ShallowTowers};
 pub use sigmoids::sigmoids;
 
 /// Runs plain loops with wider registers than every x86-64 has. `work` must be `#[inline(always)]`.

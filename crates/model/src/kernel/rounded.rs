@@ -18,7 +18,7 @@ const LEAST_PEAK: f32 = 1e-20;
 /// One pair from each of a strip's columns: a cache line.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
-pub struct Line([Pair; STRIP_COLUMNS]);
+pub struct Line(pub(super) [Pair; STRIP_COLUMNS]);
 
 /// No column's scale depends on another's, so neither does one tower on another.
 #[derive(Clone)]
