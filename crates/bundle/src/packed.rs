@@ -10,6 +10,8 @@ use bytes::Bytes;
 
 /// So many codes lie within any eight bytes, wherever in the first they begin.
 const CODES_PER_WORD: usize = 8;
+/// More than this are worth making a table for.
+const MANY_VALUES: usize = 1024;
 /// Lets the last code be read as part of a whole word.
 const PADDING: usize = size_of::<u64>();
 
@@ -44,13 +46,7 @@ pub fn pack(values: &[u8]) -> Bytes {
 pub fn unpack(file: Bytes, count: usize) -> Option<Vec<u8>> {
     let packed = Packed::from_bytes(file, count)?;
     let mut values = vec![0; count];
-    // Members' 15 levels take four bits, so each byte of codes stands for two values.
-    let (pairs, _) = values[..if packed.bits == 4 { count } else { 0 }].as_chunks_mut::<2>();
-    let (done, pair_of) =
-        (2 * pairs.len(), |byte: usize| [byte & 15, byte >> 4].map(|it| packed.palette[it]));
-    let table: [_; 256] = std::array::from_fn(pair_of);
-    pairs.iter_mut().zip(&packed.codes[..]).for_each(|(pair, &byte)| *pair = table[usize::from(byte)]);
-    packed.read(done, &mut values[done..]);
+    packed.read(0, &mut values);
     Some(values)
 }
 
@@ -104,6 +100,19 @@ impl Packed {
         if bits == 8 {
             return values.copy_from_slice(&self.codes[first..][..values.len()]);
         }
+        // Members' 15 levels take four bits, so each whole byte of codes stands for two values.
+        if bits == 4 && values.len() > MANY_VALUES {
+            let (odd, rest) = values.split_at_mut(first % 2);
+            let (first_pair, (pairs, last)) = (first.div_ceil(2), rest.as_chunks_mut());
+            let table: [_; 256] =
+                std::array::from_fn(|byte| [byte & 15, byte >> 4].map(|it| self.palette[it]));
+            pairs
+                .iter_mut()
+                .zip(&self.codes[first_pair..])
+                .for_each(|(pair, &it)| *pair = table[usize::from(it)]);
+            self.read_any(first, odd);
+            return self.read_any(2 * (first_pair + pairs.len()), last);
+        }
         let mask = ((1 << bits) - 1) % self.palette.len();
         for (nth, group) in values.chunks_mut(CODES_PER_WORD).enumerate() {
             let word = self.word_at((first + nth * CODES_PER_WORD) * bits);
@@ -129,14 +138,15 @@ mod tests {
     #[test]
     fn any_bytes_come_back_from_any_place_in_as_few_bits_as_they_need() {
         for (distinct, bits) in [(1, 0), (2, 1), (7, 3), (15, 4), (31, 5), (128, 7), (129, 8), (256, 8)] {
-            let values = Vec::from_iter((0..1003usize).map(|at| (at * 11 % distinct * 17) as u8));
+            let values = Vec::from_iter((0..2 * MANY_VALUES + 3).map(|at| (at * 11 % distinct * 17) as u8));
             let file = pack(&values);
             assert!(file.len() <= values.len() * bits / 8 + (1 << (bits % 8)) + 10, "{distinct}");
             assert_eq!(unpack(file.clone(), values.len()).unwrap(), values);
             assert_eq!(unpack(file.slice(..file.len() - 1), values.len()), None);
             let packed = Packed::from_bytes(file, values.len()).unwrap();
-            for (first, expected) in
-                [3, 4, 7, 8, 19].into_iter().flat_map(|it| values.windows(it).enumerate())
+            for (first, expected) in [3, 4, 7, 8, 19, MANY_VALUES + 1, MANY_VALUES + 2]
+                .into_iter()
+                .flat_map(|it| values.windows(it).enumerate())
             {
                 let mut read = vec![0; expected.len()];
                 packed.read(first, &mut read);

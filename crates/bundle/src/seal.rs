@@ -297,17 +297,11 @@ impl Leaves {
         (values, width): (&[u8], usize),
     ) -> Vec<u8> {
         let salts = salts(salt_key, first, values.len() / width);
-        let rows = customers.iter().zip(values.chunks(width)).zip(salts);
-        // Each is a [`Self::leaf`].
-        let (length, mut joined) = (Fingerprint::BYTES + size_of::<Salt>() + width, Vec::new());
-        joined.reserve(customers.len() * length);
-        for ((customer, value), salt) in rows {
-            joined.extend_from_slice(&customer.0);
-            joined.extend_from_slice(&salt);
-            joined.extend_from_slice(value);
-        }
+        let rows = customers.iter().zip(&salts).zip(values.chunks(width));
         let mut leaves = Vec::with_capacity(customers.len());
-        hash_each(Some(&self.key), joined.chunks(length), |hashes| leaves.extend_from_slice(hashes));
+        // Each is a [`Self::leaf`].
+        let parts = rows.map(|((customer, salt), value)| [&customer.0[..], salt, value]);
+        hash_each(Some(&self.key), parts, |leaf| leaves.push(leaf));
         leaves.into_flattened()
     }
 }

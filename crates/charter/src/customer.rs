@@ -171,10 +171,10 @@ impl CustomerKey {
     }
 
     /// The keys of many IDs, in two thirds of the time that each would take alone.
-    pub fn of_each(ids: impl IntoIterator<Item: AsRef<[u8]>>) -> Vec<Self> {
+    pub fn of_each<'a>(ids: impl IntoIterator<Item = &'a [u8]>) -> Vec<Self> {
         let ids = ids.into_iter();
         let mut keys = Vec::with_capacity(ids.size_hint().0);
-        hash_each(None, ids, |hashes| keys.extend(hashes.iter().copied().map(Self)));
+        hash_each(None, ids.map(|id| [id]), |hash| keys.push(Self(hash)));
         keys
     }
 

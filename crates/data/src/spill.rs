@@ -25,7 +25,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{DataError, SHARD_ROWS};
+use crate::{DataError, SHARD_ROWS, prefetch};
 
 pub(crate) const PARTS: usize = FILES * PARTS_PER_FILE;
 const FILES: usize = 64;
@@ -345,8 +345,13 @@ impl KeyRange {
 /// Some rows of this width, in an `order`.
 #[inline(always)]
 fn gather(rows: &[u8], width: usize, order: &[u32]) -> Vec<u8> {
+    const AHEAD: usize = 16;
     let mut bytes = Vec::with_capacity(order.len() * width);
-    order.iter().for_each(|&row| bytes.extend_from_slice(&rows[row as usize * width..][..width]));
+    for (at, &row) in order.iter().enumerate() {
+        let soon = order.get(at + AHEAD).map_or(0, |&row| row as usize * width);
+        [soon, soon + width.saturating_sub(1)].into_iter().for_each(|byte| prefetch(rows.get(byte)));
+        bytes.extend_from_slice(&rows[row as usize * width..][..width]);
+    }
     bytes
 }
 

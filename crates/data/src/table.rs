@@ -105,13 +105,14 @@ impl Table {
     /// If a row is not in the table, or `out` does not hold exactly `rows.len() * inputs()` values.
     pub fn decode(&self, rows: &[Row], out: &mut [Input]) {
         assert_eq!(out.len(), rows.len() * self.inputs(), "the output must fit the rows exactly");
-        let mut copy = Vec::new();
+        // The processor foresees consecutive rows by itself.
+        let (mut copy, is_scattered) = (Vec::new(), !rows.is_sorted_by(|a, b| a.0 + 1 == b.0));
         for (index, inputs) in out.chunks_exact_mut(self.inputs().max(1)).enumerate() {
-            if index % PAGE_WALK_ROWS == 0 {
+            if is_scattered && index % PAGE_WALK_ROWS == 0 {
                 let soon = rows[index..].iter().skip(PREFETCH_ROWS).take(PAGE_WALK_ROWS);
                 soon.filter_map(|&row| self.unchecked(row).0.first()).for_each(prefetch);
             }
-            if let Some(&ahead) = rows.get(index + PREFETCH_ROWS) {
+            if is_scattered && let Some(&ahead) = rows.get(index + PREFETCH_ROWS) {
                 let (cells, checksum) = self.unchecked(ahead);
                 checksum.into_iter().for_each(prefetch);
                 cells.iter().step_by(CACHE_LINE_BYTES).chain(cells.last()).for_each(prefetch);
@@ -159,6 +160,7 @@ impl Table {
         copy
     }
 
+    #[inline]
     fn unchecked(&self, row: Row) -> (&[u8], Option<&u32>) {
         let (shard, row) = (&self.shards[row.0 as usize / SHARD_ROWS], row.0 as usize % SHARD_ROWS);
         (&shard.cells[row * self.columns..][..self.columns], shard.checksums.as_ref().map(|all| &all[row]))

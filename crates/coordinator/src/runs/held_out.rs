@@ -58,8 +58,8 @@ impl HoldOutHash {
 
     fn below(&self, is_below: impl Fn(u64) -> bool, first: Row, keys: &[CustomerKey]) -> Vec<Lot> {
         let (mut picked, mut rows) = (Vec::new(), (first.0..).map(Row));
-        hash_each(Some(self.0.expose()), keys.iter().map(|key| &key.0), |hashes| {
-            picked.extend(hashes.iter().map(lot_in).zip(&mut rows).filter(|&(lot, _)| is_below(lot)));
+        hash_each(Some(self.0.expose()), keys.iter().map(|key| [&key.0[..]]), |hash| {
+            picked.extend(rows.next().map(|row| (lot_in(&hash), row)).filter(|&(lot, _)| is_below(lot)));
         });
         picked
     }

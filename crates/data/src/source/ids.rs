@@ -119,9 +119,9 @@ fn keys_of(ids: &StringArray) -> Vec<CustomerKey> {
     const HASHED_PER_TASK: usize = 4 * ROWS_PER_TASK;
     let mut keys = vec![CustomerKey([0; _]); ids.len()];
     keys.par_chunks_mut(HASHED_PER_TASK).enumerate().for_each(|(task, keys)| {
-        let own = (task * HASHED_PER_TASK..).take(keys.len()).map(|at| ids.value(at));
+        let own = (task * HASHED_PER_TASK..).take(keys.len()).map(|at| [ids.value(at).as_bytes()]);
         let mut keys = keys.iter_mut();
-        hash_each(None, own, |hashes| hashes.iter().zip(&mut keys).for_each(|(&hash, key)| key.0 = hash));
+        hash_each(None, own, |hash| keys.next().into_iter().for_each(|key| key.0 = hash));
     });
     keys
 }

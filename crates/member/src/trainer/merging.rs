@@ -2,13 +2,14 @@
 
 use std::{collections::HashSet, ops::Range, sync::Arc};
 
+use bytes::Bytes;
 use charter::{CustomerKey, Digest, RosterSalt, RunId};
 use cluster::{
     in_background,
     work::{Blob, Crew, Task, Workshop},
 };
 use data::{Doubt, KeyRange, Merge, Roster, RosterSlice};
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use updates::version_table::hint;
@@ -26,7 +27,9 @@ use crate::{
     waiting::Hints,
 };
 
-static SAVING: Semaphore = Semaphore::const_new(PARALLEL_SHARDS);
+/// A shard takes a turn for each megabyte, up to this many. A narrow table's are so small that a put is mostly round trips.
+const MAX_TURNS: usize = 4;
+static SAVING: Semaphore = Semaphore::const_new(MAX_TURNS * PARALLEL_SHARDS);
 
 /// What a file's rows are stored by.
 #[derive(Clone, Serialize, Deserialize)]
@@ -176,11 +179,10 @@ impl Task for StoreShards {
         let (shards, records) = in_background(move || merge.run(own.roster())).await?;
         let cache =
             shop.cache.for_shards(&*tables::preprocessing(&shop, (basis.run, basis.preprocessing)).await?);
-        let mut digests = Vec::new();
-        for shard in shards {
-            let _turn = SAVING.acquire().await;
-            digests.push(cache.save(&folder, shard).await?);
-        }
-        Ok((digests, records))
+        let save = async |shard: Bytes| {
+            let _turns = SAVING.acquire_many(shard.len().div_ceil(1 << 20).min(MAX_TURNS) as u32).await;
+            cache.save(&folder, shard).await
+        };
+        Ok((try_join_all(Vec::from_iter(shards.into_iter().map(save))).await?, records))
     }
 }

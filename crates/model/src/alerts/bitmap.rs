@@ -32,12 +32,24 @@ impl Records {
     /// Those of one shard, counted from its first row.
     #[must_use]
     pub fn among(&self, rows: Range<usize>) -> Self {
-        let byte = |at: usize| self.0.get(at).copied().unwrap_or_default();
-        let from = |row: usize| {
-            let both = u16::from_le_bytes([byte(row / 8), byte(row / 8 + 1)]);
-            (both >> (row % 8) & ((1 << (rows.end - row).min(8)) - 1)) as u8
-        };
-        Self(rows.clone().step_by(8).map(from).collect())
+        Self(rows.clone().step_by(8).map(|row| self.byte_of(row..rows.end)).collect())
+    }
+
+    /// The bits of the first eight of these rows.
+    fn byte_of(&self, rows: Range<usize>) -> u8 {
+        let both = [0, 1].map(|next| self.0.get(rows.start / 8 + next).copied().unwrap_or_default());
+        (u16::from_le_bytes(both) >> (rows.start % 8) & ((1 << rows.len().min(8)) - 1)) as u8
+    }
+
+    /// Copies another's bits, from its row `first` on, to these rows.
+    pub(super) fn copy(&mut self, rows: Range<usize>, from: &Self, first: usize) {
+        let (mut row, end) = (rows.start, first + rows.len());
+        while row < rows.end {
+            let (was, count) = (first + row - rows.start, (8 - row % 8).min(rows.end - row));
+            let mask = (((1u16 << count) - 1) << (row % 8)) as u8;
+            self.0[row / 8] = self.0[row / 8] & !mask | from.byte_of(was..end) << (row % 8) & mask;
+            row += count;
+        }
     }
 
     /// Adds the records in one shard's bitmap, which counts from the first of its `rows`.
@@ -77,5 +89,18 @@ impl Records {
 
     pub(super) fn count(&self) -> usize {
         self.0.iter().map(|byte| byte.count_ones() as usize).sum()
+    }
+}
+
+#[test]
+fn any_range_of_rows_is_cut_out_and_copied_in() {
+    let (from, onto) =
+        (Records::from_fn(40, |row| row * row % 7 < 3), Records::from_fn(40, |row| row % 3 == 0));
+    for (first, to, count) in (0..4000).map(|it| (it % 20, it / 20 % 10, it / 200)) {
+        assert_eq!(from.among(first..first + count), Records::from_fn(count, |row| from.holds(first + row)));
+        let (mut copied, rows) = (onto.clone(), to..to + count);
+        copied.copy(rows.clone(), &from, first);
+        let holds = |row| if rows.contains(&row) { from.holds(row - to + first) } else { onto.holds(row) };
+        assert!(copied.rows().eq((0..40).filter(|&row| holds(row))));
     }
 }

@@ -175,15 +175,20 @@ impl History {
         };
         let mut pairs = Vec::from_iter(earlier.iter().enumerate().filter_map(within));
         pairs.sort_unstable();
+        // Few customers come or go in a night, so most rows move in long runs.
+        let runs = pairs.chunk_by(|a, b| (a.0 + 1, a.1 + 1) == *b);
+        let runs =
+            Vec::from_iter(runs.map(|run| (run[0].0..run[0].0 + run.len(), run[0].1..run[0].1 + run.len())));
         self.members.par_iter_mut().zip(&from.members).for_each(|(new, old)| {
             (new.threshold, new.fade) = (old.threshold, old.fade);
-            for &(was, row) in &pairs {
-                (new.all.peaks[row], new.of_seals.peaks[row]) = (old.all.peaks[was], old.of_seals.peaks[was]);
-                if let Some((new, &old)) = new.troughs.get_mut(row).zip(old.troughs.get(was)) {
-                    *new = old;
-                }
-                new.records.set(row, old.records.holds(was));
-                new.withdrawn.set(row, old.withdrawn.holds(was));
+            for (were, rows) in runs.iter().cloned() {
+                new.all.peaks[rows.clone()].copy_from_slice(&old.all.peaks[were.clone()]);
+                new.of_seals.peaks[rows.clone()].copy_from_slice(&old.of_seals.peaks[were.clone()]);
+                let troughs =
+                    new.troughs.iter_mut().skip(rows.start).zip(old.troughs.iter().skip(were.start));
+                troughs.take(rows.len()).for_each(|(new, &old)| *new = old);
+                new.records.copy(rows.clone(), &old.records, were.start);
+                new.withdrawn.copy(rows, &old.withdrawn, were.start);
             }
             for (new, old) in [(&mut new.all, &old.all), (&mut new.of_seals, &old.of_seals)] {
                 for (&Row(was), &note) in &old.notes {

@@ -53,6 +53,12 @@ struct Sent {
     lookalikes: Option<Digest>,
 }
 
+impl Sent {
+    fn values_of(&self, rows: &Range<usize>) -> Bytes {
+        self.embeddings.slice(rows.start * self.width..rows.end * self.width)
+    }
+}
+
 impl Attempt<'_> {
     /// Stores every member's sealed embeddings, the alerts and their history. Returns the manifest of it all, and what was
     /// picked out on the way. The bundle's folder must have the charter and the heads.
@@ -70,9 +76,7 @@ impl Attempt<'_> {
                 async |member, trainer| self.receive(member, trainer, contents, pinned, heads).await;
             let sent = Result::<Vec<_>, _>::from_iter(self.trainers.each_at_length(receive).await?)?;
             let bundling = |rows: &Range<usize>| {
-                let values =
-                    |it: &Sent| Blob(it.embeddings.slice(rows.start * it.width..rows.end * it.width));
-                let members = sent.iter().map(|it| (it.sealer.clone(), values(it))).collect();
+                let members = sent.iter().map(|it| (it.sealer.clone(), Blob(it.values_of(rows)))).collect();
                 Bundling { run: self.run, first: rows.start, customers: customers(rows.clone()), members }
             };
             let sealed: Vec<_> = self.spread(shards.iter().map(bundling).collect()).try_collect().await?;
@@ -82,21 +86,26 @@ impl Attempt<'_> {
             tokio::try_join!(bundle, self.alert_history(contents, pinned))?;
         let mut seals = Vec::new();
         for (at, member) in sent.iter().enumerate() {
-            let (index, seal) = member.sealer.finish(sealed.iter().map(|shard| shard[at].clone()));
+            let (index, seal) = member.sealer.finish(sealed.iter().map(|shard| shard[at].0.clone()));
             store.save_index(&folder, &index).await?;
             seals.push(seal);
         }
 
-        let evidence = |((rows, sealed), history): ((&Range<usize>, Vec<bundle::SealedShard>), _)| Evidence {
-            run: self.run,
-            charter: contents.charter,
-            heads: heads_digest,
-            rows: rows.clone(),
-            embeddings: sealed.iter().map(|it| it.shard.digest).collect(),
-            records: sent.iter().map(|it| Blob(it.records.among(rows.clone()).into_bytes().into())).collect(),
-            boundaries: sent.iter().map(|it| it.boundary.clone()).collect(),
-            history,
-        };
+        let evidence =
+            |((rows, sealed), history): ((&Range<usize>, Vec<(bundle::SealedShard, _)>), _)| Evidence {
+                run: self.run,
+                charter: contents.charter,
+                heads: heads_digest,
+                rows: rows.clone(),
+                embeddings: sealed.iter().map(|it| it.0.shard.digest).collect(),
+                at_hand: sent.iter().zip(&sealed).map(|(sent, it)| (sent.values_of(rows), it.1)).collect(),
+                records: sent
+                    .iter()
+                    .map(|it| Blob(it.records.among(rows.clone()).into_bytes().into()))
+                    .collect(),
+                boundaries: sent.iter().map(|it| it.boundary.clone()).collect(),
+                history,
+            };
         let evidence = Vec::from_iter(shards.iter().zip(sealed).zip(histories).map(evidence));
         let terms =
             Terms::new(self.charter(), heads, self.leader.record().changes_towers_to(&contents.towers));

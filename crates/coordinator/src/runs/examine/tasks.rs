@@ -3,13 +3,14 @@
 use std::{ops::Range, sync::Arc};
 
 use bundle::{BundleError, SealedShard, Sealer};
+use bytes::Bytes;
 use charter::{Charter, Digest, MemberId, RunId};
 use cluster::{
     blocking,
     shards::{AT_ONCE, Shard, Source},
     work::{Blob, Kinds, Task, Workshop},
 };
-use futures::future::try_join_all;
+use futures::{TryFutureExt, future::try_join_all};
 use model::{
     Heads, Layout,
     alerts::{Boundary, Examined, History, Records, Rules, Survey, Tally},
@@ -38,7 +39,8 @@ pub struct Bundling {
 
 impl Task for Bundling {
     const KIND: &str = "bundle";
-    type Output = Vec<SealedShard>;
+    /// Each with the digest of the very values that it has sealed.
+    type Output = Vec<(SealedShard, Digest)>;
     type Error = RunError;
 
     fn at_once(&self, threads: usize) -> usize {
@@ -49,7 +51,8 @@ impl Task for Bundling {
         let (first, Blob(customers)) = (self.first, self.customers);
         let seal = move || {
             let seal = |(sealer, values): &(Sealer, Blob)| {
-                sealer.shard(first, bytemuck::cast_slice(&customers), &values.0)
+                let (file, sealed) = sealer.shard(first, bytemuck::cast_slice(&customers), &values.0);
+                (file, (sealed, Digest::of(&values.0)))
             };
             self.members.iter().map(seal).unzip()
         };
@@ -70,6 +73,9 @@ pub struct Evidence {
     pub heads: Digest,
     pub rows: Range<usize>,
     pub embeddings: Vec<Digest>,
+    /// The coordinator has the same values on its disk, and need not read the store if they still have these digests.
+    #[serde(skip)]
+    pub at_hand: Vec<(Bytes, Digest)>,
     pub records: Vec<Blob>,
     pub boundaries: Vec<Boundary>,
     /// In [`alert_history::carried`].
@@ -95,20 +101,34 @@ impl Evidence {
         };
         let heads = shop.keep(self.charter.then(self.heads), load_heads).await?;
         // Copies of the shards would take as much of the disk again as the members' replies.
-        let store = shop.cache.store();
-        let files = try_join_all(self.embeddings.iter().map(|&digest| store.load(&folder, digest)));
-        let (files, history) = tokio::try_join!(files, store.load(&carried, self.history))?;
+        let (store, layout, rows) = (shop.cache.store(), heads.layout(), self.rows.len());
+        let load = async |(member, &digest): (MemberId, _)| {
+            let own = self.at_hand.get(member.index()).cloned();
+            let intact = move || own.map(|it| (it.0.to_vec(), it.1)).filter(|it| Digest::of(&it.0) == it.1);
+            if let Some((values, _)) = blocking(intact).await {
+                return Ok(values);
+            }
+            let (file, bytes) = (store.load(&folder, digest).await?, rows * layout.embedding_bytes(member));
+            let values = blocking(move || bundle::unpack(file, bytes)).await;
+            Ok::<_, RunError>(values.ok_or(BundleError::Misshapen("embeddings"))?)
+        };
+        let values = try_join_all(Vec::from_iter(layout.members().iter().zip(&self.embeddings).map(load)));
+        let (values, history) = tokio::try_join!(values, store.load(&carried, self.history).err_into())?;
         blocking(move || {
-            let (layout, rows) = (heads.layout(), self.rows.len());
-            let examine = |((member, file), (Blob(records), boundary)): ((MemberId, _), (Blob, _))| {
-                let embeddings = bundle::unpack(file, rows * layout.embedding_bytes(member))?;
-                let viewed =
-                    heads.view(member, &embeddings, Records::from_bytes(records.into(), rows)?, boundary);
-                let Some(broken) = &broken else { return Some(viewed) };
-                Some(viewed.with_outliers(&embeddings).held_to(broken[member.index()].clone(), &embeddings))
-            };
+            let layout = heads.layout();
+            let examine =
+                |((member, embeddings), (Blob(records), boundary)): ((MemberId, Vec<u8>), (Blob, _))| {
+                    let viewed =
+                        heads.view(member, &embeddings, Records::from_bytes(records.into(), rows)?, boundary);
+                    let Some(broken) = &broken else { return Some(viewed) };
+                    Some(
+                        viewed
+                            .with_outliers(&embeddings)
+                            .held_to(broken[member.index()].clone(), &embeddings),
+                    )
+                };
             let members =
-                layout.members().iter().zip(files).zip(self.records.into_iter().zip(self.boundaries));
+                layout.members().iter().zip(values).zip(self.records.into_iter().zip(self.boundaries));
             let members: Option<Vec<_>> = members.map(examine).collect();
             let members = members.ok_or(BundleError::Misshapen("embeddings"))?;
             Ok(test(layout, &members, History::of_shard(&history, members.len(), self.rows)?))
