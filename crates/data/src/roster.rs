@@ -339,6 +339,17 @@ mod tests {
     }
 
     #[test]
+    fn a_later_term_works_out_the_tags_that_were_made_with_the_roster() {
+        let (list, secret) = (CustomerList::sorted((0..2500).map(CustomerId::from)), Secret::new([1; 32]));
+        let every_row =
+            |Row(first), keys: &[CustomerKey]| Vec::from_iter((first..).map(Row).zip(keys.to_vec()));
+        let made = Roster::of_stored((&list, Digest::default()), false, &secret, every_row).unwrap();
+        assert_eq!(made.tags, Roster::tags(&list, &secret));
+        assert!(made.picked.iter().map(|it| it.0).eq((0..2500).map(Row)));
+        assert!(made.picked.iter().all(|(row, key)| made.roster.row_of_key(key) == Some(*row)));
+    }
+
+    #[test]
     fn no_two_rows_may_have_one_fingerprint() {
         let error = roster([1, 2, 1].into_iter().map(near_twin)).unwrap_err();
         assert!(error.to_string().contains("one fingerprint"));

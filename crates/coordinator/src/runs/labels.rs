@@ -6,7 +6,9 @@ use std::{ops::Range, sync::Arc};
 use bytes::Bytes;
 use charter::{Charter, Digest, Epsilon, Fingerprint, Lives, MemberSet, Row, RunId, Secret, Sharding};
 use cluster::{
-    blocking, folders,
+    blocking,
+    cache::Cache,
+    folders,
     shards::{Cut, Source, Spool},
     tables::watched,
 };
@@ -26,7 +28,7 @@ use super::{
     label_checks,
     loans::{self, Loans},
 };
-use crate::{error::RunError, hub::Hub, leader::Leader};
+use crate::{error::RunError, leader::Leader};
 
 /// A row for each labelled customer: the true label, then the noisy one.
 const LABELS: Tensor = Tensor { name: "labels", dtype: Dtype::U8 };
@@ -108,7 +110,7 @@ impl Pinned {
 pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, RunError> {
     let hub = &leader.hub;
     if let Some(inputs) = &run.inputs {
-        match load(hub, run.id, inputs, None).await {
+        match load(&hub.cache, run.id, inputs, (None, &hub.secret)).await {
             Err(RunError::Store(error)) if error.is_lost() => {}
             loaded => return loaded,
         }
@@ -131,7 +133,7 @@ pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, RunError> {
             RunError::LabelsLost(run.id)
         });
     }
-    let pinned = load(hub, run.id, &inputs, tags).await?;
+    let pinned = load(&hub.cache, run.id, &inputs, (tags, &hub.secret)).await?;
     let (bank, warning) = (hub.charter().label_holder.clone(), cluster::quote(warnings.join("; ")));
     let is_stale = draw.is_none() && draws::is_stale_and_in_force(hub, &leader.record()).await?;
     let doubt = if is_stale { Some(draws::IS_STALE) } else { doubt };
@@ -168,8 +170,13 @@ pub async fn export(leader: &Arc<Leader>, run: &Run) -> Result<Digest, RunError>
 }
 
 /// The roster's `tags` are not stored, so they are worked out unless they are given.
-async fn load(hub: &Hub, run: RunId, inputs: &Inputs, tags: Option<Bytes>) -> Result<Pinned, RunError> {
-    let (cache, folder) = (&hub.cache, folders::scratch(run, "labels"));
+async fn load(
+    cache: &Cache,
+    run: RunId,
+    inputs: &Inputs,
+    (tags, secret): (Option<Bytes>, &Secret),
+) -> Result<Pinned, RunError> {
+    let folder = folders::scratch(run, "labels");
     let load = |digest| cache.cut(&folder, digest);
     let (labelled, labels, held_out, trained) = tokio::try_join!(
         load(inputs.labelled),
@@ -187,7 +194,7 @@ async fn load(hub: &Hub, run: RunId, inputs: &Inputs, tags: Option<Bytes>) -> Re
         Ok::<_, RunError>((roster, blocking(|| CustomerList::from_bytes(bytes)).await?, [file, list]))
     };
     let (roster, customers, for_bundle) = load_roster(bundle::folder(run), inputs.roster).await?;
-    let (list, secret, shards) = (customers.clone(), hub.secret.clone(), roster.shards());
+    let (list, secret, shards) = (customers.clone(), secret.clone(), roster.shards());
     let tags =
         blocking(move || Cut::even(tags.unwrap_or_else(|| Roster::tags(&list, &secret)), &shards, 2)).await;
     let (mut for_members, mut history, mut lives) =
@@ -560,7 +567,7 @@ mod tests {
             loans: None,
         };
 
-        let pinned = load(&cache, run, &inputs).await.unwrap();
+        let pinned = load(&cache, run, &inputs, (None, &Secret::new([0; 32]))).await.unwrap();
         assert_eq!(pinned.roster.row(customers.customer(Row(7))), Some(Row(7)));
         assert_eq!(pinned.labels.truth(&[0]), [true]);
     }

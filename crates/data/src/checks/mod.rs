@@ -18,6 +18,7 @@ mod shift;
 use std::collections::{BTreeSet, HashMap};
 
 use charter::CustomerKey;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::range::Limits;
@@ -180,7 +181,7 @@ impl<'a> Succession<'a> {
                 is_volatile: self.tolerance().is_volatile(&new.name),
             })
         };
-        now.profile.columns.iter().enumerate().filter_map(column).collect()
+        now.profile.columns.par_iter().enumerate().filter_map(column).collect()
     }
 
     /// How many of the sampled customers who are in both tables have another cell in some column, and how many are in both.

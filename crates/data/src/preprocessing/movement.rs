@@ -18,7 +18,7 @@ pub(super) const MANY_VALUES: usize = 16;
 pub(crate) struct Cohort(BTreeMap<u64, RowOfCells>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct RowOfCells(#[serde(with = "hex")] Vec<u8>);
+struct RowOfCells(#[serde(with = "const_hex::serde::no_prefix")] Vec<u8>);
 
 impl Cohort {
     /// The highest prefix of a key that it would still take.

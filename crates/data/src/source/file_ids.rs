@@ -195,7 +195,7 @@ type Record<'a> = (Head, &'a [u8]);
 /// A bucket's records by key. If an ID comes twice, the error is its later record.
 fn sort(bucket: &[u8], rows: usize) -> Result<impl Iterator<Item = Record<'_>>, Record<'_>> {
     // Each number has as much of a record's rank as leaves room for where the record begins.
-    let (start_bits, mut start) = (u64::from(u32::MAX) | (bucket.len() as u64).next_power_of_two() - 1, 0);
+    let (start_bits, mut start) = (u64::from(u32::MAX) | ((bucket.len() as u64).next_power_of_two() - 1), 0);
     let record = move |number: u64| {
         let (head, rest) = bucket[(number & start_bits) as usize..].split_at(HEAD_BYTES);
         let head: Head = *bytemuck::from_bytes(head);
@@ -216,4 +216,42 @@ fn sort(bucket: &[u8], rows: usize) -> Result<impl Iterator<Item = Record<'_>>, 
         }
     }
     Ok(numbers.into_iter().map(record))
+}
+
+#[cfg(test)]
+mod tests {
+    use charter::CustomerId;
+
+    use super::*;
+
+    #[test]
+    fn ids_of_one_rank_go_by_their_whole_keys_and_a_repeat_is_its_later_row() {
+        let record = |(position, id): (u32, &&str)| {
+            let head = Head { position: position.to_le_bytes(), length: id.len() as u8, ..Head::zeroed() };
+            [bytemuck::bytes_of(&head), id.as_bytes()].concat()
+        };
+        let bucket =
+            |ids: &[&str]| Vec::from_iter((0..).zip(ids).map(record)).into_iter().rev().flatten().collect();
+        let mut ids = ["a", "bb", "c", "ddd", "e"];
+        let distinct: Vec<_> = bucket(&ids);
+        ids.sort_by_key(|id| CustomerKey::of(id));
+        assert!(sort(&distinct, 5).ok().unwrap().map(|it| it.1).eq(ids.map(str::as_bytes)));
+        let repeating = bucket(&["a", "bb", "c", "bb", "bb"]);
+        let (head, id) = sort(&repeating, 5).err().unwrap();
+        assert_eq!((u32::from_le_bytes(head.position), id), (3, &b"bb"[..]));
+    }
+
+    #[test]
+    fn more_ids_than_stay_in_memory_keep_their_labels() {
+        let rows = 3 * IN_MEMORY_BYTES / 2 / CustomerId::MAX_BYTES;
+        let line = |row: usize| format!("x{row:0127},{}\n", ["0", "1", ""][row % 3]);
+        let file = tempfile::NamedTempFile::with_suffix(".csv").unwrap();
+        std::fs::write(&file, "customer_id,default\n".to_owned() + &String::from_iter((0..rows).map(line)))
+            .unwrap();
+        let (customers, labels) = Source::at(file.path()).unwrap().labels().unwrap();
+        assert!(customers.len() == rows && customers.keys(0..rows).is_sorted_by(|a, b| a < b));
+        let label =
+            |id: CustomerId| [Some(false), Some(true), None][id.as_str()[1..].parse::<usize>().unwrap() % 3];
+        assert!(customers.iter().map(label).eq(labels));
+    }
 }
