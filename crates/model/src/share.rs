@@ -51,11 +51,11 @@ impl RoundedTowers {
         Some(Self { first, rest: Network { shape, weights } })
     }
 
-    /// Embeds the block of this `index`, with one dither for each value.
+    /// Embeds the block of this `index`, with one dither for each value. It has its hidden units only if it `is_to_learn`.
     pub(crate) fn embed(
         &self,
         block: &mut Block<Vec<Input>>,
-        index: usize,
+        (index, is_to_learn): (usize, bool),
         fill: Fill,
         (levels, dithers): (&Levels, &[f32]),
         out: &mut [u8],
@@ -64,8 +64,7 @@ impl RoundedTowers {
         block.inputs.resize(rows * self.first.depth, Input::ZERO);
         fill(first..first + rows, &mut block.inputs);
         let (first, Network { shape, weights }) = (&self.first, &self.rest);
-        // Only towers with several outputs are trained from this block, and so need its hidden units.
-        if shape.outputs == 1 && first.depth <= MAX_SHALLOW_INPUTS {
+        if !is_to_learn && shape.outputs == 1 && first.depth <= MAX_SHALLOW_INPUTS {
             let at = shape.ranges();
             let [hidden_bias, output_weight, output_bias] =
                 [at.hidden_bias, at.output_weight, at.output_bias].map(|part| &weights[part]);
@@ -175,7 +174,7 @@ impl Share {
             Precision::Coarse(towers) => towers.embed(rows, 0, &self.levels, trace, out),
             Precision::Fine(towers) => {
                 let rounding = (&self.levels, &rows.dithers(0..width)[..]);
-                towers.embed(block, 0, &|_, inputs| rows.inputs.read(inputs), rounding, out);
+                towers.embed(block, (0, true), &|_, inputs| rows.inputs.read(inputs), rounding, out);
             }
         });
         self.pending = Some((towers, rows));

@@ -59,7 +59,7 @@ impl Towers {
         let blocks = embeddings.par_chunks_mut(BLOCK_ROWS * width).enumerate();
         let undithered = vec![0.0; rows.min(BLOCK_ROWS) * width];
         blocks.for_each_init(Block::default, |block, (index, out)| {
-            towers.embed(block, index, &fill, (&self.sealed_levels, &undithered), out);
+            towers.embed(block, (index, false), &fill, (&self.sealed_levels, &undithered), out);
             let Some(blank) = &self.blank else { return };
             for (row, out) in out.chunks_mut(width).enumerate() {
                 if block.inputs[row * blank.len()..].starts_with(blank) {

@@ -1,6 +1,9 @@
 //! Reading the column of IDs.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, LazyLock},
+};
 
 use arrow_array::{
     Array, ArrayRef, BinaryArray, StringArray,
@@ -15,7 +18,7 @@ use rayon::prelude::*;
 
 use super::{
     Cells,
-    dated::{Periods, row_key},
+    dated::{Periods, row_key, row_keys},
     id_form::{Decimals, IdForm, Rounded, has_lost_digits, is_name, says_total},
 };
 use crate::Problem;
@@ -25,7 +28,8 @@ pub(crate) const ROWS_PER_TASK: usize = 1_024;
 
 /// A batch's IDs. Each is taken exactly as it is written, with any spaces or leading zeros, unless an [`IdForm`] says otherwise.
 pub(crate) struct Ids {
-    pub text: StringArray,
+    /// A dated table's integers are written out only if that is asked for, which it seldom is.
+    pub text: LazyLock<StringArray, Box<dyn FnOnce() -> StringArray + Send>>,
     /// The column itself, if the file holds integers there.
     pub(super) integers: Option<ArrayRef>,
     /// The customers' keys or, in a dated table, [the rows' own](row_key).
@@ -44,6 +48,14 @@ impl Ids {
         form: &IdForm,
         first_row: u64,
     ) -> Result<Self, Problem> {
+        if let Cells::Typed(typed) = cells
+            && periods.get(0).is_some()
+            && *form == IdForm::default()
+            && let Some(ids) =
+                Self::dated::<Int64Type>(typed, periods).or_else(|| Self::dated::<UInt64Type>(typed, periods))
+        {
+            return Ok(ids);
+        }
         let bad =
             |at: usize, cause| Problem::BadId { column: column.into(), row: first_row + at as u64, cause };
         let bytes = as_text(column, cells, form, first_row)?;
@@ -86,14 +98,34 @@ impl Ids {
             _ => None,
         };
         // A row's key costs too little to share out.
-        let of_row = |at: usize| Some(row_key(text.value(at), periods.get(at)?));
+        let of_row = |at: usize| Some(row_key(text.value(at).as_bytes(), periods.get(at)?));
         let keys = (0..text.len()).map(of_row).collect::<Option<_>>().unwrap_or_else(|| keys_of(&text));
-        Ok(Self { keys, text, integers, first_dotted, decimals })
+        Ok(Self { keys, text: LazyLock::new(Box::new(|| text)), integers, first_dotted, decimals })
+    }
+
+    /// What [`Self::read`] gives for a dated table's integers, each of which is a sound ID. `None` for any other cells.
+    fn dated<T: ArrowPrimitiveType<Native: itoa::Integer>>(
+        cells: &ArrayRef,
+        periods: &Periods,
+    ) -> Option<Self> {
+        let numbers = cells.as_primitive_opt::<T>().filter(|it| it.null_count() == 0)?.values();
+        let (keys, integers) = (row_keys(numbers, periods), cells.clone());
+        let text =
+            move || cast(&integers, &DataType::Utf8).expect("integers can be written").as_string().clone();
+        let text = LazyLock::new(Box::new(text) as _);
+        Some(Self {
+            keys,
+            text,
+            integers: Some(cells.clone()),
+            first_dotted: None,
+            decimals: BTreeMap::new(),
+        })
     }
 
     pub fn of(customers: impl Iterator<Item = CustomerId>) -> Self {
         let (text, keys): (Vec<_>, _) = customers.map(|it| (it.to_string(), it.key())).unzip();
-        Self { text: text.into(), integers: None, keys, first_dotted: None, decimals: BTreeMap::new() }
+        let text = LazyLock::new(Box::new(|| text.into()) as _);
+        Self { text, integers: None, keys, first_dotted: None, decimals: BTreeMap::new() }
     }
 
     pub fn are_integers(&self) -> bool {
@@ -107,7 +139,16 @@ impl Ids {
 
     /// Works out the customer's key afresh, which is the only way in a dated table.
     pub fn customers_key(&self, position: usize) -> CustomerKey {
-        CustomerKey::of(self.text.value(position))
+        let mut digits = itoa::Buffer::new();
+        let integers = self.integers.as_ref();
+        match (
+            integers.and_then(|it| it.as_primitive_opt::<Int64Type>()),
+            integers.and_then(|it| it.as_primitive_opt::<UInt64Type>()),
+        ) {
+            (Some(ids), _) => CustomerKey::of(digits.format(ids.value(position))),
+            (_, Some(ids)) => CustomerKey::of(digits.format(ids.value(position))),
+            _ => CustomerKey::of(self.text.value(position)),
+        }
     }
 
     pub fn customer(&self, position: usize) -> CustomerId {
