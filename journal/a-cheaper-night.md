@@ -36,7 +36,7 @@ decoding, the towers, and 700 bytes written and read at the speed of memory. So 
 | ratio | 2.78, 2.65, 2.57 | **2.56, 2.89, 2.66** |
 
 Both builds gave the same model digests and the same figures in the report, through a training, a refit on changed rows and a refresh. We tried 3,000 to 900,000 customers, Parquet and CSV, integers and strings of up to 98 bytes,
-4 to 180 columns a member, members that lack up to 70% and know strangers, a history, and workers. Their tables, rosters and bundles' shards had the same digests. What depends on a run's random nonce differs between any two trials.
+4 to 180 columns a member, members that lack up to 70% and know strangers, a history, a dated book, the anchored layer, and workers. Their tables, rosters and bundles' shards had the same digests. What depends on a run's random nonce differs between any two trials.
 
 ## What each change gained
 
