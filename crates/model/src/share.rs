@@ -13,7 +13,7 @@ use crate::{
     Layout, Levels, Loaded, Loader,
     coarse::{self, CoarseTowers, Scratch, Trace, add_to},
     encoding::{GRADIENT_BYTES, squash},
-    kernel::{Rounded, add_input_product, widely},
+    kernel::{MAX_SHALLOW_INPUTS, Rounded, ShallowTowers, add_input_product, widely},
     learner::Learner,
     matrix::Floats,
     network::{BLOCK_ROWS, Block, Network, Shape},
@@ -51,11 +51,11 @@ impl RoundedTowers {
         Some(Self { first, rest: Network { shape, weights } })
     }
 
-    /// Embeds the block of this `index`, with one dither for each value.
+    /// Embeds the block of this `index`, with one dither for each value. It has its hidden units only if it `is_to_learn`.
     pub(crate) fn embed(
         &self,
         block: &mut Block<Vec<Input>>,
-        index: usize,
+        (index, is_to_learn): (usize, bool),
         fill: Fill,
         (levels, dithers): (&Levels, &[f32]),
         out: &mut [u8],
@@ -63,7 +63,16 @@ impl RoundedTowers {
         let (first, rows) = (index * BLOCK_ROWS, out.len() / self.rest.shape.all_outputs());
         block.inputs.resize(rows * self.first.depth, Input::ZERO);
         fill(first..first + rows, &mut block.inputs);
-        self.rest.forward_with(block, rows, |hidden, inputs| add_input_product(hidden, inputs, &self.first));
+        let (first, Network { shape, weights }) = (&self.first, &self.rest);
+        if !is_to_learn && shape.outputs == 1 && first.depth <= MAX_SHALLOW_INPUTS {
+            let at = shape.ranges();
+            let [hidden_bias, output_weight, output_bias] =
+                [at.hidden_bias, at.output_weight, at.output_bias].map(|part| &weights[part]);
+            let towers = ShallowTowers { first, hidden_bias, output_weight, output_bias };
+            towers.forward(&block.inputs, block.outputs.reuse(out.len()));
+        } else {
+            self.rest.forward_with(block, rows, |hidden, inputs| add_input_product(hidden, inputs, first));
+        }
         let values = out.iter_mut().zip(block.outputs.iter()).zip(dithers);
         widely(
             #[inline(always)]
@@ -165,7 +174,7 @@ impl Share {
             Precision::Coarse(towers) => towers.embed(rows, 0, &self.levels, trace, out),
             Precision::Fine(towers) => {
                 let rounding = (&self.levels, &rows.dithers(0..width)[..]);
-                towers.embed(block, 0, &|_, inputs| rows.inputs.read(inputs), rounding, out);
+                towers.embed(block, (0, true), &|_, inputs| rows.inputs.read(inputs), rounding, out);
             }
         });
         self.pending = Some((towers, rows));
