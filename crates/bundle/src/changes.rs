@@ -10,6 +10,7 @@ use charter::{
     ChangesStatement, Cursor, Digest, Fingerprint, PublicKey, RosterChange, Row, Secret, Signature, Version,
 };
 use cluster::wire;
+use rayon::prelude::*;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,9 @@ use crate::{
 
 /// The most rows in one member's changes, and the most roster changes.
 pub const MAX_ROWS: usize = 65_536;
+
+/// Up to this many rows are hashed on the caller's own thread, so that fresh ones never wait for a pool.
+const LEAVES_IN_A_SHARE: usize = 8192;
 
 /// A changed row whose embedding is this byte throughout has none of its own. No tower gives this byte, which lies below
 /// the lowest level. If its position is the [`TABLE`]'s, the sealed embedding counts again. Otherwise the row is
@@ -118,9 +122,9 @@ pub enum BadChanges {
 }
 
 /// Gives the fingerprint of the customer at any row of a version, even one that was added or erased.
-pub trait Customers: Fn(Row) -> Option<Fingerprint> {}
+pub trait Customers: Fn(Row) -> Option<Fingerprint> + Sync {}
 
-impl<F: Fn(Row) -> Option<Fingerprint>> Customers for F {}
+impl<F: Fn(Row) -> Option<Fingerprint> + Sync> Customers for F {}
 
 impl Changes {
     pub fn iter(&self) -> impl Iterator<Item = Change<'_>> {
@@ -180,15 +184,18 @@ impl Changes {
     }
 
     fn leaves(&self, customers: impl Customers) -> Result<Vec<u8>, BadChanges> {
-        let (mut leaves, mut buffer) = (Vec::with_capacity(self.rows.len()), Vec::new());
-        for (change, salt) in self.iter().zip(self.salts()) {
-            leaves.push(leaf(
-                customers(change.row).ok_or(BadChanges::UnknownRow)?,
-                &salt,
-                change,
-                &mut buffer,
-            ));
-        }
+        let (changes, salts) = (Vec::from_iter(self.iter()), self.salts());
+        let mut leaves = vec![[0; 32]; changes.len()];
+        let hash = |((leaves, changes), salts): ((&mut [_], &[Change]), &[Salt])| {
+            let mut buffer = Vec::new();
+            for ((place, &change), salt) in leaves.iter_mut().zip(changes).zip(salts) {
+                *place =
+                    leaf(customers(change.row).ok_or(BadChanges::UnknownRow)?, salt, change, &mut buffer);
+            }
+            Ok(())
+        };
+        let shares = leaves.par_chunks_mut(LEAVES_IN_A_SHARE).zip(changes.par_chunks(LEAVES_IN_A_SHARE));
+        shares.zip(salts.par_chunks(LEAVES_IN_A_SHARE)).try_for_each(hash)?;
         Ok(leaves.into_flattened())
     }
 

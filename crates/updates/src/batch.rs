@@ -261,8 +261,13 @@ impl Head {
     }
 
     pub fn row(&self, offset: u32) -> Option<(&RowList, &RowHead)> {
-        let Content::Rows(list) = &self.parts.get(self.part_at(offset))?.content else { return None };
-        Some((list, &list.rows[list.rows.binary_search_by_key(&offset, |row| row.offset).ok()?]))
+        let Part { start, content: Content::Rows(list), .. } = self.parts.get(self.part_at(offset))? else {
+            return None;
+        };
+        // Until its part is thinned, a row lies where its offset says. A search misses the cache at every step.
+        let in_place = list.rows.get(offset.wrapping_sub(*start) as usize).filter(|row| row.offset == offset);
+        let search = || Some(&list.rows[list.rows.binary_search_by_key(&offset, |row| row.offset).ok()?]);
+        Some((list, in_place.or_else(search)?))
     }
 
     /// How much this copy of the batch has of a row.

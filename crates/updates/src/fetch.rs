@@ -9,9 +9,10 @@ use anyhow::Result;
 use charter::BatchId;
 use data::Rows;
 use futures::future::try_join_all;
+use rayon::prelude::*;
 
 use crate::{
-    BatchSet, LoggedRow,
+    BatchSet, LoggedRow, ReadAhead,
     batch::{Batch, decompress},
     pack::Encoded,
     reader::Reader,
@@ -23,6 +24,8 @@ use crate::{
 const CACHE_BYTES: usize = 32 << 20;
 /// So many are read and decompressed side by side.
 const OBJECTS_AT_ONCE: usize = 8;
+/// Fewer rows are not worth a second thread.
+const ROWS_IN_A_SHARE: usize = 2048;
 
 /// Some of the rows that were asked for.
 pub struct Fetched {
@@ -53,6 +56,10 @@ impl Cache {
         }
         // The last stays however large it is, or it would be read again for each of its parts.
         self.evict(1);
+    }
+
+    pub fn has(&self, name: &str) -> bool {
+        self.objects.contains_key(name)
     }
 
     /// Lets go of an object that is too large, unless the cache has been used since the last call.
@@ -123,26 +130,31 @@ impl Reader {
     }
 
     /// Leaves out the rows that have been thinned. It returns `None` if a thorough look must first find their objects.
-    pub async fn rows(&self, asked: &[LoggedRow]) -> Result<Option<Vec<Fetched>>> {
+    pub async fn rows(&self, asked: &[LoggedRow], ahead: &ReadAhead) -> Result<Option<Vec<Fetched>>> {
         let mut by_batch = by_batch(asked);
-        let mut fetched = Vec::new();
+        let (mut fetched, mut wanted) = (Vec::new(), Vec::new());
+        let take_from = |object: &Encoded, by_batch: &mut BTreeMap<_, _>| {
+            let spans = object.pack.label.batches.spans();
+            let ids = Vec::from_iter(spans.flat_map(|span| by_batch.range(span.ids())).map(|(&id, _)| id));
+            let found =
+                ids.iter().filter_map(|id| Some((by_batch.remove(id)?, object.pack.batches.get(id)?)));
+            Vec::from_iter(found.map(|(rows, batch)| (batch.clone(), rows)))
+        };
+        for id in Vec::from_iter(by_batch.keys().copied()) {
+            if by_batch.contains_key(&id)
+                && let Some(object) = ahead.object_with(id).await
+            {
+                wanted.extend(take_from(&object, &mut by_batch));
+            }
+        }
+        fetched.extend(pick_all(wanted).await?);
         while !by_batch.is_empty() {
-            let firsts = self.in_different_objects(by_batch.keys().copied());
-            let mut picking = Vec::new();
+            let (firsts, mut wanted) = (self.in_different_objects(by_batch.keys().copied()), Vec::new());
             for object in try_join_all(firsts.into_iter().map(|id| self.object_with(id))).await? {
                 let Some(object) = object else { return Ok(None) };
-                let spans = object.pack.label.batches.spans();
-                let ids =
-                    Vec::from_iter(spans.flat_map(|span| by_batch.range(span.ids())).map(|(&id, _)| id));
-                let wanted = Vec::from_iter(ids.iter().filter_map(|id| by_batch.remove_entry(id)));
-                picking.push(work(object.bytes.len(), move || {
-                    let batches = wanted
-                        .into_iter()
-                        .filter_map(|(id, rows)| Some((object.pack.batches.get(&id)?, rows)));
-                    batches.map(|(batch, rows)| pick(batch, rows)).collect::<Result<Vec<_>>>()
-                }));
+                wanted.extend(take_from(&object, &mut by_batch));
             }
-            fetched.extend(try_join_all(picking).await?.into_iter().flatten().flatten());
+            fetched.extend(pick_all(wanted).await?);
         }
         Ok(Some(fetched))
     }
@@ -172,8 +184,18 @@ pub(crate) fn by_batch(asked: &[LoggedRow]) -> BTreeMap<BatchId, Vec<(u32, usize
     by_batch
 }
 
+pub(crate) async fn pick_all(wanted: Vec<(Batch, Vec<(u32, usize)>)>) -> Result<Vec<Fetched>> {
+    let rows: usize = wanted.iter().map(|(batch, _)| batch.head.len()).sum();
+    let least = wanted.len() * ROWS_IN_A_SHARE / rows.max(1);
+    work(wanted.iter().map(|(batch, _)| batch.bytes()).sum(), move || {
+        let picked = wanted.into_par_iter().with_min_len(least).map(|(batch, rows)| pick(&batch, rows));
+        Ok(picked.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
+    })
+    .await
+}
+
 /// `wanted` has offsets in the batch, each with its place in the request.
-pub(crate) fn pick(batch: &Batch, mut wanted: Vec<(u32, usize)>) -> Result<Vec<Fetched>> {
+fn pick(batch: &Batch, mut wanted: Vec<(u32, usize)>) -> Result<Vec<Fetched>> {
     wanted.sort_unstable();
     let (mut wanted, mut fetched) = (&wanted[..], Vec::new());
     for block in batch.blocks() {

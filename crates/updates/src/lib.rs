@@ -26,6 +26,7 @@ mod numbering;
 mod pack;
 #[cfg(test)]
 mod pretend;
+mod read_ahead;
 mod reader;
 pub mod rule;
 #[cfg(test)]
@@ -51,6 +52,7 @@ pub use self::{
     likeness::Likeness,
     log::{Deposed, Settings, Tenure, UpdateLog},
     numbering::EPOCH_UNIX_US,
+    read_ahead::ReadAhead,
     shelf::writers_address,
     submission::{Appended, Submission},
     surroundings::{Clock, Disk, Objects, Surroundings},

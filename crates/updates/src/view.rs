@@ -8,7 +8,7 @@ use cluster::store::Store;
 use parking_lot::RwLockReadGuard;
 
 use crate::{
-    BatchSet, Fetched, Index, LoggedRow, Objects, former,
+    BatchSet, Fetched, Index, LoggedRow, Objects, ReadAhead, former,
     index::Recall,
     reader::{Depth, Reader},
     shelf::{ATTEMPTS, KEEPS_CHANGING},
@@ -53,7 +53,9 @@ impl LogView {
     pub async fn rows(&self, asked: &[LoggedRow]) -> Result<Vec<Fetched>> {
         let mut finder = self.finder.lock().await;
         for _ in 0..ATTEMPTS {
-            if let Some(fetched) = finder.as_ref().unwrap_or(&self.reader).rows(asked).await? {
+            if let Some(fetched) =
+                finder.as_ref().unwrap_or(&self.reader).rows(asked, &ReadAhead::default()).await?
+            {
                 return Ok(fetched);
             }
             let finder = finder.get_or_insert_with(|| self.reader.without_rows());

@@ -17,7 +17,7 @@ use tokio::{
 /// A submission that is not served by then counts as failed.
 const PATIENCE: Duration = Duration::from_secs(120);
 
-#[derive(Clone, Copy, clap::Args)]
+#[derive(Clone, Copy, Default, clap::Args)]
 pub struct Pace {
     /// Changed rows a second, over all members together
     #[arg(long)]
@@ -27,6 +27,12 @@ pub struct Pace {
     /// How often each member submits, in milliseconds
     #[arg(long, default_value_t = 200)]
     pub every_ms: u64,
+    /// Change only this many of the customers
+    #[arg(long, value_name = "N")]
+    pub among: Option<std::num::NonZeroUsize>,
+    /// Take the customers in turn, as a pay run does, and not at random
+    #[arg(long)]
+    pub in_turn: bool,
 }
 
 #[derive(Debug, Serialize)]
@@ -37,6 +43,8 @@ pub struct Report {
     pub rows: u64,
     pub until_durable: Times,
     pub until_served: Times,
+    /// The longest time until served, of the submissions that were due in each half minute.
+    pub slowest_ms: Vec<u128>,
 }
 
 #[derive(Debug, Serialize)]
@@ -47,6 +55,7 @@ pub struct Times {
 }
 
 struct Timed {
+    due: Instant,
     rows: u64,
     durable: Duration,
     served: Duration,
@@ -66,8 +75,13 @@ pub async fn run(dir: &Path, world: World, pace: Pace, only: Option<&str>) -> Re
     for turn in (0..).take_while(|&turn| gap * turn < Duration::from_secs(pace.seconds)) {
         let (due, roster) = (began + gap * turn, world.roster());
         let (member, intake) = intakes[turn as usize % intakes.len()].clone();
-        let customers = (roster.end - roster.start) as usize;
-        let chosen = index::sample(&mut rng, customers, customers.min(rows_by(turn + 1) - rows_by(turn)));
+        let all = (roster.end - roster.start) as usize;
+        let customers = pace.among.map_or(all, |among| among.get().min(all));
+        let count = customers.min(rows_by(turn + 1) - rows_by(turn));
+        let chosen = match pace.in_turn {
+            true => Vec::from_iter((rows_by(turn)..).take(count).map(|at| at % customers)),
+            false => index::sample(&mut rng, customers, count).into_vec(),
+        };
         let indices = Vec::from_iter(chosen.into_iter().map(|at| roster.start + at as u64));
         if !indices.is_empty() {
             sleep_until(due).await;
@@ -83,7 +97,13 @@ pub async fn run(dir: &Path, world: World, pace: Pace, only: Option<&str>) -> Re
             Err(error) => eprintln!("a submission failed: {error:#}"),
         }
     }
+    let mut slowest_ms = vec![0; pace.seconds.div_ceil(30) as usize];
+    for Timed { due, served, .. } in &timed {
+        let slowest = &mut slowest_ms[(*due - began).as_secs() as usize / 30];
+        *slowest = served.as_millis().max(*slowest);
+    }
     Ok(Report {
+        slowest_ms,
         submissions,
         failed: submissions - timed.len(),
         rows: timed.iter().map(|it| it.rows).sum(),
@@ -104,7 +124,7 @@ async fn submit(
     let accepted = intake.update(&format!("churn {noise}"), rows).await?;
     let durable = due.elapsed();
     intake.served(accepted.position).await?;
-    Ok(Timed { rows: accepted.rows, durable, served: due.elapsed() })
+    Ok(Timed { due, rows: accepted.rows, durable, served: due.elapsed() })
 }
 
 impl Times {

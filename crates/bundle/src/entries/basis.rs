@@ -3,11 +3,14 @@
 //! Members sign embeddings and the bank signs alerts, each by itself. Without this tie, a receipt could show an
 //! embedding that drew an alert beside the alerts from before it came, or from after it was taken back.
 
-use std::collections::BTreeMap;
+use charter::{Digest, MAX_MEMBERS, MemberId, Row};
+use model::alerts::ShardedMap;
+use rayon::prelude::*;
 
-use charter::{Digest, MemberId, Row};
+use crate::changes::{Change, Changes};
 
-use crate::changes::Changes;
+/// Fewer rows are not worth a second thread.
+const ROWS_IN_A_SHARE: usize = 2048;
 
 type ShortDigest = [u8; Basis::BYTES];
 
@@ -34,21 +37,19 @@ impl Basis {
 
 /// What a coordinator keeps of one version's changes, so that it can give any row's [`Basis`].
 #[derive(Default)]
-pub struct Bases(BTreeMap<(Row, MemberId), ShortDigest>);
+pub struct Bases([ShardedMap<Row, ShortDigest>; MAX_MEMBERS]);
 
 impl Bases {
     pub fn note(&mut self, member: MemberId, changes: &Changes) {
-        for change in changes.iter() {
-            match change.restores_the_seal() {
-                true => self.0.remove(&(change.row, member)),
-                false => self.0.insert((change.row, member), short(Digest::of(change.embedding))),
-            };
-        }
+        let digest =
+            |it: Change| (it.row, (!it.restores_the_seal()).then(|| short(Digest::of(it.embedding))));
+        let changes = Vec::from_iter(changes.iter()).into_par_iter().with_min_len(ROWS_IN_A_SHARE);
+        self.0[member.index()].set_each(changes.map(digest).collect::<Vec<_>>());
     }
 
     pub fn of(&self, row: Row) -> Basis {
-        let changed = self.0.range((row, MemberId(0))..=(row, MemberId(u8::MAX)));
-        Basis::of_digests(changed.map(|(&(_, member), &digest)| (member, digest)))
+        let members = (0..).map(MemberId).zip(&self.0);
+        Basis::of_digests(members.filter_map(|(member, digests)| Some((member, *digests.get(&row)?))))
     }
 }
 

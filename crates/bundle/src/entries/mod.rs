@@ -179,7 +179,7 @@ impl Base {
             let signed = changes.sign(alerts_of(self.manifest), &customers, secret)?;
             Ok(wire::EntryPart { changes: Some((&signed).into()), ..Default::default() })
         };
-        alerts.chunks(MAX_ROWS).enumerate().map(part).collect()
+        alerts.par_chunks(MAX_ROWS).enumerate().map(part).collect()
     }
 }
 

@@ -11,7 +11,7 @@ use super::Offer;
 
 /// A member is not asked about a version while so many of its offers wait, or so many rows.
 const MOST_OFFERS: usize = 8;
-const MOST_ROWS: usize = 4 * SHARE;
+const MOST_ROWS: usize = 8 * SHARE;
 /// An entry takes no further offer for the active version once it has so many of that member's rows. All members' backlogs
 /// in the next version together get as many. The time to judge an entry is time that every fresh row waits.
 pub const SHARE: usize = 32_768;

@@ -10,7 +10,11 @@ use crate::{Job, Moment, Phase, PresentKeys, Record, UnchangedTimer};
 
 /// How long everyone waits for a member other than the bank to catch up, where they could go on without it.
 const PATIENCE: Duration = Duration::from_secs(6);
-/// The same for one that a rollback has already waited for in vain, and that has yet to send anything for it.
+/// A rollback waits a second more for each so many rows that the member sends, since an honest one may have a long log.
+/// A liar can send rows too, so that ends at [`LONGEST_PATIENCE`].
+const ROWS_FOR_A_SECOND: u32 = 20_000;
+const LONGEST_PATIENCE: Duration = Duration::from_secs(60);
+/// [`PATIENCE`] for one that a rollback has already waited for in vain, and that has yet to send anything for it.
 const PATIENCE_AFTER_EXCUSAL: Duration = Duration::from_secs(1);
 /// A switch keeps the gap between entries that it began in for this long. With a slow store it would not find another.
 const GAP_KEPT_FOR: Duration = Duration::from_secs(3);
@@ -145,6 +149,10 @@ pub struct Sequencer<C> {
     gap_kept_since: Option<Moment>,
     /// The bank's latest reply brought nothing for the active version.
     is_bank_at_a_stand: bool,
+    /// The next version, while the leader cannot ask about it. That time counts against no member.
+    unloaded: Option<Version>,
+    /// How many rows each member has sent for the next version.
+    rows_for_next: BTreeMap<(Version, MemberId), u32>,
     awaited_for_switch: UnchangedTimer<Version>,
     awaited_for_announcement: UnchangedTimer<(Revision, bool)>,
 }
@@ -167,6 +175,8 @@ impl<C> Sequencer<C> {
             in_step: None,
             gap_kept_since: None,
             is_bank_at_a_stand: false,
+            unloaded: None,
+            rows_for_next: BTreeMap::new(),
             awaited_for_switch: UnchangedTimer::default(),
             awaited_for_announcement: UnchangedTimer::default(),
         }
@@ -268,6 +278,11 @@ impl<C> Sequencer<C> {
             let Question { version, member: place, .. } = offer.question;
             // An offer that it was to follow may have been dropped since the member was asked.
             if self.wanted.origin(version).is_some_and(|it| *self.end(member, it, place) == offer.since) {
+                if Some(version) == self.next_version() {
+                    self.rows_for_next.retain(|&(of, _), _| of == version);
+                    let rows = self.rows_for_next.entry((version, place)).or_default();
+                    *rows = rows.saturating_add(offer.rows as u32);
+                }
                 self.queues.entry((member.to_owned(), version)).or_default().push(offer);
             }
         }
@@ -289,6 +304,7 @@ impl<C> Sequencer<C> {
     /// Whatever is judged for the active version may call for an alert in the next, which may be served at any revision. So
     /// the next version has a part in that same entry, and during a switch there is no entry without it.
     pub fn draft_for(&mut self, judging: &Judging, now: Moment) -> Option<Draft<C>> {
+        self.unloaded = self.next_version().filter(|_| judging.lacks_the_next);
         if judging.lacks_the_next && self.wanted.is_switching && !self.restarting {
             return None;
         }
@@ -515,11 +531,19 @@ impl<C> Sequencer<C> {
         }
 
         // One timer serves all members. Busy ones are briefly late with each entry, and must not restart it.
-        let can_do_without = self.wanted.is_rollback && late.len() == 1 && !late.contains(next.bank);
+        let can_do_without = self.wanted.is_rollback
+            && late.len() == 1
+            && !late.contains(next.bank)
+            && self.unloaded != Some(version);
         let is_silent =
             |it: MemberId| late.contains(it) && newest.cursors(next)[it.index()] == next.cursors[it.index()];
-        let patience =
-            if self.wanted.excused.is_some_and(is_silent) { PATIENCE_AFTER_EXCUSAL } else { PATIENCE };
+        let rows = late.iter().filter_map(|it| self.rows_for_next.get(&(version, it)).copied()).max();
+        let earned = Duration::from_secs(rows.unwrap_or(0).into()) / ROWS_FOR_A_SECOND;
+        let patience = match self.wanted.excused.is_some_and(is_silent) {
+            true => PATIENCE_AFTER_EXCUSAL + earned,
+            false => PATIENCE + earned,
+        };
+        let patience = patience.min(LONGEST_PATIENCE);
         if late.is_empty() || can_do_without && self.awaited_for_switch.observe(version, now) >= patience {
             self.in_step = Some(version);
             return Ok(());
@@ -710,5 +734,35 @@ mod tests {
             sequencer.allow_switch(Version(2), Moment(now)).is_ok()
         });
         assert_eq!(allowed, Some(PATIENCE));
+    }
+
+    /// The second at which a rollback goes on without a member that sends so many rows a second, and never catches up.
+    fn outwaited_at(rows: usize, loaded_at: u64) -> Option<u64> {
+        let floors = [("busy".into(), CursorSet::converted(1000))].into();
+        let head = Head { summary: Summary { floors, ..Summary::default() }, ..Head::default() };
+        let mut sequencer = Sequencer::new(head.clone(), head, false);
+        let (active, next, kept) = (Some(origin(1)), Some(origin(2)), vec![Version(1), Version(2)]);
+        sequencer.on_record(Wanted { active, next, kept, is_rollback: true, ..Wanted::default() });
+        (0..100).find(|&second| {
+            let (now, lacks_the_next) = (Moment(Duration::from_secs(second)), second < loaded_at);
+            assert!(lacks_the_next || send(&mut sequencer, "busy", 2, rows));
+            if sequencer.draft_for(&Judging { lacks_the_next, ..Judging::default() }, now).is_some() {
+                sequencer.on_written(Digest::default());
+                sequencer.on_announced(sequencer.head().clone());
+            }
+            sequencer.allow_switch(Version(2), now).is_ok()
+        })
+    }
+
+    #[test]
+    fn a_rollback_waits_for_a_long_log_but_not_for_a_trickle_nor_for_ever() {
+        assert_eq!(outwaited_at(0, 0), Some(6));
+        assert_eq!(outwaited_at(1000, 0), Some(7));
+        assert_eq!(outwaited_at(30_000, 0), Some(60));
+    }
+
+    #[test]
+    fn the_leaders_own_load_takes_none_of_a_members_time() {
+        assert_eq!(outwaited_at(0, 20), Some(26));
     }
 }

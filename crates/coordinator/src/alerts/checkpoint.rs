@@ -11,7 +11,7 @@ use cluster::{
     blocking,
     cache::Cache,
     folders,
-    shards::{AT_ONCE, Index, Source, Spool},
+    shards::{Index, Source, Spool},
     store::{StoreError, unless_lost},
     wire,
 };
@@ -28,6 +28,9 @@ use crate::{attachments, overlay::erasures::Erasures};
 
 /// The kind of attachment that holds the index of a checkpoint's history, with its [`Header`].
 pub const KIND: &str = "alert-history";
+
+/// So many shards are made into a watch at once. Each takes a few megabytes, and mostly waits for the store.
+const PARTS_AT_ONCE: usize = 24;
 
 /// Where a run's checkpoint has its shards.
 pub fn shards(run: RunId) -> String {
@@ -291,14 +294,17 @@ impl Recollection {
         !(has_a_copy || has_a_start && self.passed.len() == self.lost)
     }
 
+    async fn empty(&self, rows: Range<usize>) -> Carried {
+        let (customers, members) = (self.target.customers.clone(), self.target.members.len());
+        blocking(move || {
+            Carried::new(members, rows.start, customers.among(rows.clone()), customers.keys(&rows))
+        })
+        .await
+    }
+
     /// All that is remembered of one shard of the target, but for the journal. `None` if some of it is lost.
     pub async fn carry(&self, rows: Range<usize>) -> Result<Option<Carried>, StoreError> {
-        let Target { customers, members, .. } = self.target.clone();
-        let count = members.len();
-        let mut carried = blocking(move || {
-            Carried::new(count, rows.start, customers.among(rows.clone()), customers.keys(&rows))
-        })
-        .await;
+        let (mut carried, members) = (self.empty(rows).await, self.target.members.clone());
         if let Some(checkpoint) = &self.checkpoint {
             let Some(laid) = checkpoint.lay_over(&self.sources.cache, &members, carried).await? else {
                 return Ok(None);
@@ -341,14 +347,15 @@ impl Recollection {
             false => None,
         };
         let part = async |rows: Range<usize>| {
-            let Some(carried) = self.carry(rows.clone()).await? else { return Ok(None) };
-            let mut sealed = (!is_rollback && self.is_latest()).then(|| carried.history.clone());
-            if let Some(own) = &own {
-                let Target { customers, members, .. } = &self.target;
-                let empty =
-                    Carried::new(members.len(), rows.start, customers.among(rows.clone()), carried.keys());
-                sealed = own.lay_over(cache, members, empty).await?.map(|it| it.history);
-            }
+            let own = async {
+                let Some(own) = &own else { return Ok(None) };
+                let empty = self.empty(rows.clone()).await;
+                Ok(own.lay_over(cache, &self.target.members, empty).await?.map(|it| it.history))
+            };
+            let (Some(carried), own) = tokio::try_join!(self.carry(rows.clone()), own)? else {
+                return Ok(None);
+            };
+            let sealed = own.or_else(|| (!is_rollback && self.is_latest()).then(|| carried.history.clone()));
             let bundle = bundle.clone();
             let part = move || {
                 let embeddings = Vec::from_iter(bundle.members.iter().map(|it| it.values(rows.clone())));
@@ -360,8 +367,8 @@ impl Recollection {
             };
             Ok::<_, StoreError>(Some(blocking(part).await))
         };
-        let mut parts =
-            stream::iter(Vec::from_iter(bundle.roster.shards().into_iter().map(part))).buffered(AT_ONCE);
+        let mut parts = stream::iter(Vec::from_iter(bundle.roster.shards().into_iter().map(part)))
+            .buffered(PARTS_AT_ONCE);
         let mut builder = WatchBuilder::new(self.target.members.len(), bundle.roster.len());
         let (mut table, mut absent) = (Spool::new(cache), Spool::new(cache));
         while let Some(part) = parts.try_next().await? {

@@ -85,10 +85,10 @@ impl Replica {
         let (tracks, facts, next) = (self.tracks(), self.facts.clone(), self.next);
         blocking(move || {
             for track in &tracks {
-                track
-                    .watch
-                    .lock()
-                    .follow(&facts.journal(), next.filter(|&it| it != track.base.origin.version));
+                let (journal, successor) =
+                    (facts.journal(), next.filter(|&it| it != track.base.origin.version));
+                let journal = &*journal;
+                track.learn(|watch| watch.follow(journal, successor));
             }
         })
         .await;
@@ -168,7 +168,7 @@ impl Replica {
         blocking(move || {
             let (mut parts, mut batches, mut stored) = (Vec::new(), Vec::new(), Vec::new());
             for (track, replies) in shares {
-                batches.iter().for_each(|(id, batch)| track.watch.lock().read(*id, batch));
+                track.learn(|watch| batches.iter().for_each(|(id, batch)| watch.read(*id, batch)));
                 if let Some(examined) = track.examine((revision, &summary), &replies, &secret) {
                     parts.extend(examined.parts);
                     batches.push(examined.batch);

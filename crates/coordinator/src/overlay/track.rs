@@ -3,11 +3,12 @@
 use std::{
     collections::BTreeMap,
     sync::{Arc, LazyLock},
+    time::Instant,
 };
 
 use bundle::{
     Bundle, BundleError,
-    changes::{self, TABLE, VerifiedChanges, is_withheld},
+    changes::{self, BadChanges, SignedChanges, TABLE, VerifiedChanges, is_withheld},
     entries::{Base, Bases, Entry},
 };
 use bytes::Bytes;
@@ -30,8 +31,10 @@ use crate::alerts::{
 };
 
 /// The alerts' own threads. In the common pool, an update would wait behind whole stages of a run.
-static EXAMINERS: LazyLock<ThreadPool> =
-    LazyLock::new(|| ThreadPoolBuilder::new().num_threads(4).build().expect("four threads can be started"));
+static EXAMINERS: LazyLock<ThreadPool> = LazyLock::new(|| {
+    let threads = rayon::current_num_threads().clamp(4, 16);
+    ThreadPoolBuilder::new().num_threads(threads).build().expect("threads can be started")
+});
 
 /// Fewer rows are not worth a second thread.
 const ROWS_IN_A_SHARE: usize = 1024;
@@ -78,8 +81,9 @@ impl Track {
         publication: &Publication,
         (serving, head): (&Serving, &Head),
     ) -> Result<Self, BundleError> {
-        let (sources, contents) = (&facts.sources, &publication.manifest.contents);
+        let (sources, contents, began) = (&facts.sources, &publication.manifest.contents, Instant::now());
         let bundle = Arc::new(Bundle::load(&sources.cache, &sources.charter, publication.clone()).await?);
+        let bundle_in = began.elapsed();
         let (base, customers) =
             (Base::of(&bundle), sources.customers(contents, bundle.roster.clone()).await?);
         let target = Target { roster: contents.roster, customers, members: contents.members.clone() };
@@ -92,6 +96,7 @@ impl Track {
                 None => past = past.older().await?,
             }
         };
+        let checkpoint_in = began.elapsed() - bundle_in;
         if !past.is_latest() {
             tracing::warn!(version = %publication.version, "the alert history is lost, so older facts stand in for it");
         }
@@ -109,6 +114,7 @@ impl Track {
             watch
         })
         .await;
+        tracing::debug!(?bundle_in, ?checkpoint_in, facts_in = ?began.elapsed() - bundle_in - checkpoint_in, "loaded");
         let signed = publication.places_in(&sources.charter).into_iter().zip(publication.signed_versions());
         Ok(Self {
             base: base.into(),
@@ -134,13 +140,29 @@ impl Track {
         EXAMINERS.install(|| watch.has_work())
     }
 
+    /// Checks a member's changes. This blocks.
+    pub fn verify(&self, member: MemberId, signed: SignedChanges) -> Result<VerifiedChanges, BadChanges> {
+        let added = &self.tally().added;
+        match signed.changes.rows.len() < ROWS_IN_A_SHARE {
+            true => self.base.verify(Some(member), signed, added),
+            false => EXAMINERS.install(|| self.base.verify(Some(member), signed, added)),
+        }
+    }
+
+    /// Takes in facts that this version has not made itself. This blocks.
+    pub(super) fn learn(&self, read: impl FnOnce(&mut Watch) + Send) {
+        let watch = &mut *self.watch.lock();
+        EXAMINERS.install(|| read(watch));
+    }
+
     /// Takes in an entry that another coordinator has judged.
     pub(super) fn follow(&self, entry: &Entry) {
         let mut watch = self.watch.lock();
         entry.changes.iter().for_each(|(member, changes)| self.receive(&mut watch, *member, changes, None));
-        for change in entry.alerts.iter().flat_map(|it| it.iter()) {
-            watch.show(change.row, Alerts::from_bytes(&change.embedding[..self.alert_bytes]));
-        }
+        let alerts = entry.alerts.iter().flat_map(|it| it.iter());
+        let alerts = alerts.map(|it| (it.row, Alerts::from_bytes(&it.embedding[..self.alert_bytes])));
+        let (watch, alerts) = (&mut *watch, Vec::from_iter(alerts));
+        EXAMINERS.install(|| watch.show(&alerts));
         watch.note_progress(entry.behind, self.owing(entry.behind, &entry.cursors));
     }
 
@@ -239,14 +261,16 @@ impl Track {
                 .copied()
                 .chain((first_added..watch.rows() as u32).map(Row)),
         );
-        touched.sort_unstable();
+        // This sort merges the runs that are in order already.
+        touched.sort();
         touched.dedup();
         let (tally, bases) = (self.tally(), &*self.bases.lock());
         let alerts = touched.into_par_iter().with_min_len(ROWS_IN_A_SHARE);
         let alerts: Vec<_> =
             EXAMINERS.install(|| alerts.map(|row| (row, watch.alerts(row), bases.of(row))).collect());
-        let alerts =
-            self.base.sign_alerts(revision, &alerts, self.base.customers([&tally.added, &[]]), secret);
+        let added = [&tally.added[..], &[]];
+        let alerts = EXAMINERS
+            .install(|| self.base.sign_alerts(revision, &alerts, self.base.customers(added), secret));
         let part = |(member, changes, _): &Reply| wire::EntryPart {
             member: Some(member.0.into()),
             changes: Some(changes.signed().into()),

@@ -32,9 +32,11 @@ impl Excusal {
         sleep_until(from).await;
         let mut unchanged = UnchangedTimer::default();
         loop {
-            // A trainer that says it is busy causes no pause, but no honest one takes long to sign.
+            // A trainer that says it is busy causes no pause, but no honest one takes long to sign. The bank's own
+            // steps may have used up the first wait, so this counts from when the member was left as the last.
             let working = leader.progress.working();
-            let is_stuck = unchanged.observe(working, clock::now()) > timers::SLOW && !working.is_empty();
+            let is_stuck =
+                unchanged.observe(working, clock::now()) > timers::EXCUSED_AFTER && !working.is_empty();
             let late = if is_stuck { working } else { leader.progress.held_for() };
             let late = late.iter().filter(|&it| Some(it) != self.member).collect();
             if let Some(member) = pace::sole(late).filter(|&it| it != leader.hub.charter().bank()) {

@@ -20,7 +20,7 @@ use control::{
     clock,
     reports::{self, Report},
 };
-use futures::{TryFutureExt, future::try_join_all};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
 use model::{Applications, Heads, Layout, Lesson, Outcomes, Plan};
 use tracing::Instrument;
 
@@ -35,6 +35,9 @@ use super::{
     trainers::{TrainerQueues, Trainers},
 };
 use crate::{error::RunError, hub::probes, leader::Leader, timers};
+
+/// So many of a kept version's shards are read back at once. Each is a megabyte at most, and is dropped at once.
+const SHARDS_CHECKED_AT_ONCE: usize = 64;
 
 /// How a term ends, if nothing gets in its way.
 pub enum Ending {
@@ -238,11 +241,9 @@ async fn require_bundle(leader: &Leader) -> Result<(), RunError> {
     let (store, folder) = (leader.hub.store(), &bundle::folder(manifest.contents.run));
     let lists = bundle::parts(&manifest, heads.digest).into_iter().map(|part| store.pieces(folder, part));
     let lists = leader.promptly(try_join_all(lists)).await.map_err(RunError::irreplaceable)?;
-    for pieces in lists.concat().chunks(cluster::shards::AT_ONCE) {
-        let loads = pieces.iter().map(|&piece| store.load(folder, piece).map_ok(drop));
-        leader.promptly(try_join_all(loads)).await.map_err(RunError::irreplaceable)?;
-    }
-    Ok(())
+    let load = |piece| leader.promptly(store.load(folder, piece).map_ok(drop));
+    let loads = stream::iter(lists.concat()).map(load).buffer_unordered(SHARDS_CHECKED_AT_ONCE);
+    loads.try_collect().await.map_err(RunError::irreplaceable)
 }
 
 /// What a kept version was made of.
@@ -290,13 +291,15 @@ impl Attempt<'_> {
         if let Some(member) = excused {
             self.carry_over(member, &mut publication).await?;
         }
-        self.leader.with_store(|| control::models::keep(self.store(), &publication)).await;
-        if let Some(approval) = self.pinned(|run| run.approval.clone()) {
-            self.leader
-                .with_store(|| reports::keep_approval(self.store(), publication.version, &approval))
-                .await;
-        }
-        self.leader.with_store(|| self.keep_blanks(&publication)).await;
+        let keep_model = async {
+            self.leader.with_store(|| control::models::keep(self.store(), &publication)).await;
+            if let Some(approval) = self.pinned(|run| run.approval.clone()) {
+                self.leader
+                    .with_store(|| reports::keep_approval(self.store(), publication.version, &approval))
+                    .await;
+            }
+        };
+        tokio::join!(keep_model, self.leader.with_store(|| self.keep_blanks(&publication)));
         self.leader.hub.model_kept.notify_one();
         self.leader.with_store(|| last_served::file_past(self.leader)).await;
         crate::sequencer::until_another_version_is_allowed(self.leader).await;

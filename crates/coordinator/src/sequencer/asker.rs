@@ -589,7 +589,7 @@ fn verify(
             return Ok(Offer { question, since, until, changes: None, rows: 0, is_all });
         };
         let signed = SignedChanges::try_from(changes)?;
-        let changes = match track.base.verify(Some(question.member), signed, &track.tally().added) {
+        let changes = match track.verify(question.member, signed) {
             Err(BadChanges::NotForward) => return Err(Misconduct::Equivocation.into()),
             verified => verified?,
         };

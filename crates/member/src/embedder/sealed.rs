@@ -32,6 +32,19 @@ pub struct Sealed {
     table: OnceCell<Arc<VersionTable>>,
 }
 
+/// Some rows as one version reads them.
+pub struct Cells {
+    all: Vec<u8>,
+    width: usize,
+    are_withheld: Vec<bool>,
+}
+
+impl Cells {
+    pub fn of(&self, line: usize) -> Option<&[u8]> {
+        (!self.are_withheld[line]).then(|| &self.all[line * self.width..][..self.width])
+    }
+}
+
 /// Whoever wants a version first fills it, and the others wait.
 type Slot = Arc<OnceCell<Arc<Sealed>>>;
 
@@ -154,7 +167,7 @@ impl Versions {
 impl Sealed {
     /// The cells of each of the rows at these positions, unless it must be withheld. Each is judged alone, as `reasons`
     /// judges it, so its cells do not depend on the rows that came with it.
-    pub fn cells(&self, rows: &Rows, positions: &[u64]) -> Vec<Option<Vec<u8>>> {
+    pub fn cells(&self, rows: &Rows, positions: &[u64]) -> Cells {
         let (all, unreadable) = self.binner.bin_each(rows);
         let misfit =
             |at: usize| unreadable[at].zip(Some(positions[at]).filter(|&it| it > self.nulls_through));
@@ -165,9 +178,8 @@ impl Sealed {
                 self.contents.run
             );
         }
-        let width = self.binner.preprocessing.columns().len();
-        let cells = |at: usize| misfit(at).is_none().then(|| all[at * width..][..width].to_vec());
-        (0..rows.len()).map(cells).collect()
+        let (width, are_withheld) = (self.binner.preprocessing.columns().len(), (0..rows.len()).map(misfit));
+        Cells { are_withheld: are_withheld.map(|it| it.is_some()).collect(), all, width }
     }
 
     /// Exactly as a seal would embed these rows of cells.

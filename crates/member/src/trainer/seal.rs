@@ -7,9 +7,12 @@ use bytes::Bytes;
 use charter::{Contents, Digest, LogCursor, Manifest, Seal, Secret, Signature, Version};
 use cluster::{blocking, folders, shards::Spool, store::unless_lost, wire, work::Blob};
 use data::SHARD_ROWS;
-use futures::StreamExt;
+use futures::{StreamExt, TryFutureExt};
 use model::{Towers, alerts::Records};
-use updates::tables::{MembersLog, require_later_updates};
+use updates::{
+    rule::Contains,
+    tables::{MembersLog, may_have_lost_after, require_later_updates},
+};
 
 use super::{
     seal_tasks::{Checking, Sealing},
@@ -144,36 +147,45 @@ impl Session {
         if !self.charter().descends_from(manifest.contents.charter) {
             return refuse("that version was made under a charter that this one does not amend");
         }
-        let made = Digest::of(&statement(&manifest.contents, seal));
-        if unless_lost(self.store().load(&seals(&manifest.contents), made).await)?.is_none() {
+        let (made, name) = (Digest::of(&statement(&manifest.contents, seal)), self.home.node.identity.name());
+        let folder = seals(&manifest.contents);
+        let (noted, table) = tokio::join!(
+            self.store().load(&folder, made),
+            waiting::contains(self.store(), &manifest.contents, name)
+        );
+        if unless_lost(noted)?.is_none() {
             return refuse(
                 "the manifest holds embeddings that it has not sealed, or its store has lost the seal",
             );
         }
 
-        let name = self.home.node.identity.name();
-        let table =
-            waiting::contains(self.store(), &manifest.contents, name).await.map_err(TrainerError::Log)?;
-        let Some(table) = table else {
+        let Some(table) = table.map_err(TrainerError::Log)? else {
             return refuse("its store has lost which updates that version's table contains");
         };
         require_later_updates(self.store(), &table).await?;
         if !signed::claim(self.store(), version, manifest).await? {
             return refuse("it has signed a later version, or another manifest under that number");
         }
-        // A sweep that had yet to see this version may have just begun.
-        require_later_updates(self.store(), &table).await?;
-        // So may a repair. None lies around a table that contains no update, and the log may take long to read.
-        if table.highest_position() > 0 {
-            let log = MembersLog::read(self.store(), name, Some(self.home.node.own_key()), LogCursor::EMPTY)
-                .await
-                .map_err(TrainerError::Log)?;
-            log.require_order_with_repairs(&table)?;
-        }
+        // A sweep that had yet to see this version may have just begun, and so may a repair.
+        let is_whole = require_later_updates(self.store(), &table).err_into();
+        tokio::try_join!(is_whole, self.require_order_with_repairs(&table))?;
         self.keep_profile(manifest).await?;
         let signatures = Notes::open(self.store(), &self.home.disk, folders::SIGNATURES);
         audit::note_signature(&signatures, self.run, Signed::of(version, manifest, name)).await?;
         Ok(manifest.sign(version, &self.home.secret))
+    }
+
+    /// A long log takes longer to read than a rollback waits, so it is read only if a loss may lie around the table.
+    async fn require_order_with_repairs(&self, table: &Contains) -> Result<(), TrainerError> {
+        let (name, key, position) =
+            (self.home.node.identity.name(), self.home.node.own_key(), table.highest_position());
+        if position > 0
+            && may_have_lost_after(self.store(), key, position).await.map_err(TrainerError::Log)?
+        {
+            let log = MembersLog::read(self.store(), name, Some(key), LogCursor::EMPTY).await;
+            log.map_err(TrainerError::Log)?.require_order_with_repairs(table)?;
+        }
+        Ok(())
     }
 }
 

@@ -29,6 +29,7 @@ mod own_head;
 mod records;
 mod row_set;
 mod rules;
+mod sharded_map;
 mod spread;
 mod watch;
 
@@ -44,6 +45,7 @@ pub use self::{
     journal::{Batch, BatchId, BrokenBoundary, Coverage, Journal, LogStep, Reading},
     own_head::Steps,
     rules::{Rules, Survey, Tally, raise},
+    sharded_map::ShardedMap,
     spread::Boundary,
     watch::{Arrival, Change, Customers, Watch, WatchBuilder, WatchPart, Watched},
 };

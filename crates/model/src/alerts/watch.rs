@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, mem, sync::Arc};
 use arrayvec::ArrayVec;
 use bytes::Bytes;
 use charter::{MAX_MEMBERS, MemberId, MemberSet, Revision, Row, Version};
-use foldhash::{HashMap, HashMapExt};
+use foldhash::HashMap;
 use rayon::prelude::*;
 
 use super::{
@@ -21,6 +21,7 @@ use super::{
     leaps::{Threshold, known_fall},
     own_head::Steps,
     row_set::RowSet,
+    sharded_map::ShardedMap,
 };
 use crate::Heads;
 
@@ -64,7 +65,7 @@ pub struct Watch {
     /// The version that is rolling out, if any of its batches have been passed over.
     passed_over: Option<Version>,
     /// The alerts that entries have put in place of the sealed ones.
-    shown: HashMap<Row, Alerts>,
+    shown: ShardedMap<Row, Alerts>,
     due: RowSet,
     behind: MemberSet,
     catching_up: MemberSet,
@@ -77,8 +78,8 @@ struct Member {
     /// The checkpoint's, in the order of the rows.
     notes: Notes,
     /// The memories that the journal has changed.
-    memories: HashMap<Customer, Memory>,
-    sent: HashMap<Row, Sent>,
+    memories: ShardedMap<Customer, Memory>,
+    sent: ShardedMap<Row, Sent>,
     withheld: BTreeSet<Row>,
     /// The rows that are due once it is no longer behind. Until then they may not be its latest, and it counts as missing.
     deferred: RowSet,
@@ -104,6 +105,15 @@ struct Sent {
     is_new: bool,
     /// Its updates have said something that the seal did not, so it has lost any excuse that the seal was given.
     has_departed: bool,
+}
+
+/// What one [`Arrival`] changes.
+#[derive(Default)]
+struct Weighed {
+    sent: Option<Sent>,
+    /// How far its view lies above the highest before it.
+    rise: Option<Steps>,
+    fact: Option<Fact>,
 }
 
 /// One of a member's changes to a version.
@@ -149,6 +159,8 @@ pub struct WatchBuilder {
 
 /// Fewer rows are judged on the caller's own thread.
 const ROWS_IN_A_SHARE: usize = 1024;
+/// The journal's small batches are applied together, up to about this many facts.
+const FACTS_AT_ONCE: usize = 1 << 18;
 const MARKS_BYTES: usize = 2 * size_of::<Steps>();
 
 impl WatchPart {
@@ -226,8 +238,8 @@ impl WatchBuilder {
             records,
             held,
             notes,
-            memories: HashMap::new(),
-            sent: HashMap::new(),
+            memories: ShardedMap::default(),
+            sent: ShardedMap::default(),
             withheld: BTreeSet::new(),
             deferred: RowSet::default(),
             arrivals: Vec::new(),
@@ -320,20 +332,43 @@ impl Watch {
         memories.get(&customer).copied().unwrap_or_else(|| self.checkpointed(id, customer, row))
     }
 
-    fn apply(&mut self, Fact { customer, member, event }: Fact, row: Option<Row>) {
-        if let Some(memory) = self.members[member.index()].memories.get_mut(&customer) {
-            return memory.apply(event);
+    /// Applies the facts in their order. Each may come with a row of its customer's.
+    fn apply(&mut self, facts: impl Iterator<Item = (Option<Row>, Fact)>) {
+        let mut by_member = vec![Vec::new(); self.members.len()];
+        facts.for_each(|it| by_member[it.1.member.index()].push(it));
+        for (at, facts) in by_member.into_iter().enumerate() {
+            let mut memories = mem::take(&mut self.members[at].memories);
+            memories.update_each(
+                facts,
+                |it| it.1.customer,
+                |memory, &(row, Fact { customer, member, event })| {
+                    memory.or_insert_with(|| self.checkpointed(member, customer, row)).apply(event);
+                },
+            );
+            self.members[at].memories = memories;
         }
-        let mut memory = self.checkpointed(member, customer, row);
-        memory.apply(event);
-        self.members[member.index()].memories.insert(customer, memory);
     }
 
-    /// Returns the customer's row on the roster, if they have one.
-    fn make_due(&mut self, customer: Customer) -> Option<Row> {
-        let sealed = self.of.customers.rows_of(customer);
-        self.due.extend(sealed.iter().chain(self.places.get(&customer)).copied());
-        sealed.last().copied()
+    /// Returns each customer's row on the roster, if they have one.
+    fn make_due(&mut self, customers: &[Customer]) -> Vec<Option<Row>> {
+        let find = |customers: &[Customer]| {
+            let mut due = Vec::with_capacity(customers.len());
+            let last = customers.iter().map(|customer| {
+                let sealed = self.of.customers.rows_of(*customer);
+                due.extend(sealed.iter().chain(self.places.get(customer)));
+                sealed.last().copied()
+            });
+            (Vec::from_iter(last), due)
+        };
+        let (last, due): (Vec<Vec<_>>, Vec<Vec<Row>>) =
+            customers.par_chunks(ROWS_IN_A_SHARE).map(find).unzip();
+        self.due.extend(due.into_iter().flatten());
+        last.concat()
+    }
+
+    fn take_in(&mut self, facts: Vec<Fact>) {
+        let rows = self.make_due(&Vec::from_iter(facts.iter().map(|it| it.customer)));
+        self.apply(rows.into_iter().zip(facts));
     }
 
     /// Takes in what the journal has gained. The facts of the version that is rolling out to be its `successor` are of rows that
@@ -342,16 +377,21 @@ impl Watch {
         let is_stale = self.reading.as_mut().is_none_or(|it| it.has_missed_some(journal));
         if is_stale || self.passed_over.is_some_and(|it| Some(it) != successor) {
             let memories = Vec::from_iter(self.members.iter_mut().map(|it| mem::take(&mut it.memories)));
-            memories.into_iter().flatten().for_each(|(customer, _)| _ = self.make_due(customer));
+            self.make_due(&Vec::from_iter(memories.into_iter().flat_map(ShardedMap::into_keys)));
             self.reading = Some(Reading::new(self.checkpoint.clone(), self.of.members.clone(), journal));
             self.passed_over = None;
         }
+        let mut facts = Vec::new();
         for (id, batch) in self.reading().unread(journal) {
             match Some(batch.version) == successor && batch.copy_of.is_none() {
                 true => self.passed_over = successor,
-                false => self.read(id, &batch),
+                false => facts.extend(self.facts_in(id, &batch)),
+            }
+            if facts.len() >= FACTS_AT_ONCE {
+                self.take_in(mem::take(&mut facts));
             }
         }
+        self.take_in(facts);
     }
 
     /// What the checkpoint and the facts since account for.
@@ -365,91 +405,100 @@ impl Watch {
 
     /// Takes in a batch that comes after all that have been read.
     pub fn read(&mut self, id: BatchId, batch: &Batch) {
-        // A later version's row may have ended an alert, and this one may still serve the row that raised it.
-        let is_later = batch.version > self.of.version;
-        for fact in
-            self.reading().read(id, batch).filter(|it| !(is_later && matches!(it.event, Event::Ended { .. })))
-        {
-            let row = self.make_due(fact.customer);
-            self.apply(fact, row);
-        }
+        let facts = self.facts_in(id, batch).collect();
+        self.take_in(facts);
     }
 
-    /// Takes in one member's changes. Only the writer of the entry needs their facts, and so `will_judge` them.
+    fn facts_in<'a>(&mut self, id: BatchId, batch: &'a Batch) -> impl Iterator<Item = Fact> + use<'a> {
+        // A later version's row may have ended an alert, and this one may still serve the row that raised it.
+        let is_later = batch.version > self.of.version;
+        self.reading()
+            .read(id, batch)
+            .filter(move |it| !(is_later && matches!(it.event, Event::Ended { .. })))
+    }
+
+    /// Takes in one member's changes, of which no two are to one row. Only the writer of the entry needs their facts, and so
+    /// `will_judge` them.
     pub fn receive(&mut self, id: MemberId, arrivals: &[Arrival], will_judge: bool) {
-        let embedding = |it: &Arrival<'_>| {
-            if let Change::Row { embedding, .. } = it.sent { embedding.to_vec() } else { Vec::new() }
+        let weigh = |arrivals: &[Arrival]| {
+            let mut embeddings = Vec::new();
+            for arrival in arrivals {
+                if let Change::Row { embedding, .. } = arrival.sent {
+                    embeddings.extend_from_slice(embedding);
+                }
+            }
+            let outliers = self.of.boundaries[id.index()].outliers(&embeddings);
+            let views = self.heads.views(id, &embeddings).into_iter().enumerate();
+            let mut views = views.map(|(nth, view)| (view, outliers.binary_search(&nth).is_ok()));
+            Vec::from_iter(arrivals.iter().map(|it| self.weigh(id, it, &mut views, will_judge)))
         };
-        let embeddings = Vec::from_iter(arrivals.iter().flat_map(embedding));
-        let (views, outliers) =
-            (self.heads.views(id, &embeddings), self.of.boundaries[id.index()].outliers(&embeddings));
-        let mut views = views.into_iter().enumerate();
-        for &Arrival { row, sent, is_new, is_logged } in arrivals {
-            let (sealed, customer) = (self.sealed(id, row), self.customer(row));
-            let is_catching_up = is_logged && self.catching_up.contains(id);
-            let (member, at) = (&mut self.members[id.index()], row.0 as usize);
-            let before = member.sent.get(&row).copied();
-            self.due.insert(row);
-            member.withheld.remove(&row);
-            let (view, has_record, is_outlying, embedding) = match (sent, sealed) {
-                (Change::Row { embedding, has_record }, _) => {
-                    let (nth, view) = views.next().expect("each embedding has a view");
-                    (view, has_record, outliers.binary_search(&nth).is_ok(), embedding)
-                }
-                (Change::Seal, Some((view, ..))) if before.is_some() => {
-                    (view, member.records.holds(at), false, &[][..])
-                }
-                (Change::Seal, _) => continue,
-                (Change::Withheld, _) => {
-                    member.withheld.insert(row);
-                    let event = Event::Withheld { is_catching_up };
-                    member.arrivals.extend(will_judge.then_some((row, Fact { customer, member: id, event })));
-                    continue;
-                }
+        let weighed: Vec<_> = arrivals.par_chunks(ROWS_IN_A_SHARE).map(weigh).collect();
+        let weighed = || arrivals.iter().zip(weighed.iter().flatten());
+        let member = &mut self.members[id.index()];
+        for (&Arrival { row, sent, .. }, Weighed { rise, fact, .. }) in weighed() {
+            match sent {
+                Change::Withheld => member.withheld.insert(row),
+                _ => member.withheld.remove(&row),
             };
-            let (threshold, towers) = (member.threshold.sealed, self.of.towers[id.index()]);
-            let highest = before
-                .map(|it| it.highest)
-                .or(sealed.map(|(view, peak, _)| view.max(peak)))
-                .unwrap_or(UNSEEN);
-            if highest != UNSEEN {
-                member.threshold.note_rise(view.saturating_sub(highest));
-            }
-            let is_as_sealed =
-                sealed.is_some_and(|(sealed, ..)| (0..=threshold).contains(&view.saturating_sub(sealed)));
-            let has_departed = !is_as_sealed || before.is_some_and(|it| it.has_departed);
-            let highest = if has_record { highest.max(view) } else { highest };
-            let mut sent =
-                Sent { view, highest, has_record, is_outlying, passes: false, is_new, has_departed };
-            if will_judge {
-                let memory = self.remembered(id, customer, Some(row));
-                // Release 1's entries cannot be read, so nothing has recorded the rows that it served.
-                sent.is_new |=
-                    self.checkpoint.through.is_none() && !memory.is_updated && !self.of.is_rollback;
-                sent.passes = self.passes(id, memory, embedding);
-                // Other towers see an unchanged row differently, and no seal shows that of an added customer. The bank
-                // cannot tell whether the row is unchanged, so the peak follows the view only as far as honest views move.
-                let may_drift = sealed.is_none() && before.is_none() && memory.towers != towers;
-                let drift = match memory.view {
-                    _ if !may_drift || memory.replay.is_some() || memory.peak == UNKNOWN_PEAK => 0,
-                    UNSEEN => threshold,
-                    last => last.saturating_sub(view).clamp(0, threshold),
-                };
-                // Whether it is the latest is said once it is judged.
-                let seen = Seen {
-                    view,
-                    has_record,
-                    is_update: true,
-                    is_latest: false,
-                    is_catching_up,
-                    towers,
-                    drift,
-                };
-                let fact = Fact { customer, member: id, event: Event::Seen(seen) };
-                self.members[id.index()].arrivals.push((row, fact));
-            }
-            self.members[id.index()].sent.insert(row, sent);
+            rise.iter().for_each(|&rise| member.threshold.note_rise(rise));
+            member.arrivals.extend(fact.filter(|_| will_judge).map(|fact| (row, fact)));
         }
+        member.sent.set_each(weighed().filter_map(|(arrival, it)| Some((arrival.row, Some(it.sent?)))));
+        self.due.extend(arrivals.iter().map(|it| it.row));
+    }
+
+    /// `views` has the view of each embedding that is left, and whether that is outlying.
+    fn weigh(
+        &self,
+        id: MemberId,
+        &Arrival { row, sent, is_new, is_logged }: &Arrival,
+        views: &mut impl Iterator<Item = (Steps, bool)>,
+        will_judge: bool,
+    ) -> Weighed {
+        let (sealed, customer) = (self.sealed(id, row), self.customer(row));
+        let is_catching_up = is_logged && self.catching_up.contains(id);
+        let (member, fact) = (&self.members[id.index()], |event| Some(Fact { customer, member: id, event }));
+        let before = member.sent.get(&row).copied();
+        let ((view, is_outlying), has_record, embedding) = match (sent, sealed) {
+            (Change::Row { embedding, has_record }, _) => {
+                (views.next().expect("each embedding has a view"), has_record, embedding)
+            }
+            (Change::Seal, Some((view, ..))) if before.is_some() => {
+                ((view, false), member.records.holds(row.0 as usize), &[][..])
+            }
+            (Change::Seal, _) => return Weighed::default(),
+            (Change::Withheld, _) => {
+                return Weighed { fact: fact(Event::Withheld { is_catching_up }), ..Weighed::default() };
+            }
+        };
+        let (threshold, towers) = (member.threshold.sealed, self.of.towers[id.index()]);
+        let highest =
+            before.map(|it| it.highest).or(sealed.map(|(view, peak, _)| view.max(peak))).unwrap_or(UNSEEN);
+        let rise = (highest != UNSEEN).then(|| view.saturating_sub(highest));
+        let is_as_sealed =
+            sealed.is_some_and(|(sealed, ..)| (0..=threshold).contains(&view.saturating_sub(sealed)));
+        let has_departed = !is_as_sealed || before.is_some_and(|it| it.has_departed);
+        let highest = if has_record { highest.max(view) } else { highest };
+        let mut sent = Sent { view, highest, has_record, is_outlying, passes: false, is_new, has_departed };
+        if !will_judge {
+            return Weighed { sent: Some(sent), rise, fact: None };
+        }
+        let memory = self.remembered(id, customer, Some(row));
+        // Release 1's entries cannot be read, so nothing has recorded the rows that it served.
+        sent.is_new |= self.checkpoint.through.is_none() && !memory.is_updated && !self.of.is_rollback;
+        sent.passes = self.passes(id, memory, embedding);
+        // Other towers see an unchanged row differently, and no seal shows that of an added customer. The bank
+        // cannot tell whether the row is unchanged, so the peak follows the view only as far as honest views move.
+        let may_drift = sealed.is_none() && before.is_none() && memory.towers != towers;
+        let drift = match memory.view {
+            _ if !may_drift || memory.replay.is_some() || memory.peak == UNKNOWN_PEAK => 0,
+            UNSEEN => threshold,
+            last => last.saturating_sub(view).clamp(0, threshold),
+        };
+        // Whether it is the latest is said once it is judged.
+        let seen =
+            Seen { view, has_record, is_update: true, is_latest: false, is_catching_up, towers, drift };
+        Weighed { sent: Some(sent), rise, fact: fact(Event::Seen(seen)) }
     }
 
     fn passes(&self, id: MemberId, memory: Memory, embedding: &[u8]) -> bool {
@@ -477,9 +526,9 @@ impl Watch {
     }
 
     /// Takes in the alerts that another coordinator has written.
-    pub fn show(&mut self, row: Row, alerts: Alerts) {
-        self.shown.insert(row, alerts);
-        self.due.insert(row);
+    pub fn show(&mut self, alerts: &[(Row, Alerts)]) {
+        self.shown.set_each(alerts.iter().map(|&(row, alerts)| (row, Some(alerts))));
+        self.due.extend(alerts.iter().map(|it| it.0));
     }
 
     /// The alerts that the version serves.
@@ -503,9 +552,13 @@ impl Watch {
         for (id, member) in (0..).map(MemberId).zip(&mut self.members) {
             if self.behind.contains(id) {
                 member.deferred.extend(rows.iter().copied());
-                continue;
+            } else if !member.sent.is_unwritten() {
+                member.sent.update_each(
+                    rows,
+                    |row| **row,
+                    |sent, _| _ = sent.and_modify(|it| it.is_new = false),
+                );
             }
-            rows.iter().for_each(|row| member.sent.get_mut(row).into_iter().for_each(|it| it.is_new = false));
         }
     }
 
@@ -520,47 +573,46 @@ impl Watch {
         let (version, members) = (self.of.version, self.of.members.clone());
         let arrivals = self.members.iter_mut().flat_map(|it| mem::take(&mut it.arrivals));
         let (rows, mut facts): (Vec<_>, Vec<_>) = arrivals.unzip();
-        let places = HashMap::<_, usize>::from_iter(
-            facts.iter().enumerate().map(|(at, it)| ((it.customer, it.member), at)),
-        );
-        facts.iter().zip(rows).for_each(|(&fact, row)| self.apply(fact, Some(row)));
+        self.apply(rows.into_iter().map(Some).zip(facts.iter().copied()));
+        let mut places = ShardedMap::default();
+        places.set_each(facts.iter().enumerate().map(|(at, it)| ((it.customer, it.member), Some(at))));
         let (due, mut boundaries) = (self.due.take(), Vec::new());
-        let judged: Vec<_> =
-            due.par_iter().with_min_len(ROWS_IN_A_SHARE).map(|&row| self.judged(row)).collect();
-        for (&row, judged) in due.iter().zip(judged) {
-            for fact in judged {
-                self.apply(fact, Some(row));
-                let member = &mut self.members[fact.member.index()];
-                let arrival = places.get(&(fact.customer, fact.member)).map(|&at| &mut facts[at].event);
-                match (fact.event, arrival) {
-                    // One fact can say both that the row has come and that it is the latest.
-                    (Event::Seen(seen), Some(Event::Seen(came))) if came.view == seen.view => {
-                        came.is_latest = seen.is_latest
-                    }
-                    _ => facts.push(fact),
+        let judge = |rows: &[Row]| {
+            let facts =
+                rows.iter().flat_map(|&row| self.judged(row).into_iter().map(move |fact| (row, fact)));
+            Vec::from_iter(facts.map(|(row, it)| (row, it, places.get(&(it.customer, it.member)).copied())))
+        };
+        let judged: Vec<_> = due.par_chunks(ROWS_IN_A_SHARE).map(judge).collect();
+        self.apply(judged.iter().flatten().map(|&(row, fact, _)| (Some(row), fact)));
+        for (_, fact, arrival) in judged.into_iter().flatten() {
+            match (fact.event, arrival.map(|at| &mut facts[at].event)) {
+                // One fact can say both that the row has come and that it is the latest.
+                (Event::Seen(seen), Some(Event::Seen(came))) if came.view == seen.view => {
+                    came.is_latest = seen.is_latest
                 }
-                if let Event::Raised { kind: Kind::Outlying(number), .. } = fact.event
-                    && !mem::replace(&mut member.has_recorded_its_boundary, true)
-                {
-                    let at = fact.member.index();
-                    let (member, boundary) = (members[at].clone(), self.of.boundaries[at].clone());
-                    boundaries.push(BrokenBoundary {
-                        member,
-                        number,
-                        towers: self.of.towers[at],
-                        boundary,
-                        runs: 0,
-                    });
-                }
+                _ => facts.push(fact),
+            }
+            let at = fact.member.index();
+            if let Event::Raised { kind: Kind::Outlying(number), .. } = fact.event
+                && !mem::replace(&mut self.members[at].has_recorded_its_boundary, true)
+            {
+                let (member, boundary) = (members[at].clone(), self.of.boundaries[at].clone());
+                boundaries.push(BrokenBoundary {
+                    member,
+                    number,
+                    towers: self.of.towers[at],
+                    boundary,
+                    runs: 0,
+                });
             }
         }
         self.finish_with(&due);
         let batch = Batch { revision, copy_of: None, version, members, logs, boundaries, facts };
         let doubts = self.reading().read(identify(&batch), &batch).filter(|it| it.event == Event::Doubted);
-        doubts.for_each(|fact| self.apply(fact, None));
+        self.apply(doubts.map(|fact| (None, fact)));
         let found = due.into_par_iter().with_min_len(ROWS_IN_A_SHARE).map(|row| (row, self.findings(row)));
         let changed: Vec<_> = found.filter(|it| it.1 != self.alerts(it.0)).collect();
-        self.shown.extend(changed.iter().copied());
+        self.shown.set_each(changed.iter().map(|&(row, alerts)| (row, Some(alerts))));
         (batch, changed.into_iter().map(|it| it.0).collect())
     }
 
@@ -667,12 +719,12 @@ impl Watch {
         };
         let mut alerts = self.heads.layout().record_rule().alerts(holds);
         // A new customer needs an answer from all members but one. That one counts as missing instead.
-        let answers = self.members.iter().filter(|it| it.sent.contains_key(&row)).count();
+        let answers = self.members.iter().filter(|it| it.sent.get(&row).is_some()).count();
         alerts.no_record |= sealed.is_none() && answers + 1 < self.members.len();
         let sealed = sealed.unwrap_or_default();
         for (id, member) in (0..).map(MemberId).zip(&self.members) {
             let memory = self.remembered(id, customer, Some(row));
-            let (is_sent, is_withheld) = (member.sent.contains_key(&row), member.withheld.contains(&row));
+            let (is_sent, is_withheld) = (member.sent.get(&row).is_some(), member.withheld.contains(&row));
             let is_doubted = memory.is_doubted || self.of.is_blind && is_sent;
             let add =
                 |named: &mut MemberSet, is_named| *named = if is_named { named.with(id) } else { *named };

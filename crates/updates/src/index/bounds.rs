@@ -87,6 +87,7 @@ impl Index {
     pub(crate) fn omit(&mut self, row: &LoggedRow) {
         let place = self.place(row.batch, &row.customer, row.row);
         self.places.remove(&place);
+        self.sheddings += 1;
         self.omitted_through = self.omitted_through.max(row.position);
     }
 
@@ -154,6 +155,7 @@ impl Index {
 
     /// Fills an empty index.
     pub(crate) fn load(&mut self, saved: Saved) {
+        self.sheddings += 1;
         self.submissions = saved.submissions;
         self.forgotten = saved.forgotten;
         self.omitted_through = saved.omitted_through;

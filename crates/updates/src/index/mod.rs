@@ -49,6 +49,8 @@ pub struct Index {
     forgotten: u64,
     /// No row above this position has been left out of [`Self::places`].
     omitted_through: u64,
+    /// See [`Self::sheddings`].
+    sheddings: u64,
     /// See [`Self::taken_in`].
     taken_in: usize,
     register: Register,
@@ -161,6 +163,15 @@ impl Index {
     /// How many rows and erased customers it has ever been given. Unlike [`Self::len`], this never falls.
     pub fn taken_in(&self) -> usize {
         self.taken_in
+    }
+
+    /// It rises whenever the index lets go of a row, or takes in batches that may have lost some.
+    pub fn sheddings(&self) -> u64 {
+        self.sheddings
+    }
+
+    pub(crate) fn has_rows_in(&self, batches: &BatchSet) -> bool {
+        batches.spans().flat_map(|span| self.heads.range(span.ids())).any(|(_, it)| it.head.len() > 0)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -400,6 +411,7 @@ impl Index {
     /// Takes in some batches, whose parts have been prepared. Of one that it holds, it keeps what both copies have.
     pub(crate) fn add(&mut self, Heads { label, heads }: &Heads, arrived: Option<Duration>) {
         if label.is_thinned {
+            self.sheddings += 1;
             let copies = HashMap::<_, _>::from_iter(heads.iter().map(|head| (head.id, head)));
             for id in self.ids_among(&label.batches) {
                 self.thin(id, |row| copies.get(&id).map_or(Keep::Nothing, |copy| copy.has(row.offset)));
@@ -474,6 +486,7 @@ impl Index {
         if head.rows().all(|row| keep(row) == Keep::All) {
             return;
         }
+        self.sheddings += 1;
         for row in head.rows().filter(|row| keep(row) == Keep::Nothing) {
             let place = self.place(batch, &row.customer, row.offset);
             self.places.remove(&place);

@@ -31,7 +31,7 @@ use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
 
 pub use self::writing::{Deposed, Tenure};
 use crate::{
-    Appended, BatchSet, Clock, Fetched, Index, LoggedRow, Loss, Submission, Surroundings,
+    Appended, BatchSet, Clock, Fetched, Index, LoggedRow, Loss, ReadAhead, Submission, Surroundings,
     batch::{Batch, Content},
     intent::{Attempts, Unfinished},
     journal::Journal,
@@ -443,8 +443,18 @@ impl UpdateLog {
 
     /// The cells of these rows, but for those that have been thinned.
     pub async fn rows(&self, asked: &[LoggedRow]) -> Result<Vec<Fetched>> {
+        self.rows_with(asked, &ReadAhead::default()).await
+    }
+
+    /// Begins to read the objects that follow this exact cursor, in tasks that `ahead` owns.
+    pub fn read_ahead(&self, ahead: &mut ReadAhead, cursor: &LogCursor) {
+        ahead.move_to(&self.reader, cursor);
+    }
+
+    /// Like [`Self::rows`], but it reads no object again that `ahead` has.
+    pub async fn rows_with(&self, asked: &[LoggedRow], ahead: &ReadAhead) -> Result<Vec<Fetched>> {
         for _ in 0..ATTEMPTS {
-            if let Some(fetched) = self.reader.rows(asked).await? {
+            if let Some(fetched) = self.reader.rows(asked, ahead).await? {
                 return Ok(fetched);
             }
             self.check().await?;

@@ -6,7 +6,7 @@ use super::UpdateLog;
 use crate::{
     BatchSet, Fetched, LoggedRow,
     batch::Head,
-    fetch::{by_batch, pick},
+    fetch::{by_batch, pick_all},
 };
 
 impl UpdateLog {
@@ -19,9 +19,9 @@ impl UpdateLog {
         while let Some(objects) = self.read_journal(&unread).await {
             for object in objects {
                 unread = unread.without(&object.pack.label.batches);
-                for (id, batch) in &object.pack.batches {
-                    fetched.extend(pick(batch, wanted.remove(id).unwrap_or_default())?);
-                }
+                let batches = object.pack.batches.iter();
+                let batches = batches.filter_map(|(id, batch)| Some((batch.clone(), wanted.remove(id)?)));
+                fetched.extend(pick_all(batches.collect()).await?);
             }
         }
         let found: usize = fetched.iter().map(|it| it.asked.len()).sum();

@@ -19,6 +19,7 @@
 
 mod dropped;
 mod error;
+mod later_losses;
 mod left_out;
 mod pending;
 mod readings;
@@ -35,6 +36,7 @@ use self::readings::Reading;
 pub use self::{
     dropped::{require_later_updates, will_drop},
     error::TableError,
+    later_losses::may_have_lost_after,
     pending::MembersLog,
     roster::Erased,
 };

@@ -19,13 +19,16 @@ use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 use updates::{
-    Loss,
+    Loss, ReadAhead,
     tables::{self, TableError},
     version_table::VersionTable,
 };
 
-use self::told::{Followed, Question, Scope, Turn};
 pub use self::{roster_changes::MAX_ROSTER_CHANGES, told::Told, values::Contribution};
+use self::{
+    signing::Signed,
+    told::{Followed, Question, Scope, Turn},
+};
 use super::{Home, lack::LACKS_THE_VERSION, sealed::Sealed};
 use crate::{timers, waiting::Absent};
 
@@ -182,25 +185,37 @@ impl Home {
         scope: Scope,
         since: LogCursor,
     ) -> Result<wire::ChangesFound> {
-        let (sealed, table) = self.load(followed, scope).await?;
         let is_behind = !followed.floor.is_covered_by(&since);
+        if is_behind && self.follows_log() {
+            self.log.read_ahead(&mut followed.ahead, &since);
+        }
+        let (sealed, table) = self.load(followed, scope).await?;
         let limit = REPLY_ROWS.min(REPLY_BYTES / sealed.embedding_bytes);
         let is_storeless = is_behind && !self.follows_log() && self.is_cleared(&sealed);
         let mut draft =
             Draft { home: self, sealed: &sealed, table: &table, followed, since, limit, is_storeless };
 
-        let gaps = self.log.index().gaps().clone();
+        let (gaps, sheddings) = {
+            let index = self.log.index();
+            (index.gaps().clone(), index.sheddings())
+        };
         let reach = draft.reach()?;
         let decisions = draft.decide(&reach);
         ensure!(gaps.covers(self.log.index().gaps()), "its store has just lost updates");
-        let changes = draft.sign(&reach, decisions).await?;
+        let Signed { changes, lacks_cells } = draft.sign(&reach, decisions).await?;
+        match reach.has_more && reach.obstacle.is_none() && !is_storeless {
+            true => self.log.read_ahead(&mut followed.ahead, &reach.until),
+            false => followed.ahead = ReadAhead::default(),
+        }
         // Thinning spares only the versions that the store has, and this one may have outlived a restore in memory.
-        // The mark is written before any row goes, so it is read after the rows.
-        if is_behind && !(is_storeless && self.is_cleared(&sealed)) {
+        // The mark is written before any row goes, so it is read after the rows, unless none has gone since it was.
+        let is_whole = !lacks_cells && followed.whole_at == Some(self.log.index().sheddings());
+        if is_behind && !is_whole && !(is_storeless && self.is_cleared(&sealed)) {
             match tables::require_later_updates(&self.store, &table.contains).await {
                 Err(TableError::TooOld { .. }) => return Err(Barred::Dropped.into()),
                 checked => checked?,
             }
+            followed.whole_at = Some(sheddings);
         }
         match reach.obstacle {
             Some(obstacle) if changes.is_none() => Err(obstacle),

@@ -4,10 +4,7 @@
 //! the same whatever the gap holds. So a version that had the lost batches still gets new rows, and every version
 //! still gets the bank's erasures.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 
 use anyhow::{Result, ensure};
 use charter::{CustomerKey, LogCursor};
@@ -30,12 +27,23 @@ pub struct Reach {
     pub until: LogCursor,
     /// How many of the bank's roster changes the member will have answered.
     pub answered: usize,
-    pub touched: BTreeMap<CustomerKey, Touch>,
+    /// Each customer once, in the order of their keys.
+    pub touched: Vec<(CustomerKey, Touch)>,
     pub has_more: bool,
     /// It has stopped at a row that [must wait](Draft::must_wait), which is no backlog.
     pub awaits_a_question: bool,
     /// What it has stopped at, if another question will not get past that.
     pub obstacle: Option<anyhow::Error>,
+}
+
+impl Reach {
+    fn order(&mut self) {
+        // Nearly every comparison ends at the prefix.
+        self.touched.sort_unstable_by(|(a, a_touch), (b, b_touch)| {
+            a.prefix().cmp(&b.prefix()).then_with(|| (a, Reverse(a_touch)).cmp(&(b, Reverse(b_touch))))
+        });
+        self.touched.dedup_by_key(|it| it.0);
+    }
 }
 
 /// Why a customer's value may have changed. The later includes the earlier.
@@ -62,7 +70,7 @@ impl Draft<'_> {
         let mut reach = Reach {
             until: self.since.clone(),
             answered: self.followed.since.roster_changes as usize,
-            touched: BTreeMap::new(),
+            touched: Vec::new(),
             has_more: false,
             awaits_a_question: false,
             obstacle: None,
@@ -79,6 +87,7 @@ impl Draft<'_> {
             self.touch_ended_places(&mut reach)?;
         }
         reach.has_more |= reach.obstacle.is_some();
+        reach.order();
         Ok(reach)
     }
 
@@ -121,6 +130,7 @@ impl Draft<'_> {
             self.place(index, &customer, reach.answered).filter(|it| it.has_ended).map(|_| customer)
         });
         reach.touched = ended.take(self.limit).map(|customer| (customer, Touch::Erasure)).collect();
+        reach.order();
         ensure!(reach.touched.len() <= self.room(MAX_ROSTER_CHANGES), Barred::Full);
         reach.has_more |= !reach.touched.is_empty();
         self.followed.vetted = reach.touched.is_empty().then_some(digest);
@@ -142,10 +152,7 @@ impl Draft<'_> {
             if reach.obstacle.is_some() || reach.awaits_a_question {
                 return;
             }
-            for customer in stride.customers {
-                let touch = reach.touched.entry(customer).or_insert(stride.touch);
-                *touch = stride.touch.max(*touch);
-            }
+            reach.touched.extend(stride.customers.into_iter().map(|customer| (customer, stride.touch)));
             reach.until = stride.until;
         }
         reach.has_more |= !is_all;

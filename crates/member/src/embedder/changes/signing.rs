@@ -1,34 +1,73 @@
 //! Turns a reply's decisions into signed changes: it fetches their rows, embeds them, and at the bank gives out places.
 
-use std::collections::{BTreeMap, HashMap};
-
 use anyhow::{Context, Result};
 use bundle::changes::{Changes, TABLE, WITHHELD};
-use charter::{Cursor, CustomerId, CustomerKey, Digest, RosterChange, Row, SignedCursor};
+use charter::{Cursor, Digest, RosterChange, Row, SignedCursor};
 use cluster::wire;
-use data::MISSING;
-use updates::Fetched;
+use data::{MISSING, Rows};
+use rayon::prelude::*;
+use updates::{Fetched, LoggedRow};
 
 use super::{
     Draft,
     reach::{Reach, Touch},
     values::{Contribution, Decision},
 };
-use crate::consent_note::WITHDRAWN;
+use crate::{consent_note::WITHDRAWN, embedder::sealed::Cells};
 
-/// For each customer whose row was fetched: their ID, and the row's cells unless the version cannot read them.
-type Found = HashMap<CustomerKey, (CustomerId, Option<Vec<u8>>)>;
+/// Fewer rows are not worth a second thread.
+const ROWS_IN_A_SHARE: usize = 2048;
+
+pub struct Signed {
+    /// There are none if the cursor has not moved.
+    pub changes: Option<wire::Changes>,
+    /// The store no longer had some row's cells.
+    pub lacks_cells: bool,
+}
+
+/// The rows that were fetched for some decisions.
+struct Found {
+    blocks: Vec<(Rows, Cells)>,
+    /// For each decision that has one, its block and its line there.
+    places: Vec<Option<(usize, usize)>>,
+    lacks_cells: bool,
+}
 
 /// One changed row. With no cells it gets no embedding of its own.
-struct Line {
-    cells: Option<Vec<u8>>,
+struct Line<'a> {
+    cells: Option<&'a [u8]>,
     position: Option<u64>,
 }
 
+/// In the order of their rows.
+type Lines<'a> = Vec<(Row, Line<'a>)>;
+
+impl Decision {
+    fn logged_row(&self) -> Option<&LoggedRow> {
+        match self {
+            Self::Give(_, Contribution::Logged(row)) | Self::Add { named_in: row, .. } => Some(row),
+            _ => None,
+        }
+    }
+}
+
+impl<'a> Line<'a> {
+    /// `fetched` has the cells of a logged row, if the version can read them.
+    fn of(contribution: &'a Contribution, fetched: Option<&'a [u8]>, nulls: &'a [u8]) -> Self {
+        match contribution {
+            Contribution::Logged(row) => Self { cells: fetched, position: fetched.map(|_| row.position) },
+            Contribution::Kept(cells) => Self { cells: Some(cells), position: TABLE },
+            Contribution::Sealed => Self { cells: None, position: TABLE },
+            Contribution::NoRecord => Self { cells: Some(nulls), position: None },
+            Contribution::Withheld | Contribution::Stranger(_) => Self { cells: None, position: None },
+        }
+    }
+}
+
 /// A row of nulls shows no column, so the member can still say that it has no record. Returns whether any was withheld.
-fn withhold_values(lines: &mut BTreeMap<Row, Line>) -> bool {
+fn withhold_values(lines: &mut Lines) -> bool {
     let mut withheld = 0;
-    for line in lines.values_mut().filter(|line| line.cells.as_deref().is_some_and(data::has_record)) {
+    for (_, line) in lines.iter_mut().filter(|(_, line)| line.cells.is_some_and(data::has_record)) {
         *line = Line { cells: None, position: None };
         withheld += 1;
     }
@@ -39,8 +78,7 @@ fn withhold_values(lines: &mut BTreeMap<Row, Line>) -> bool {
 }
 
 impl Draft<'_> {
-    /// Gives nothing if the cursor has not moved.
-    pub async fn sign(&mut self, reach: &Reach, decisions: Vec<Decision>) -> Result<Option<wire::Changes>> {
+    pub async fn sign(&mut self, reach: &Reach, decisions: Vec<Decision>) -> Result<Signed> {
         let added = self
             .followed
             .roster_changes
@@ -50,19 +88,20 @@ impl Draft<'_> {
         let (decisions, ()) = tokio::try_join!(self.look_up_strangers(decisions, may_embed), noted)?;
         let found = self.fetch(&decisions).await?;
         let held = self.followed.roster_changes.len();
-        let mut has_withheld = false;
-        let signed = self.apply(decisions, found).and_then(|(made, mut lines)| {
+        let (mut has_withheld, nulls) =
+            (false, vec![MISSING; self.sealed.binner.preprocessing.columns().len()]);
+        let signed = self.apply(&decisions, &found, &nulls).and_then(|(made, mut lines)| {
             has_withheld = !may_embed && withhold_values(&mut lines);
-            self.embed(reach, made, &lines)
+            self.embed(reach, made, &lines, &nulls)
         });
         // The bank's new roster changes may never be committed. If they are, the coordinator relays them back.
         self.followed.roster_changes.truncate(held);
         if has_withheld {
-            let changed = reach.touched.iter().filter(|&(_, &touch)| touch != Touch::Erasure);
-            let customers = changed.map(|(&customer, _)| customer).collect();
+            let changed = reach.touched.iter().filter(|it| it.1 != Touch::Erasure);
+            let customers = changed.map(|it| it.0).collect();
             self.home.note_withheld(customers).await?;
         }
-        signed
+        Ok(Signed { changes: signed?, lacks_cells: found.lacks_cells })
     }
 
     /// Replaces each [`Contribution::Stranger`] by what the table says, unless the store has lost that.
@@ -91,76 +130,75 @@ impl Draft<'_> {
     }
 
     async fn fetch(&self, decisions: &[Decision]) -> Result<Found> {
-        let wanted = Vec::from_iter(decisions.iter().filter_map(|decision| match decision {
-            Decision::Give(_, Contribution::Logged(row)) | Decision::Add { named_in: row, .. } => Some(*row),
-            _ => None,
-        }));
-        let mut found = Found::with_capacity(wanted.len());
+        let (askers, wanted): (Vec<_>, Vec<LoggedRow>) =
+            decisions.iter().enumerate().filter_map(|(at, it)| Some((at, *it.logged_row()?))).unzip();
         let log = &self.home.log;
         let fetched = match self.is_storeless {
             true => log.rows_from_the_journal(&wanted).await?,
-            false => log.rows(&wanted).await?,
+            false => log.rows_with(&wanted, &self.followed.ahead).await?,
         };
-        for Fetched { rows, asked } in fetched {
-            let positions = Vec::from_iter(asked.iter().map(|&at| wanted[at].position));
-            let lines = rows.customers().zip(self.sealed.cells(&rows, &positions));
-            found.extend(asked.into_iter().map(|at| wanted[at].customer).zip(lines));
+        let mut places = vec![None; decisions.len()];
+        for (block, Fetched { asked, .. }) in fetched.iter().enumerate() {
+            asked.iter().enumerate().for_each(|(line, &at)| places[askers[at]] = Some((block, line)));
         }
-        Ok(found)
+        let lacks_cells = askers.iter().any(|&at| places[at].is_none());
+        let read = |Fetched { rows, asked }| {
+            let cells =
+                self.sealed.cells(&rows, &Vec::from_iter(asked.iter().map(|&at| wanted[at].position)));
+            (rows, cells)
+        };
+        let least = fetched.len() * ROWS_IN_A_SHARE / wanted.len().max(1);
+        Ok(Found {
+            blocks: fetched.into_par_iter().with_min_len(least).map(read).collect(),
+            places,
+            lacks_cells,
+        })
     }
 
     /// Returns the roster changes that it has made, and the changed rows.
-    fn apply(
+    fn apply<'a>(
         &mut self,
-        decisions: Vec<Decision>,
-        mut found: Found,
-    ) -> Result<(Vec<RosterChange>, BTreeMap<Row, Line>)> {
-        let (mut made, mut lines) = (Vec::new(), BTreeMap::new());
-        for decision in decisions {
+        decisions: &'a [Decision],
+        found: &'a Found,
+        nulls: &'a [u8],
+    ) -> Result<(Vec<RosterChange>, Lines<'a>)> {
+        let (mut made, mut lines) = (Vec::new(), Vec::with_capacity(decisions.len()));
+        for (decision, place) in decisions.iter().zip(&found.places) {
             let held = &mut self.followed.roster_changes;
+            let fetched = place.map(|(block, line)| (&found.blocks[block], line));
             let (row, contribution) = match decision {
-                Decision::Give(row, contribution) => (row, contribution),
-                Decision::Remove(customer) => {
+                Decision::Give(row, contribution) => (*row, contribution),
+                &Decision::Remove(customer) => {
                     made.push(RosterChange::Erased(customer));
                     held.push(&RosterChange::Erased(customer));
                     continue;
                 }
                 Decision::Add { named_in, life, contribution } => {
                     // A row is thinned only once a later one has replaced it, which will add the customer.
-                    let Some(&(customer, _)) = found.get(&named_in.customer) else { continue };
-                    made.push(RosterChange::Added(customer, life));
-                    held.push(&RosterChange::Added(customer, life));
+                    let Some(((rows, _), line)) = fetched else { continue };
+                    let addition = RosterChange::Added(rows.customer(line), *life);
+                    held.push(&addition);
+                    made.push(addition);
                     let row = held.row(&self.table.roster, &named_in.customer, held.len());
                     (row.context("an added customer has no row")?, contribution)
                 }
             };
-            lines.insert(row, self.line(contribution, &mut found));
+            lines.push((
+                row,
+                Line::of(contribution, fetched.and_then(|((_, cells), line)| cells.of(line)), nulls),
+            ));
         }
+        lines.sort_by_key(|it| it.0);
+        lines.dedup_by_key(|it| it.0);
         Ok((made, lines))
-    }
-
-    fn line(&self, contribution: Contribution, found: &mut Found) -> Line {
-        match contribution {
-            Contribution::Logged(row) => {
-                let cells = found.remove(&row.customer).and_then(|(_, cells)| cells);
-                Line { position: cells.is_some().then_some(row.position), cells }
-            }
-            Contribution::Kept(cells) => Line { cells: Some(cells), position: TABLE },
-            Contribution::Sealed => Line { cells: None, position: TABLE },
-            Contribution::NoRecord => Line { cells: Some(self.nulls()), position: None },
-            Contribution::Withheld | Contribution::Stranger(_) => Line { cells: None, position: None },
-        }
-    }
-
-    fn nulls(&self) -> Vec<u8> {
-        vec![MISSING; self.sealed.binner.preprocessing.columns().len()]
     }
 
     fn embed(
         &self,
         reach: &Reach,
         roster_changes: Vec<RosterChange>,
-        lines: &BTreeMap<Row, Line>,
+        lines: &Lines,
+        nulls: &[u8],
     ) -> Result<Option<wire::Changes>> {
         let (version, since) = (self.followed.version, self.followed.since.clone());
         let log = match reach.until == self.since {
@@ -171,7 +209,7 @@ impl Draft<'_> {
         if until == since {
             return Ok(None);
         }
-        let added = lines.range(Row(self.table.roster.len() as u32)..).map(|(_, line)| line);
+        let added = lines.iter().filter(|it| it.0.0 as usize >= self.table.roster.len()).map(|it| &it.1);
         let withheld = added.filter(|it| it.cells.is_none() && it.position.is_none()).count();
         if withheld > 0 && !reach.has_more {
             tracing::warn!(
@@ -180,21 +218,21 @@ impl Draft<'_> {
             );
         }
 
-        let nulls = self.nulls();
-        let cells = Vec::from_iter(lines.values().map(|it| it.cells.as_deref().unwrap_or(&nulls)));
+        let cells = Vec::from_iter(lines.iter().map(|it| it.1.cells.unwrap_or(nulls)));
         let mut embeddings = self.sealed.embed(&cells);
-        let each = embeddings.chunks_mut(self.sealed.embedding_bytes).zip(lines.values());
-        each.filter(|(_, line)| line.cells.is_none()).for_each(|(embedding, _)| embedding.fill(WITHHELD));
+        let each = embeddings.chunks_mut(self.sealed.embedding_bytes).zip(lines);
+        each.filter(|(_, (_, line))| line.cells.is_none())
+            .for_each(|(embedding, _)| embedding.fill(WITHHELD));
         let span = Digest::of_json(&(&since, &until));
         let changes = Changes {
             version,
             since,
             until,
             roster_changes,
-            rows: lines.keys().copied().collect(),
+            rows: lines.iter().map(|it| it.0).collect(),
             embeddings: embeddings.into(),
             records: cells.iter().map(|cells| data::has_record(cells)).collect(),
-            positions: lines.values().map(|it| it.position).collect(),
+            positions: lines.iter().map(|it| it.1.position).collect(),
             salt_key: self.home.secret.derive(&format!("salts for changes to {version} over {span}")),
         };
         self.home.metrics.rows_sent.inc_by(cells.len() as u64);

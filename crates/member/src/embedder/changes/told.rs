@@ -13,7 +13,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
-use updates::version_table::VersionTable;
+use updates::{ReadAhead, version_table::VersionTable};
 
 use super::roster_changes::{MAX_ROSTER_CHANGES, RosterChanges};
 use crate::{embedder::sealed::Sealed, timers};
@@ -73,6 +73,9 @@ pub struct Followed {
     pub(super) vetted: Option<Digest>,
     /// The load carries on between questions, but only while they name this version, so that loads cannot pile up.
     pub(super) loading: Option<Loading>,
+    pub(super) ahead: ReadAhead,
+    /// The index's [sheddings](updates::Index::sheddings) when the log was last seen to have all that this version needs.
+    pub(super) whole_at: Option<u64>,
 }
 
 impl Question {
@@ -175,6 +178,8 @@ impl Turn {
                 offered: head.clone(),
                 vetted: None,
                 loading: None,
+                ahead: ReadAhead::default(),
+                whole_at: None,
             });
             if first <= followed.roster_changes.len() {
                 followed.roster_changes.truncate(first);

@@ -1,6 +1,7 @@
 //! What a reply says of each customer whom it touches: their value by the rule, fitted to their place in the version.
 
 use charter::{CustomerKey, Life, Row};
+use rayon::prelude::*;
 use updates::{
     Index, LoggedRow,
     rule::{History, Hold, Logged, Verdict},
@@ -11,7 +12,7 @@ use super::{
     Draft,
     reach::{Reach, Touch},
 };
-use crate::embedder::Home;
+use crate::embedder::{CUSTOMERS_PER_LOCK, Home};
 
 /// What is to be embedded for a customer.
 #[derive(Clone, Debug)]
@@ -99,19 +100,35 @@ impl Draft<'_> {
     }
 
     pub fn decide(&self, reach: &Reach) -> Vec<Decision> {
-        let decisions = self.home.with_index(&reach.touched, |index, (customer, &touch)| {
-            let place = self.place(index, customer, reach.answered);
-            if touch == Touch::Erasure && !self.is_certain(index, customer, &reach.until) {
-                let removes = self.home.is_bank && place.is_some_and(|it| it.has_ended);
-                return removes.then_some(Decision::Remove(*customer));
-            }
-            let rows = index.history_within(customer, &reach.until);
-            match self.home.is_bank {
-                true => self.decide_at_bank(index, customer, place, &rows),
-                false => self.decide_at_member(index, customer, place?, &rows, touch),
-            }
-        });
-        decisions.collect()
+        let decide = |touched: &[(CustomerKey, Touch)]| {
+            let index = self.home.log.index();
+            Vec::from_iter(
+                touched.iter().filter_map(|(key, touch)| self.decide_for(&index, reach, key, *touch)),
+            )
+        };
+        // A few customers stay on this thread, since the pool's give way to all others.
+        let decisions: Vec<_> =
+            reach.touched.par_chunks(CUSTOMERS_PER_LOCK).with_min_len(4).map(decide).collect();
+        decisions.into_iter().flatten().collect()
+    }
+
+    fn decide_for(
+        &self,
+        index: &Index,
+        reach: &Reach,
+        customer: &CustomerKey,
+        touch: Touch,
+    ) -> Option<Decision> {
+        let place = self.place(index, customer, reach.answered);
+        if touch == Touch::Erasure && !self.is_certain(index, customer, &reach.until) {
+            let removes = self.home.is_bank && place.is_some_and(|it| it.has_ended);
+            return removes.then_some(Decision::Remove(*customer));
+        }
+        let rows = index.history_within(customer, &reach.until);
+        match self.home.is_bank {
+            true => self.decide_at_bank(index, customer, place, &rows),
+            false => self.decide_at_member(index, customer, place?, &rows, touch),
+        }
     }
 
     fn decide_at_bank(

@@ -117,7 +117,7 @@ async fn rows_change_customers_come_and_go_and_every_version_follows() {
         "{answers:?}"
     );
 
-    let pace = Pace { rate: 500, seconds: 2, every_ms: 200 };
+    let pace = Pace { rate: 500, seconds: 2, every_ms: 200, ..Pace::default() };
     let report = lab::churn::run(&consortium.cluster.dir, synth::World::new(world()).unwrap(), pace, None)
         .await
         .unwrap();
