@@ -318,7 +318,7 @@ impl<'a> Founding<'a> {
                         journal_megabytes: None,
                         advertise_to_peers: None,
                     }),
-                    (cores / 8).clamp(1, 2),
+                    (cores / 4).clamp(1, 4),
                 )
             }
             Role::Gateway => {

@@ -44,30 +44,67 @@ pub(crate) struct DeadRows {
     pub is_waiting: bool,
 }
 
+/// One customer's served rows.
+struct Served<'a> {
+    /// Whatever comes later, none of these can win.
+    replaced: Vec<&'a LoggedRow>,
+    candidates: Vec<&'a LoggedRow>,
+    /// The rule reads all of this customer's rows to find the winner.
+    has_repeat: bool,
+}
+
+impl<'a> Served<'a> {
+    fn among(index: &Index, rows: &'a [LoggedRow], history: &History<LoggedRow>, exact: &LogCursor) -> Self {
+        let is_served = |row: &&LoggedRow| exact.contains_row(row.batch, row.row);
+        let mut replaced = Vec::from_iter(rows.iter().filter(is_served));
+        // A submission's first copy is never skipped unless it is undated. So whatever comes later, the winner is the last
+        // of those or follows it.
+        let mut submissions = HashSet::new();
+        let originals = Vec::from_iter(rows.iter().filter(|row| submissions.insert(row.submission)));
+        let last_original =
+            originals.iter().copied().rfind(|row| is_served(row) && row.undated_from.is_none());
+        let candidates =
+            replaced.split_off(replaced.iter().position(|&row| Some(row) == last_original).unwrap_or(0));
+        let parted = parted_batches(
+            &Vec::from_iter(rows.iter().map(|row| (row.position, row.batch))),
+            |batch, other| index.lists_as_seen(batch, other),
+            |one, other| index.were_parted(one, other),
+        );
+        let has_repeat = originals.len() < rows.len()
+            || history.has_a_contested_repair()
+            || rows[replaced.len()..]
+                .iter()
+                .any(|row| parted.contains(&row.batch) && history.is_unordered(row));
+        Self { replaced, candidates, has_repeat }
+    }
+}
+
+/// Those of the [`DeadRows::omitted`] that are dead whatever the tables contain. `served` must be exact.
+pub(crate) fn replaced_rows(
+    index: &Index,
+    member: &str,
+    served: &LogCursor,
+    customer: &CustomerKey,
+) -> Vec<LoggedRow> {
+    let rows = index.history(customer);
+    let history = History::new(customer, &rows, index, index.register(), member);
+    let Served { replaced, has_repeat, .. } = Served::among(index, &rows, &history, served);
+    let the_return = the_return(&rows, &history).filter(|_| index.is_banks());
+    replaced.into_iter().filter(|&row| !has_repeat && Some(row) != the_return).copied().collect()
+}
+
+/// Each run needs this row of the bank's to tell whether its table contains an erased customer's return.
+fn the_return<'a>(rows: &'a [LoggedRow], history: &History<LoggedRow>) -> Option<&'a LoggedRow> {
+    let is_return = |row: &&LoggedRow| row.kind == RowKind::Whole && history.judge(row) == Verdict::Good;
+    (!history.life().is_empty()).then(|| rows.iter().find(is_return)).flatten()
+}
+
 /// `needs.served` must be exact.
 pub(crate) fn dead_rows(index: &Index, needs: &Needs, waits: &Waits, customer: &CustomerKey) -> DeadRows {
     let (rows, register) = (index.history(customer), index.register());
     let history = History::new(customer, &rows, index, register, &needs.member);
     let is_bank = needs.tables.iter().any(|table| table.is_banks);
-    let is_served = |row: &&LoggedRow| needs.served.contains_row(row.batch, row.row);
-    let served = Vec::from_iter(rows.iter().filter(is_served));
-
-    // A submission's first copy is never skipped unless it is undated. So whatever comes later, the winner is the last
-    // of those or follows it.
-    let mut submissions = HashSet::new();
-    let originals = Vec::from_iter(rows.iter().filter(|row| submissions.insert(row.submission)));
-    let last_original = originals.iter().copied().rfind(|row| is_served(row) && row.undated_from.is_none());
-    let (replaced, candidates) =
-        served.split_at(served.iter().position(|&row| Some(row) == last_original).unwrap_or(0));
-    let parted = parted_batches(
-        &Vec::from_iter(rows.iter().map(|row| (row.position, row.batch))),
-        |batch, other| index.lists_as_seen(batch, other),
-        |one, other| index.were_parted(one, other),
-    );
-    // The rule reads all of such a customer's rows to find the winner.
-    let has_repeat = originals.len() < rows.len()
-        || history.has_a_contested_repair()
-        || rows[replaced.len()..].iter().any(|row| parted.contains(&row.batch) && history.is_unordered(row));
+    let Served { replaced, candidates, has_repeat } = Served::among(index, &rows, &history, &needs.served);
 
     // Elsewhere than at the bank, a run keeps a customer who is off the roster only because the log has their row.
     let is_settled = needs.tables.iter().all(|table| {
@@ -86,10 +123,8 @@ pub(crate) fn dead_rows(index: &Index, needs: &Needs, waits: &Waits, customer: &
                 && !history.is_in(&table.contains, row)
         })
     };
-    // Each run needs it to tell whether the bank's table contains the customer's return.
     let was_erased = !history.life().is_empty();
-    let is_return = |row: &&LoggedRow| row.kind == RowKind::Whole && history.judge(row) == Verdict::Good;
-    let the_return = (is_bank && was_erased).then(|| rows.iter().find(is_return)).flatten();
+    let the_return = is_bank.then(|| the_return(&rows, &history)).flatten();
     // Such a table may have the row that this one replaced, and would speak for the customer after their return.
     let is_unstated =
         |row| needs.tables.iter().any(|table| !history.is_in(&table.contains.by_statement(), row));
@@ -107,7 +142,7 @@ pub(crate) fn dead_rows(index: &Index, needs: &Needs, waits: &Waits, customer: &
         None => dead.omitted.push(*row),
     };
     replaced.iter().for_each(|row| bury(row, None));
-    for &row in candidates {
+    for row in candidates {
         let (keep, must_wait) = match history.judge(row) {
             // It shows that the member's table is from this life, even to a run whose bank table lacks the return.
             Verdict::Good if is_settled && was_erased && !is_bank => (Some(Keep::Head), false),

@@ -97,9 +97,6 @@ pub async fn work(
             Task::Sign
         }
     };
-    if let Task::Sign = task {
-        require_bundle(leader).await?;
-    }
     let members = match task {
         Task::Export(_) if record.serving.active.is_none() => witnesses(leader).await?,
         _ => excused.into_iter().fold(charter.everyone(), MemberSet::without),
@@ -124,7 +121,8 @@ pub async fn work(
     };
     let work = async {
         tracing::info!("beginning a term");
-        let ingested = attempt.open(queues, task.reading(), head_start).await?;
+        let is_loadable = async { if let Task::Sign = task { require_bundle(leader).await } else { Ok(()) } };
+        let ((), ingested) = tokio::try_join!(is_loadable, attempt.open(queues, task.reading(), head_start))?;
         tokio::select! {
             done = attempt.publish(task, &ingested, excused) => done,
             gone = attempt.trainers.watch() => Err(gone),

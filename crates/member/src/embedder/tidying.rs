@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use charter::{Contents, LogCursor};
+use charter::{Contents, CursorSet, LogCursor};
 use tokio::time::{Instant, sleep};
 use updates::{Needs, tables, version_table::VersionTable};
 
@@ -12,18 +12,34 @@ use crate::{signed, timers};
 
 /// After a tidying, the next waits this many times as long as it took.
 const REST: u32 = 20;
+/// A customer who has more rows than this in the index does not wait for a tidying.
+const LONGEST_HISTORY: usize = 8;
 
 impl Home {
     pub async fn keep_log_tidy(&self) {
+        let (mut due, mut shortened) = (Instant::now(), None);
         loop {
             let began = Instant::now();
-            if let Err(error) = self.tidy_if_due().await {
-                tracing::warn!("cannot compact the log of updates yet: {error:#}");
-                sleep(timers::TIDY_EVERY * REST).await;
-                continue;
+            if began >= due {
+                let tidied = self.tidy_if_due().await;
+                let tidied = tidied
+                    .inspect_err(|error| tracing::warn!("cannot compact the log of updates yet: {error:#}"));
+                due = Instant::now() + REST * tidied.map_or(timers::TIDY_EVERY, |()| began.elapsed());
             }
-            sleep(timers::TIDY_EVERY.max(began.elapsed() * REST)).await;
+            sleep(timers::TIDY_EVERY).await;
+            let Some((_, served)) = self.gateways().served() else { continue };
+            let served = self.own_batches_in(&served);
+            if let Some(since) = shortened.replace(served.clone()).filter(|since| *since != served) {
+                self.log
+                    .shorten_histories(self.node.identity.name(), [&since, &served], LONGEST_HISTORY)
+                    .await;
+            }
         }
+    }
+
+    fn own_batches_in(&self, served: &CursorSet) -> LogCursor {
+        let believed = served.iter().filter(|it| it.is_believed_by(&self.key));
+        believed.fold(LogCursor::EMPTY, |all, it| all.union(it.cursor()))
     }
 
     async fn tidy_if_due(&self) -> Result<()> {
@@ -55,12 +71,11 @@ impl Home {
         // A floor is only the bank's word, so it cannot put them under a number that would never expire.
         let remembered = self.gateways().remembered().version;
         let remembered = stored_floor(&self.store).await?.version.max(remembered);
-        let believed = served.iter().filter(|it| it.is_believed_by(&self.key));
         let needs = Needs {
             member: self.node.identity.name().into(),
             active: version.version,
             newest: signed::highest(&self.store).await?.min(remembered).max(version.version),
-            served: believed.fold(LogCursor::EMPTY, |all, it| all.union(it.cursor())),
+            served: self.own_batches_in(&served),
             tables,
             added: self.told.lock().await.active().filter(|it| it.signed == version).map(|active| {
                 let changes = &active.roster_changes;

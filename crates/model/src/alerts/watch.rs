@@ -77,6 +77,8 @@ struct Member {
     held: Records,
     /// The checkpoint's, in the order of the rows.
     notes: Notes,
+    /// The rows that have one. Most have none, and this spares them a search.
+    noted: Records,
     /// The memories that the journal has changed.
     memories: ShardedMap<Customer, Memory>,
     sent: ShardedMap<Row, Sent>,
@@ -234,9 +236,13 @@ impl WatchBuilder {
         (absent, checkpoint): (Absent, Coverage),
     ) -> Watch {
         let (count, everyone) = (self.views.len(), heads.layout().members());
-        let member = |(id, (records, held, notes)): (MemberId, _)| Member {
+        let member = |(id, (records, held, notes)): (MemberId, (_, _, Notes))| Member {
             records,
             held,
+            noted: notes.iter().fold(Records::none(self.rows), |mut noted, (row, _)| {
+                noted.set(row.0 as usize, true);
+                noted
+            }),
             notes,
             memories: ShardedMap::default(),
             sent: ShardedMap::default(),
@@ -320,7 +326,8 @@ impl Watch {
             return self.absent.get(customer, id);
         };
         let (member, at) = (&self.members[id.index()], row.0 as usize);
-        let note = member.notes.binary_search_by_key(&row, |it| it.0).map(|at| member.notes[at].1);
+        let note =
+            member.noted.holds(at).then(|| member.notes[member.notes.partition_point(|it| it.0 < row)].1);
         // The latest run's view is known only if that run sealed this version.
         let view = if self.of.is_rollback { UNSEEN } else { view };
         let memory = note.unwrap_or(Memory { view, holds: member.records.holds(at), ..Memory::NONE });
@@ -642,10 +649,18 @@ impl Watch {
         let ids = || (0..count as u8).map(MemberId);
         let memories: ArrayVec<_, MAX_MEMBERS> =
             ids().map(|id| self.remembered(id, customer, Some(row))).collect();
-        let rows: ArrayVec<_, MAX_MEMBERS> =
-            ids().zip(&memories).map(|(id, it)| self.seen(id, row, it)).collect();
         let is_served =
             |id: MemberId| !self.behind.contains(id) && !self.members[id.index()].withheld.contains(&row);
+        // A run has judged every seal, except those that an update might have replaced.
+        let is_judged = |id: MemberId| {
+            is_served(id)
+                && (memories[id.index()].is_updated || self.members[id.index()].sent.get(&row).is_some())
+        };
+        if !ids().any(is_judged) {
+            return Vec::new();
+        }
+        let rows: ArrayVec<_, MAX_MEMBERS> =
+            ids().zip(&memories).map(|(id, it)| self.seen(id, row, it)).collect();
         let is_new = |id: MemberId| {
             is_served(id) && self.members[id.index()].sent.get(&row).is_some_and(|it| it.is_new)
         };
@@ -658,11 +673,10 @@ impl Watch {
         });
         let views = ByMember::of_views(count, |at| rows[at].filter(|it| it.has_record).map(|it| it.view));
         let (has_news, mut facts) = (ids().any(is_new), Vec::new());
-        for (id, (&memory, seen)) in ids().zip(memories.iter().zip(&rows)).filter(|it| is_served(it.0)) {
+        for (id, (&memory, seen)) in ids().zip(memories.iter().zip(&rows)).filter(|it| is_judged(it.0)) {
             let (member, at) = (&self.members[id.index()], id.index());
             let (sent, sealed) = (member.sent.get(&row), self.sealed(id, row));
-            // A run has judged every seal, except those that an update might have replaced.
-            let Some(seen) = seen.filter(|_| sent.is_some() || memory.is_updated) else { continue };
+            let Some(seen) = *seen else { continue };
             let (sealed_alerts, others) = (sealed.map(|it| it.2).unwrap_or_default(), views.others_view(at));
             let is_as_examined = sealed.is_some_and(|(view, peak, _)| memory.peak <= peak.max(view))
                 && sent.is_none_or(|it| !it.has_departed)

@@ -86,7 +86,7 @@ impl Index {
     /// Takes a row out of its customer's history. [`Self::compact`] then frees its memory.
     pub(crate) fn omit(&mut self, row: &LoggedRow) {
         let place = self.place(row.batch, &row.customer, row.row);
-        self.places.remove(&place);
+        self.uncompacted += usize::from(self.places.remove(&place));
         self.sheddings += 1;
         self.omitted_through = self.omitted_through.max(row.position);
     }
@@ -125,6 +125,11 @@ impl Index {
         }
     }
 
+    /// Every batch has been [compacted](Self::compact).
+    pub(crate) fn note_compacted(&mut self) {
+        self.uncompacted = 0;
+    }
+
     pub(crate) fn erasures(&self) -> usize {
         self.erasures_stored.len()
     }
@@ -140,7 +145,7 @@ impl Index {
 
     /// What grows until the next tidying.
     pub(crate) fn size(&self) -> usize {
-        self.places.len() + self.submissions.len() + self.heads.len()
+        self.places.len() + self.uncompacted + self.submissions.len() + self.heads.len()
     }
 
     pub(crate) fn saved(&self) -> Saved {

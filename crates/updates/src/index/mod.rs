@@ -49,6 +49,8 @@ pub struct Index {
     forgotten: u64,
     /// No row above this position has been left out of [`Self::places`].
     omitted_through: u64,
+    /// How many rows have left [`Self::places`] since the last tidying, and are still in their heads.
+    uncompacted: usize,
     /// See [`Self::sheddings`].
     sheddings: u64,
     /// See [`Self::taken_in`].
@@ -232,6 +234,14 @@ impl Index {
     /// The customer's rows that can still change an answer, by position and then by stream.
     pub fn history(&self, customer: &CustomerKey) -> Vec<LoggedRow> {
         self.history_among(customer, |_| true)
+    }
+
+    /// It reads no row, so it counts those of any other customer with the same prefix too.
+    pub(crate) fn has_more_rows_than(&self, customer: &CustomerKey, count: usize) -> bool {
+        self.places_from(customer.prefix())
+            .take_while(|it| it.key_prefix == customer.prefix())
+            .nth(count)
+            .is_some()
     }
 
     pub fn history_within(&self, customer: &CustomerKey, exact: &LogCursor) -> Vec<LoggedRow> {

@@ -7,6 +7,7 @@ mod checking;
 mod copying;
 mod joining;
 mod mending;
+mod shortening;
 mod skipping;
 mod storeless;
 mod thinning;

@@ -151,6 +151,7 @@ impl UpdateLog {
         work(bytes, move || {
             let batches = index.read().batches();
             batches.into_iter().for_each(|batch| index.write().compact(batch));
+            index.write().note_compacted();
             index.write().forget(forgotten);
         })
         .await;

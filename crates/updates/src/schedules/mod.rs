@@ -89,6 +89,15 @@ fn the_invariants_hold_if_some_rows_are_withdrawals() {
 }
 
 #[test]
+fn the_invariants_hold_if_histories_are_shortened_between_tidyings() {
+    hold_in_one_of(4, Schedule::of, |schedule| {
+        let mut world = World { only_shortens: true, ..World::new(None, schedule.has_wrong_clocks()) };
+        world.oracle.claims_are_sound = true;
+        world.play(schedule).and_then(|()| world.check_at_the_end())
+    });
+}
+
+#[test]
 fn each_answer_is_the_latest_row_whatever_stale_or_unstated_tables_are_exported() {
     hold_in_one_of(20, Schedule::of_exports, |it| World::new(None, false).play(it));
 }

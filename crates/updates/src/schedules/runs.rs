@@ -240,6 +240,11 @@ impl World {
         if !self.is_pinged(at, number)? || !self.look(at)? || !self.hub.parties[party].has_caught_up() {
             return Ok(());
         }
+        if self.only_shortens {
+            let span = [&charter::LogCursor::EMPTY, &self.hub.parties[party].cursor.clone().unwrap()];
+            self.embedders[at].log().shorten_histories(NAMES[party], span, 0).now_or_never().unwrap();
+            return Ok(());
+        }
         let heeded = &self.kept[if self.has(Flaw::ThinNewestTable) { self.kept.len() - 1 } else { 0 }..];
         let tables = Vec::from_iter(heeded.iter().map(|version| version.tables[party].shipped.clone()));
         self.dropped[party].extend(tables.iter().map(|it| it.contains.stated).min().map(Contains::up_to));

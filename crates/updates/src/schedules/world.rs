@@ -50,6 +50,8 @@ pub struct World {
     pub flaw: Option<Flaw>,
     /// The intents have no IDs, so a retry often gets a second position. And erasures let a member's row pass by its position.
     pub is_former: bool,
+    /// The embedders shorten every history where they would have tidied.
+    pub only_shortens: bool,
     pub now: u64,
     pub stores: [Arc<PretendStore>; 2],
     /// The first of each is empty.
@@ -85,6 +87,7 @@ impl World {
         Self {
             flaw,
             is_former: false,
+            only_shortens: false,
             now: 0,
             embedders: std::array::from_fn(embedder),
             stores,

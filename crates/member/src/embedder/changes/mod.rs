@@ -102,7 +102,9 @@ impl Home {
             && scope != Scope::Backlog
             && timeout(timers::NEWS_AWAITED_FOR, news.changed()).await.is_ok()
         {
-            let mut turn = Turn::wait(&self.told, scope).await;
+            // A backlog's calls may have begun meanwhile, and a fresh row must not wait for one.
+            let mut turn =
+                Turn::wait(&self.told, if scope == Scope::One { Scope::Active } else { scope }).await;
             if turn.is_for(asked_at) {
                 return Ok(on_own_thread(self.clone().answer(turn, scope, is_read)).await.0);
             }

@@ -1,0 +1,49 @@
+//! Keeping the histories of customers who change all the time short.
+//!
+//! Each row that is served costs a pass over its customer's history. A tidying comes only once the whole index has doubled,
+//! so in a large log a few busy customers would gather millions of rows.
+
+use charter::LogCursor;
+
+use super::UpdateLog;
+use crate::{dead::replaced_rows, surroundings::work};
+
+/// Submissions wait while so many customers are gone through.
+const CUSTOMERS_AT_ONCE: usize = 1024;
+/// One pass looks at no more of the latest rows. A busy customer is among the next pass's too.
+const MOST_ROWS: usize = 1 << 18;
+
+impl UpdateLog {
+    /// Omits the rows that a `served` one has replaced, of those customers who have had a row `since`, and have more than
+    /// `longest`. It leaves the store alone. Do not call it between finding the [needs](crate::Needs) of a tidying and the
+    /// end of that, which would take these rows to have died under an earlier version.
+    pub async fn shorten_histories(&self, member: &str, [since, served]: [&LogCursor; 2], longest: usize) {
+        let (mut customers, served) = {
+            let index = self.index();
+            let changed = index.outside(since).flat_map(|step| step.customers());
+            (Vec::from_iter(changed.take(MOST_ROWS)), index.expand(served))
+        };
+        while !customers.is_empty() {
+            let some = customers.split_off(customers.len().saturating_sub(CUSTOMERS_AT_ONCE));
+            // So that no second copy arrives between a row's being found dead and its being omitted.
+            let editing = self.reader.editing.clone().lock_owned().await;
+            let (index, served, member) = (self.reader.index.clone(), served.clone(), member.to_owned());
+            work(some.len() * 1024, move || {
+                let _editing = editing;
+                let mut long = some;
+                let replaced = {
+                    let index = index.read();
+                    long.retain(|customer| index.is_whole() && index.has_more_rows_than(customer, longest));
+                    long.sort_unstable();
+                    long.dedup();
+                    Vec::from_iter(long.iter().flat_map(|it| replaced_rows(&index, &member, &served, it)))
+                };
+                for rows in replaced.chunks(8 * CUSTOMERS_AT_ONCE) {
+                    let mut index = index.write();
+                    rows.iter().for_each(|row| index.omit(row));
+                }
+            })
+            .await;
+        }
+    }
+}
