@@ -657,7 +657,7 @@ mod tests {
         send(&mut sequencer, "busy", 1, 1);
         sequencer.draft(Moment::default()).unwrap();
         assert_eq!((0..100).filter(|_| send(&mut sequencer, "busy", 1, 1)).count(), 8);
-        assert_eq!((0..100).filter(|_| send(&mut sequencer, "dead", 1, 65_536)).count(), 2);
+        assert_eq!((0..100).filter(|_| send(&mut sequencer, "dead", 1, 65_536)).count(), 4);
         sequencer.on_written(Digest::default());
         let draft = sequencer.draft(Moment::default()).unwrap();
         let rows = |member| draft.offers.iter().filter(move |it| it.question.member.0 == member);
