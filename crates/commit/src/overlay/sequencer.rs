@@ -675,7 +675,7 @@ mod tests {
         send(&mut sequencer, "busy", 1, 1);
         assert_eq!(write(&mut sequencer, 0), [(2, 2, 1), (1, 1, 1)]);
         assert_eq!(write(&mut sequencer, 1), [(2, 1, 1)]);
-        assert_eq!(write(&mut sequencer, 2).len(), 6);
+        assert_eq!(write(&mut sequencer, 2).len(), queue::IDLE_SHARE / queue::SHARE);
     }
 
     #[test]
