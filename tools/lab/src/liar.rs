@@ -45,7 +45,7 @@ pub enum Lie {
     NeverLevel,
     /// It has overdue updates, which erase every customer with an even row, and rows that do not exist.
     Erasing,
-    /// It lists its backlog for the sealed roster, and answers no question about the added customers.
+    /// It lists its backlog for the sealed roster, and answers no question about the added customers alone.
     Reticent,
     /// It remembers a later version and revision than have been served, and has forged the bank's signatures on both.
     Remembering,
@@ -154,7 +154,7 @@ impl Embedder for Service {
                 ..BacklogReply::default()
             }));
         }
-        if *self.told.borrow() == Some(Lie::Reticent) && !request.get_ref().added.is_empty() {
+        if *self.told.borrow() == Some(Lie::Reticent) && request.get_ref().leaves_out_roster {
             return Err(Status::unavailable("not yet"));
         }
         self.honest.clone().backlog(request.into_inner()).await

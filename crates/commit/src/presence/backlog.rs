@@ -6,9 +6,9 @@
 //!
 //! A member that lies here makes itself missing for customers of its choice, or present with rows that it had signed.
 //!
-//! A gateway asks after half of the time for which an update may wait, at up to 32,000 rows a second. The added
-//! customers come last, in up to 8 s, and any for whom time runs short count as waiting if some update is for a
-//! customer off the sealed roster.
+//! A gateway asks after half of the time for which an update may wait, at up to 32,000 rows a second. The first page of
+//! added customers comes with the sealed roster. The others come last, in up to 8 s, and any for whom time runs short
+//! count as waiting if some update is for a customer off the sealed roster.
 
 use charter::{LogCursor, Row};
 use fixedbitset::FixedBitSet;
@@ -32,6 +32,8 @@ pub struct Listing {
     pub erased: Vec<u32>,
     /// If some are for customers off the sealed roster, the first added row that the member was not asked about.
     pub unasked_from: Option<u32>,
+    /// Some erase or withdraw a customer off the sealed roster.
+    pub removes_others: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -44,6 +46,7 @@ pub struct Backlog {
     erased: FixedBitSet,
     /// Customers from this row on were not asked about, so any of the updates may be theirs.
     unasked_from: Option<u32>,
+    removes_others: bool,
 }
 
 impl Backlog {
@@ -71,15 +74,20 @@ impl Backlog {
             set.extend(rows.iter().filter(|&&row| row < applied.rows).map(|&row| row as usize));
         }
         self.unasked_from = self.unasked_from.into_iter().chain(listing.unasked_from).min();
+        self.removes_others |= listing.removes_others;
     }
 
     /// Whether an update may have replaced this row, or erased it.
     pub fn concerns(&self, row: Row) -> bool {
-        self.changed.contains(row.0 as usize) || self.may_erase(row)
+        self.changed.contains(row.0 as usize) || self.erased.contains(row.0 as usize) || self.is_unasked(row)
     }
 
     /// This has a meaning only in the bank's backlog.
     pub fn may_erase(&self, row: Row) -> bool {
-        self.erased.contains(row.0 as usize) || self.unasked_from.is_some_and(|first| row.0 >= first)
+        self.erased.contains(row.0 as usize) || self.removes_others && self.is_unasked(row)
+    }
+
+    fn is_unasked(&self, row: Row) -> bool {
+        self.unasked_from.is_some_and(|first| row.0 >= first)
     }
 }

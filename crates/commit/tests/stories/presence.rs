@@ -137,6 +137,9 @@ fn a_backlog_begins_afresh_when_it_no_longer_follows_on_from_what_is_applied() {
 
     backlog.extend(applied(8), &Listing { unasked_from: Some(10), ..listing(9, 3) });
     assert_eq!(concerned(&backlog)[..3], [3, 10, 11], "whoever is added later may be among the others");
+    assert!(!backlog.may_erase(Row(10)));
+    backlog.extend(applied(8), &Listing { removes_others: true, ..listing(9, 3) });
+    assert!(backlog.may_erase(Row(10)) && !backlog.may_erase(Row(3)));
 }
 
 #[test]

@@ -3,8 +3,9 @@
 //! Like a ping, the call has nothing to do with who applies. It names only the customers whom the bank has added, of
 //! whom the members are told anyway.
 //!
-//! The sealed roster comes first, as far as the log goes. If some updates are for others, the added customers follow, a
-//! page at a time, each for that whole stretch of the log. So the two numbers of calls add up, and do not multiply.
+//! The sealed roster comes first, with the first page of added customers, as far as the log goes. If some updates are for
+//! others, the later pages follow, each for that whole stretch of the log. So the two numbers of calls add up, and do not
+//! multiply.
 
 use std::{convert::Infallible, ops::Range, sync::Arc, time::Duration};
 
@@ -61,14 +62,17 @@ struct Draft {
     goal: Option<LogCursor>,
     /// Some of the new updates are for customers off the sealed roster.
     has_others: bool,
-    /// The added rows that may be asked about.
+    /// The added rows that are asked about with the sealed ones. An update of unknown age is overdue at once, so the first
+    /// reply is used as it is.
+    first_page: Range<u32>,
+    /// The other added rows that may be asked about.
     added: Range<u32>,
     /// The first of them that is not yet known in full, and the cursor up to which its page is known.
     next: (u32, LogCursor),
 }
 
 struct Question {
-    /// With none, it is about the sealed roster.
+    /// With none, it is about the sealed roster and the first page.
     added: Option<Range<u32>>,
     since: LogCursor,
     through: LogCursor,
@@ -153,11 +157,12 @@ impl Lister {
         }
 
         let question = draft.question();
-        let added = question.added.clone().unwrap_or_default();
+        let added = question.added.clone().unwrap_or(draft.first_page.clone());
         let request = BacklogRequest {
             version: Some((&signed).into()),
             since: question.since.to_bytes().into(),
             through: question.through.to_bytes().into(),
+            leaves_out_roster: question.added.is_some(),
             first_added: added.start,
             added: added.filter_map(|row| Some(snapshot.fingerprint(Row(row))?.stable())).collect(),
         };
@@ -179,6 +184,8 @@ impl Lister {
 impl Draft {
     fn new(backlog: Backlog, applied: Applied, added: Range<u32>, head: LogCursor) -> Self {
         let since = backlog.reach(applied).clone();
+        let first_page = added.start..added.end.min(added.start.saturating_add(MAX_ASKED_CUSTOMERS as u32));
+        let added = first_page.end..added.end;
         Self {
             cursor: applied.cursor.clone(),
             rows: applied.rows,
@@ -188,6 +195,7 @@ impl Draft {
             has_others: false,
             next: (added.start, since.clone()),
             since,
+            first_page,
             added,
         }
     }
@@ -230,7 +238,8 @@ impl Draft {
         }
         let (has_advanced, is_through) =
             (reached.covers(&since) && reached != since, reached.covers(&through));
-        let mut listing = Listing { changed: reply.changed, erased: reply.erased, ..Listing::default() };
+        let BacklogReply { changed, erased, removes_others, .. } = reply;
+        let mut listing = Listing { changed, erased, removes_others, ..Listing::default() };
         match added {
             None => {
                 listing.through = reached;
@@ -280,13 +289,13 @@ mod tests {
             let question = draft.question();
             let (since, end) = (question.since.position(), question.through.position());
             let (rows, through) = match question.added.clone() {
-                None => (0..SEALED, since + 1),
+                None => (0..draft.first_page.end, since + 1),
                 Some(rows) => (rows, end.min(since + span)),
             };
             let changed = (since + 1..=through).flat_map(rows_at).filter(|it| rows.contains(it)).collect();
             let through = LogCursor::converted(through).to_bytes().into();
             let reply =
-                BacklogReply { through, changed, erased: Vec::new(), has_others: true, has_more: true };
+                BacklogReply { through, changed, has_others: true, has_more: true, ..Default::default() };
             assert!(draft.take_in(question, reply).unwrap());
             let backlog = draft.so_far();
             assert!(
@@ -309,14 +318,14 @@ mod tests {
     #[test]
     fn the_added_customers_are_asked_about_once_however_long_the_backlog_is() {
         let mut draft = Draft::new(Backlog::default(), APPLIED, SEALED..ROWS, LogCursor::converted(40));
-        assert_eq!(answer(&mut draft, 40, 10_000), 40 + PAGES);
+        assert_eq!(answer(&mut draft, 40, 10_000), 40 + PAGES - 1);
         assert_eq!((draft.through().position(), concerned(&draft)), (40, 80));
     }
 
     #[test]
     fn a_page_counts_only_once_it_covers_every_update_that_is_listed() {
         let mut draft = Draft::new(Backlog::default(), APPLIED, SEALED..ROWS, LogCursor::converted(10));
-        answer(&mut draft, 3, 10 + 4 * (PAGES - 1));
+        answer(&mut draft, 3, 10 + 4 * (PAGES - 2));
         // Later updates are nearly overdue, and some are for the pages that are done.
         draft.goal = Some(LogCursor::converted(40));
         answer(&mut draft, 3, 10_000);

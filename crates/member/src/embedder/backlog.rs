@@ -60,13 +60,14 @@ impl Home {
         let mut sealed = BTreeMap::<u32, bool>::new();
         let mut added: HashMap<u64, Option<bool>> = request.added.iter().map(|&it| (it, None)).collect();
         for Waiting { customers, removes, through } in waiting {
-            let rows = table.roster.rows_of_keys(if added.is_empty() { &customers } else { &[] });
+            let rows = table.roster.rows_of_keys(if request.leaves_out_roster { &[] } else { &customers });
             // Customers who are not on the roster take no room in the reply.
             if !sealed.is_empty() && sealed.len() + rows.iter().flatten().count() > PART_ROWS {
                 reply.has_more = true;
                 break;
             }
             reply.has_others |= rows.contains(&None);
+            reply.removes_others |= rows.iter().zip(&removes).any(|(row, &removes)| row.is_none() && removes);
             for (row, removes) in rows.iter().zip(&removes).filter_map(|(row, it)| Some(((*row)?, it))) {
                 *sealed.entry(row.0).or_default() |= removes;
             }

@@ -183,10 +183,51 @@ async fn the_sealed_roster_does_not_wait_for_the_questions_about_added_customers
         answers.len() == sample.len()
             && answers.iter().zip(expected).all(|(it, missing)| it.missing == missing)
     };
-    let unasked = [&waiting[..], &added].concat();
+    let unasked = [&waiting[..], &added[4096..]].concat();
     eventually("the rest of the sealed roster is scored in full", async || lacks_only(&unasked).await).await;
     liar.tell(None);
     eventually("so are the other added customers", async || lacks_only(&waiting).await).await;
+}
+
+/// After a restart the bank's update is overdue at once, and the later pages of added customers have yet to be asked about.
+#[tokio::test]
+async fn no_added_customer_is_refused_for_an_overdue_update_unless_that_may_erase_them() {
+    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    let donor = consortium.customers()[0];
+    let added = Vec::from_iter((0..5000).map(|it| format!("added {it}").parse::<CustomerId>().unwrap()));
+    let newcomers = consortium.lend("bank", &Vec::from_iter(added.iter().map(|&it| (it, donor))));
+    success(consortium.command(&["update", "--member", "bank", text(&newcomers)]).await);
+    let answers = async |consortium: &Consortium| {
+        consortium.client().score_all(&added, false).await.unwrap_or_default()
+    };
+    let count = async |consortium: &Consortium, status| {
+        answers(consortium).await.iter().filter(|it| it.status == status).count()
+    };
+    eventually("all have answered", async || {
+        answers(&consortium).await.iter().filter(|it| it.missing.is_empty() && it.risk.is_some()).count()
+            == 5000
+    })
+    .await;
+    let liar = Liar::stand_before(&mut consortium.cluster, "bank-embedder-0").await.unwrap();
+    liar.tell(Some(Lie::Reticent));
+
+    consortium.kill("coordinator").await;
+    let rows = consortium.lent("bank", &[("pending".parse().unwrap(), donor)]);
+    eventually("it is taken", async || {
+        consortium.intake("bank").update("waiting", rows.clone()).await.is_ok()
+    })
+    .await;
+    eventually("the bank is missing only beyond the first page", async || {
+        count(&consortium, Status::Degraded).await == 5000 - 4096
+            && count(&consortium, Status::Refused).await == 0
+    })
+    .await;
+    consortium.intake("bank").erase("erasure", &added[..1]).await.unwrap();
+    eventually("any of those may be erased", async || {
+        (5000 - 4096..=5000 - 4095).contains(&count(&consortium, Status::Refused).await)
+    })
+    .await;
 }
 
 #[tokio::test]
