@@ -4,8 +4,8 @@
 #     bench/backlog.sh rollback
 #
 # Payroll changes ROWS (1400000) rows of CUSTOMERS (1500000), or only those of HOT customers again and again. Then each of
-# TURNS (3) rollbacks is timed, while the bank hands in FRESH (0) rows a second. A refresh keeps the weights, so a sample's
-# risks must be the same after each. FEATURES (40) is over all five members.
+# TURNS (3) rollbacks is timed, while the bank hands in FRESH (0) rows a second. A refresh keeps the weights, so without
+# those a sample's risks must be the same after each. FEATURES (40) is over all five members.
 #
 #     bench/backlog.sh pay-run
 #
@@ -75,7 +75,8 @@ if [ "$part" = rollback ]; then
   [ "$FRESH" = 0 ] || { wait $! && jq -c '{fresh: .until_served, failed}' "$work/fresh"; }
 else
   # The journal must hold the whole pay run, or a restore of the store would lose some of it.
-  "$tribunal" down --dir "$dir" >&2
+  jq '.nodes[] | select(.name | test("payroll-embedder")) | .pid' "$dir/cluster.json" |
+    while read -r pid; do kill "$pid" && tail --pid "$pid" -s 0.1 -f /dev/null; done
   sed -i "/^\[role.embedder\]/a journal_megabytes = $((RATE * RUN_SECONDS / 8000))" "$dir"/nodes/payroll-embedder-*.toml
   "$tribunal" start --dir "$dir" >&2
   churn --rate 500 --seconds 2 >&2

@@ -18,6 +18,13 @@ impl Consortium {
     }
 }
 
+/// New customers, in the order of the rows that they get if one submission adds them all.
+fn in_order_of_rows(count: usize) -> Vec<CustomerId> {
+    let mut added = Vec::from_iter((0..count).map(|it| format!("added {it}").parse::<CustomerId>().unwrap()));
+    added.sort_by_key(CustomerId::key);
+    added
+}
+
 #[tokio::test]
 async fn with_no_coordinator_only_the_customers_with_waiting_updates_lack_a_member() {
     let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
@@ -164,7 +171,7 @@ async fn the_sealed_roster_does_not_wait_for_the_questions_about_added_customers
     consortium.train().await;
     let sealed = consortium.customers();
     let rows_for = |customers: &[CustomerId]| Vec::from_iter(customers.iter().map(|&it| (it, sealed[0])));
-    let added = Vec::from_iter((0..5000).map(|it| format!("added {it}").parse::<CustomerId>().unwrap()));
+    let added = in_order_of_rows(5000);
     let newcomers = consortium.lend("bank", &rows_for(&added));
     success(consortium.command(&["update", "--member", "bank", text(&newcomers)]).await);
     eventually("all have answered", async || consortium.lacks(added[4999], &[], true).await).await;
@@ -189,43 +196,27 @@ async fn the_sealed_roster_does_not_wait_for_the_questions_about_added_customers
     eventually("so are the other added customers", async || lacks_only(&waiting).await).await;
 }
 
-/// After a restart the bank's update is overdue at once, and the later pages of added customers have yet to be asked about.
 #[tokio::test]
-async fn no_added_customer_is_refused_for_an_overdue_update_unless_that_may_erase_them() {
-    let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+async fn an_added_customer_who_was_not_asked_about_is_refused_only_if_an_overdue_update_erases_somebody() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
     consortium.train().await;
-    let donor = consortium.customers()[0];
-    let added = Vec::from_iter((0..5000).map(|it| format!("added {it}").parse::<CustomerId>().unwrap()));
+    // Under this lease a gateway asks about the first 32,768.
+    let (donor, added) = (consortium.customers()[0], in_order_of_rows(33_000));
     let newcomers = consortium.lend("bank", &Vec::from_iter(added.iter().map(|&it| (it, donor))));
     success(consortium.command(&["update", "--member", "bank", text(&newcomers)]).await);
-    let answers = async |consortium: &Consortium| {
-        consortium.client().score_all(&added, false).await.unwrap_or_default()
-    };
-    let count = async |consortium: &Consortium, status| {
-        answers(consortium).await.iter().filter(|it| it.status == status).count()
-    };
-    eventually("all have answered", async || {
-        answers(&consortium).await.iter().filter(|it| it.missing.is_empty() && it.risk.is_some()).count()
-            == 5000
-    })
-    .await;
-    let liar = Liar::stand_before(&mut consortium.cluster, "bank-embedder-0").await.unwrap();
-    liar.tell(Some(Lie::Reticent));
+    let (asked, unasked) = (added[0], added[32_999]);
+    eventually("all have answered", async || consortium.lacks(unasked, &[], true).await).await;
 
     consortium.kill("coordinator").await;
     let rows = consortium.lent("bank", &[("pending".parse().unwrap(), donor)]);
-    eventually("it is taken", async || {
-        consortium.intake("bank").update("waiting", rows.clone()).await.is_ok()
+    consortium.intake("bank").update("waiting", rows).await.unwrap();
+    eventually("the bank is only missing", async || {
+        consortium.lacks(unasked, &["bank"], true).await && consortium.lacks(asked, &[], true).await
     })
     .await;
-    eventually("the bank is missing only beyond the first page", async || {
-        count(&consortium, Status::Degraded).await == 5000 - 4096
-            && count(&consortium, Status::Refused).await == 0
-    })
-    .await;
-    consortium.intake("bank").erase("erasure", &added[..1]).await.unwrap();
-    eventually("any of those may be erased", async || {
-        (5000 - 4096..=5000 - 4095).contains(&count(&consortium, Status::Refused).await)
+    consortium.intake("bank").erase("erasure", &added[1..2]).await.unwrap();
+    eventually("the erasure may be theirs", async || {
+        consortium.lacks(unasked, &["bank"], false).await && consortium.lacks(asked, &[], true).await
     })
     .await;
 }
