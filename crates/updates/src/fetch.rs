@@ -15,6 +15,7 @@ use crate::{
     BatchSet, LoggedRow, ReadAhead,
     batch::{Batch, decompress},
     pack::Encoded,
+    pool::{self, ROWS_IN_A_SHARE},
     reader::Reader,
     shelf::{self, Read},
     stock::Stored,
@@ -24,8 +25,6 @@ use crate::{
 const CACHE_BYTES: usize = 32 << 20;
 /// So many are read and decompressed side by side.
 const OBJECTS_AT_ONCE: usize = 8;
-/// Fewer rows are not worth a second thread.
-const ROWS_IN_A_SHARE: usize = 2048;
 
 /// Some of the rows that were asked for.
 pub struct Fetched {
@@ -189,7 +188,7 @@ pub(crate) async fn pick_all(wanted: Vec<(Batch, Vec<(u32, usize)>)>) -> Result<
     let least = wanted.len() * ROWS_IN_A_SHARE / rows.max(1);
     work(wanted.iter().map(|(batch, _)| batch.bytes()).sum(), move || {
         let picked = wanted.into_par_iter().with_min_len(least).map(|(batch, rows)| pick(&batch, rows));
-        Ok(picked.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
+        Ok(pool::shared(rows, || picked.collect::<Result<Vec<_>>>())?.into_iter().flatten().collect())
     })
     .await
 }

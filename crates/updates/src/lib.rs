@@ -24,6 +24,7 @@ mod likeness;
 mod log;
 mod numbering;
 mod pack;
+pub mod pool;
 #[cfg(test)]
 mod pretend;
 mod read_ahead;

@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use crate::changes::{Change, Changes};
 
 /// Fewer rows are not worth a second thread.
-const ROWS_IN_A_SHARE: usize = 2048;
+const ROWS_IN_A_SHARE: usize = 4096;
 
 type ShortDigest = [u8; Basis::BYTES];
 

@@ -13,8 +13,12 @@ use super::Offer;
 const MOST_OFFERS: usize = 8;
 const MOST_ROWS: usize = 8 * SHARE;
 /// An entry takes no further offer for the active version once it has so many of that member's rows. All members' backlogs
-/// in the next version together get as many. The time to judge an entry is time that every fresh row waits.
+/// in the next version together get at least as many. The time to judge an entry is time that every fresh row waits.
 pub const SHARE: usize = 32_768;
+/// Entries that are far apart, as on a slow store, give the backlogs so many rows for each second since the last. That
+/// lengthens a fresh row's wait by a part of what it is anyway.
+pub const BACKLOG_ROWS_A_SECOND: f32 = 200_000.0;
+pub const LARGEST_SHARE: usize = 4 * SHARE;
 /// What the backlogs get while there are no fresh rows.
 pub const IDLE_SHARE: usize = 8 * SHARE;
 /// So many of a member's rows for the next version, beyond those for the active one, are no backlog.

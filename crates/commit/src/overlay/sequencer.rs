@@ -133,6 +133,8 @@ pub struct Sequencer<C> {
     queues: BTreeMap<(String, Version), Queue<C>>,
     /// When an entry with rows for the active version was last drafted.
     fresh_at: Option<Moment>,
+    /// When an entry was last drafted that left some backlog waiting.
+    left_a_backlog_at: Option<Moment>,
     /// The summary of the entry that is being written.
     writing: Option<Summary>,
     has_written: bool,
@@ -167,6 +169,7 @@ impl<C> Sequencer<C> {
             wanted: Wanted::default(),
             queues: BTreeMap::new(),
             fresh_at: None,
+            left_a_backlog_at: None,
             writing: None,
             has_written: false,
             restarting: lost,
@@ -360,13 +363,17 @@ impl<C> Sequencer<C> {
             self.fresh_at = Some(now);
         }
         let is_fresh = self.fresh_at.is_some_and(|at| now.since(at) < FRESH_FOR);
-        let (mut room, mut offers) = (if is_fresh { queue::SHARE } else { queue::IDLE_SHARE }, Vec::new());
+        let waited = self.left_a_backlog_at.map_or(Duration::ZERO, |at| now.since(at));
+        let share = (waited.as_secs_f32() * queue::BACKLOG_ROWS_A_SECOND) as usize;
+        let share = share.clamp(queue::SHARE, queue::LARGEST_SHARE);
+        let (mut room, mut offers) = (if is_fresh { share } else { queue::IDLE_SHARE }, Vec::new());
         for member in members {
             let mut taken = self.choose(&member, summary, &mut room);
             self.apply(&member, &mut taken, summary, revision);
             offers.extend(taken);
         }
         self.queues.retain(|_, queue| !queue.is_empty());
+        self.left_a_backlog_at = self.queues.keys().any(|it| Some(it.1) != active).then_some(now);
         offers
     }
 
@@ -674,8 +681,9 @@ mod tests {
         }
         send(&mut sequencer, "busy", 1, 1);
         assert_eq!(write(&mut sequencer, 0), [(2, 2, 1), (1, 1, 1)]);
-        assert_eq!(write(&mut sequencer, 1), [(2, 1, 1)]);
-        assert_eq!(write(&mut sequencer, 2).len(), queue::IDLE_SHARE / queue::SHARE);
+        assert_eq!(write(&mut sequencer, 0), [(2, 1, 1)]);
+        assert_eq!(write(&mut sequencer, 1).len(), 4, "the last entry has taken a second");
+        assert_eq!(write(&mut sequencer, 2).len(), 8);
     }
 
     #[test]

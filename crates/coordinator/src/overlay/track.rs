@@ -37,7 +37,7 @@ static EXAMINERS: LazyLock<ThreadPool> = LazyLock::new(|| {
 });
 
 /// Fewer rows are not worth a second thread.
-const ROWS_IN_A_SHARE: usize = 1024;
+const ROWS_IN_A_SHARE: usize = 4096;
 
 /// One version's overlay, without the embeddings.
 pub struct Track {

@@ -13,7 +13,7 @@ use super::Customer;
 
 const PARTS: usize = 256;
 /// Fewer items are not worth waking another thread.
-const LEAST_SHARED: usize = 2048;
+const LEAST_SHARED: usize = 8192;
 
 /// Neighbours on a roster share a part, so that a pass over many rows stays within the processor's cache.
 pub trait Key: Copy + Hash + Eq + Send + Sync {

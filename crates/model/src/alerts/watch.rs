@@ -160,7 +160,7 @@ pub struct WatchBuilder {
 }
 
 /// Fewer rows are judged on the caller's own thread.
-const ROWS_IN_A_SHARE: usize = 1024;
+const ROWS_IN_A_SHARE: usize = 4096;
 /// The journal's small batches are applied together, up to about this many facts.
 const FACTS_AT_ONCE: usize = 1 << 18;
 const MARKS_BYTES: usize = 2 * size_of::<Steps>();
@@ -556,16 +556,33 @@ impl Watch {
     }
 
     fn finish_with(&mut self, rows: &[Row]) {
-        for (id, member) in (0..).map(MemberId).zip(&mut self.members) {
-            if self.behind.contains(id) {
-                member.deferred.extend(rows.iter().copied());
-            } else if !member.sent.is_unwritten() {
-                member.sent.update_each(
-                    rows,
-                    |row| **row,
+        for id in (0..self.members.len() as u8).map(MemberId) {
+            let is_behind = self.behind.contains(id);
+            let is_chosen = |&row: &Row| match is_behind {
+                true => self.has_a_say_in(id, row),
+                false => self.members[id.index()].sent.get(&row).is_some_and(|it| it.is_new),
+            };
+            let chosen: Vec<_> =
+                rows.par_iter().with_min_len(ROWS_IN_A_SHARE).copied().filter(is_chosen).collect();
+            let member = &mut self.members[id.index()];
+            match is_behind {
+                true => member.deferred.extend(chosen),
+                false => member.sent.update_each(
+                    chosen,
+                    |&row| row,
                     |sent, _| _ = sent.and_modify(|it| it.is_new = false),
-                );
+                ),
             }
+        }
+    }
+
+    /// Whether the row may be [judged](Self::judged) otherwise while this member is behind. Without this, each member that
+    /// caught up would have every other member's rows judged again.
+    fn has_a_say_in(&self, id: MemberId, row: Row) -> bool {
+        self.members[id.index()].sent.get(&row).is_some() || {
+            let memory = self.remembered(id, self.customer(row), Some(row));
+            memory.is_updated
+                || self.seen(id, row, &memory).is_some_and(|it| it.is_latest && it.view != memory.view)
         }
     }
 

@@ -10,18 +10,22 @@ use crate::{dead::replaced_rows, surroundings::work};
 
 /// Submissions wait while so many customers are gone through.
 const CUSTOMERS_AT_ONCE: usize = 1024;
-/// One pass looks at no more of the latest rows. A busy customer is among the next pass's too.
+/// One pass looks at no more rows. A busy customer is among the next pass's too.
 const MOST_ROWS: usize = 1 << 18;
 
 impl UpdateLog {
-    /// Omits the rows that a `served` one has replaced, of those customers who have had a row `since`, and have more than
+    /// Omits the rows that a `served` one has replaced, of some customers who have had a row `since`, and have more than
     /// `longest`. It leaves the store alone. Do not call it between finding the [needs](crate::Needs) of a tidying and the
     /// end of that, which would take these rows to have died under an earlier version.
     pub async fn shorten_histories(&self, member: &str, [since, served]: [&LogCursor; 2], longest: usize) {
         let (mut customers, served) = {
             let index = self.index();
             let changed = index.outside(since).flat_map(|step| step.customers());
-            (Vec::from_iter(changed.take(MOST_ROWS)), index.expand(served))
+            // A sample finds the busy customers soon enough. The offset keeps one from always falling between two picks.
+            let stride = longest.max(1);
+            let sample =
+                changed.take(MOST_ROWS).skip((served.position() >> 8) as usize % stride).step_by(stride);
+            (Vec::from_iter(sample), index.expand(served))
         };
         while !customers.is_empty() {
             let some = customers.split_off(customers.len().saturating_sub(CUSTOMERS_AT_ONCE));

@@ -6,7 +6,10 @@ use charter::{Cursor, Digest, RosterChange, Row, SignedCursor};
 use cluster::wire;
 use data::{MISSING, Rows};
 use rayon::prelude::*;
-use updates::{Fetched, LoggedRow};
+use updates::{
+    Fetched, LoggedRow,
+    pool::{self, ROWS_IN_A_SHARE},
+};
 
 use super::{
     Draft,
@@ -14,9 +17,6 @@ use super::{
     values::{Contribution, Decision},
 };
 use crate::{consent_note::WITHDRAWN, embedder::sealed::Cells};
-
-/// Fewer rows are not worth a second thread.
-const ROWS_IN_A_SHARE: usize = 2048;
 
 pub struct Signed {
     /// There are none if the cursor has not moved.
@@ -92,7 +92,7 @@ impl Draft<'_> {
             (false, vec![MISSING; self.sealed.binner.preprocessing.columns().len()]);
         let signed = self.apply(&decisions, &found, &nulls).and_then(|(made, mut lines)| {
             has_withheld = !may_embed && withhold_values(&mut lines);
-            self.embed(reach, made, &lines, &nulls)
+            pool::shared(lines.len(), || self.embed(reach, made, &lines, &nulls))
         });
         // The bank's new roster changes may never be committed. If they are, the coordinator relays them back.
         self.followed.roster_changes.truncate(held);
@@ -149,7 +149,9 @@ impl Draft<'_> {
         };
         let least = fetched.len() * ROWS_IN_A_SHARE / wanted.len().max(1);
         Ok(Found {
-            blocks: fetched.into_par_iter().with_min_len(least).map(read).collect(),
+            blocks: pool::shared(wanted.len(), || {
+                fetched.into_par_iter().with_min_len(least).map(read).collect()
+            }),
             places,
             lacks_cells,
         })

@@ -4,6 +4,7 @@ use charter::{CustomerKey, Life, Row};
 use rayon::prelude::*;
 use updates::{
     Index, LoggedRow,
+    pool::{self, ROWS_IN_A_SHARE},
     rule::{History, Hold, Logged, Verdict},
     version_table::{Given, VersionTable},
 };
@@ -106,9 +107,9 @@ impl Draft<'_> {
                 touched.iter().filter_map(|(key, touch)| self.decide_for(&index, reach, key, *touch)),
             )
         };
-        // A few customers stay on this thread, since the pool's give way to all others.
-        let decisions: Vec<_> =
-            reach.touched.par_chunks(CUSTOMERS_PER_LOCK).with_min_len(4).map(decide).collect();
+        let turns =
+            reach.touched.par_chunks(CUSTOMERS_PER_LOCK).with_min_len(ROWS_IN_A_SHARE / CUSTOMERS_PER_LOCK);
+        let decisions: Vec<_> = pool::shared(reach.touched.len(), || turns.map(decide).collect());
         decisions.into_iter().flatten().collect()
     }
 
