@@ -10,7 +10,8 @@
 #     bench/backlog.sh pay-run
 #
 # Payroll hands in RATE (60000) rows a second for RUN_SECONDS (600), on a book of CUSTOMERS (40000000). Meanwhile the bank
-# hands in 1,000 a second, and 5,000 applications a second are answered. That needs 45 GB of memory and 40 GB of disk.
+# hands in 1,000 a second, and 5,000 applications a second are answered. That needs 45 GB of memory and 40 GB of disk, or
+# half of the memory with REPLICAS=1.
 #
 # With STORE_MS, such as "10 140", the stores are on bench/slow_s3.py, and each call takes between those times. TAIL, such
 # as "1 500 2000", gives that percentage of the calls those times instead.
@@ -52,7 +53,7 @@ sample() {
 
 {
   "$tribunal" synth --out "$work/data" "${world[@]}" --streamed
-  "$tribunal" up --dir "$dir" --data "$work/data" --seed 1 --label-epsilon off --detach "${store[@]}"
+  "$tribunal" up --dir "$dir" --data "$work/data" --seed 1 --label-epsilon off --replicas "${REPLICAS:-2}" --detach "${store[@]}"
   "$tribunal" train --dir "$dir" --epochs 1
 } >&2
 
