@@ -4,6 +4,7 @@
 //! An answer is made in three stages. [`reach`] moves the cursor, and notes whom the batches on the way touch.
 //! [`values`] has [the rule](updates::rule) decide what stands for each of them there. [`signing`] embeds and signs that.
 
+mod admission;
 mod reach;
 mod roster_changes;
 mod signing;
@@ -24,7 +25,7 @@ use updates::{
     version_table::VersionTable,
 };
 
-pub use self::{roster_changes::MAX_ROSTER_CHANGES, told::Told, values::Contribution};
+pub use self::{admission::Admissions, roster_changes::MAX_ROSTER_CHANGES, told::Told, values::Contribution};
 use self::{
     signing::Signed,
     told::{Followed, Question, Scope, Turn},
@@ -71,6 +72,8 @@ struct Draft<'a> {
     limit: usize,
     /// The version catches up [without the store](super::fallback).
     is_storeless: bool,
+    /// If the member limits new IDs, how many of the roster changes have been [held to that](admission).
+    limited_to: Option<usize>,
 }
 
 impl Home {
@@ -194,8 +197,17 @@ impl Home {
         let (sealed, table) = self.load(followed, scope).await?;
         let limit = REPLY_ROWS.min(REPLY_BYTES / sealed.embedding_bytes);
         let is_storeless = is_behind && !self.follows_log() && self.is_cleared(&sealed);
-        let mut draft =
-            Draft { home: self, sealed: &sealed, table: &table, followed, since, limit, is_storeless };
+        let mut draft = Draft {
+            home: self,
+            sealed: &sealed,
+            table: &table,
+            followed,
+            since,
+            limit,
+            is_storeless,
+            limited_to: None,
+        };
+        draft.admit_additions().await?;
 
         let (gaps, sheddings) = {
             let index = self.log.index();
