@@ -263,6 +263,7 @@ async fn no_question_about_a_backlog_or_a_reason_shows_whom_a_member_holds_beyon
     let served = it.operator().record().await.unwrap().serving.active.unwrap();
     let signed = served.signed_versions().nth(served.manifest.contents.place("telecom").unwrap().index());
     let request = BacklogRequest {
+        leaves_out_roster: true,
         version: signed.as_ref().map(Into::into),
         since: charter::LogCursor::EMPTY.to_bytes().into(),
         through,
