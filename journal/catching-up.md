@@ -43,15 +43,16 @@ With 400 columns, 200,000 rows cost the member 5 s of processor time before and 
 **Signing.** A trainer read its whole log, to see whether a repair lies around its table. A repair has seen the batches that it makes up for. So the trainer now reads the labels of the objects after its table, and the last batch of each stream, and reads the log only if those name a batch that the store lacks.
 A note of each repair in the store would have been one call. It lost because earlier releases wrote none, and a backup could have the repair without the note.
 
-**Catching up.** The 6 s ran from when the member was the only one left, even while the leader was still loading and asked it nothing. That time no longer counts. And each 20,000 rows that a member sends earn it a second, up to a minute.
+**Catching up.** The 6 s ran from when the member was the only one left, even while the leader was still loading and asked it nothing. That time no longer counts. And each 20,000 rows that a member sends earn it a second. That ends after 12 s and a second for each 200,000 customers, and at most after a minute.
 
 | option | why not |
 |---|---|
 | Wait while it makes any headway | A member that had poisoned a version could keep it served with a trickle. |
 | Wait for as many rows as it sent under the served version | It can send those beforehand. At 250 million that is hours. |
+| Up to a minute, whatever the book | It was built first. The simulator's liar then held a rollback beyond the 20 s that it allows. |
 | Keep 6 s | Every answer is degraded after a rollback that follows a pay run. |
 
-The price is that a liar can hold a rollback up for a minute, where it could for 6 s.
+The price is that a liar can hold a rollback up for 12 to 60 s, where it could for 6. The simulator's book is small, so it tries only the 12.
 
 ## The pay run
 

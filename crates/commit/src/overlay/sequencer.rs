@@ -11,8 +11,11 @@ use crate::{Job, Moment, Phase, PresentKeys, Record, UnchangedTimer};
 /// How long everyone waits for a member other than the bank to catch up, where they could go on without it.
 const PATIENCE: Duration = Duration::from_secs(6);
 /// A rollback waits a second more for each so many rows that the member sends, since an honest one may have a long log.
-/// A liar can send rows too, so that ends at [`LONGEST_PATIENCE`].
 const ROWS_FOR_A_SECOND: u32 = 20_000;
+/// A liar can send rows too. So the wait ends after this long and a second for each so many customers, and at most after
+/// [`LONGEST_PATIENCE`].
+const PATIENCE_WITH_ROWS: Duration = Duration::from_secs(12);
+const CUSTOMERS_FOR_A_SECOND: u32 = 200_000;
 const LONGEST_PATIENCE: Duration = Duration::from_secs(60);
 /// [`PATIENCE`] for one that a rollback has already waited for in vain, and that has yet to send anything for it.
 const PATIENCE_AFTER_EXCUSAL: Duration = Duration::from_secs(1);
@@ -30,6 +33,8 @@ pub struct Wanted {
     /// Oldest first.
     pub kept: Vec<Version>,
     pub is_rollback: bool,
+    /// On the next version's roster.
+    pub customers: u32,
     /// The member that the next version was signed without, by its place there.
     pub excused: Option<MemberId>,
     pub is_switching: bool,
@@ -45,6 +50,7 @@ impl Wanted {
             next: serving.next.as_ref().map(|next| Origin::of(&next.publication, bank)),
             kept: serving.departed.iter().chain(serving.kept()).map(|kept| kept.version).collect(),
             is_rollback: record.active_run().is_some_and(|run| matches!(run.job, Job::Rollback { .. })),
+            customers: serving.next.as_ref().map_or(0, |next| next.publication.manifest.customers),
             excused: serving.next.as_ref().and_then(|next| Some(next.publication.carried_over?.member)),
             is_switching: record.is_switching(),
             keys: PresentKeys::of(charter),
@@ -550,7 +556,8 @@ impl<C> Sequencer<C> {
             true => PATIENCE_AFTER_EXCUSAL + earned,
             false => PATIENCE + earned,
         };
-        let patience = patience.min(LONGEST_PATIENCE);
+        let for_the_book = Duration::from_secs(self.wanted.customers.into()) / CUSTOMERS_FOR_A_SECOND;
+        let patience = patience.min(PATIENCE_WITH_ROWS + for_the_book).min(LONGEST_PATIENCE);
         if late.is_empty() || can_do_without && self.awaited_for_switch.observe(version, now) >= patience {
             self.in_step = Some(version);
             return Ok(());
@@ -745,12 +752,12 @@ mod tests {
     }
 
     /// The second at which a rollback goes on without a member that sends so many rows a second, and never catches up.
-    fn outwaited_at(rows: usize, loaded_at: u64) -> Option<u64> {
+    fn outwaited_at(rows: usize, customers: u32, loaded_at: u64) -> Option<u64> {
         let floors = [("busy".into(), CursorSet::converted(1000))].into();
         let head = Head { summary: Summary { floors, ..Summary::default() }, ..Head::default() };
         let mut sequencer = Sequencer::new(head.clone(), head, false);
         let (active, next, kept) = (Some(origin(1)), Some(origin(2)), vec![Version(1), Version(2)]);
-        sequencer.on_record(Wanted { active, next, kept, is_rollback: true, ..Wanted::default() });
+        sequencer.on_record(Wanted { active, next, kept, is_rollback: true, customers, ..Wanted::default() });
         (0..100).find(|&second| {
             let (now, lacks_the_next) = (Moment(Duration::from_secs(second)), second < loaded_at);
             assert!(lacks_the_next || send(&mut sequencer, "busy", 2, rows));
@@ -764,13 +771,13 @@ mod tests {
 
     #[test]
     fn a_rollback_waits_for_a_long_log_but_not_for_a_trickle_nor_for_ever() {
-        assert_eq!(outwaited_at(0, 0), Some(6));
-        assert_eq!(outwaited_at(1000, 0), Some(7));
-        assert_eq!(outwaited_at(30_000, 0), Some(60));
+        assert_eq!(outwaited_at(0, u32::MAX, 0), Some(6));
+        assert_eq!(outwaited_at(1000, u32::MAX, 0), Some(7));
+        assert_eq!([0, 2_000_000, u32::MAX].map(|it| outwaited_at(30_000, it, 0)), [12, 22, 60].map(Some));
     }
 
     #[test]
     fn the_leaders_own_load_takes_none_of_a_members_time() {
-        assert_eq!(outwaited_at(0, 20), Some(26));
+        assert_eq!(outwaited_at(0, 0, 20), Some(26));
     }
 }

@@ -29,7 +29,7 @@ enum Command {
     /// Strike a running trial cluster with one fault, or with random ones, and log them for the audit
     Strike(strike::Strike),
     /// Hand in changed rows for every member at a steady rate, and time them until every gateway serves them
-    Churn(churn::Churn),
+    Churn(Box<churn::Churn>),
     /// The same for one member's feed of single rows, whose embeddings it then checks
     Feed(lab::feed::Feed),
     /// Flood one node of a running trial cluster, using another member's keys
