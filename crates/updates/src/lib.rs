@@ -24,8 +24,10 @@ mod likeness;
 mod log;
 mod numbering;
 mod pack;
+pub mod pool;
 #[cfg(test)]
 mod pretend;
+mod read_ahead;
 mod reader;
 pub mod rule;
 #[cfg(test)]
@@ -51,6 +53,7 @@ pub use self::{
     likeness::Likeness,
     log::{Deposed, Settings, Tenure, UpdateLog},
     numbering::EPOCH_UNIX_US,
+    read_ahead::ReadAhead,
     shelf::writers_address,
     submission::{Appended, Submission},
     surroundings::{Clock, Disk, Objects, Surroundings},

@@ -1,8 +1,10 @@
 //! What a reply says of each customer whom it touches: their value by the rule, fitted to their place in the version.
 
 use charter::{CustomerKey, Life, Row};
+use rayon::prelude::*;
 use updates::{
     Index, LoggedRow,
+    pool::{self, ROWS_IN_A_SHARE},
     rule::{History, Hold, Logged, Verdict},
     version_table::{Given, VersionTable},
 };
@@ -11,7 +13,7 @@ use super::{
     Draft,
     reach::{Reach, Touch},
 };
-use crate::embedder::Home;
+use crate::embedder::{CUSTOMERS_PER_LOCK, Home};
 
 /// What is to be embedded for a customer.
 #[derive(Clone, Debug)]
@@ -100,23 +102,39 @@ impl Draft<'_> {
     }
 
     pub fn decide(&self, reach: &Reach) -> Vec<Decision> {
-        let decisions = self.home.with_index(&reach.touched, |index, (customer, &touch)| {
-            let place = self.place(index, customer, reach.answered);
-            if touch == Touch::Addition && place.is_none() {
-                let row = self.followed.roster_changes.row(&self.table.roster, customer, reach.answered)?;
-                return Some(Decision::Give(row, Contribution::Withheld));
-            }
-            if touch == Touch::Erasure && !self.is_certain(index, customer, &reach.until) {
-                let removes = self.home.is_bank && place.is_some_and(|it| it.has_ended);
-                return removes.then_some(Decision::Remove(*customer));
-            }
-            let rows = index.history_within(customer, &reach.until);
-            match self.home.is_bank {
-                true => self.decide_at_bank(index, customer, place, &rows),
-                false => self.decide_at_member(index, customer, place?, &rows, touch),
-            }
-        });
-        decisions.collect()
+        let decide = |touched: &[(CustomerKey, Touch)]| {
+            let index = self.home.log.index();
+            Vec::from_iter(
+                touched.iter().filter_map(|(key, touch)| self.decide_for(&index, reach, key, *touch)),
+            )
+        };
+        let turns =
+            reach.touched.par_chunks(CUSTOMERS_PER_LOCK).with_min_len(ROWS_IN_A_SHARE / CUSTOMERS_PER_LOCK);
+        let decisions: Vec<_> = pool::shared(reach.touched.len(), || turns.map(decide).collect());
+        decisions.into_iter().flatten().collect()
+    }
+
+    fn decide_for(
+        &self,
+        index: &Index,
+        reach: &Reach,
+        customer: &CustomerKey,
+        touch: Touch,
+    ) -> Option<Decision> {
+        let place = self.place(index, customer, reach.answered);
+        if touch == Touch::Addition && place.is_none() {
+            let row = self.followed.roster_changes.row(&self.table.roster, customer, reach.answered)?;
+            return Some(Decision::Give(row, Contribution::Withheld));
+        }
+        if touch == Touch::Erasure && !self.is_certain(index, customer, &reach.until) {
+            let removes = self.home.is_bank && place.is_some_and(|it| it.has_ended);
+            return removes.then_some(Decision::Remove(*customer));
+        }
+        let rows = index.history_within(customer, &reach.until);
+        match self.home.is_bank {
+            true => self.decide_at_bank(index, customer, place, &rows),
+            false => self.decide_at_member(index, customer, place?, &rows, touch),
+        }
     }
 
     fn decide_at_bank(
