@@ -10,11 +10,6 @@
 //! is stored, or will never be put. So the new writer knows of every batch that may still land, however late. It numbers
 //! above those, gives a retry the position that its first attempt had, and refuses another body under the same ID.
 //!
-//! Steps 1 and 2 may go side by side, if every takeover waits for a *grace* between its claim and its reading. A claim that
-//! the listing missed was stored after the listing began. So if the intent is stored within the grace of that moment, it is
-//! there before the new writer reads. If it took longer, the claims are listed again. That rests on the rates of two
-//! monotonic clocks, so only rows are committed so, and never an erasure.
-//!
 //! The check comes before the batch because readers count every batch that is stored. They cannot tell one that a deposed
 //! writer has put late from one that was acknowledged, and that a restore has hidden for a while.
 
@@ -30,11 +25,11 @@ pub struct Seat {
     tenure: Option<Claim>,
 }
 
-/// What the listing before a batch has shown.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// What the listing between an intent and its batch has shown.
+#[derive(Clone, Copy, Debug)]
 pub struct Check {
     pub highest: Option<Claim>,
-    /// The store has the intent of the last commit, and no later one but this commit's. If not, it may have been put back.
+    /// The store has the intent that was just put and the one before it, and none later. If not, it may have been put back.
     pub is_as_left: bool,
 }
 

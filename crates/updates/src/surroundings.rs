@@ -17,8 +17,6 @@ use tokio::time::Instant;
 
 /// Submissions wait for the journal, so they give up on a disk that hangs.
 const DISK_TIMEOUT: Duration = Duration::from_secs(30);
-/// Nearly every small put to a bucket ends within this. All of a member's embedders must have the same.
-const GRACE: Duration = Duration::from_millis(300);
 const JOURNAL_SUFFIX: &str = ".batches";
 
 #[derive(Clone)]
@@ -66,10 +64,6 @@ pub trait Objects: Send + Sync {
     fn is_held(&self) -> BoxFuture<'_, Result<bool>> {
         async { Ok(false) }.boxed()
     }
-    /// See [`commit::writer`]. It is zero where a call is too quick for that to be worth a takeover's wait.
-    fn grace(&self) -> Duration {
-        Duration::ZERO
-    }
     /// See [`Store::settling`].
     fn settling(&self) -> Duration {
         Duration::ZERO
@@ -96,10 +90,6 @@ pub trait Clock: Send + Sync {
     fn unix_us(&self) -> u64;
     /// For how long this process has run, by a clock that is never set.
     fn uptime(&self) -> Duration;
-    /// For leases. Unlike [`Self::uptime`], it goes on while the machine is suspended, and it may begin anywhere.
-    fn lease_time(&self) -> Duration {
-        self.uptime()
-    }
     fn random(&self) -> u64;
     /// Waits until [`Self::uptime`] has come this far.
     fn until(&self, uptime: Duration) -> BoxFuture<'_, ()>;
@@ -128,10 +118,6 @@ impl Objects for Store {
 
     fn list_from<'a>(&'a self, folder: &'a str, position: u64) -> BoxFuture<'a, Result<Vec<String>>> {
         async move { Ok(self.list_after(folder, before(folder, position).as_deref()).await?) }.boxed()
-    }
-
-    fn grace(&self) -> Duration {
-        if self.is_bucket() { GRACE } else { Duration::ZERO }
     }
 
     fn settling(&self) -> Duration {
@@ -221,10 +207,6 @@ impl Clock for SystemClock {
 
     fn uptime(&self) -> Duration {
         self.0.elapsed()
-    }
-
-    fn lease_time(&self) -> Duration {
-        cluster::clock::now().0
     }
 
     fn random(&self) -> u64 {

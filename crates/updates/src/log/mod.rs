@@ -95,7 +95,7 @@ pub struct UpdateLog {
     unfinished: Mutex<Unfinished>,
     leftovers: Mutex<writing::Leftovers>,
     seat: Mutex<Seat>,
-    /// The highest claim in the latest listing, and the [`Clock::lease_time`] at which that began.
+    /// The highest claim in the latest listing, and the uptime at which that began.
     confirmed: Mutex<Option<(Tenure, Duration)>>,
     address: String,
     /// What the journal has. A look must not wait for a disk that hangs.

@@ -19,10 +19,7 @@ use commit::{
     claim::Claim,
     writer::{Check, Seat},
 };
-use futures::{
-    TryFutureExt,
-    future::{OptionFuture, join_all, try_join_all},
-};
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 
 use super::{UpdateLog, Writer};
@@ -66,11 +63,6 @@ impl Drop for Resigning<'_> {
     }
 }
 
-/// How much of another process's wait this one may count on, since their clocks may run at different rates.
-fn less_drift(wait: Duration) -> Duration {
-    wait * 9 / 10
-}
-
 impl UpdateLog {
     /// If this process is the writer, for all that it knows.
     pub fn tenure(&self) -> Option<Tenure> {
@@ -91,7 +83,7 @@ impl UpdateLog {
     }
 
     async fn list_writers(&self, start: u64) -> Result<shelf::Writers> {
-        let began = self.clock.lease_time();
+        let began = self.clock.uptime();
         let listing = shelf::list_writers(&*self.reader.store, start).await?;
         let mut confirmed = self.confirmed.lock();
         if confirmed.is_none_or(|(_, last)| last <= began) {
@@ -102,12 +94,13 @@ impl UpdateLog {
 
     fn is_confirmed_within(&self, time: Duration) -> bool {
         let (tenure, confirmed) = (self.tenure(), *self.confirmed.lock());
-        confirmed.is_some_and(|(highest, at)| Some(highest) == tenure && self.clock.lease_time() < at + time)
+        confirmed.is_some_and(|(highest, at)| Some(highest) == tenure && self.clock.uptime() < at + time)
     }
 
     /// Whether the index has every erasure that any embedder has stored.
     pub fn knows_every_erasure(&self) -> bool {
-        self.is_confirmed_within(less_drift(LEASE)) && !self.may_be_behind()
+        // The margin is for clocks that run at different rates.
+        self.is_confirmed_within(LEASE * 9 / 10) && !self.may_be_behind()
     }
 
     /// Whether [`Self::find_writer`] would keep [`Self::knows_every_erasure`] true for longer.
@@ -146,7 +139,6 @@ impl UpdateLog {
         let bid = self.seat.lock().bid();
         store.put_promptly(&shelf::claim(bid), encode(&self.address)).await?;
         writer.claimed_at = self.clock.uptime();
-        self.clock.until(writer.claimed_at + store.grace()).await;
         let listing = self.list_writers(self.reader.start()).await?;
         self.seat.lock().hear(listing.claims.last().copied());
         anyhow::ensure!(listing.claims.last() == Some(&bid), Deposed);
@@ -239,22 +231,10 @@ impl UpdateLog {
         if head.contents().any(|it| matches!(it, Content::Erasure { .. })) {
             self.clock.until(writer.claimed_at + LEASE).await;
         }
-        // No clock may have a part in an erasure, and notes are in no hurry.
-        let has_only_rows = head.contents().all(|it| matches!(it, Content::Rows(_)));
-        let grace = if has_only_rows { store.grace() } else { Duration::ZERO };
         let resigning = Resigning(&self.seat);
         writer.given = head.position;
-        let intent = encode(&Intent { claim, first, ids: Intent::ids_of(&head), room });
-        let began = self.clock.lease_time();
-        let put = store.put_promptly(&name, intent).map_ok(|()| self.clock.lease_time() - began);
-        let beside = OptionFuture::from((!grace.is_zero()).then(|| self.check_claim(writer, Some(&name))));
-        let (took, beside) = futures::join!(put, beside);
-        let took = took?;
-        let checked = match beside.filter(|_| took < less_drift(grace)) {
-            Some(check) => check.and_then(|it| self.require(it)),
-            None => self.confirm(writer, Some(&name)).await,
-        };
-        if let Err(error) = checked {
+        store.put_promptly(&name, encode(&Intent { claim, first, ids: Intent::ids_of(&head), room })).await?;
+        if let Err(error) = self.confirm(writer, Some(&name)).await {
             store.discard(&name).await.ok();
             return Err(error);
         }
@@ -269,17 +249,11 @@ impl UpdateLog {
 
     /// Fails unless this process is still the writer, and the store has no intent since its last one but this.
     pub(super) async fn confirm(&self, writer: &Writer, intent: Option<&String>) -> Result<()> {
-        self.require(self.check_claim(writer, intent).await?)
-    }
-
-    async fn check_claim(&self, writer: &Writer, intent: Option<&String>) -> Result<Check> {
+        let own = Vec::from_iter(writer.last_intent.iter().chain(intent).cloned());
         let last = writer.last_intent.as_ref().and_then(|it| shelf::position_of(it));
-        let listing = self.list_writers(last.unwrap_or(writer.began_above + 1)).await?;
-        let is_as_left = listing.intents.iter().filter(|&it| Some(it) != intent).eq(&writer.last_intent);
-        Ok(Check { highest: listing.claims.last().copied(), is_as_left })
-    }
-
-    fn require(&self, check: Check) -> Result<()> {
+        let since = last.unwrap_or(writer.began_above + 1);
+        let listing = self.list_writers(since).await?;
+        let check = Check { highest: listing.claims.last().copied(), is_as_left: listing.intents == own };
         anyhow::ensure!(self.seat.lock().confirm(check), Deposed);
         Ok(())
     }

@@ -188,10 +188,6 @@ impl Objects for Line {
         }))
     }
 
-    fn grace(&self) -> Duration {
-        Duration::from_millis(300)
-    }
-
     fn lists_in_order(&self) -> bool {
         true
     }

@@ -32,10 +32,7 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use charter::{CustomerKey, Digest, Erasure, ErasureBounds, LogCursor, Secret};
 use data::{Description, Preprocessing, RowBinner, Rows, Source};
-use futures::{
-    FutureExt,
-    future::{BoxFuture, OptionFuture},
-};
+use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -71,9 +68,6 @@ struct TestStore {
     /// Draws how often each call lets other tasks go first.
     delays: Mutex<Option<ChaCha8Rng>>,
     settling: Mutex<Duration>,
-    grace: Mutex<Duration>,
-    /// The next put of an intent lands only once this has fired.
-    intent_waits_for: Mutex<Option<tokio::sync::oneshot::Receiver<()>>>,
 }
 
 impl TestStore {
@@ -99,9 +93,7 @@ impl TestStore {
 impl Objects for TestStore {
     fn put<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, Result<()>> {
         self.calls.lock().push(if name.starts_with(shelf::WRITER) { "put intent" } else { "put" }.into());
-        let gate = self.intent_waits_for.lock().take_if(|_| shelf::intended_by(name).is_some());
         async move {
-            OptionFuture::from(gate).await;
             self.write(name)
                 .await
                 .inspect_err(|_| _ = self.late.lock().insert(name.into(), bytes.clone()))?;
@@ -151,10 +143,6 @@ impl Objects for TestStore {
 
     fn is_held(&self) -> BoxFuture<'_, Result<bool>> {
         async { Ok(*self.is_held.lock()) }.boxed()
-    }
-
-    fn grace(&self) -> Duration {
-        *self.grace.lock()
     }
 
     fn settling(&self) -> Duration {

@@ -28,60 +28,6 @@ impl Member {
         self.restore(&before);
         intent
     }
-
-    fn with_grace() -> Self {
-        let member = Self::default();
-        *member.store.grace.lock() = Duration::from_millis(300);
-        member
-    }
-
-    /// Commits a submission whose intent lands only once `meanwhile` has ended.
-    async fn commit_around<T>(
-        &self,
-        log: &UpdateLog,
-        submission: Submission,
-        meanwhile: impl Future<Output = T>,
-    ) -> (Result<Vec<Appended>>, T) {
-        let (open, gate) = tokio::sync::oneshot::channel();
-        *self.store.intent_waits_for.lock() = Some(gate);
-        let group = [submission];
-        futures::join!(log.append_in(log.tenure().unwrap(), &group), meanwhile.inspect(|_| drop(open)))
-    }
-}
-
-#[tokio::test]
-async fn rows_check_the_claim_while_their_intent_is_on_its_way_and_an_erasure_only_afterwards() {
-    for (submission, is_beside) in [(rows("ann,2"), true), (erasure("erasure", "ann"), false)] {
-        let member = Member::with_grace();
-        let log = member.embedder().await;
-        send(&log, rows("ann,1")).await;
-        member.store.calls.lock().clear();
-        let listings = async || member.store.calls.lock().iter().filter(|it| it.starts_with("list")).count();
-        let (appended, early) = member.commit_around(&log, submission, listings()).await;
-        appended.unwrap();
-        assert_eq!((early, listings().await), (is_beside.into(), 1));
-    }
-}
-
-#[tokio::test]
-async fn a_check_does_not_count_for_an_intent_that_a_takeover_has_had_time_to_miss() {
-    let member = Member::with_grace();
-    let (old, new) = (member.embedder().await, member.embedder().await);
-    send(&old, rows("bob,1")).await;
-    let other_body = Submission { id: rows("ann,1").id, ..rows("cat,1") };
-    let (late, _) = member.commit_around(&old, rows("ann,1"), send(&new, other_body)).await;
-    assert!(late.unwrap_err().is::<Deposed>());
-    assert_eq!((member.stored("ann").await.len(), member.stored("cat").await.len()), (0, 1));
-}
-
-#[tokio::test]
-async fn an_intent_that_outlasts_the_grace_costs_a_second_listing_and_no_takeover() {
-    let member = Member::with_grace();
-    let log = member.embedder().await;
-    send(&log, rows("bob,1")).await;
-    let tenure = log.tenure();
-    member.commit_around(&log, rows("ann,1"), async { member.wait(DAY) }).await.0.unwrap();
-    assert!(log.tenure() == tenure && served(&log, "ann").await.is_some());
 }
 
 #[tokio::test]

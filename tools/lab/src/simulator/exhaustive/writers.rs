@@ -1,8 +1,7 @@
 //! The embedders of one member, taking over from each other as in `updates::log::writing`.
 //!
 //! A process that is paused or dead is one that is given no turn. A put that has failed may land at any later time.
-//! There are no wall clocks, which is as bad as any wrong one: a position is just above the highest that its writer knows of.
-//! The grace is taken for what it guarantees: once a process has waited it out, it has run out for every earlier listing.
+//! There are no clocks, which is as bad as any wrong one: a position is just above the highest that its writer knows of.
 
 use std::collections::BTreeSet;
 
@@ -37,7 +36,6 @@ enum Shortcut {
     Intents,
     CheckingTheClaim,
     CheckingTheLastIntent,
-    WaitingOutTheGrace,
     ReadingTheLogLast,
     NumberingAboveIntents,
     NamingIntents,
@@ -92,15 +90,6 @@ struct Process {
     call: Option<(u8, Submission)>,
     memory: BTreeSet<Object>,
     last: Option<u8>,
-    early_check: Option<EarlyCheck>,
-}
-
-/// A listing that has overtaken its intent, and whose grace has not run out.
-#[derive(Clone, Copy, Debug, PartialEq, Hash)]
-struct EarlyCheck {
-    check: Check,
-    /// A bit for each process that has put a claim since.
-    later_claimants: u8,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
@@ -124,7 +113,6 @@ struct World {
 enum Move {
     Call(usize, Submission),
     Turn(usize),
-    ListEarly(usize),
     FailPut(usize),
     Land(Object),
     BackUp,
@@ -199,35 +187,8 @@ impl Member {
         self.number(process).map_or(Step::Idle, first)
     }
 
-    fn list(&self, world: &mut World, at: usize, batch: Batch) -> Check {
-        let (last, store) = (world.processes[at].last, &world.store);
-        let is_listed =
-            |name| store.contains(&Object::Mark(name)) || intents(store).any(|it| it.name == name);
-        let is_as_left = self.skips(Shortcut::Intents)
-            || self.skips(Shortcut::CheckingTheLastIntent)
-            || last.is_none_or(is_listed);
-        let highest = if self.skips(Shortcut::CheckingTheClaim) { Some(batch.claim) } else { highest(store) };
-        let has_no_trace = |last| batches(store).chain(intents(store)).all(|it| it.name != last);
-        world.was_blind |= is_as_left && highest == Some(batch.claim) && last.is_some_and(has_no_trace);
-        Check { highest, is_as_left }
-    }
-
     /// Ends the process's call to the store, and returns its next.
     fn turn(&self, world: &mut World, at: usize) -> Step {
-        let step = world.processes[at].step;
-        for early in world.processes.iter_mut().map(|it| &mut it.early_check) {
-            match step {
-                Step::PutClaim(_) => early.iter_mut().for_each(|it| it.later_claimants |= 1 << at),
-                Step::ReadIntents(_) if !self.skips(Shortcut::WaitingOutTheGrace) => {
-                    early.take_if(|it| it.later_claimants >> at & 1 == 1);
-                }
-                _ => {}
-            }
-        }
-        let check = match step {
-            Step::Check(batch) => Some(self.list(world, at, batch)),
-            _ => world.processes[at].early_check.take().map(|it| it.check),
-        };
         let (process, store) = (&mut world.processes[at], &mut world.store);
         store.extend(process.step.put());
         let reads_the_log_first = self.skips(Shortcut::ReadingTheLogLast);
@@ -257,12 +218,22 @@ impl Member {
                 process.seat.begin(bid);
                 return self.commit(process);
             }
-            Step::PutIntent(batch) | Step::Check(batch) => {
-                let Some(check) = check else { return Step::Check(batch) };
+            Step::PutIntent(batch) => return Step::Check(batch),
+            Step::Check(batch) => {
+                let is_listed =
+                    |name| store.contains(&Object::Mark(name)) || intents(store).any(|it| it.name == name);
+                let has_last = process.last.is_none_or(is_listed);
+                let is_as_left = self.skips(Shortcut::Intents)
+                    || store.contains(&Object::Intent(batch))
+                        && (has_last || self.skips(Shortcut::CheckingTheLastIntent));
+                let highest =
+                    if self.skips(Shortcut::CheckingTheClaim) { Some(batch.claim) } else { highest(store) };
                 // The intent stays, as if its deletion had failed.
-                if !process.seat.confirm(check) {
+                if !process.seat.confirm(Check { highest, is_as_left }) {
                     return Step::Idle;
                 }
+                let has_no_trace = |last| batches(store).chain(intents(store)).all(|it| it.name != last);
+                world.was_blind |= process.last.is_some_and(has_no_trace);
                 if !self.skips(Shortcut::Intents) {
                     return Step::PutBatch(batch);
                 }
@@ -315,7 +286,6 @@ impl Model for Member {
             call: None,
             memory: BTreeSet::new(),
             last: None,
-            early_check: None,
         };
         vec![World { processes: (0..self.processes).map(process).collect(), ..World::default() }]
     }
@@ -329,9 +299,6 @@ impl Model for Member {
                 moves.push(Move::Turn(at));
             } else if world.calls < self.calls {
                 moves.extend(submissions.clone().map(|it| Move::Call(at, it)));
-            }
-            if matches!(process.step, Step::PutIntent(_)) && process.early_check.is_none() {
-                moves.push(Move::ListEarly(at));
             }
             if process.step.put().is_some() && world.failed_puts < self.failed_puts {
                 moves.push(Move::FailPut(at));
@@ -361,14 +328,7 @@ impl Model for Member {
                 }
             }
             Move::Turn(at) => (at, self.turn(&mut world, at)),
-            Move::ListEarly(at) => {
-                let Step::PutIntent(batch) = world.processes[at].step else { return None };
-                let check = self.list(&mut world, at, batch);
-                world.processes[at].early_check = Some(EarlyCheck { check, later_claimants: 0 });
-                return Some(world);
-            }
             Move::FailPut(at) => {
-                world.processes[at].early_check = None;
                 world.late.extend(world.processes[at].step.put());
                 world.failed_puts += 1;
                 world.processes[at].seat.resign();
@@ -430,7 +390,6 @@ fn no_step_of_a_takeover_or_a_commit_can_be_left_out() {
         (Intents, PAUSES),
         (CheckingTheClaim, PAUSES),
         (CheckingTheLastIntent, RESTORES),
-        (WaitingOutTheGrace, PAUSES),
         (ReadingTheLogLast, PAUSES),
         (NumberingAboveIntents, PAUSES),
         (NamingIntents, PAUSES),
