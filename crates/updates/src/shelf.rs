@@ -100,6 +100,10 @@ pub fn claim(claim: Claim) -> String {
     format!("{WRITER}/claim-{claim}")
 }
 
+pub fn loose_name(head: &Head) -> String {
+    format!("{LOG}/{:016}-{}-{}", head.position, head.id.stream, head.id.number)
+}
+
 pub fn intent_of(head: &Head) -> String {
     format!("{WRITER}/{:016}-{}", head.position, head.id.stream)
 }
@@ -221,7 +225,7 @@ pub async fn write(store: &dyn Objects, object: &Encoded) -> Result<String> {
         let name = write_pack(store, object).await?;
         return write_summary(store, &object.pack.label.batches, &[], false).await.map(|_| name);
     };
-    let name = format!("{LOG}/{:016}-{}-{}", head.position, head.id.stream, head.id.number);
+    let name = loose_name(head);
     store.put_promptly(&name, object.bytes.clone()).await.map(|()| name)
 }
 

@@ -33,6 +33,9 @@ impl Surroundings {
     }
 }
 
+/// Nothing can land until this is awaited.
+pub type PreparedPut<'a> = BoxFuture<'a, Result<()>>;
+
 /// A member's store. As in [`Store`], a put that failed may still take effect, at any later time, or on
 /// only one server.
 pub trait Objects: Send + Sync {
@@ -40,6 +43,11 @@ pub trait Objects: Send + Sync {
     /// See [`Store::put_promptly`].
     fn put_promptly<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, Result<()>> {
         self.put(name, bytes)
+    }
+    /// See [`Store::prepare_put`].
+    fn prepare_put<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, Result<PreparedPut<'a>>> {
+        let put = async move { self.put_promptly(name, bytes).await };
+        async move { Ok(put.boxed()) }.boxed()
     }
     fn get<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<Option<Bytes>>>;
     fn get_part<'a>(&'a self, name: &'a str, range: Range<u64>) -> BoxFuture<'a, Result<Option<Bytes>>>;

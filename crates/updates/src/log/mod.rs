@@ -32,14 +32,14 @@ use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
 pub use self::writing::{Deposed, Tenure};
 use crate::{
     Appended, BatchSet, Clock, Fetched, Index, LoggedRow, Loss, Submission, Surroundings,
-    batch::{Batch, Content},
+    batch::{Batch, Content, Head},
     intent::{Attempts, Unfinished},
     journal::Journal,
     numbering::{Draft, NOTES, Start, StreamEnd, has_only_notes, highest_shown},
-    pack::{Encoded, Pack},
+    pack::Encoded,
     reader::{Depth, Reader},
     shelf::{self, ATTEMPTS, CALLS, KEEPS_CHANGING},
-    surroundings::work,
+    surroundings::{PreparedPut, work},
 };
 
 type Guard = dyn Fn() -> BoxFuture<'static, bool> + Send + Sync;
@@ -501,7 +501,7 @@ impl UpdateLog {
     }
 
     async fn try_to_commit(&self, writer: &mut Writer, contents: &[Content]) -> Result<Arc<Encoded>> {
-        let tenure = self.become_writer(writer).await?;
+        let tenure = self.become_writer(writer, |_| true).await?;
         let numbered = {
             let index = self.index();
             // The bank's copy of an erasure may be the last, and its write-off may give one up.
@@ -518,22 +518,26 @@ impl UpdateLog {
         self.put_as_writer(writer, tenure, numbered, BTreeMap::new()).await
     }
 
-    async fn put(&self, writer: &mut Writer, batch: Batch) -> Result<Arc<Encoded>> {
-        let end = StreamEnd::of(&batch.head);
-        self.own_streams.lock().insert(batch.head.id.stream);
-        let stream = match batch.head.repairs_from {
+    async fn put(
+        &self,
+        writer: &mut Writer,
+        head: &Head,
+        object: &Arc<Encoded>,
+        put: PreparedPut<'_>,
+    ) -> Result<()> {
+        self.own_streams.lock().insert(head.id.stream);
+        let stream = match head.repairs_from {
             Some(_) => &mut writer.repairs,
-            None if has_only_notes(batch.head.id.stream) => &mut writer.notes,
+            None if has_only_notes(head.id.stream) => &mut writer.notes,
             None => &mut writer.stream,
         };
         *stream = None;
-        let object = Encoded::of(Pack::of([batch])).await;
         // A successor may acknowledge a retry as soon as the batch has landed, however late this put is answered.
         let began = self.clock.uptime();
-        let name = shelf::write(&*self.reader.store, &object).await?;
-        self.reader.add_loose(vec![(name, object.clone())], Some(began)).await?;
-        *stream = Some(end);
+        put.await?;
+        self.reader.add_loose(vec![(shelf::loose_name(head), object.clone())], Some(began)).await?;
+        *stream = Some(StreamEnd::of(head));
         self.changes.send_replace(());
-        Ok(object)
+        Ok(())
     }
 }

@@ -26,7 +26,7 @@ use super::{UpdateLog, Writer};
 use crate::{
     batch::{Batch, Content},
     intent::Intent,
-    pack::{Encoded, decode, encode},
+    pack::{Encoded, Pack, decode, encode},
     reader::Depth,
     shelf::{self, CALLS, FORMER_INTENTS, WRITER},
 };
@@ -44,7 +44,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(3);
 pub struct Deposed;
 
 /// One process's time as the writer. What was decided from its memory holds only in that time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Tenure(Claim);
 
 /// The intents that commits have finished with.
@@ -67,6 +67,11 @@ impl UpdateLog {
     /// If this process is the writer, for all that it knows.
     pub fn tenure(&self) -> Option<Tenure> {
         self.seat.lock().tenure().map(Tenure)
+    }
+
+    /// That of whoever was the writer when the store was last asked, which may be this process.
+    pub fn last_known_tenure(&self) -> Option<Tenure> {
+        self.seat.lock().listed().map(Tenure)
     }
 
     /// Asks the store who writes. Calls that wait for one listing share the next.
@@ -121,18 +126,31 @@ impl UpdateLog {
 
     /// Makes this process the writer, unless it is. It fails with [`Deposed`] if another has been quicker.
     pub async fn take_over(&self) -> Result<Tenure> {
+        self.take_over_if(|_| true).await
+    }
+
+    /// Like [`Self::take_over`], but it also fails if the latest tenure is one that it may not end.
+    pub async fn take_over_if(&self, may_end: impl Fn(Tenure) -> bool) -> Result<Tenure> {
         match self.tenure() {
             Some(tenure) => Ok(tenure),
-            None => self.become_writer(&mut *self.writer.lock().await).await,
+            None => self.become_writer(&mut *self.writer.lock().await, may_end).await,
         }
     }
 
-    pub(super) async fn become_writer(&self, writer: &mut Writer) -> Result<Tenure> {
+    pub(super) async fn become_writer(
+        &self,
+        writer: &mut Writer,
+        may_end: impl Fn(Tenure) -> bool,
+    ) -> Result<Tenure> {
         if let Some(tenure) = self.tenure() {
             return Ok(tenure);
         }
         let store = &*self.reader.store;
+        let is_barred = || self.last_known_tenure().is_some_and(|it| !may_end(it));
+        // Hundreds of calls may have waited for a takeover that has just lost, and need no listing each to learn that.
+        anyhow::ensure!(!is_barred(), Deposed);
         self.find_writer().await?;
+        anyhow::ensure!(!is_barred(), Deposed);
         if self.seat.lock().listed().is_none() {
             self.copy_former_intents().await?;
         }
@@ -233,13 +251,23 @@ impl UpdateLog {
         }
         let resigning = Resigning(&self.seat);
         writer.given = head.position;
-        store.put_promptly(&name, encode(&Intent { claim, first, ids: Intent::ids_of(&head), room })).await?;
-        if let Err(error) = self.confirm(writer, Some(&name)).await {
-            store.discard(&name).await.ok();
-            return Err(error);
-        }
+        let intent = encode(&Intent { claim, first, ids: Intent::ids_of(&head), room });
+        let announce = async {
+            store.put_promptly(&name, intent).await?;
+            let confirmed = self.confirm(writer, Some(&name)).await;
+            if confirmed.is_err() {
+                store.discard(&name).await.ok();
+            }
+            confirmed
+        };
+        let batchs_name = shelf::loose_name(&head);
+        let prepare = async {
+            let object = Encoded::of(Pack::of([batch])).await;
+            Ok((store.prepare_put(&batchs_name, object.bytes.clone()).await?, object))
+        };
+        let ((), (put, object)) = futures::try_join!(announce, prepare)?;
         self.unfinished.lock().reach((head.id.stream, head.position));
-        let object = self.put(writer, batch).await?;
+        self.put(writer, &head, &object, put).await?;
         std::mem::forget(resigning);
         let mut leftovers = self.leftovers.lock();
         leftovers.to_delete.extend(writer.last_intent.replace(name.clone()));

@@ -49,6 +49,21 @@ async fn a_deposed_writer_stores_nothing_and_learns_where_its_successor_is() {
 }
 
 #[tokio::test]
+async fn calls_that_gave_up_on_one_writer_leave_the_log_to_its_successor() {
+    let member = Member::default();
+    let [dead, quick, slow] = [member.embedder().await, member.embedder().await, member.embedder().await];
+    let given_up_on = dead.take_over().await.unwrap();
+    let may_end = |tenure| tenure <= given_up_on;
+    let tenure = quick.take_over_if(may_end).await.unwrap();
+    member.store.calls.lock().clear();
+    for _ in 0..3 {
+        assert!(slow.take_over_if(may_end).await.unwrap_err().is::<Deposed>());
+    }
+    assert_eq!(*member.store.calls.lock(), ["list updates/writer"]);
+    quick.append_in(tenure, &[rows("ann,1")]).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_writer_finds_out_by_its_next_commit_that_the_store_was_put_back() {
     let member = Member::default();
     let log = member.embedder().await;

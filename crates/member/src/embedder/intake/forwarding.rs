@@ -1,6 +1,8 @@
 //! Bringing each submission to [the member's writer](commit::writer), whichever embedder it was sent to.
 //!
 //! This only saves time. An embedder that cannot reach the writer, or that is told it cannot help, takes over.
+//! It takes over only from the writer that it has given up on. Otherwise the calls that were waiting at two embedders would
+//! each depose the other's, long after one of them had won.
 
 use std::{sync::Arc, time::Duration};
 
@@ -43,6 +45,15 @@ pub struct Forwarding {
     /// Held while the way is sought, so that all the calls that wait share one search.
     way: tokio::sync::Mutex<Way>,
     deposed_at: Mutex<Option<Instant>>,
+    /// The latest writer that this embedder may take over from.
+    given_up_on: Mutex<Option<Tenure>>,
+}
+
+impl Forwarding {
+    fn give_up_on(&self, writer: Option<Tenure>) {
+        let mut latest = self.given_up_on.lock();
+        *latest = writer.max(*latest);
+    }
 }
 
 #[derive(Default)]
@@ -110,10 +121,12 @@ impl Intake {
         let may_forward = posted.repair_after.is_none() && posted.call != Call::EndRepair;
         let mut may_be_applied = None;
         for turn in 0..TURNS {
-            if may_forward
-                && turn < FORWARDED_TURNS
-                && let Some(writer) = self.other_writer().await
-            {
+            let writer = match may_forward && turn < FORWARDED_TURNS {
+                true => self.other_writer().await,
+                false => self.find_writer_unless_here().await.map(|()| None)?,
+            };
+            let tried = self.home.log.last_known_tenure();
+            if let Some(writer) = writer {
                 match writer.forward(posted, &self.home.log).await {
                     Err(Refusal(DEPOSED, _)) => {
                         self.home.log.find_writer().await.map_err(unavailable)?;
@@ -125,6 +138,7 @@ impl Intake {
                     answer => return unless_in_doubt(answer, may_be_applied),
                 }
             }
+            self.forwarding.give_up_on(tried);
             match self.take(posted).await {
                 Err(Refusal(DEPOSED, _)) => {}
                 answer => return unless_in_doubt(answer, may_be_applied),
@@ -145,6 +159,11 @@ impl Intake {
             return Ok(reply);
         }
         self.served(position, posted.named, until).await
+    }
+
+    async fn find_writer_unless_here(&self) -> Result<(), Refusal> {
+        let log = &self.home.log;
+        if log.tenure().is_some() { Ok(()) } else { log.find_writer().await.map_err(unavailable) }
     }
 
     /// `None` if this embedder is the writer, or had better become it.
@@ -180,13 +199,15 @@ impl Intake {
         if let Some(tenure) = log.tenure() {
             return Ok(tenure);
         }
+        let may_end = |tenure| Some(tenure) <= *self.forwarding.given_up_on.lock();
         let turn_ends = deposed_at.map(|at| at + timers::WRITERS_TURN).filter(|&it| it > Instant::now());
         if let Some(turn_ends) = turn_ends
+            && log.last_known_tenure().is_some_and(may_end)
             && log.other_writer().await.map_err(unavailable)?.is_some()
         {
             sleep_until(turn_ends).await;
         }
-        log.take_over().await.map_err(|error| refusal_of(&error))
+        log.take_over_if(may_end).await.map_err(|error| refusal_of(&error))
     }
 
     /// Takes a submission here.
@@ -207,13 +228,12 @@ impl Intake {
         if let Call::Served(position) = posted.call {
             return self.served(position, posted.named, Instant::now() + timers::GATEWAYS_AWAITED_FOR).await;
         }
-        let log = &self.home.log;
-        if log.tenure().is_none() {
-            log.find_writer().await.map_err(unavailable)?;
-            if log.other_writer().await.map_err(unavailable)?.is_some() {
-                return Err(deposed());
-            }
+        self.find_writer_unless_here().await?;
+        let (log, found) = (&self.home.log, self.home.log.last_known_tenure());
+        if log.other_writer().await.map_err(unavailable)?.is_some() {
+            return Err(deposed());
         }
+        self.forwarding.give_up_on(found);
         self.take(posted).await
     }
 
@@ -227,6 +247,8 @@ impl Intake {
                 Ok(_) if self.home.served_table().is_none() => {}
                 Ok(_) => {
                     if is_due && !self.home.lack.is_seen() {
+                        self.find_writer_unless_here().await.ok();
+                        self.forwarding.give_up_on(self.home.log.last_known_tenure());
                         is_due = self.prepare_to_write(false).await.is_err();
                         sleep(if is_due { timers::WRITERS_TURN } else { Duration::ZERO }).await;
                     }
