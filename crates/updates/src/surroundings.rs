@@ -112,6 +112,10 @@ impl Objects for Store {
         self.put_promptly(name, bytes).err_into().boxed()
     }
 
+    fn prepare_put<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, Result<PreparedPut<'a>>> {
+        async move { Ok(self.prepare_put(name, bytes).await?.err_into().boxed()) }.boxed()
+    }
+
     fn get<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<Option<Bytes>>> {
         self.get(name).err_into().boxed()
     }

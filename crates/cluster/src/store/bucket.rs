@@ -15,12 +15,13 @@ use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, TryStreamExt, future::select_ok};
 use http::Method;
 use object_store::{
-    GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt,
+    GetOptions, GetResult, MultipartId, ObjectMeta, ObjectStore, ObjectStoreExt,
     aws::AmazonS3,
     list::{PaginatedListOptions, PaginatedListStore},
-    multipart::MultipartStore,
+    multipart::{MultipartStore, PartId},
     path::Path as Key,
 };
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Listed, StoreConfig, endpoint::Endpoint, garage::Garage, hedge::Hedge, make::Make, replies};
@@ -88,11 +89,16 @@ pub struct Bucket {
 }
 
 /// Whether a put that is slow may be sent again at once.
-#[derive(Clone, Copy, PartialEq)]
 pub enum Haste {
     Patient,
     Prompt,
+    /// The first attempt need only end this upload.
+    SentAhead(Upload),
 }
+
+/// A multipart upload that has all its parts. No read or listing shows it until it is ended. One that never is, is left to
+/// the bucket's rule for unfinished uploads.
+pub struct Upload(MultipartId, Vec<PartId>);
 
 struct Server {
     endpoint: Endpoint,
@@ -117,21 +123,25 @@ impl Bucket {
     /// A put that is dropped sends nothing more, though what it has sent may still land.
     pub async fn put(&self, name: &str, bytes: Bytes, haste: Haste) -> Result<(), Failure> {
         let (key, bytes) = (&self.key(name), &bytes);
-        let at_stake = &AtomicUsize::new(bytes.len());
+        let (at_stake, is_prompt) = (&AtomicUsize::new(bytes.len()), matches!(haste, Haste::Prompt));
+        let ahead = &Mutex::new(if let Haste::SentAhead(upload) = haste { Some(upload) } else { None });
         let make = self.ask_endpoints(name, at_stake, |server| async move {
             let make = self.make(server).await?;
             if make == Make::Garage && self.garage.endangers(bytes.len()) {
-                timeout(SILENCE, self.garage.have_unfinished_uploads_removed(server)).await??;
-                upload(&server.client, key, bytes).await?;
+                let ahead = ahead.lock().take();
+                let upload = match ahead {
+                    Some(upload) => upload,
+                    None => self.upload_to_garage(server, key, bytes).await?,
+                };
+                upload.end(&server.client, key, bytes).await?;
                 // Another put or a deletion may have followed, so any outcome will do but for an unreadable object.
                 self.read(server, key, None, at_stake).await?;
             } else if bytes.len() > PART_BYTES {
-                upload(&server.client, key, bytes).await?;
+                Upload::of(&server.client, key, bytes).await?.end(&server.client, key, bytes).await?;
             } else {
                 let put = || server.client.put(key, bytes.clone().into());
                 let sending = Duration::from_millis(bytes.len() as u64 / USUAL_UPLOAD_BYTES_PER_MS);
-                let put =
-                    if haste == Haste::Prompt { self.puts.call(sending, put).boxed() } else { put().boxed() };
+                let put = if is_prompt { self.puts.call(sending, put).boxed() } else { put().boxed() };
                 timeout(patience_with(bytes), put).await??;
             }
             Ok(make)
@@ -139,6 +149,21 @@ impl Bucket {
         // The others have no folders to lose, and the listing would walk every deleted name that they keep.
         let folder = name.rsplit_once('/').map_or("", |(folder, _)| folder);
         if make.await? == Make::Unknown { self.have_listed(folder).await } else { Ok(()) }
+    }
+
+    /// Makes the first two of the four calls that a put to an old Garage takes. Any other put has nothing to send ahead.
+    pub async fn send_ahead(&self, name: &str, bytes: &Bytes) -> Result<Haste, Failure> {
+        if self.make.get() != Some(&Make::Garage) || !self.garage.endangers(bytes.len()) {
+            return Ok(Haste::Prompt);
+        }
+        let (key, at_stake) = (&self.key(name), &AtomicUsize::new(bytes.len()));
+        let upload = self.ask_endpoints(name, at_stake, |server| self.upload_to_garage(server, key, bytes));
+        upload.await.map(Haste::SentAhead)
+    }
+
+    async fn upload_to_garage(&self, server: &Endpoint, key: &Key, bytes: &Bytes) -> Result<Upload, Failure> {
+        timeout(SILENCE, self.garage.have_unfinished_uploads_removed(server)).await??;
+        Upload::of(&server.client, key, bytes).await
     }
 
     /// Calls do not wait for each other's answer, since one may have gone to a silent server.
@@ -462,15 +487,20 @@ fn patience_with(sent: &[u8]) -> Duration {
     SILENCE + Duration::from_secs(sent.len() as u64 / SLOWEST_UPLOAD_BYTES_PER_S)
 }
 
-/// Sends an object as a multipart upload. One that fails is left to the bucket's rule for unfinished uploads.
-async fn upload(server: &AmazonS3, key: &Key, bytes: &Bytes) -> Result<(), Failure> {
-    let (upload, mut parts) = (timeout(SILENCE, server.create_multipart(key)).await??, Vec::new());
-    for (number, part) in bytes.chunks(PART_BYTES).enumerate() {
-        let sent = server.put_part(key, &upload, number, bytes.slice_ref(part).into());
-        parts.push(timeout(patience_with(part), sent).await??);
+impl Upload {
+    async fn of(server: &AmazonS3, key: &Key, bytes: &Bytes) -> Result<Self, Failure> {
+        let (id, mut parts) = (timeout(SILENCE, server.create_multipart(key)).await??, Vec::new());
+        for (number, part) in bytes.chunks(PART_BYTES).enumerate() {
+            let sent = server.put_part(key, &id, number, bytes.slice_ref(part).into());
+            parts.push(timeout(patience_with(part), sent).await??);
+        }
+        Ok(Self(id, parts))
     }
-    timeout(patience_with(bytes), server.complete_multipart(key, &upload, parts)).await??;
-    Ok(())
+
+    async fn end(self, server: &AmazonS3, key: &Key, bytes: &Bytes) -> Result<(), Failure> {
+        timeout(patience_with(bytes), server.complete_multipart(key, &self.0, self.1)).await??;
+        Ok(())
+    }
 }
 
 async fn download(found: GetResult, mut on_progress: impl FnMut()) -> Result<Bytes, Failure> {

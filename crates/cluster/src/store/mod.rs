@@ -224,6 +224,20 @@ impl Store {
         self.put_with(name, bytes, Haste::Prompt).await
     }
 
+    /// Does as much of a [prompt put](Self::put_promptly) as no reader can see, and returns the rest, which may be dropped.
+    pub async fn prepare_put<'a>(
+        &'a self,
+        name: &'a str,
+        bytes: Bytes,
+    ) -> Result<impl Future<Output = Result<(), StoreError>> + 'a, StoreError> {
+        check(name)?;
+        let haste = match self.places(name).next() {
+            Some(Place::Bucket(bucket)) => bucket.send_ahead(name, &bytes).await,
+            _ => Ok(Haste::Prompt),
+        };
+        Ok(self.put_with(name, bytes, haste.map_err(|failure| self.unwritten(name, &failure))?))
+    }
+
     async fn put_with(&self, name: &str, bytes: Bytes, haste: Haste) -> Result<(), StoreError> {
         check(name)?;
         if let Some(quota) = &self.quota {

@@ -50,6 +50,36 @@ async fn only_a_large_object_on_a_garage_that_may_be_old_is_sent_as_an_upload() 
 }
 
 #[tokio::test]
+async fn a_prepared_put_sends_an_old_garage_its_bytes_once_and_ahead_and_shows_nothing_until_it_is_awaited() {
+    for (version, sent_ahead) in [(None, large()), (Some("2.6"), Bytes::new())] {
+        let ((server, _), garage_version) = (start_as_garage(), version.map(String::from));
+        let store = open(&server, |config| impatient(StoreConfig { garage_version, ..config }));
+        store.put("first", Bytes::new()).await.unwrap();
+        let put = store.prepare_put(NAME, large()).await.unwrap();
+        assert!(*server.part.lock() == sent_ahead && !server.objects.lock().contains_key(NAME));
+        put.await.unwrap();
+        assert_eq!(store.get(NAME).await.unwrap(), Some(large()));
+        assert_eq!(*server.uploads.lock(), usize::from(version.is_none()));
+    }
+}
+
+#[tokio::test]
+async fn a_prepared_put_to_garages_full_disks_is_sent_anew_once_there_is_room() {
+    let (server, store) = start_as_garage();
+    store.put("first", Bytes::new()).await.unwrap();
+    *server.is_full.lock() = true;
+    let put = store.prepare_put(NAME, large()).await.unwrap();
+    let make_room = async {
+        while *server.uploads.lock() < 2 {
+            store.list("log").await.unwrap();
+        }
+        *server.is_full.lock() = false;
+    };
+    tokio::join!(put, make_room).0.unwrap();
+    assert_eq!(store.get(NAME).await.unwrap(), Some(large()));
+}
+
+#[tokio::test]
 async fn the_rule_for_unfinished_uploads_is_added_once_and_beside_the_operators_own() {
     let (server, _) = start_as_garage();
     let own = "<Rule><ID>retention</ID></Rule>";
