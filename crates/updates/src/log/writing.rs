@@ -19,17 +19,14 @@ use commit::{
     claim::Claim,
     writer::{Check, Seat},
 };
-use futures::{
-    TryFutureExt,
-    future::{OptionFuture, join_all, try_join_all},
-};
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 
 use super::{UpdateLog, Writer};
 use crate::{
     batch::{Batch, Content},
     intent::Intent,
-    pack::{Encoded, decode, encode},
+    pack::{Encoded, Pack, decode, encode},
     reader::Depth,
     shelf::{self, CALLS, FORMER_INTENTS, WRITER},
 };
@@ -47,7 +44,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(3);
 pub struct Deposed;
 
 /// One process's time as the writer. What was decided from its memory holds only in that time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Tenure(Claim);
 
 /// The intents that commits have finished with.
@@ -66,15 +63,15 @@ impl Drop for Resigning<'_> {
     }
 }
 
-/// How much of another process's wait this one may count on, since their clocks may run at different rates.
-fn less_drift(wait: Duration) -> Duration {
-    wait * 9 / 10
-}
-
 impl UpdateLog {
     /// If this process is the writer, for all that it knows.
     pub fn tenure(&self) -> Option<Tenure> {
         self.seat.lock().tenure().map(Tenure)
+    }
+
+    /// That of whoever was the writer when the store was last asked, which may be this process.
+    pub fn last_known_tenure(&self) -> Option<Tenure> {
+        self.seat.lock().listed().map(Tenure)
     }
 
     /// Asks the store who writes. Calls that wait for one listing share the next.
@@ -91,7 +88,7 @@ impl UpdateLog {
     }
 
     async fn list_writers(&self, start: u64) -> Result<shelf::Writers> {
-        let began = self.clock.lease_time();
+        let began = self.clock.uptime();
         let listing = shelf::list_writers(&*self.reader.store, start).await?;
         let mut confirmed = self.confirmed.lock();
         if confirmed.is_none_or(|(_, last)| last <= began) {
@@ -102,12 +99,13 @@ impl UpdateLog {
 
     fn is_confirmed_within(&self, time: Duration) -> bool {
         let (tenure, confirmed) = (self.tenure(), *self.confirmed.lock());
-        confirmed.is_some_and(|(highest, at)| Some(highest) == tenure && self.clock.lease_time() < at + time)
+        confirmed.is_some_and(|(highest, at)| Some(highest) == tenure && self.clock.uptime() < at + time)
     }
 
     /// Whether the index has every erasure that any embedder has stored.
     pub fn knows_every_erasure(&self) -> bool {
-        self.is_confirmed_within(less_drift(LEASE)) && !self.may_be_behind()
+        // The margin is for clocks that run at different rates.
+        self.is_confirmed_within(LEASE * 9 / 10) && !self.may_be_behind()
     }
 
     /// Whether [`Self::find_writer`] would keep [`Self::knows_every_erasure`] true for longer.
@@ -128,25 +126,37 @@ impl UpdateLog {
 
     /// Makes this process the writer, unless it is. It fails with [`Deposed`] if another has been quicker.
     pub async fn take_over(&self) -> Result<Tenure> {
+        self.take_over_if(|_| true).await
+    }
+
+    /// Like [`Self::take_over`], but it also fails if the latest tenure is one that it may not end.
+    pub async fn take_over_if(&self, may_end: impl Fn(Tenure) -> bool) -> Result<Tenure> {
         match self.tenure() {
             Some(tenure) => Ok(tenure),
-            None => self.become_writer(&mut *self.writer.lock().await).await,
+            None => self.become_writer(&mut *self.writer.lock().await, may_end).await,
         }
     }
 
-    pub(super) async fn become_writer(&self, writer: &mut Writer) -> Result<Tenure> {
+    pub(super) async fn become_writer(
+        &self,
+        writer: &mut Writer,
+        may_end: impl Fn(Tenure) -> bool,
+    ) -> Result<Tenure> {
         if let Some(tenure) = self.tenure() {
             return Ok(tenure);
         }
         let store = &*self.reader.store;
+        let is_barred = || self.last_known_tenure().is_some_and(|it| !may_end(it));
+        // Hundreds of calls may have waited for a takeover that has just lost, and need no listing each to learn that.
+        anyhow::ensure!(!is_barred(), Deposed);
         self.find_writer().await?;
+        anyhow::ensure!(!is_barred(), Deposed);
         if self.seat.lock().listed().is_none() {
             self.copy_former_intents().await?;
         }
         let bid = self.seat.lock().bid();
         store.put_promptly(&shelf::claim(bid), encode(&self.address)).await?;
         writer.claimed_at = self.clock.uptime();
-        self.clock.until(writer.claimed_at + store.grace()).await;
         let listing = self.list_writers(self.reader.start()).await?;
         self.seat.lock().hear(listing.claims.last().copied());
         anyhow::ensure!(listing.claims.last() == Some(&bid), Deposed);
@@ -239,27 +249,25 @@ impl UpdateLog {
         if head.contents().any(|it| matches!(it, Content::Erasure { .. })) {
             self.clock.until(writer.claimed_at + LEASE).await;
         }
-        // No clock may have a part in an erasure, and notes are in no hurry.
-        let has_only_rows = head.contents().all(|it| matches!(it, Content::Rows(_)));
-        let grace = if has_only_rows { store.grace() } else { Duration::ZERO };
         let resigning = Resigning(&self.seat);
         writer.given = head.position;
         let intent = encode(&Intent { claim, first, ids: Intent::ids_of(&head), room });
-        let began = self.clock.lease_time();
-        let put = store.put_promptly(&name, intent).map_ok(|()| self.clock.lease_time() - began);
-        let beside = OptionFuture::from((!grace.is_zero()).then(|| self.check_claim(writer, Some(&name))));
-        let (took, beside) = futures::join!(put, beside);
-        let took = took?;
-        let checked = match beside.filter(|_| took < less_drift(grace)) {
-            Some(check) => check.and_then(|it| self.require(it)),
-            None => self.confirm(writer, Some(&name)).await,
+        let announce = async {
+            store.put_promptly(&name, intent).await?;
+            let confirmed = self.confirm(writer, Some(&name)).await;
+            if confirmed.is_err() {
+                store.discard(&name).await.ok();
+            }
+            confirmed
         };
-        if let Err(error) = checked {
-            store.discard(&name).await.ok();
-            return Err(error);
-        }
+        let batchs_name = shelf::loose_name(&head);
+        let prepare = async {
+            let object = Encoded::of(Pack::of([batch])).await;
+            Ok((store.prepare_put(&batchs_name, object.bytes.clone()).await?, object))
+        };
+        let ((), (put, object)) = futures::try_join!(announce, prepare)?;
         self.unfinished.lock().reach((head.id.stream, head.position));
-        let object = self.put(writer, batch).await?;
+        self.put(writer, &head, &object, put).await?;
         std::mem::forget(resigning);
         let mut leftovers = self.leftovers.lock();
         leftovers.to_delete.extend(writer.last_intent.replace(name.clone()));
@@ -269,17 +277,11 @@ impl UpdateLog {
 
     /// Fails unless this process is still the writer, and the store has no intent since its last one but this.
     pub(super) async fn confirm(&self, writer: &Writer, intent: Option<&String>) -> Result<()> {
-        self.require(self.check_claim(writer, intent).await?)
-    }
-
-    async fn check_claim(&self, writer: &Writer, intent: Option<&String>) -> Result<Check> {
+        let own = Vec::from_iter(writer.last_intent.iter().chain(intent).cloned());
         let last = writer.last_intent.as_ref().and_then(|it| shelf::position_of(it));
-        let listing = self.list_writers(last.unwrap_or(writer.began_above + 1)).await?;
-        let is_as_left = listing.intents.iter().filter(|&it| Some(it) != intent).eq(&writer.last_intent);
-        Ok(Check { highest: listing.claims.last().copied(), is_as_left })
-    }
-
-    fn require(&self, check: Check) -> Result<()> {
+        let since = last.unwrap_or(writer.began_above + 1);
+        let listing = self.list_writers(since).await?;
+        let check = Check { highest: listing.claims.last().copied(), is_as_left: listing.intents == own };
         anyhow::ensure!(self.seat.lock().confirm(check), Deposed);
         Ok(())
     }
