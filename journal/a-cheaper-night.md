@@ -45,7 +45,7 @@ These come from profiles on a busy machine, before and partway through, and not 
 | change | before | after |
 |---|---|---|
 | The bank hashes an ID twice, where it did five times. Its sort carries four bytes of the key, and one pass makes the fingerprint, the tag and the held-out lot. With the next row: the coordinator's short hashes | 1.6 | 0.8 |
-| [Short hashes](../crates/charter/src/hashing.rs) lay each block out ahead: the members' | 1.3 | 0.9 |
+| Short hashes lay each block out ahead, which [was taken out again](#short-hashes): the members' | 1.3 | 0.9 |
 | [Narrow towers](../crates/model/src/kernel/shallow.rs) keep a row in each lane, and no hidden unit is stored | 0.85 | 0.18 |
 | Merging streams its entries past the roster, and finds repeats with a bitmap instead of a sort | 1.0 | 0.45 |
 | The alerts' tests go through tiles of rows, and their history moves in runs | 0.6 | 0.3 |
@@ -62,12 +62,12 @@ And up to 32 small shards of a table go to the store at once, where 8 did.
 | `blake3::hash` | 114 to 128 |
 | 16 `Hasher`s, all filled and then all finished | 100 |
 | the library's compression function on 32 prepared blocks | 75 to 80, and the preparing besides |
-| **the same in a ring, with the preparing in its shadow** | **77** |
+| the same in a ring, with the preparing in its shadow | 77 |
 | its portable version, or the two in turn so that they use different units | 82 to 106 |
 | its `hash_many`, 16 side by side | 7.5 |
 
 `hash_many` takes only whole blocks, whose length goes into the hash. So it would change every key and seal. A format whose leaves were padded to 64 bytes would save 0.8 µs, and a new key 0.5.
-The compression function is public but left out of the library's documents, so an upgrade may break the build. A test compares every length with the plain function. The compiler did not vectorise the library's SipHash.
+**The ring is not shipped**, though the figures above had it. It called the compression function, which the library leaves out of its documents, with the specification's constants and flags. That is a piece of a hash of our own, and we write none. It is in `git show 949669ee:crates/charter/src/hashing.rs`. The compiler did not vectorise the library's SipHash.
 
 ## What stands in the way
 

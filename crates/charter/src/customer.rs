@@ -170,7 +170,6 @@ impl CustomerKey {
         Self(blake3::hash(id).into())
     }
 
-    /// The keys of many IDs, in two thirds of the time that each would take alone.
     pub fn of_each<'a>(ids: impl IntoIterator<Item = &'a [u8]>) -> Vec<Self> {
         let ids = ids.into_iter();
         let mut keys = Vec::with_capacity(ids.size_hint().0);
