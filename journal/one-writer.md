@@ -59,11 +59,74 @@ A rollback after 1.4 million changed rows took 13.3, 14.2 and 13.7 s.
 
 An idle consortium of five members with two replicas made 3.6 listings and 41 gets a second on MinIO, where it had made 95 listings. That was before any update. It also needed the changes to the trainers and the bank's nodes.
 
+## Where a row's time goes
+
+Clock readings were added to a build without link-time optimisation, and joined by position. The feed was the one above, in one run of 1,000 submissions, on a busy machine. That build missed the target too, with a p99 of 1.47 s.
+
+| ms | p50 | p90 | p99 | mean of the slowest 1% of rows | spent on |
+|---|---|---|---|---|---|
+| from the client to the writer | 3 | 5 | 11 | 3 | sending |
+| reading the rows | 49 | 122 | 163 | 54 | a get, which checks the table's TOML file. 3 ms is computing |
+| waiting for the last commit | 1 | 115 | 464 | **778** | the store |
+| the intent | 41 | 116 | 152 | 86 | the store |
+| the check | 40 | 112 | 143 | 172 | the store |
+| the batch | 41 | 112 | 151 | 183 | the store |
+| the journal, beside the reply | 1 | 2 | 5 | 1 | a disk in memory |
+| embedding and signing | 3 | 6 | 14 | 10 | computing |
+| **until the reply is signed** | **256** | **387** | **918** | **1,287** | 96% is waiting for the store |
+| from then until it is reported as served | 346 | 498 | 804 | 535 | [the bank](replies-and-entries.md) |
+
+While a row must be in the store before it counts, the limit is one put and 10 ms of work: 50 ms at the median, and 150 at p99. With three calls it is 150 and 330.
+
+The slowest rows all stood behind one call that took over a second although it had been repeated. A repeat is slow as often as any call, and one such stall holds up seven of a member's submissions, which is nearly 1% of the run.
+
+## Making it quicker
+
+The model's figures are from a queue with this store's waits, as p50 and p99 in ms until the batch is stored. It gave 227 and 473 for the first row's feed, where a run with no such stall gave 247 and 514.
+
+| | model, 5 submissions a second | model, 25 | outcome |
+|---|---|---|---|
+| as above | 227, 473 | 289, 568 | |
+| **no get** | 168, 401 | 242, 506 | Built, and measured at 195 against 256. The store's word on the TOML file is renewed in the background. |
+| **up to three repeats** | | | Built. It cannot move the median. |
+| the next commit's intent and check beside this one's batch | 153, 343 | 233, 451 | Not built. The batches must still land in order, so a busy writer gains little, and makes 60% more calls. |
+| that with three commits under way, and repeats after 60 ms | 142, 296 | 223, 393 | Not built. It makes over twice the calls, and all of a Garage bucket's go to three of its servers. |
+| the intent and the check side by side, and a takeover waits 300 ms | | | Built, model-checked, measured at 153 against 195, and **taken out**. One body for one ID then rests on two clocks, and a paused virtual machine's may stop. It is [a patch](one-writer.patch). |
+| a lease in place of the check | 100, 261 | 164, 378 | Not built, for the same reason. |
+| a peer keeps the intents, and only the batch is put | 42, 144 | 75, 225 | Not built. With the writer paused and that peer's disk lost, a successor must wait for an operator or risk a second body. |
+| **an old Garage gets the batch's bytes beside the intent** | | | Built. A put there is four calls, and no reader sees the first two. **Its gain is not shown.** Four pairs of runs on an overloaded machine gave medians of 0.33, 0.51, 0.98 and 1.29 s without it, and 0.21, 0.55, 0.86 and 1.41 with it. |
+
 ## Whether followers are needed
 
-A follower's disk would commit a batch in place of the store, at the member and at the bank. A pay run and a dead embedder do not need that. **The target of 1 s probably does.**
+A follower's disk would commit a batch in place of the store, in about 5 ms. **They are not built**, since the target should be met without them. By the model the member now takes 0.4 s at p99, and the bank's half was measured at 0.39 s. Those tails seldom meet in one row. The whole has yet to be run on a quiet machine.
 
-In six of the first nine runs with no death, acknowledgements stalled for about a second at least once. Each submission gets an object that is usually absent, and a repeat's 404 was ignored. With that mended, 2 of 12 runs had such a p99, and a steady feed met its target in two of three. A switch still misses it, and the member's three calls are about 0.15 s of a median of 0.57.
+They would also cost something. An acknowledged row would for a moment be on two disks and in no store, so every run, backup and check would have to ask for it, and restarting a member on empty disks would lose it.
+
+What only they can remove is the wait for a store that is itself slow. At 250 million customers on Garage, a row was durable after 0.2 s at the median when calm, and after 1 to 2.5 s while a trainer streamed its table into the same store.
+
+## Takeovers that did harm
+
+| what happened | why | now |
+|---|---|---|
+| With every call taking 2 s, two embedders kept deposing each other. Acknowledgements took 65 s at the median, and 96 at p99. | A commit then outlasts the 5 s after which a writer counts as stuck. Nor could its address be read within the 1 s allowed. | A peer takes over only if its own listing is ten times as quick as that commit. 15 and 33 s, in one run that still had the next fault. |
+| Just after a switch, rows waited over a second. | An embedder that is loading the roster cannot answer, so the leader tried the other, which took over at its first question. The leader then went back. | It takes over only once it can answer, and the roster's load begins at the switch. |
+| At full size, three embedders put claims several times a second for 150 s. Rows took up to 75 s to be durable. | Calls had queued for one takeover. When that lost, each of them bid again in its turn. | An embedder takes over only from the writer that it has given up on. When one of three was killed under 150 submissions a second, the claims came to round 2, against 5 before. The times, on an overloaded machine, went both ways. |
+| Two embedders could each wait for the other's room for bodies. This was only read from the code. | One that forwarded a body held the room to parse it. | Only the one that parses it does. |
+
+With the writer killed, a row's p99 was 1.35 s, and with it frozen 3.8 s, of which 3 s is the leader's wait for its reply. Those single runs had the patch.
+
+## By interface
+
+`bench/submissions.py` sends one submission at a time, and these are the median ms until it is served, on the same slow store. The machine was busy, the build had the patch, and the bank's half was as in the first table.
+
+| | command | HTTP | Python |
+|---|---|---|---|
+| one row of 7 columns | 373 | 327 | 387 |
+| one row of 321 | 508 | 395 | 470 |
+| 100,000 rows of 7 | 2,208 | 2,176 | 2,512 |
+| 20,000 rows of 321 | 1,403 | 1,207 | 1,782 |
+
+The command and Python first ask for the log's position, which is a listing. In bulk, reading and committing take 0.35 to 0.5 s. Most of the rest is embedding and signing, one reply after another.
 
 ## What went wrong
 
