@@ -73,6 +73,7 @@ early model in PyTorch, whose figures are marked as such.
 - [A night in shards](a-night-in-shards.md): the roster, the draw and the alerts a shard at a time, and what memory still grows.
 - [The shuffle](the-shuffle.md): a table crosses the network once, and its sorted runs stay on the workers' disks.
 - [A night's waits](a-nights-waits.md): a timeline of every process, five waits that it showed, and what still limits workers.
+- [A cheaper night](a-cheaper-night.md): fewer hashes of each ID, narrow towers in registers, and why workers still gain so little.
 - [Disk and memory at full size](disk-and-memory-at-full-size.md): one copy of each large object, and each role measured at 16 and 64 million customers.
 - [Four tests of broken data](four-tests-of-broken-data.md): why the check was redrawn, with its false halts and misses.
 - [Which columns mark a change](change-feeds.md): the marks that are obeyed, and those that must be declared.
@@ -109,6 +110,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Runs at full scale](full-scale-runs.md), and [ratios on one machine](one-machine.md): every run behind the figures on performance.
 - [Updates at full scale](updates-at-full-scale.md): two runs with 10,000 changed rows a second, what made the first slow, and a restart after a day's changes.
 - [The number at the target](the-number-at-the-target.md): 250 million customers and 100,000 a second on 48 machines, twice, through losses of power, and what missed.
+- [Where the time goes](where-the-time-goes.md): 250 million customers on 49 machines, against the hardware's limits.
 - [Scaling](scaling.md): from one gateway to fourteen, and what one does past its capacity.
 - [Overload](overload.md): serving the newest first, why refusing at once fails, and what no server can cure.
 - [Quotas for tokens](token-quotas.md): sharing the processor, and holding back what brings no decision.
@@ -135,6 +137,8 @@ early model in PyTorch, whose figures are marked as such.
 - [Streams of batches](streams-of-batches.md): names that no restore gives out twice, and a register of erasures.
 - [Claims of IDs](claims-of-ids.md): one body at one position, with no leader.
 - [One writer](one-writer.md), which replaced those: three calls for a commit, and why not two.
+- [One put for an entry](one-put-for-an-entry.md): the lease and the seat, entries from memory, and real Garage and SeaweedFS.
+- [Catching up](catching-up.md): a rollback's backlog, busy customers, and the ten-minute pay run.
 - [From a member's batch to a served row](replies-and-entries.md): asking ahead, backlogs, and repeating slow calls.
 - [History outlasts a loss](history-outlasts-a-loss.md): receipts and checks from the entries that survive.
 - [What a table contains](what-a-table-contains.md), and which row is served.
@@ -174,6 +178,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Held-out customers](held-out-customers.md): what they cost, and how the report values a member.
 - [Waiting candidates](waiting-candidates.md): what an approval serves once the nights have gone on.
 - [A day's notices](daily-notices.md): who asks whom for reason codes, and what each side gives away.
+- [A limit on new IDs](new-ids.md): what counts as new, the ways round it, and what it costs.
 - [Gates](gates.md): why a candidate is judged after sealing and before signing, what honest nights measure, and how one waits for approval.
 - [Rollbacks](rollbacks.md): why one member cannot block one.
 - [The console](console.md): seeing every node without asking any, and a report behind a token.

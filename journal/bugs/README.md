@@ -11,7 +11,7 @@ These faults have been seen, and have no test:
 - Two of 46 `replay` alerts from 4.0.0 were gone after the upgrade, two rollbacks and a training. It did not repeat beside a control.
 - Once, on a busy machine, a gateway refused for 40 s after a rollback without a member and the loss of the coordinators' disks.
 - In ten minutes at 15,000 requests a second on an overloaded machine, 4.7% got no answer. Nobody has looked for another cause than the load.
-- For about a second after every node restarted on an empty disk, the audit saw two added customers refused whom nobody had erased. A restarted embedder of the bank's counts updates of unknown age as overdue (U33), and any added customer may be among those (U96).
+- At 250 million customers, [a standby unseated a healthy leader](../where-the-time-goes.md#the-night) while a rollback waited for its backlog, and a returning gateway took 62 to 106 s to apply 14 million changed rows.
 
 These leads were read from the code, or seen only in passing:
 
@@ -19,11 +19,10 @@ These leads were read from the code, or seen only in passing:
 - After the ledger and the bank's store are both restored, a run that cannot catch up may go by the old floors, and doubt nobody (K12). Nor is a customer doubted whose row a repair has left out.
 - Recovery once took 79 s after a loss of power in a join of the decision log's files.
 - After a backup is killed, the log of updates is not tidied until its hold has run out, and acknowledgements on S3 slow down meanwhile.
-- At a takeover, two embedders that each hold over 128 small Parquet calls might wait for each other's room until a client hangs up. 1,200 clients and three takeovers did not show it.
+- A writer says from memory which erasures there are for 0.9 s after a listing, by its own clock. If that clock stopped while another embedder stored an erasure, a row that crossed it could be reported as served.
 - A gateway's registration that was repeated at another of the ledger's servers can land after the gateway has left. Updates then wait for its dismissal, or for one lease.
 - After an outage of the ledger, a gateway takes any change in the bank's embedders for a new mirror, even a departure. With two members away too, it refuses anchored answers until one is back.
 - A gateway that has lost the ledger is dismissed once another is serving, whether or not that one can reach the members and its log.
-- An honest member with over a million rows in its log can be excused from a rollback, since its trainer reads the whole log before it signs.
 - J4's halt counts rows that the log has let go of as lacking, so a table that truly returns to a signed version's very bytes can halt.
 - The check for broken data passed four shuffles of 70% of the rows, and two columns out of order, that 6.0.0 halted. A shuffle that passes also lowers the resemblance that later nights must reach.
 
