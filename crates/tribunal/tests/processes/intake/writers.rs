@@ -99,7 +99,6 @@ async fn the_other_embedder_takes_over_from_a_writer_that_is_frozen_and_from_one
 #[tokio::test]
 async fn embedders_that_cannot_reach_each_other_take_turns() {
     let mut consortium = Consortium::up().await;
-    consortium.train().await;
     consortium.stop("payroll-embedder").await;
     let closed = [0, 1].map(|_| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
     for (node, silent) in consortium.nodes("payroll-embedder").iter().zip(&closed) {
@@ -109,6 +108,8 @@ async fn embedders_that_cannot_reach_each_other_take_turns() {
         });
     }
     consortium.start("payroll-embedder");
+    // The first claim follows the training. An earlier one would name an address that the peer can reach.
+    consortium.train().await;
     consortium.ready("payroll-embedder").await;
     let [customer, donor] = consortium.customers().as_chunks().0[0];
     let (body, intakes) = (consortium.lent("payroll", &[(customer, donor)]), consortium.each_intake());
