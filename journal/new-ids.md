@@ -36,6 +36,8 @@ With no limit nothing is kept, so a trial pays nothing. A member that sets one s
 | asks for reason codes | Refused additions are noted in a folder that the release does not read. |
 | restores its own ledger or store | The count goes by no run, term or version. |
 
+An embedder at first took any answered addition that it had no note of for a refused one. Once a store and its disks had gone back, such a customer's updates were then reported as served, and never sent. It now counts them again, and losing the notes has made the room for that.
+
 We thought of leaving additions beyond the limit unanswered, so that they would go through by themselves later. But a switch and a rollback wait for members' answers, so the limit would have blocked a rollback.
 
 ## Cost

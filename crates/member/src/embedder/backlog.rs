@@ -79,7 +79,7 @@ impl Home {
         }
         // Otherwise the bank could ask here about anyone, and uncounted. It is safe to say that a row may be waiting.
         let book = &self.admissions.book;
-        if book.limit().is_some() {
+        if !self.is_bank && !added.is_empty() && book.read_limit().await?.is_some() {
             let known = book.known.read();
             added.iter_mut().filter(|(id, _)| !known.has(**id)).for_each(|(_, it)| *it = Some(false));
         }

@@ -119,6 +119,14 @@ impl Book {
         tally.limit(tally.stated()?.1, now())
     }
 
+    /// The same, for a node that may have yet to read the notes, and must not take that for no limit.
+    pub async fn read_limit(&self) -> Result<Option<u64>, StoreError> {
+        if self.seen.lock().latest.is_none() {
+            self.glance().await?;
+        }
+        Ok(self.limit())
+    }
+
     /// Brings the tally up to date. A trainer first gives a restored store what it lacks.
     pub async fn look(&self) -> Result<(), StoreError> {
         self.notes.level().await?;
@@ -200,7 +208,7 @@ impl Book {
             let learn = |piece| async move {
                 let page = match &piece {
                     Piece::Page(_, digest) => self.page(*digest).await?,
-                    Piece::Additions(name) => given::prefixes(&self.store, name).await?.map(Page::of),
+                    Piece::Additions(name) => given::prefixes(&self.store, name.clone()).await?.map(Page::of),
                 };
                 let known = self.known.clone();
                 let is_lost = blocking(move || page.map(|page| known.write().add_page(page))).await.is_none();
@@ -233,5 +241,27 @@ impl Book {
     pub async fn keep(&self, note: &Note) -> Result<(), StoreError> {
         self.notes.keep(now(), note).await?;
         self.read_notes(None).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use charter::CustomerId;
+    use cluster::store::StoreConfig;
+
+    use super::*;
+    use crate::strangers::{Found, given::Notebook};
+
+    #[tokio::test]
+    async fn a_note_of_additions_that_grows_once_it_is_listed_is_still_learned() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(&StoreConfig::folder(folder.path())).unwrap();
+        let (book, [first, second]) = (Book::new(&store, None), [1, 2].map(|it| CustomerId::from(it).key()));
+        let mut notebook = Notebook::of_additions(&store, None, day_folder(0)).await.unwrap();
+        notebook.note(&Found::from_iter([(first, Vec::new())])).await.unwrap();
+        book.list_additions(NEW).await.unwrap();
+        notebook.note(&Found::from_iter([(second, Vec::new())])).await.unwrap();
+        book.learn().await.unwrap();
+        assert!(book.known.read().has(first.prefix()));
     }
 }

@@ -140,11 +140,17 @@ pub async fn added_in(store: &Store, folder: &str) -> Result<HashSet<CustomerKey
     Ok(read(store, folder, Packing::default(), |_| true).await?.into_keys().collect())
 }
 
-/// Those of the keys in one edition of a note of additions, unless it is gone.
-pub async fn prefixes(store: &Store, name: &str) -> Result<Option<Vec<u64>>, StoreError> {
-    let prefixes =
-        |page: Bytes| volume::rows(&page, &Packing::default()).map(|(key, _)| key.prefix()).collect();
-    Ok(page(store, name).await?.map(prefixes))
+/// Those of the keys in one edition of a note of additions, or in a longer one that has replaced it.
+pub async fn prefixes(store: &Store, mut name: String) -> Result<Option<Vec<u64>>, StoreError> {
+    loop {
+        if let Some(page) = page(store, &name).await? {
+            return Ok(Some(volume::rows(&page, &Packing::default()).map(|(key, _)| key.prefix()).collect()));
+        }
+        match store.list(name.rsplit_once('/').map_or("", |(note, _)| note)).await?.pop() {
+            Some(longer) if longer > name => name = longer,
+            _ => return Ok(None),
+        }
+    }
 }
 
 /// How many rows an edition has, by its name.

@@ -3,7 +3,7 @@
 //! The member is missing for an addition that is beyond the limit, and otherwise treats them as a stranger. So neither
 //! their later rows nor the length of a reply show whether it holds them.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, ops::Range};
 
 use anyhow::{Result, ensure};
 use charter::{CustomerKey, Row};
@@ -41,47 +41,56 @@ impl Admissions {
 }
 
 impl Draft<'_> {
-    /// Lets through as many of the unanswered additions as the limit has room for, in the bank's order.
+    /// Lets through as many of the uncounted additions as the limit has room for, in the bank's order.
+    ///
+    /// Some may have been answered already, if the member's store and disks have since lost its notes. They come first,
+    /// since the gateways hold their rows, which would otherwise never change again.
     pub async fn admit_additions(&mut self) -> Result<()> {
         let Admissions { book, unwritten, turn } = &self.home.admissions;
         let (answered, held) =
             (self.followed.since.roster_changes as usize, self.followed.roster_changes.len());
-        let unanswered =
-            answered..if self.is_storeless { answered } else { held.min(answered + self.limit / 2) };
-        if held == 0 || book.limit().is_none() {
+        if held == 0 || self.home.is_bank || book.read_limit().await?.is_none() {
             return Ok(());
         }
-        let _turn = if unanswered.is_empty() { None } else { Some(turn.lock().await) };
-        if !unanswered.is_empty() {
+        let start = self.followed.roster_changes.checked.min(answered);
+        let end = if self.is_storeless { answered } else { held.min(answered + self.limit / 2) };
+        self.limited_to = Some(end);
+        while self.uncounted(start..end).next().is_some() {
+            ensure!(!self.is_storeless, "it cannot count new IDs without its store");
+            let _turn = turn.lock().await;
             if !unwritten.lock().is_empty() {
                 self.sealed.newcomers.require_store().await?;
                 self.write_admitted().await?;
             }
             book.glance().await?;
-        }
-        let Some(limit) = book.limit() else { return Ok(()) };
-        self.limited_to = Some(unanswered.end);
-        book.learn().await?;
-        // A peer may have answered for them, and their later rows must then follow.
-        let changes = &self.followed.roster_changes;
-        if changes.additions(changes.checked..answered).any(|it| !self.is_admitted(&it.key)) {
-            book.list_additions(&self.sealed.newcomers.folder(ADDITIONS)).await?;
+            let Some(limit) = book.limit() else {
+                self.limited_to = None;
+                return Ok(());
+            };
             book.learn().await?;
+            // A peer that knew of no limit may have answered for them.
+            if self.uncounted(start..answered).next().is_some() {
+                book.list_additions(&self.sealed.newcomers.folder(ADDITIONS)).await?;
+                book.learn().await?;
+            }
+            let left = limit.saturating_sub(book.tally().spent(now(), &[]));
+            let room = left.min(LEAST_PER_REPLY.max(limit / PART_PER_REPLY));
+            let mut new = self.uncounted(start..end);
+            let admitted = Vec::from_iter(new.by_ref().take(room as usize).map(|it| it.key));
+            let next = { new }.next().filter(|_| room < left).map_or(end, |it| it.place);
+            unwritten.lock().extend(&admitted);
+            book.known.write().add(admitted.iter().map(CustomerKey::prefix));
+            if next >= answered {
+                self.limited_to = Some(next);
+                break;
+            }
         }
         self.followed.roster_changes.checked = answered;
-        if unanswered.is_empty() {
-            return Ok(());
-        }
-        let left = limit.saturating_sub(book.tally().spent(now(), &[]));
-        let room = left.min(LEAST_PER_REPLY.max(limit / PART_PER_REPLY));
-        let mut new =
-            self.followed.roster_changes.additions(unanswered).filter(|it| !self.is_admitted(&it.key));
-        let admitted = Vec::from_iter(new.by_ref().take(room as usize).map(|it| it.key));
-        let next = { new }.next().filter(|_| room < left).map(|it| it.place);
-        self.limited_to = next.or(self.limited_to);
-        unwritten.lock().extend(&admitted);
-        book.known.write().add(admitted.iter().map(CustomerKey::prefix));
         Ok(())
+    }
+
+    fn uncounted(&self, places: Range<usize>) -> impl Iterator<Item = Addition<'_>> {
+        self.followed.roster_changes.additions(places).filter(|it| !self.is_admitted(&it.key))
     }
 
     /// Whether the member may say anything of someone whom the bank has added.

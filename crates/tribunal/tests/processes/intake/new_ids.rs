@@ -2,10 +2,11 @@
 
 use std::{ops::Range, path::Path, time::SystemTime};
 
+use charter::{Life, RosterChange};
 use cluster::{
     config::{Consent, Limit},
     store::{Store, StoreConfig},
-    wire::BacklogRequest,
+    wire::{self, BacklogRequest},
 };
 
 use super::*;
@@ -242,6 +243,54 @@ async fn beyond_its_limit_a_member_is_missing_for_additions_and_says_nothing_of_
     it.limit_telecom(Some(Limit::AtMost(7))).await;
     success(it.command(&["refresh"]).await);
     assert_eq!(it.lacking_telecom(&last).await, []);
+}
+
+#[tokio::test]
+async fn added_customers_rows_are_still_sent_once_the_store_and_every_disk_have_forgotten_them() {
+    let mut it = Consortium::with_subscribers(three_members(), 1).await;
+    it.limit_telecom(None).await;
+    it.train().await;
+    // They are more than one reply may let through.
+    let (added, [ann, bob]) = (nobodies(0..1100), it.customers().as_chunks().0[0]);
+    it.bank_adds(&added).await;
+    it.kill("telecom-").await;
+    fs::remove_dir_all(it.cluster.store("telecom").join("sealed/added")).unwrap();
+    it.nodes("telecom-").iter().for_each(|node| fs::remove_dir_all(&node.data_dir).unwrap());
+    it.start("telecom-");
+    it.ready("telecom-").await;
+
+    let rows = it.lend("telecom", &Vec::from_iter(added.iter().chain([&ann]).map(|&it| (it, bob))));
+    success(it.command(&["update", "--member", "telecom", text(&rows)]).await);
+    let held = it.held_from("telecom").await;
+    assert_eq!(added.iter().filter(|it| held[&it.key()] != held[&ann.key()]).count(), 0, "rows are stale");
+    assert_eq!(it.new_ids().await["this_month"], 1100);
+}
+
+#[tokio::test]
+async fn a_reply_to_additions_beyond_the_limit_is_the_same_whoever_they_are() {
+    let mut it = Consortium::with_subscribers(three_members(), 1).await;
+    // A reply has room for only 1,024 who must be looked up in the table.
+    let [held, unheld] = [subscribers, nobodies].map(|people| people(0..1100));
+    it.write_table("telecom", &held);
+    it.limit_telecom(Some(Limit::AtMost(0))).await;
+    it.train().await;
+    let served = it.operator().record().await.unwrap().serving.active.unwrap();
+    let signed = served.signed_versions().nth(served.manifest.contents.place("telecom").unwrap().index());
+    it.kill("coordinator").await;
+
+    let ask = async |version, added: &[CustomerId]| {
+        let added = Vec::from_iter(added.iter().map(|&it| RosterChange::Added(it, Life::EMPTY)));
+        let (signed, roster_changes) = (signed.as_ref().map(Into::into), wire::RosterChange::list(&added));
+        let versions = vec![wire::ChangesWanted { version, signed, roster_changes, ..Default::default() }];
+        let request = wire::ChangesRequest { versions, ..Default::default() };
+        let ask = async || it.embedder_of("telecom").changes(request.clone()).await.unwrap().into_inner();
+        eventually("it answers", async || ask().await.versions[0].changes.is_some()).await;
+        let changes = ask().await.versions.remove(0).changes.unwrap();
+        (changes.until, changes.rows, changes.embeddings, changes.records, changes.positions)
+    };
+    let (of_held, of_unheld) = (ask(2, &held).await, ask(3, &unheld).await);
+    assert_eq!([of_held.1.len(), of_unheld.1.len()], [1100; 2]);
+    assert!(of_held == of_unheld);
 }
 
 #[tokio::test]
