@@ -80,6 +80,11 @@ impl Home {
         // Otherwise the bank could ask here about anyone, and uncounted. It is safe to say that a row may be waiting.
         let book = &self.admissions.book;
         if !self.is_bank && !added.is_empty() && book.read_limit().await?.is_some() {
+            // A gateway keeps the answer, so it must not rest on notes that have yet to be read.
+            if added.keys().any(|&id| !book.known.read().has(id)) {
+                book.glance().await?;
+                book.learn().await?;
+            }
             let known = book.known.read();
             added.iter_mut().filter(|(id, _)| !known.has(**id)).for_each(|(_, it)| *it = Some(false));
         }
