@@ -6,10 +6,11 @@
 
 use std::{fs::File, io, os::unix::fs::FileExt};
 
-/// A quarter of this gave answers no shorter a tail, and would cost more on a disk that is far away.
-pub const PIECE_BYTES: usize = 1 << 20;
+/// An answer waits for about five turns at the disk, each behind a piece from every writer. At 1 MB, a night's writers
+/// made that 15 ms. A smaller piece would cost more on a disk that is far away.
+pub const PIECE_BYTES: usize = 256 << 10;
 /// Less than this delays nobody, and is not worth a wait.
-const LEAST_BYTES: usize = PIECE_BYTES / 8;
+const LEAST_BYTES: usize = PIECE_BYTES / 2;
 
 /// It promises nothing about a loss of power, which still takes a sync.
 pub fn write_at(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
