@@ -23,6 +23,8 @@ mod remembered;
 mod renewal;
 pub mod retry;
 pub mod shards;
+#[cfg(target_os = "linux")]
+pub mod spare_cores;
 pub mod store;
 mod stored_stays;
 pub mod tables;
@@ -36,7 +38,7 @@ pub use floor_file::FloorFile;
 pub use node::{Node, authority_expiry};
 pub use remembered::{LastCharter, LastRun, LastVersion, Remembered, RememberedStays};
 pub use stored_stays::{StaysReader, StoredStays};
-pub use threads::{Ahead, blocking, give_way, in_background, on_own_thread, vital};
+pub use threads::{Ahead, blocking, core_time, give_way, in_background, on_own_thread, vital};
 
 const MAX_QUOTED_CHARS: usize = 1000;
 

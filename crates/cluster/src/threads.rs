@@ -1,4 +1,4 @@
-use std::{panic::AssertUnwindSafe, sync::LazyLock};
+use std::{panic::AssertUnwindSafe, sync::LazyLock, time::Duration};
 
 use futures::FutureExt;
 use tokio::{
@@ -69,6 +69,12 @@ pub fn give_way() {
         rustix::process::getpriority_process(None).unwrap_or(0).max(10),
     )
     .ok();
+}
+
+/// How long a thread has run, and waited for a core, given the text of its `schedstat` in Linux's `/proc`.
+pub fn core_time(schedstat: &str) -> Option<[Duration; 2]> {
+    let mut times = schedstat.split(' ').map(|count| count.parse().ok().map(Duration::from_nanos));
+    Some([times.next()??, times.next()??])
 }
 
 /// Work that the pool begins before its result is needed.

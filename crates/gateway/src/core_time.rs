@@ -2,7 +2,7 @@
 //!
 //! A request that waits in a socket for its thread is in no other metric, since its timing begins when it is read.
 
-use std::{fmt, fs, path::Path};
+use std::{fmt, fs, path::Path, time::Duration};
 
 use prometheus_client::{
     encoding::{EncodeMetric, MetricEncoder, NoLabelSet},
@@ -16,12 +16,9 @@ pub struct CoreTime {
 }
 
 impl CoreTime {
-    /// In nanoseconds: running, and waiting.
-    fn of(&self, thread: &Path) -> Option<[u64; 2]> {
+    fn of(&self, thread: &Path) -> Option<[Duration; 2]> {
         fs::read_to_string(thread.join("comm")).ok().filter(|name| name.trim_end() == self.thread_name)?;
-        let counts = fs::read_to_string(thread.join("schedstat")).ok()?;
-        let mut counts = counts.split(' ').map(|count| count.parse().ok());
-        Some([counts.next()??, counts.next()??])
+        cluster::core_time(&fs::read_to_string(thread.join("schedstat")).ok()?)
     }
 }
 
@@ -30,7 +27,7 @@ impl EncodeMetric for CoreTime {
         let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
         let times = Vec::from_iter(threads.filter_map(|thread| self.of(&thread.path())));
         for (at, state) in ["running", "waiting_for_a_core"].into_iter().enumerate() {
-            let seconds = times.iter().map(|it| it[at]).sum::<u64>() as f64 / 1e9;
+            let seconds = times.iter().map(|it| it[at]).sum::<Duration>().as_secs_f64();
             encoder
                 .encode_family(&[("state", state)])?
                 .encode_counter::<NoLabelSet, _, f64>(&seconds, None)?;

@@ -62,6 +62,18 @@ impl Run {
         if matches!(config.role, RoleConfig::Gateway(_)) {
             keep_freed_memory();
         }
+        #[cfg(target_os = "linux")]
+        {
+            use cluster::spare_cores::{Threads, keep_to_spare_cores};
+            match config.role {
+                RoleConfig::Trainer(_) | RoleConfig::Worker(_) => keep_to_spare_cores(Threads::All),
+                RoleConfig::Coordinator(_) | RoleConfig::Gateway(_) => {
+                    keep_to_spare_cores(Threads::ThoseThatGiveWay)
+                }
+                // Changed rows wait for an embedder's threads, even for those that give way.
+                RoleConfig::Embedder(_) | RoleConfig::Ledger { .. } => {}
+            }
+        }
         crate::block_on(if learns { threads.min(2) } else { threads }, serve(config))
     }
 }
