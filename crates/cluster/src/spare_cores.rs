@@ -150,7 +150,9 @@ mod tests {
                 rustix::thread::sched_setaffinity(None, &one_core).unwrap();
                 tell.send(own_id()).unwrap();
                 began.wait();
-                while !ended.load(Relaxed) {}
+                while !ended.load(Relaxed) {
+                    std::hint::spin_loop();
+                }
             });
             let (id, deadline) = (id.recv().unwrap(), Instant::now() + Duration::from_secs(300));
             while policy(id) != SCHED_IDLE && Instant::now() < deadline {
