@@ -10,6 +10,8 @@ use bytes::Bytes;
 
 /// So many codes lie within any eight bytes, wherever in the first they begin.
 const CODES_PER_WORD: usize = 8;
+/// More than this are worth making a table for.
+const MANY_VALUES: usize = 1024;
 /// Lets the last code be read as part of a whole word.
 const PADDING: usize = size_of::<u64>();
 
@@ -27,14 +29,16 @@ pub fn pack(values: &[u8]) -> Bytes {
 
     let mut file = [&[bits as u8], &palette[..]].concat();
     let length = file.len() + (values.len() * bits).div_ceil(8) + PADDING;
-    file.reserve_exact(length);
-    for group in values.chunks(CODES_PER_WORD) {
-        let word = group.iter().rfold(0, |word, &value| word << bits | codes[usize::from(value)]);
-        // A whole word is quicker to write than a part of one.
-        file.extend_from_slice(&word.to_le_bytes());
-        file.truncate(file.len() - CODES_PER_WORD + bits);
-    }
+    let start = file.len();
     file.resize(length, 0);
+    let (groups, rest) = values.as_chunks::<CODES_PER_WORD>();
+    // A whole word is quicker to write than a part of one, and the padding has room for it.
+    let mut write = |nth: usize, group: &[u8]| {
+        let word = group.iter().rfold(0, |word, &value| word << bits | codes[usize::from(value)]);
+        file[start + nth * bits..][..PADDING].copy_from_slice(&word.to_le_bytes());
+    };
+    groups.iter().enumerate().for_each(|(nth, group)| write(nth, group));
+    write(groups.len(), rest);
     file.into()
 }
 
@@ -96,6 +100,19 @@ impl Packed {
         if bits == 8 {
             return values.copy_from_slice(&self.codes[first..][..values.len()]);
         }
+        // Members' 15 levels take four bits, so each whole byte of codes stands for two values.
+        if bits == 4 && values.len() > MANY_VALUES {
+            let (odd, rest) = values.split_at_mut(first % 2);
+            let (first_pair, (pairs, last)) = (first.div_ceil(2), rest.as_chunks_mut());
+            let table: [_; 256] =
+                std::array::from_fn(|byte| [byte & 15, byte >> 4].map(|it| self.palette[it]));
+            pairs
+                .iter_mut()
+                .zip(&self.codes[first_pair..])
+                .for_each(|(pair, &it)| *pair = table[usize::from(it)]);
+            self.read_any(first, odd);
+            return self.read_any(2 * (first_pair + pairs.len()), last);
+        }
         let mask = ((1 << bits) - 1) % self.palette.len();
         for (nth, group) in values.chunks_mut(CODES_PER_WORD).enumerate() {
             let word = self.word_at((first + nth * CODES_PER_WORD) * bits);
@@ -121,14 +138,15 @@ mod tests {
     #[test]
     fn any_bytes_come_back_from_any_place_in_as_few_bits_as_they_need() {
         for (distinct, bits) in [(1, 0), (2, 1), (7, 3), (15, 4), (31, 5), (128, 7), (129, 8), (256, 8)] {
-            let values = Vec::from_iter((0..1003usize).map(|at| (at * 11 % distinct * 17) as u8));
+            let values = Vec::from_iter((0..2 * MANY_VALUES + 3).map(|at| (at * 11 % distinct * 17) as u8));
             let file = pack(&values);
             assert!(file.len() <= values.len() * bits / 8 + (1 << (bits % 8)) + 10, "{distinct}");
             assert_eq!(unpack(file.clone(), values.len()).unwrap(), values);
             assert_eq!(unpack(file.slice(..file.len() - 1), values.len()), None);
             let packed = Packed::from_bytes(file, values.len()).unwrap();
-            for (first, expected) in
-                [3, 4, 7, 8, 19].into_iter().flat_map(|it| values.windows(it).enumerate())
+            for (first, expected) in [3, 4, 7, 8, 19, MANY_VALUES + 1, MANY_VALUES + 2]
+                .into_iter()
+                .flat_map(|it| values.windows(it).enumerate())
             {
                 let mut read = vec![0; expected.len()];
                 packed.read(first, &mut read);

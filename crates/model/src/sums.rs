@@ -239,7 +239,7 @@ mod tests {
             let rounding = (&Levels::new(3), &[][..]);
             towers.embed(
                 &mut block,
-                0,
+                (0, true),
                 &|_, out| out.copy_from_slice(inputs),
                 rounding,
                 &mut vec![0; received.len()],

@@ -17,8 +17,6 @@ use tokio::time::Instant;
 
 /// Submissions wait for the journal, so they give up on a disk that hangs.
 const DISK_TIMEOUT: Duration = Duration::from_secs(30);
-/// Nearly every small put to a bucket ends within this. All of a member's embedders must have the same.
-const GRACE: Duration = Duration::from_millis(300);
 const JOURNAL_SUFFIX: &str = ".batches";
 
 #[derive(Clone)]
@@ -35,6 +33,9 @@ impl Surroundings {
     }
 }
 
+/// Nothing can land until this is awaited.
+pub type PreparedPut<'a> = BoxFuture<'a, Result<()>>;
+
 /// A member's store. As in [`Store`], a put that failed may still take effect, at any later time, or on
 /// only one server.
 pub trait Objects: Send + Sync {
@@ -42,6 +43,11 @@ pub trait Objects: Send + Sync {
     /// See [`Store::put_promptly`].
     fn put_promptly<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, Result<()>> {
         self.put(name, bytes)
+    }
+    /// See [`Store::prepare_put`].
+    fn prepare_put<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, Result<PreparedPut<'a>>> {
+        let put = async move { self.put_promptly(name, bytes).await };
+        async move { Ok(put.boxed()) }.boxed()
     }
     fn get<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<Option<Bytes>>>;
     fn get_part<'a>(&'a self, name: &'a str, range: Range<u64>) -> BoxFuture<'a, Result<Option<Bytes>>>;
@@ -65,10 +71,6 @@ pub trait Objects: Send + Sync {
     /// Whether a backup or a restore holds the log, so that nothing in it can be deleted.
     fn is_held(&self) -> BoxFuture<'_, Result<bool>> {
         async { Ok(false) }.boxed()
-    }
-    /// See [`commit::writer`]. It is zero where a call is too quick for that to be worth a takeover's wait.
-    fn grace(&self) -> Duration {
-        Duration::ZERO
     }
     /// See [`Store::settling`].
     fn settling(&self) -> Duration {
@@ -96,10 +98,6 @@ pub trait Clock: Send + Sync {
     fn unix_us(&self) -> u64;
     /// For how long this process has run, by a clock that is never set.
     fn uptime(&self) -> Duration;
-    /// For leases. Unlike [`Self::uptime`], it goes on while the machine is suspended, and it may begin anywhere.
-    fn lease_time(&self) -> Duration {
-        self.uptime()
-    }
     fn random(&self) -> u64;
     /// Waits until [`Self::uptime`] has come this far.
     fn until(&self, uptime: Duration) -> BoxFuture<'_, ()>;
@@ -112,6 +110,10 @@ impl Objects for Store {
 
     fn put_promptly<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, Result<()>> {
         self.put_promptly(name, bytes).err_into().boxed()
+    }
+
+    fn prepare_put<'a>(&'a self, name: &'a str, bytes: Bytes) -> BoxFuture<'a, Result<PreparedPut<'a>>> {
+        async move { Ok(self.prepare_put(name, bytes).await?.err_into().boxed()) }.boxed()
     }
 
     fn get<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<Option<Bytes>>> {
@@ -128,10 +130,6 @@ impl Objects for Store {
 
     fn list_from<'a>(&'a self, folder: &'a str, position: u64) -> BoxFuture<'a, Result<Vec<String>>> {
         async move { Ok(self.list_after(folder, before(folder, position).as_deref()).await?) }.boxed()
-    }
-
-    fn grace(&self) -> Duration {
-        if self.is_bucket() { GRACE } else { Duration::ZERO }
     }
 
     fn settling(&self) -> Duration {
@@ -221,10 +219,6 @@ impl Clock for SystemClock {
 
     fn uptime(&self) -> Duration {
         self.0.elapsed()
-    }
-
-    fn lease_time(&self) -> Duration {
-        cluster::clock::now().0
     }
 
     fn random(&self) -> u64 {

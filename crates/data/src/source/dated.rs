@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::{Cells, Description, Source, Value, YEARS, parts::Part};
-use crate::{DataError, Moment, Problem};
+use crate::{DataError, Moment, Problem, known_keys::IdHash};
 
 /// The columns of a table whose rows each held for a while.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +52,11 @@ impl Periods {
     #[inline]
     pub fn get(&self, at: usize) -> Option<Period> {
         self.0.get(if self.0.len() == 1 { 0 } else { at }).copied()
+    }
+
+    /// The one period of all the rows, if they are known to have just one.
+    pub fn shared(&self) -> Option<Period> {
+        if let [only] = self.0[..] { Some(only) } else { None }
     }
 }
 
@@ -121,7 +126,7 @@ impl Source {
         }
         let read = |(name, mut cells): (&str, Cells)| {
             self.interpret((part, name), &mut cells, deleted, first_row)?;
-            moments(&cells, name, first_row)
+            read_moments(&cells, (name, self.description.valid.iter().any(|it| it.to == name)), first_row)
         };
         let columns: Vec<_> = self.date_columns().zip(columns).map(read).collect::<Result<_, _>>()?;
         let name = |column: usize| self.date_columns().nth(column).unwrap_or_default().into();
@@ -156,21 +161,73 @@ fn are_all_alike(cells: &Cells) -> bool {
 /// Samples go by its start, and so take in other customers at each date. A customer's own key would cost far more to
 /// work out, and most rows never need it.
 #[inline]
-pub(super) fn row_key(id: &str, Period { from, to }: Period) -> CustomerKey {
-    let (id, dates) = (xxh3_128(id.as_bytes()), [from.0.to_le_bytes(), to.0.to_le_bytes()]);
-    let [start, customer] =
-        [id as u64 ^ xxh3_64(dates.as_flattened()), (id >> 64) as u64].map(u64::to_be_bytes);
-    CustomerKey(bytemuck::cast([start, customer, dates[0], dates[1]]))
+pub(super) fn row_key(id: &[u8], period: Period) -> CustomerKey {
+    key_of_hashes(xxh3_128(id), (period, hash_of(period)))
+}
+
+/// The [`row_key`] of each of a batch's rows, whose IDs are these integers.
+pub(super) fn row_keys<T: itoa::Integer>(ids: &[T], periods: &Periods) -> Vec<CustomerKey> {
+    const AT_ONCE: usize = 32;
+    let (mut keys, mut buffers) = (Vec::with_capacity(ids.len()), [itoa::Buffer::new(); AT_ONCE]);
+    let with_hash = |period| (period, hash_of(period));
+    let shared = periods.shared().map(with_hash);
+    for ids in ids.chunks(AT_ONCE) {
+        // The processor stalls if it reads as one word the digits that it has only just written in pairs.
+        let mut texts = [""; AT_ONCE];
+        texts
+            .iter_mut()
+            .zip(&mut buffers)
+            .zip(ids)
+            .for_each(|((text, buffer), &id)| *text = buffer.format(id));
+        let period = |at| shared.unwrap_or_else(|| with_hash(periods[at]));
+        let rows = texts[..ids.len()].iter().zip(keys.len()..);
+        keys.extend(rows.map(|(text, at)| key_of_hashes(xxh3_128(text.as_bytes()), period(at))));
+    }
+    keys
+}
+
+#[inline(always)]
+fn key_of_hashes(id: u128, (period, of_period): (Period, u64)) -> CustomerKey {
+    let (start, customer) = ((id as u64 ^ of_period).to_be_bytes(), ((id >> 64) as u64).to_be_bytes());
+    CustomerKey(bytemuck::cast([start, customer, period.from.0.to_le_bytes(), period.to.0.to_le_bytes()]))
+}
+
+#[inline]
+fn hash_of(Period { from, to }: Period) -> u64 {
+    xxh3_64([from.0.to_le_bytes(), to.0.to_le_bytes()].as_flattened())
 }
 
 /// The part of a [`row_key`] that all of one customer's rows have alike.
-pub(super) fn customers_part(row: &CustomerKey) -> u64 {
+#[inline]
+pub(crate) fn customers_part(row: &CustomerKey) -> u64 {
     u64::from_be_bytes(row.0.as_chunks().0[1])
+}
+
+/// The period in a [`row_key`].
+#[inline]
+pub(crate) fn period_in(row: &CustomerKey) -> Period {
+    let [from, to] = [2, 3].map(|at| Moment(i64::from_le_bytes(row.0.as_chunks().0[at])));
+    Period { from, to }
+}
+
+/// The whole hash of the ID in a [`row_key`].
+#[inline]
+pub(crate) fn id_hash(row: &CustomerKey) -> IdHash {
+    [customers_part(row), row.prefix() ^ hash_of(period_in(row))]
 }
 
 /// Reads a column that holds nothing but dates, so that `20260131` and `202601` are dates too. A month stands for its
 /// first day. Each cell is read by itself, so that no other row decides which is the day in `01/02/2026`.
 pub(crate) fn moments(cells: &Cells, column: &str, first_row: u64) -> Result<Vec<Option<Moment>>, Problem> {
+    read_moments(cells, (column, false), first_row)
+}
+
+/// The ends of periods may also be `infinity`, as PostgreSQL and DuckDB write an open one.
+fn read_moments(
+    cells: &Cells,
+    (column, are_ends): (&str, bool),
+    first_row: u64,
+) -> Result<Vec<Option<Moment>>, Problem> {
     let moment = |at: usize, value| {
         let (column, row) = (|| column.into(), first_row + at as u64);
         let read = match value {
@@ -183,7 +240,10 @@ pub(crate) fn moments(cells: &Cells, column: &str, first_row: u64) -> Result<Vec
         read.map(Some).ok_or_else(|| Problem::BadDate { column: column(), row })
     };
     if let Some(text) = cells.text() {
-        let read = |at, cell| moment(at, cells.notation().read(cell));
+        let read = |at, cell: &[u8]| match are_ends && cell.trim_ascii().eq_ignore_ascii_case(b"infinity") {
+            true => Ok(None),
+            false => moment(at, cells.notation().read(cell)),
+        };
         return in_runs(text.iter().map(Option::unwrap_or_default), read);
     }
     let has_dates = cells.typed().is_some_and(|it| {
@@ -216,7 +276,8 @@ fn in_runs<T: PartialEq + Copy>(
 fn date_of_digits(number: f64) -> Option<NaiveDate> {
     let day = if YEARS.contains(&(number / 100.0)) { 100.0 * number + 1.0 } else { number };
     let is_date = number.fract() == 0.0 && (1e7..1e8).contains(&day);
-    let day =
-        is_date.then_some(day as u32).filter(|day| super::dates::is_likely_year(*day as i32 / 10_000))?;
+    // Oracle's applications end all time on 31 December 4712.
+    let is_likely = |&day: &u32| super::dates::is_likely_year(day as i32 / 10_000) || day == 47_121_231;
+    let day = is_date.then_some(day as u32).filter(is_likely)?;
     NaiveDate::from_ymd_opt(day as i32 / 10_000, day / 100 % 100, day % 100)
 }

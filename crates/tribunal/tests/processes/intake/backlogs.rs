@@ -18,6 +18,13 @@ impl Consortium {
     }
 }
 
+/// New customers, in the order of the rows that they get if one submission adds them all.
+fn in_order_of_rows(count: usize) -> Vec<CustomerId> {
+    let mut added = Vec::from_iter((0..count).map(|it| format!("added {it}").parse::<CustomerId>().unwrap()));
+    added.sort_by_key(CustomerId::key);
+    added
+}
+
 #[tokio::test]
 async fn with_no_coordinator_only_the_customers_with_waiting_updates_lack_a_member() {
     let mut consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
@@ -164,7 +171,7 @@ async fn the_sealed_roster_does_not_wait_for_the_questions_about_added_customers
     consortium.train().await;
     let sealed = consortium.customers();
     let rows_for = |customers: &[CustomerId]| Vec::from_iter(customers.iter().map(|&it| (it, sealed[0])));
-    let added = Vec::from_iter((0..5000).map(|it| format!("added {it}").parse::<CustomerId>().unwrap()));
+    let added = in_order_of_rows(5000);
     let newcomers = consortium.lend("bank", &rows_for(&added));
     success(consortium.command(&["update", "--member", "bank", text(&newcomers)]).await);
     eventually("all have answered", async || consortium.lacks(added[4999], &[], true).await).await;
@@ -183,10 +190,35 @@ async fn the_sealed_roster_does_not_wait_for_the_questions_about_added_customers
         answers.len() == sample.len()
             && answers.iter().zip(expected).all(|(it, missing)| it.missing == missing)
     };
-    let unasked = [&waiting[..], &added].concat();
+    let unasked = [&waiting[..], &added[4096..]].concat();
     eventually("the rest of the sealed roster is scored in full", async || lacks_only(&unasked).await).await;
     liar.tell(None);
     eventually("so are the other added customers", async || lacks_only(&waiting).await).await;
+}
+
+#[tokio::test]
+async fn an_added_customer_who_was_not_asked_about_is_refused_only_if_an_overdue_update_erases_somebody() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    consortium.train().await;
+    // Under this lease a gateway asks about the first 32,768.
+    let (donor, added) = (consortium.customers()[0], in_order_of_rows(33_000));
+    let newcomers = consortium.lend("bank", &Vec::from_iter(added.iter().map(|&it| (it, donor))));
+    success(consortium.command(&["update", "--member", "bank", text(&newcomers)]).await);
+    let (asked, unasked) = (added[0], added[32_999]);
+    eventually("all have answered", async || consortium.lacks(unasked, &[], true).await).await;
+
+    consortium.kill("coordinator").await;
+    let rows = consortium.lent("bank", &[("pending".parse().unwrap(), donor)]);
+    consortium.intake("bank").update("waiting", rows).await.unwrap();
+    eventually("the bank is only missing", async || {
+        consortium.lacks(unasked, &["bank"], true).await && consortium.lacks(asked, &[], true).await
+    })
+    .await;
+    consortium.intake("bank").erase("erasure", &added[1..2]).await.unwrap();
+    eventually("the erasure may be theirs", async || {
+        consortium.lacks(unasked, &["bank"], false).await && consortium.lacks(asked, &[], true).await
+    })
+    .await;
 }
 
 #[tokio::test]
