@@ -43,15 +43,27 @@ const LOST_NAME: &str = r#"
 #include <stdio.h>
 #include <string.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 static int is_spent;
 static ino_t folder;
+
+// If one copy failed before the other had come this far, that one would be told to close the stream, and need no recovery.
+static void meet_the_other_copy(const char *segment) {
+    char first[4096], second[4096];
+    int trial = strstr(segment, "/disks/") - segment;
+    snprintf(first, sizeof first, "%.*s/first-copy", trial, segment);
+    snprintf(second, sizeof second, "%.*s/second-copy", trial, segment);
+    if (mkdir(first, 0700)) mkdir(second, 0700);
+    while (access(second, F_OK)) usleep(1000);
+}
 
 int rename(const char *from, const char *to) {
     char path[4096];
     struct stat found;
     if (is_spent || !strstr(from, "/.draft") || !strstr(to, ".msgpack") || strstr(to, ".000000000000."))
         return ((int (*)(const char *, const char *))dlsym(RTLD_NEXT, "rename"))(from, to);
+    meet_the_other_copy(to);
     snprintf(path, sizeof path, "%.*s", (int)(strrchr(to, '/') - to), to);
     stat(path, &found);
     is_spent = 1, folder = found.st_ino;
