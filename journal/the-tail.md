@@ -1,7 +1,7 @@
 # The tail of an answer's wait
 
-**The problem.** At 100,000 a second through a retrain and a gateway's death, 6.0.0's p99 was 18 to 24 ms, and 34 to 54 in the worst 10 s. The target is 10 and 20. **We have not reached it.**
-We suspected the generator, bulk writes and slow mirrors. [Side by side](#the-number), the p99 went from 16 ms to 14, and the generator alone accounts for that.
+**The problem.** At 100,000 a second through a retrain and a gateway's death, 6.0.0's p99 was 18 to 24 ms, and 34 to 54 in the worst 10 s. The target is 10 and 20. **We are at its edge: 9.4 to 10.5 ms, and 19 to 22**, where the nodes may change their threads' policy, and 14 ms where they may not.
+We first suspected the generator, bulk writes and slow mirrors. [Side by side](#the-number), the p99 went from 16 ms to 14, and the generator alone accounts for that. We then [measured the causes](where-an-answer-waits.md), which has the latest figures and answers this page's open questions.
 
 ## The generator
 
