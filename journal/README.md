@@ -111,6 +111,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Updates at full scale](updates-at-full-scale.md): two runs with 10,000 changed rows a second, what made the first slow, and a restart after a day's changes.
 - [The number at the target](the-number-at-the-target.md): 250 million customers and 100,000 a second on 48 machines, twice, through losses of power, and what missed.
 - [Where the time goes](where-the-time-goes.md): 250 million customers on 49 machines, against the hardware's limits.
+- [Where an answer waits](where-an-answer-waits.md): each part of the slowest requests, and the threads' priorities.
 - [Scaling](scaling.md): from one gateway to fourteen, and what one does past its capacity.
 - [Overload](overload.md): serving the newest first, why refusing at once fails, and what no server can cure.
 - [Quotas for tokens](token-quotas.md): sharing the processor, and holding back what brings no decision.

@@ -6,5 +6,5 @@
 With three of the six volumes there, 16 of 144 puts failed. With four, 72 of 288 did. That fits three tries: (k/6)³ of the puts fail for k volumes.
 `doctor` makes 96 puts, so it misses a disk with two volumes in 3% of runs, with one in 64%, and with none always. Over the placements, that is 1.4% of the test's runs. The failed run's placement was not kept.
 
-**Fix.** The test asserted that writes fail, which is false of a server with no volumes. It now fills the server that has the most, which is at least four of the six, and asserts the same.
-`doctor` is unchanged. Four times as many puts would still miss one volume in 17% of runs, and such a store fails one put in 200, which nodes repeat. [The manual](../../docs/etcd-and-s3.md#what-to-expect) states that limit.
+**Fix.** The test asserted that writes fail, which is false of a server with no volumes. It now fills the least busy server that has at least three of the six, and asserts the same. The busiest was tried first, but a second reader showed that a quarter of the puts would then have passed.
+`doctor` is unchanged. Four times as many puts would still miss one volume in 17% of runs, and such a store fails one put in 200, which nodes repeat. That miss stays open.

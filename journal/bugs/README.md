@@ -20,6 +20,8 @@ These leads were read from the code, or seen only in passing:
 - Recovery once took 79 s after a loss of power in a join of the decision log's files.
 - After a backup is killed, the log of updates is not tidied until its hold has run out, and acknowledgements on S3 slow down meanwhile.
 - A writer says from memory which erasures there are for 0.9 s after a listing, by its own clock. If that clock stopped while another embedder stored an erasure, a row that crossed it could be reported as served.
+- `doctor` [can miss a full disk](7-K50-a-full-disk-that-failed-no-write.md) that holds only one or two of a SeaweedFS bucket's six volumes, since nearly every put then finds another.
+- A customer who was refused under `consent.new_ids_a_month`, and later counted, gets no reason codes in that version. A small or mistaken first roster uses up the free one.
 - A gateway's registration that was repeated at another of the ledger's servers can land after the gateway has left. Updates then wait for its dismissal, or for one lease.
 - After an outage of the ledger, a gateway takes any change in the bank's embedders for a new mirror, even a departure. With two members away too, it refuses anchored answers until one is back.
 - A gateway that has lost the ledger is dismissed once another is serving, whether or not that one can reach the members and its log.

@@ -162,17 +162,22 @@ impl S3 {
         self.servers[server].process.signal(Signal::CONT)
     }
 
-    /// Leaves the server with the most volumes room for a few small objects and no more, as on a disk that is all but full.
+    /// Leaves one server room for a few small objects and no more, as on a disk that is all but full.
     /// SeaweedFS places volumes at random, so a given server may have none, and its full disk would then fail no write.
-    pub fn fill_busiest_disk(&self) -> Result<()> {
+    /// This takes the least busy of those that have a copy of half of them.
+    pub fn fill_a_busy_disk(&self) -> Result<()> {
         let mut counted = Vec::new();
         for Server { process, .. } in &self.servers {
             let files = fs::read_dir(&process.dir)?.collect::<io::Result<Vec<_>>>()?;
-            let volumes = files.iter().filter(|file| file.path().extension().is_some_and(|it| it == "dat"));
+            // A bucket's are named as `bucket_1.dat`. Any others take none of its objects.
+            let names = files.iter().filter_map(|file| file.file_name().into_string().ok());
+            let volumes = names.filter(|it| it.contains('_') && it.ends_with(".dat"));
             counted.push((volumes.count(), process));
         }
-        let (_, busiest) = counted.into_iter().max_by_key(|(volumes, _)| *volumes).context("no servers")?;
-        busiest.limit_file_size(256 << 10)
+        let all_volumes = counted.iter().map(|(copies, _)| copies).sum::<usize>() / 2;
+        counted.retain(|(copies, _)| 2 * copies >= all_volumes);
+        let (_, chosen) = counted.into_iter().min_by_key(|(copies, _)| *copies).context("no servers")?;
+        chosen.limit_file_size(256 << 10)
     }
 
     /// The etcd that holds the objects' names, for faults that strike it alone.

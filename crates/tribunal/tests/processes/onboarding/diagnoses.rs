@@ -146,7 +146,7 @@ async fn doctor_finds_one_full_disk_among_a_stores_servers() {
     let report = examine().await;
     assert!(is_spotless(&report), "{report}");
 
-    s3.as_ref().unwrap().fill_busiest_disk().unwrap();
+    s3.as_ref().unwrap().fill_a_busy_disk().unwrap();
     let report = examine().await;
     assert_finds(&report, Severity::Failed, &[(Check::Store, "telecom", "cannot write")]);
 }
