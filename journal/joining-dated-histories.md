@@ -46,6 +46,18 @@ A night cannot know that December always looks like this, and a history can. So 
 
 The nightly guards find a small shuffle by searching the whole file, and a few wrong units by the range of the bins. Neither works here, since the bins are fitted to the broken month too.
 
+Those years were too kind. Of 50 other kinds of honest history, 24 halted in at least one of three draws: any season that the history has only once, which can be so with 23 months; a sum in its first months; a column that has zeros before it begins; a gap of years; and rows whose resemblance hovers at a test's limit.
+Such findings now warn, and three kinds still halt. In two a column loses over a tenth of its values in some months, as would halt a night too. The third, in one draw, is a count of months that all customers nearly share. The Taiwan table's six months never drew a word.
+
+The table above is from before that. The price, on 40 histories of each length with one month broken in one of its 20 ways:
+
+| months | halted before | halt now | now warn instead |
+|---|---|---|---|
+| 12 | 28 | 8 | 20 |
+| 36 | 28 | 26 | 2 |
+
+An acceptance first lasted only while every run found the month again, which new bins or a new sample may not. It is now handed on from version to version.
+
 ## What a refresh keeps
 
 The joined shards lie with the version, and only the newest version keeps them. They are the history's table, which a run always had, and no store of past rows: nothing is ever looked up in them.

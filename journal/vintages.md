@@ -22,6 +22,7 @@ A null `default` first counted as a running loan, always. But the table of loans
 |---|---|
 | left out, as it is without dates | A list with 1 for written off, 0 for paid off and null for running would again show nearly 100%. |
 | left out if the log declined it | A lender that overrides declines would keep only those of them that default. |
-| **refused where the file can mean either, and otherwise decided by the log** | It needs a flag, `--nulls`. A declined application that is in no log, and later than every 0, still counts as running. |
+| refused wherever the file can mean either | It refused that same list, if it had `applied_on`, though the log showed that every null was approved. |
+| **decided by the log, and refused only where that is silent and the file can mean either** | It needs a flag, `--nulls`. A declined application that is in no log, and later than every 0, still counts as running. |
 
 A loan that defaulted before its application's last answer is never compared with that answer, which may have been scored on rows that show the default.

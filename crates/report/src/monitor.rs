@@ -155,18 +155,29 @@ impl Tallies {
         }
     }
 
-    /// A challenger, which has its name in words, is judged on the same outcomes.
-    pub fn finish(self, gaps: Vec<String>, challenger: Option<(Challenges, String)>) -> Monitoring {
-        let answered = self.predictions.iter().map(|prediction| match prediction {
-            &Prediction::Last { unix_us, action, .. } => {
+    fn answers(&self) -> Vec<Option<Answered>> {
+        let answer = |prediction: &Prediction| match *prediction {
+            Prediction::Last { unix_us, action, .. } => {
                 DateTime::from_timestamp_micros(unix_us).map(|it| Answered { day: it.date_naive(), action })
             }
             _ => None,
-        });
+        };
+        self.predictions.iter().map(answer).collect()
+    }
+
+    /// Once the whole log has been added: the place of an outcome whose null only the lender can explain.
+    pub fn unclear_null(&self) -> Option<usize> {
+        let Known::Dated(dated) = &self.known else { return None };
+        dated.unclear_null(&self.answers())
+    }
+
+    /// A challenger, which has its name in words, is judged on the same outcomes.
+    pub fn finish(self, gaps: Vec<String>, challenger: Option<(Challenges, String)>) -> Monitoring {
+        let answers = self.answers();
         let (vintages, defaulted) = match self.known {
             Known::Final(defaulted) => (None, defaulted),
             Known::Dated(dated) => {
-                let (vintages, at_horizon) = dated.judge(&Vec::from_iter(answered));
+                let (vintages, at_horizon) = dated.judge(&answers);
                 (Some(vintages), at_horizon)
             }
         };

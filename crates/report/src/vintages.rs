@@ -34,6 +34,8 @@ pub struct DatedOutcomes {
     pub horizon_months: u32,
     /// If the lender has not said, a null is a running loan unless the log shows that it was turned away.
     pub nulls: Option<Nulls>,
+    /// When the latest loan began whose `default` is 0.
+    pub last_zero: Option<NaiveDate>,
 }
 
 /// An application's last answer.
@@ -56,7 +58,7 @@ pub struct Vintages {
     pub defaulted_before_answer: usize,
     /// The nulls that are left out, as no loans.
     pub nulls_left_out: usize,
-    /// The nulls that are taken for running loans on nobody's word, though their last answer was no approval.
+    /// The nulls that are taken for running loans on nobody's word, though they were not approved, or are old and in no log.
     pub nulls_in_doubt: usize,
 }
 
@@ -68,6 +70,18 @@ pub struct Vintage {
 }
 
 impl DatedOutcomes {
+    /// A table of loans may leave its young loans null. An older null, beside loans that have a 0, may be either kind.
+    fn is_old_null(&self, loan: &LoanDates) -> bool {
+        self.nulls.is_none() && loan.is_null && loan.began.is_some() && loan.began < self.last_zero
+    }
+
+    /// The place of an old null that is not in the log, unless an approved one shows that such are running loans.
+    pub(crate) fn unclear_null(&self, answers: &[Option<Answered>]) -> Option<usize> {
+        let old = || (0..self.loans.len()).filter(|&at| self.is_old_null(&self.loans[at]));
+        let are_running = old().any(|at| answers[at].is_some_and(|it| it.action == Action::Approve));
+        old().find(|&at| !are_running && answers[at].is_none())
+    }
+
     /// Takes each loan's last answer. Also returns whether each had defaulted by the horizon, if it is that old
     /// and its answer came before its default.
     pub(crate) fn judge(&self, answers: &[Option<Answered>]) -> (Vintages, Vec<Option<bool>>) {
@@ -80,7 +94,8 @@ impl DatedOutcomes {
             loan.is_null && self.nulls.map_or(by_log, |nulls| nulls == Nulls::LeftOut)
         };
         let is_in_doubt = |&(loan, answer): &(&LoanDates, Option<Answered>)| {
-            let is_unapproved = answer.is_some_and(|it| matches!(it.action, Action::Decline | Action::Refer));
+            let is_unapproved = answer
+                .map_or(self.is_old_null(loan), |it| matches!(it.action, Action::Decline | Action::Refer));
             loan.is_null && self.nulls.is_none() && is_unapproved && !is_no_loan(loan, answer)
         };
         let (mut months, mut young, mut defaulted_before_answer) = (BTreeMap::<_, Vec<_>>::new(), 0, 0);
@@ -142,11 +157,33 @@ mod tests {
             is_null: false,
         };
         let (as_of, horizon_months) = (as_of.parse().unwrap(), 3);
-        let outcomes =
-            DatedOutcomes { loans: loans.iter().map(dates).collect(), as_of, horizon_months, nulls: None };
+        let outcomes = DatedOutcomes {
+            loans: loans.iter().map(dates).collect(),
+            as_of,
+            horizon_months,
+            nulls: None,
+            last_zero: None,
+        };
         let answer =
             |[_, day, _]: &[&str; 3]| Some(Answered { day: day.parse().ok()?, action: Action::Approve });
         outcomes.judge(&Vec::from_iter(loans.iter().map(answer)))
+    }
+
+    #[test]
+    fn an_old_null_is_unclear_only_if_the_log_shows_neither_it_nor_another_that_was_approved() {
+        let day = NaiveDate::from_ymd_opt(2026, 1, 10).unwrap();
+        let outcomes = DatedOutcomes {
+            loans: [LoanDates { began: Some(day), defaulted: None, is_null: true }; 2].into(),
+            as_of: after(day, 3),
+            horizon_months: 3,
+            nulls: None,
+            last_zero: Some(after(day, 1)),
+        };
+        let [approved, declined] =
+            [Action::Approve, Action::Decline].map(|action| Some(Answered { day, action }));
+        let logs = [[None, None], [declined, None], [declined, declined], [approved, None]];
+        assert_eq!(logs.map(|log| outcomes.unclear_null(&log)), [Some(0), Some(1), None, None]);
+        assert_eq!(outcomes.judge(&[approved, None]).0.nulls_in_doubt, 1);
     }
 
     #[test]
@@ -157,8 +194,9 @@ mod tests {
                 |is_null: bool| LoanDates { began: None, defaulted: (!is_null).then_some(day), is_null };
             let (loans, as_of) = ([false, true, true, true].map(loan).into(), after(day, 3));
             let actions = [defaulter, Action::Approve, Action::Refer, Action::Decline];
-            let (vintages, at_horizon) = DatedOutcomes { loans, as_of, horizon_months: 3, nulls }
-                .judge(&actions.map(|action| Some(Answered { day, action })));
+            let (vintages, at_horizon) =
+                DatedOutcomes { loans, as_of, horizon_months: 3, nulls, last_zero: None }
+                    .judge(&actions.map(|action| Some(Answered { day, action })));
             assert_eq!(at_horizon.iter().flatten().count(), vintages.months["2026-01"].loans);
             (vintages.months["2026-01"].loans, vintages.nulls_left_out, vintages.nulls_in_doubt)
         };

@@ -115,7 +115,8 @@ impl Change {
                 "a history that was accepted once passes until it changes"
             }
             Self::InMonth(..) => {
-                "export that month's rows again; or accept the change, and that month then passes for good"
+                "export that month's rows again; or accept the change, and that month then passes for good; if it will \
+                 come again, set `volatile` or `max_loss` in the table's TOML file"
             }
         }
     }

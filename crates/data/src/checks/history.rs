@@ -47,6 +47,9 @@ impl Tables {
         let (current, history) = self.successions(earlier, false);
         (self.current, self.history) =
             (current.remembered(), history.map(|it| it.remembered()).or(self.history.clone()));
+        if let Some((history, earlier)) = self.history.as_mut().zip(earlier.history.as_ref()) {
+            history.keep_accepted_months(earlier);
+        }
         self.origin = (keeps_origin && earlier.preprocessing == self.preprocessing)
             .then(|| earlier.origin.as_ref().unwrap_or(&earlier.current).clone());
     }

@@ -51,6 +51,11 @@ pub(super) fn usual_after(it: &Succession, columns: &[Column]) -> Vec<(usize, Op
     usual
 }
 
+/// That of the column whose values resemble their last ones most.
+pub(super) fn best(it: &Succession) -> f64 {
+    resemblances(it, &it.columns()).iter().map(|it| it.found).fold(0.0, f64::max)
+}
+
 fn are_like_strangers(all: &[Resemblance]) -> bool {
     // Among hundreds of rare flags, chance lets one or two seem to resemble their last values a little.
     let alike = all.iter().filter(|it| it.is_beyond_chance(it.found)).count();

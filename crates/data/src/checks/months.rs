@@ -12,7 +12,7 @@ use std::{
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::{Change, Finding, Succession, Tolerance};
+use super::{Change, Finding, Succession, Tolerance, identity};
 use crate::{Month, Preprocessing, Profile, profile::Counts, spill::Entry, transpose::transpose};
 
 /// Twice a night's sample, since those who have left or are yet to come take places too.
@@ -23,6 +23,12 @@ const MAX_MONTHS: usize = 240;
 const MAX_BREAKS: usize = 4;
 /// A season's first month may be a month early or late.
 const A_YEAR: RangeInclusive<i32> = 11..=13;
+/// Months are compared if they are no further apart than this many of the history's usual gaps.
+const MAX_GAPS: f64 = 3.0;
+/// For so many months after it begins, a sum or a count may still grow by a large part of itself.
+const YOUNG: i32 = 3;
+/// Rows that usually resemble their last ones less than this may seem shuffled by chance.
+const STEADY: f64 = 0.5;
 
 /// The rows of those customers whose IDs hash lowest.
 #[derive(Default, Serialize, Deserialize)]
@@ -43,6 +49,59 @@ pub(crate) struct Break {
     finding: Finding,
     /// Whether it comes neither in season nor often.
     is_unusual: bool,
+    /// Whether it only draws a warning, even so.
+    #[serde(default)]
+    may_be_honest: bool,
+}
+
+/// From one month's end to the next.
+struct Step {
+    month: Month,
+    findings: Vec<Finding>,
+    /// That of the column whose values resemble their last ones most.
+    resemblance: f64,
+    /// For each column afterwards: the share of the rows that have a value, and whether those differ.
+    filled: Vec<f64>,
+    varies: Vec<bool>,
+}
+
+impl Step {
+    /// Whether all the `steps` leave an ordinary reason for a change in this one.
+    fn may_be_honest(
+        &self,
+        change: &Change,
+        steps: &[Self],
+        (bins, tolerance): (&Preprocessing, &Tolerance),
+    ) -> bool {
+        match (change, place_of(change, bins)) {
+            // A customer who is absent from a snapshot has no record then, which misleads no tower.
+            (Change::FewerCustomers, _) => true,
+            (_, None) => {
+                let usual = median(steps.iter().map(|it| it.resemblance));
+                usual < STEADY || self.resemblance > 0.75 * usual
+            }
+            // The month before may have been the odd one, as when a bonus is null for the rest of the year.
+            (Change::FewerValues(_), Some(at)) => {
+                self.filled[at] >= (1.0 - tolerance.max_loss()) * median(steps.iter().map(|it| it.filled[at]))
+            }
+            (_, Some(at)) => {
+                let began = steps.iter().find(|it| it.varies[at]);
+                let may_be_a_season = steps.iter().all(|it| it.month.since(self.month).abs() < 12);
+                may_be_a_season || began.is_some_and(|it| self.month.since(it.month) < YOUNG)
+            }
+        }
+    }
+}
+
+/// The higher of two, and 0 of none.
+fn median(numbers: impl Iterator<Item = f64>) -> f64 {
+    let mut numbers = Vec::from_iter(numbers);
+    numbers.sort_by(f64::total_cmp);
+    numbers.get(numbers.len() / 2).copied().unwrap_or_default()
+}
+
+fn place_of(change: &Change, bins: &Preprocessing) -> Option<usize> {
+    change.column().and_then(|name| bins.columns().position(|it| it == name))
 }
 
 impl Followed {
@@ -85,24 +144,37 @@ impl Followed {
         tolerance.volatile.extend(dates.map(|(_, name)| name.into()));
         let step = |pair: &[Month]| {
             let [earlier, now] = [pair[0], pair[1]].map(|month| self.profile(month, bins, &tolerance));
-            let mut findings = Succession::under(bins, &earlier, &now).findings();
+            let succession = Succession::under(bins, &earlier, &now);
+            let mut findings = succession.findings();
             findings.retain(|it| can_break_a_month(&it.change, bins, [&earlier, &now]));
-            Vec::from_iter(findings.into_iter().map(|finding| (pair[1].plus(-1), finding)))
+            Step {
+                month: pair[1].plus(-1),
+                findings,
+                resemblance: identity::best(&succession),
+                filled: now.columns.iter().map(|it| it.present as f64 / now.customers as f64).collect(),
+                varies: now.columns.iter().map(|it| it.varies).collect(),
+            }
         };
-        let found: Vec<_> = months.par_windows(2).flat_map_iter(step).collect();
+        // Much may change honestly across a gap, as when only the ends of the older years were kept.
+        let gap = |pair: &[Month]| f64::from(pair[1].since(pair[0]));
+        let widest = MAX_GAPS * median(months.windows(2).map(gap));
+        let steps: Vec<_> = months.par_windows(2).filter(|pair| gap(pair) <= widest).map(step).collect();
         let mut by_column = BTreeMap::<_, Vec<_>>::new();
-        found
-            .iter()
-            .for_each(|(month, it)| by_column.entry(subject(&it.change)).or_default().push((*month, it)));
+        for step in &steps {
+            step.findings
+                .iter()
+                .for_each(|it| by_column.entry(subject(&it.change)).or_default().push((step, it)));
+        }
         // A short history needs some quiet months, to show what is usual.
         let most = MAX_BREAKS.min(months.len() / 2);
-        let judge = |own: Vec<(Month, &Finding)>| {
+        let judge = |own: Vec<(&Step, &Finding)>| {
             let is_yearly =
-                |month: Month| own.iter().any(|other| A_YEAR.contains(&other.0.since(month).abs()));
-            let are_few = own.iter().filter(|(month, it)| it.halts && !is_yearly(*month)).count() <= most;
-            let judged = own.iter().map(|&(month, finding)| Break {
-                month,
-                is_unusual: finding.halts && are_few && !is_yearly(month) && months.len() > 2,
+                |step: &Step| own.iter().any(|other| A_YEAR.contains(&other.0.month.since(step.month).abs()));
+            let are_few = own.iter().filter(|(step, it)| it.halts && !is_yearly(step)).count() <= most;
+            let judged = own.iter().map(|&(step, finding)| Break {
+                month: step.month,
+                is_unusual: finding.halts && are_few && !is_yearly(step) && months.len() > 2,
+                may_be_honest: step.may_be_honest(&finding.change, &steps, (bins, &tolerance)),
                 finding: finding.clone(),
             });
             Vec::from_iter(judged)
@@ -137,27 +209,41 @@ fn subject(change: &Change) -> (Option<&str>, bool) {
 /// A figure that is the same for everyone, such as a rate of interest, can only move all at once. Categories that the bins
 /// lack are found in the history as a whole.
 fn can_break_a_month(change: &Change, bins: &Preprocessing, months: [&Profile; 2]) -> bool {
-    let at = change.column().and_then(|name| bins.columns().position(|it| it == name));
-    match (change, at) {
+    match (change, place_of(change, bins)) {
         (Change::NewCategories(_), _) => false,
         (Change::FewerValues(_), _) | (_, None) => true,
         (_, Some(at)) => months.iter().any(|it| it.columns[at].varies),
     }
 }
 
+impl Break {
+    /// Whether a version that had this one has accepted the other.
+    fn covers(&self, other: &Self) -> bool {
+        let (old, new) = (&self.finding, &other.finding);
+        self.month == other.month
+            && subject(&old.change) == subject(&new.change)
+            && (old.halts || discriminant(&old.change) == discriminant(&new.change))
+    }
+}
+
 impl Profile {
     /// The unusual months of a dated history, but for those that the served version's had too, which have been accepted.
     pub(super) fn broken_months(&self, earlier: Option<&Self>) -> Vec<Finding> {
-        let is_known = |new: &Break| {
-            let (now, olds) = (&new.finding.change, earlier.into_iter().flat_map(|it| &it.breaks));
-            olds.filter(|old| old.month == new.month && subject(&old.finding.change) == subject(now))
-                .any(|old| old.finding.halts || discriminant(&old.finding.change) == discriminant(now))
-        };
+        let is_known = |new: &Break| earlier.is_some_and(|it| it.breaks.iter().any(|old| old.covers(new)));
         let finding = |it: &Break| Finding {
             change: Change::InMonth(it.month, it.finding.change.clone().into()),
-            // A customer who is absent from a snapshot has no record then, which misleads no tower.
-            halts: it.finding.change != Change::FewerCustomers,
+            halts: !it.may_be_honest,
         };
         self.breaks.iter().filter(|it| it.is_unusual && !is_known(it)).map(finding).collect()
+    }
+
+    /// Other bins or another sample may miss an accepted month in one run, and find it again in the next.
+    pub(super) fn keep_accepted_months(&mut self, earlier: &Self) {
+        let is_missed = |old: &&Break| {
+            old.finding.halts && !self.breaks.iter().any(|new| new.covers(old) && new.finding.halts)
+        };
+        let missed = earlier.breaks.iter().filter(is_missed);
+        let missed = Vec::from_iter(missed.map(|old| Break { is_unusual: false, ..old.clone() }));
+        self.breaks.extend(missed);
     }
 }

@@ -396,6 +396,64 @@ fn a_broken_month_halts_until_it_is_accepted_and_what_comes_with_the_seasons_doe
     }
 }
 
+/// The months that would halt a run on snapshots of one column, which follows the `earlier` run and becomes it.
+fn halting_months(
+    months: &[u32],
+    cell: &dyn Fn(u32, u64) -> Option<u64>,
+    earlier: &mut Option<Tables>,
+) -> Vec<String> {
+    let row = |month: u32, id: u64| {
+        let cell = cell(month, id).map(|it| it.to_string()).unwrap_or_default();
+        format!("{id},{},{cell}\n", Month::new(2024, month).start().date())
+    };
+    let rows = months.iter().flat_map(|&month| (0..1500).map(move |id| row(month, id)));
+    let export = csv(SNAPSHOTS, &format!("customer_id,month,x\n{}", String::from_iter(rows)));
+    let (_, bins, (history, _)) = join(&export, &[(1, 3)]).unwrap();
+    let mut tables = Tables::new(bins, history.clone(), Some(history));
+    earlier.iter().for_each(|it| tables.follow(it, false));
+    let halts = tables.findings(earlier.as_ref(), true, &[]).into_iter().filter(|(_, it)| it.halts);
+    *earlier = Some(tables);
+    halts
+        .filter_map(|(_, it)| Some(it.change.to_string().strip_prefix("by the end of ")?[..7].into()))
+        .collect()
+}
+
+fn pay(id: u64) -> u64 {
+    1500 + random([id, 0, 7], 3000)
+}
+
+#[test]
+fn a_month_that_may_be_honest_halts_no_run() {
+    let mut halted = Vec::new();
+    let mut try_out = |name, months: Vec<u32>, cell: &dyn Fn(u32, u64) -> Option<u64>| {
+        halted.extend(halting_months(&months, cell, &mut None).pop().map(|_| name));
+    };
+    let up_to = |last| Vec::from_iter(1..=last);
+    try_out("one December", up_to(22), &|month, id| Some(pay(id) * if month == 12 { 3 } else { 1 }));
+    try_out("one bonus", up_to(18), &|month, id| (month == 12).then(|| pay(id)));
+    try_out("a sum from the start", up_to(30), &|month, id| Some(pay(id) * u64::from(month)));
+    try_out("zeros before it begins", up_to(30), &|month, id| Some(pay(id) * u64::from(month > 15)));
+    let with_a_gap = Vec::from_iter((1..=6).chain(40..=60));
+    try_out("a gap of years", with_a_gap, &|month, id| Some(pay(id) * (10 + u64::from(month))));
+    let barely_alike = |month: u32, id| Some(10 * pay(id) / 26 + random([id, month.into(), 12], 3000));
+    try_out("barely alike", up_to(36), &barely_alike);
+    assert_eq!(halted, [""; 0]);
+}
+
+#[test]
+fn an_accepted_month_still_passes_after_a_run_that_did_not_find_it() {
+    let (months, mut earlier) = (Vec::from_iter(1..=26), None);
+    let mut run = |factor| {
+        halting_months(
+            &months,
+            &|month, id| Some(pay(id) * if month == 20 { factor } else { 1 }),
+            &mut earlier,
+        )
+    };
+    assert_eq!(run(3), ["2025-08", "2025-09"]);
+    assert_eq!([run(1), run(3)], [[""; 0]; 2]);
+}
+
 /// Notes the name of each file that is read.
 struct Watched {
     storage: Arc<dyn Storage>,

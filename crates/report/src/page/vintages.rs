@@ -36,7 +36,7 @@ impl Vintages {
         });
         let in_doubt = (self.nulls_in_doubt > 0).then(|| {
             format!(
-                "{} applications with a null `default` count as running loans, though they were declined or referred. \
+                "{} applications with a null `default` count as running loans, though the log shows no approval. \
                  If they are no loans, the default rates are too low: take them out of the file.",
                 self.nulls_in_doubt
             )

@@ -57,11 +57,11 @@ impl Monitor {
         page.map_or(Ok(()), |page| keep_inputs(page, &self.outcomes))?;
         let product = self.product.as_deref();
         let read = self.outcomes.as_deref().map(|file| outcomes::read(file, &self.ageing, product));
-        let (applications, known, of_other_products) = match read.transpose()? {
-            Some(Outcomes { applications, known, of_other_products }) => {
-                (Some(applications), known, of_other_products)
+        let (applications, ids, known, of_other_products) = match read.transpose()? {
+            Some(Outcomes { applications, ids, known, of_other_products }) => {
+                (Some(applications), Some(ids), known, of_other_products)
             }
-            None => (None, Known::Final(Vec::new()), Vec::new()),
+            None => (None, None, Known::Final(Vec::new()), Vec::new()),
         };
         let store = self.target.cluster.store()?;
         let operator = self.target.cluster.operator()?;
@@ -108,6 +108,9 @@ impl Monitor {
         let coverage = search.for_each_application(&store, add).await?;
         drop(reading);
 
+        if let Some((ids, at)) = ids.zip(tallies.unclear_null()) {
+            return Err(outcomes::unclear_null(&ids, at));
+        }
         let gaps = coverage.gaps.iter().map(ToString::to_string).collect();
         let monitoring = tallies.finish(gaps, challenges.zip(self.challenger.map(|it| it.to_string())));
         let has_vintages = monitoring.vintages.as_ref().is_some_and(|it| !it.months.is_empty());

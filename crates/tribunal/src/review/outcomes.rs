@@ -40,6 +40,8 @@ enum NullMeaning {
 
 pub struct Outcomes {
     pub applications: Roster,
+    /// Their IDs, in the same order.
+    pub ids: CustomerList,
     pub known: Known,
     /// The places of those that the file itself gives another product than the one that is asked about.
     pub of_other_products: Vec<usize>,
@@ -65,7 +67,12 @@ pub fn read(file: &Path, ageing: &Ageing, product: Option<&str>) -> anyhow::Resu
                 "{}: `--horizon`, `--as-of` and `--nulls` need a column `{DEFAULT_DATE}`",
                 file.display()
             );
-            return Ok(Outcomes { applications: roster, known: Known::Final(labels), of_other_products });
+            return Ok(Outcomes {
+                applications: roster,
+                ids: applications,
+                known: Known::Final(labels),
+                of_other_products,
+            });
         };
         let began = source.dates(APPLIED_ON, &roster)?;
         ensure!(
@@ -83,9 +90,18 @@ pub fn read(file: &Path, ageing: &Ageing, product: Option<&str>) -> anyhow::Resu
         let loans = began.into_iter().zip(defaulted).zip(&labels).map(dates).collect();
         let dated = dated(&applications, &labels, loans, ageing);
         let known = Known::Dated(dated.map_err(|error| anyhow!("{}: {error}", file.display()))?);
-        Ok(Outcomes { applications: roster, known, of_other_products })
+        Ok(Outcomes { applications: roster, ids: applications, known, of_other_products })
     };
     read().map_err(|error| anyhow!(error.to_string().replace("each customer", "each application")))
+}
+
+/// For the application at this place, whose null neither the file nor the log explains.
+pub fn unclear_null(ids: &CustomerList, at: usize) -> anyhow::Error {
+    anyhow!(
+        "application {:?} has a null `default`, later ones have 0, and the log has no answer to it. Give `--nulls \
+         left-out` if a null is no loan, as when it was declined, or `--nulls running` if it is a loan that has not ended",
+        ids.customer(Row(at as u32)).as_str()
+    )
 }
 
 fn dated(
@@ -110,17 +126,6 @@ fn dated(
             }
             _ => {}
         }
-    }
-    // A table of loans may leave its young loans null. An older null, beside loans that have a 0, may be either kind.
-    let with_zero = labels.iter().zip(&loans).filter(|(label, _)| **label == Some(false));
-    let last_zero = with_zero.filter_map(|(_, loan)| loan.began).max();
-    let unclear = loans.iter().position(|it| it.is_null && it.began.is_some() && it.began < last_zero);
-    if let Some(at) = unclear.filter(|_| ageing.nulls.is_none()) {
-        bail!(
-            "application {:?} has a null `default`, and later ones have 0. Give `--nulls left-out` if a null is no loan, as \
-             when it was declined, or `--nulls running` if it is a loan that has not ended",
-            id(at).as_str()
-        );
     }
     let as_of = match ageing.as_of {
         Some(day) => day,
@@ -150,7 +155,10 @@ fn dated(
         NullMeaning::Running => Nulls::Running,
         NullMeaning::LeftOut => Nulls::LeftOut,
     });
-    Ok(DatedOutcomes { loans, as_of, horizon_months: ageing.horizon.unwrap_or(USUAL_HORIZON_MONTHS), nulls })
+    let with_zero = labels.iter().zip(&loans).filter(|(label, _)| **label == Some(false));
+    let last_zero = with_zero.filter_map(|(_, loan)| loan.began).max();
+    let horizon_months = ageing.horizon.unwrap_or(USUAL_HORIZON_MONTHS);
+    Ok(DatedOutcomes { loans, as_of, horizon_months, nulls, last_zero })
 }
 
 /// A mistyped year would otherwise make every young loan count as repaid. `days` must not be empty.

@@ -187,6 +187,13 @@ async fn with_dates_a_loan_meets_its_prediction_only_at_the_horizon() {
         (lent, 400 - lent)
     );
 
+    // Beside later loans that were repaid, the log shows what the nulls are.
+    let with_day = |at: usize| format!("A-{at},,,{}\n", day(0));
+    let ended = format!("R,0,,{}\nX,1,{},{}\n", day(9), day(300), day(9));
+    let nulls = String::from_iter((0..400).map(with_day));
+    fs::write(&file, format!("application_id,default,default_date,applied_on\n{nulls}{ended}")).unwrap();
+    assert_eq!(monitor(&["--horizon", "6"]).await.outcomes.unwrap().applications, lent);
+
     // A mistyped year or two ages no loan.
     for strays in [format!("X,1,{}\n", day(600)), "X,1,2999-01-01\nY,1,2999-02-01\n".into()] {
         fs::write(&file, format!("{rows}{strays}")).unwrap();
