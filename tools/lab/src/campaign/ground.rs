@@ -145,7 +145,12 @@ impl Ground {
         for node in nodes {
             self.cluster().start(&node.name, self.lifetime)?;
         }
-        wait_until("the nodes have started", async || nodes.iter().all(|node| node.running().is_some())).await
+        // A node refuses to start on a store that is no folder, so the next fault must not find it still starting.
+        for node in nodes {
+            let has_started = async || node.running().is_some() && node.fetch("/metrics").await.is_some();
+            wait_until(&format!("{} has started", node.name), has_started).await?;
+        }
+        Ok(())
     }
 }
 
