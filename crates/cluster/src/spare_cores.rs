@@ -4,6 +4,9 @@
 //! clients on each other's cores, where they queue. A core that runs only *idle* threads counts as free, and is given up
 //! at once. But on a full machine an idle thread would get almost nothing, and a night would never end. So a thread of
 //! ordinary priority watches them, and gives them their ordinary share back when one starves.
+//!
+//! Threads that only sleep get it back too, since nothing would show that the machine has filled. The watcher dies with
+//! its process, whose last thread must free all of its memory before its ports and locks are let go.
 
 use std::{
     collections::BTreeMap,
@@ -40,13 +43,20 @@ struct Sample {
     waited: Duration,
 }
 
+/// What has been seen of the night's threads.
+struct Watch {
+    samples: BTreeMap<i32, Sample>,
+    last_starved: Instant,
+    last_ran: Instant,
+}
+
 /// It does nothing unless the process may make an idle thread ordinary again, which takes `CAP_SYS_NICE` or an
 /// `RLIMIT_NICE` of 20. Nor does it overrule a policy that the process was started with.
 pub fn keep_to_spare_cores(which: Threads) {
     let keep = move || {
         let own_id = rustix::thread::gettid().as_raw_nonzero().get();
         let own = Sample::of(own_id).filter(|own| own.policy == SCHED_OTHER && can_come_back())?;
-        let (mut before, mut last_starved) = (BTreeMap::new(), Instant::now());
+        let mut watch = Watch::new(Instant::now());
         loop {
             let is_the_nights = |id: &i32| {
                 let nice = || rustix::process::getpriority_process(rustix::process::Pid::from_raw(*id));
@@ -54,15 +64,11 @@ pub fn keep_to_spare_cores(which: Threads) {
             };
             let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
             let ids = threads.filter_map(|it| it.file_name().to_str()?.parse().ok()).filter(is_the_nights);
-            let now = BTreeMap::from_iter(ids.filter_map(|id| Some((id, Sample::of(id)?))));
-            if now.iter().any(|(id, sample)| before.get(id).is_some_and(|it| sample.has_starved_since(it))) {
-                last_starved = Instant::now();
-            }
-            let policy = if last_starved.elapsed() < RESPITE { SCHED_OTHER } else { SCHED_IDLE };
-            for (&id, _) in now.iter().filter(|(_, sample)| sample.policy != policy) {
+            let samples = ids.filter_map(|id| Some((id, Sample::of(id)?))).collect();
+            let policy = watch.policy_after(samples, Instant::now());
+            for (&id, _) in watch.samples.iter().filter(|(_, sample)| sample.policy != policy) {
                 set_policy(id, policy);
             }
-            before = now;
             thread::sleep(LOOK_EVERY);
         }
     };
@@ -81,6 +87,27 @@ fn set_policy(thread: i32, policy: i32) -> bool {
     let priority: libc::c_int = 0;
     // SAFETY: the kernel only reads its `sched_param`, which is this one number.
     unsafe { libc::syscall(libc::SYS_sched_setscheduler, thread, policy, &raw const priority) == 0 }
+}
+
+impl Watch {
+    fn new(now: Instant) -> Self {
+        Self { samples: BTreeMap::new(), last_starved: now, last_ran: now }
+    }
+
+    fn policy_after(&mut self, samples: BTreeMap<i32, Sample>, now: Instant) -> i32 {
+        for (id, sample) in &samples {
+            let before = self.samples.get(id);
+            if before.is_some_and(|before| sample.has_starved_since(before)) {
+                self.last_starved = now;
+            }
+            if before.is_none_or(|before| sample.ran > before.ran) {
+                self.last_ran = now;
+            }
+        }
+        self.samples = samples;
+        let is_recent = |moment| now - moment < RESPITE;
+        if is_recent(self.last_ran) && !is_recent(self.last_starved) { SCHED_IDLE } else { SCHED_OTHER }
+    }
 }
 
 impl Sample {
@@ -104,8 +131,8 @@ impl Sample {
 #[cfg(test)]
 mod tests {
     use std::sync::{
-        Barrier,
         atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
     };
 
     use rustix::thread::CpuSet;
@@ -133,38 +160,65 @@ mod tests {
     }
 
     #[test]
+    fn threads_are_idle_only_while_they_have_lately_run_and_not_starved() {
+        let began = Instant::now();
+        let mut watch = Watch::new(began);
+        for (second, ran, waited, policy) in [
+            (1, 1, 0, SCHED_OTHER),
+            (5, 2, 0, SCHED_IDLE),
+            (9, 2, 0, SCHED_IDLE),
+            (10, 2, 0, SCHED_OTHER),
+            (99, 3, 0, SCHED_IDLE),
+            (100, 4, 90, SCHED_OTHER),
+            (105, 4, 90, SCHED_OTHER),
+            (106, 5, 90, SCHED_IDLE),
+        ] {
+            let [ran, waited] = [ran, waited].map(Duration::from_millis);
+            let samples = BTreeMap::from([(1, Sample { ran, waited, ..Sample::default() })]);
+            assert_eq!(watch.policy_after(samples, began + Duration::from_secs(second)), policy, "{second}");
+        }
+    }
+
+    #[test]
     fn a_thread_that_gives_way_is_made_idle_and_gets_its_share_back_once_it_starves() {
         let own_id = || rustix::thread::gettid().as_raw_nonzero().get();
         let policy = |id| Sample::of(id).unwrap().policy;
-        if !can_come_back() || Sample::of(own_id()).is_none_or(|own| own.nice == 19) {
+        if !can_come_back()
+            || Sample::of(own_id()).is_none_or(|own| own.nice == 19 || own.policy != SCHED_OTHER)
+        {
             return eprintln!("skipped: this process may not change its threads' policies");
         }
         keep_to_spare_cores(Threads::ThoseThatGiveWay);
         let mut one_core = CpuSet::new();
         one_core.set(rustix::thread::sched_getcpu());
-        let (began, ended) = (Barrier::new(2), AtomicBool::new(false));
-        let (tell, id) = std::sync::mpsc::channel();
+        let ((begin, began), (tell, id)) = (mpsc::channel(), mpsc::channel());
+        let ended = &AtomicBool::new(false);
         thread::scope(|scope| {
-            scope.spawn(|| {
+            scope.spawn(move || {
                 rustix::process::nice(1).unwrap();
-                rustix::thread::sched_setaffinity(None, &one_core).unwrap();
                 tell.send(own_id()).unwrap();
-                began.wait();
+                // It wakes so seldom that it has calm spells even on a full machine.
+                while began.recv_timeout(RESPITE * 4 / 5).is_err() {}
                 while !ended.load(Relaxed) {
                     std::hint::spin_loop();
                 }
             });
             let (id, deadline) = (id.recv().unwrap(), Instant::now() + Duration::from_secs(300));
-            while policy(id) != SCHED_IDLE && Instant::now() < deadline {
-                thread::sleep(LOOK_EVERY);
+            let comes_to = |wanted, pause| {
+                let mut looks = (0..).take_while(|_| Instant::now() < deadline);
+                looks.any(|_: u64| {
+                    thread::sleep(pause);
+                    policy(id) == wanted
+                })
+            };
+            let calm = (comes_to(SCHED_IDLE, LOOK_EVERY), policy(own_id()));
+            for thread in [rustix::process::Pid::from_raw(id), None] {
+                rustix::thread::sched_setaffinity(thread, &one_core).unwrap();
             }
-            let calm = (policy(id), policy(own_id()));
-            rustix::thread::sched_setaffinity(None, &one_core).unwrap();
-            began.wait();
-            while policy(id) != SCHED_OTHER && Instant::now() < deadline {}
-            let crowded = policy(id);
+            begin.send(()).unwrap();
+            let crowded = comes_to(SCHED_OTHER, Duration::ZERO);
             ended.store(true, Relaxed);
-            assert_eq!((calm, crowded), ((SCHED_IDLE, SCHED_OTHER), SCHED_OTHER));
+            assert_eq!((calm, crowded), ((true, SCHED_OTHER), true));
         });
     }
 
