@@ -53,6 +53,8 @@ We had expected the short slice to win. The first five differ by no more than ch
 
 An idle thread gets almost nothing on a full machine. So `cluster/spare_cores.rs` watches for one that starves, and does nothing in a process that could not undo it. Beside four spinning processes on four cores, a small night took 8.7 and 9.1 s, against 8.5 and 10.1 without it. Embedders are left out, since changed rows wait for them.
 
+**A process dies slowly if it has idle threads.** Its last thread frees its memory, and only then its ports and locks. Beside four spinning processes on two busy cores, a killed program of 100 MB with four sleeping threads took 7 and 11 s, against 0.4 at `nice` 10. So threads that have not run for 5 s are ordinary again, and up to 0.1 s of their next work is too. The figures below are from before that rule. A node that dies in the moment before its watcher sees it starve is still slow to go.
+
 ## The changes
 
 | change | by itself |
@@ -61,6 +63,8 @@ An idle thread gets almost nothing on a full machine. So `cluster/spare_cores.rs
 | The client gives each run of requests to the connection with the fewest under way | A thread on the interrupts' core got 350 to 600 requests in 60 ms instead of 1,200. No gain in the p99 shows. |
 | A converted segment is zeroed and used again, and zeros cover a whole segment | Discards fell from 2.2 GB to 0.7, and their longest call from 18 ms to 7. |
 | Bulk pieces of 256 kB instead of 1 MB | Requests that waited over 6 ms for the disk fell from 46,000 to 18,000 and 23,000, in runs that differed in other ways too. One writer at a time added nothing. |
+
+These runs allowed a segment 40 MB of zeros. It is 31 now, since 64 idle gateways could otherwise fill a mirror's 2 GiB for good.
 
 ## The number
 

@@ -10,8 +10,8 @@ static ZEROS: [u8; 256 << 10] = [0; _];
 /// Zeros ahead of a write this long would spare too few syncs to be worth writing its blocks twice.
 const LONG_BYTES: usize = ZEROS.len() / 4;
 
-/// The most zeros that a file begins with. It is enough for a full segment of plain decisions.
-const MAX_FIRST_ZEROS: u64 = 40 << 20;
+/// The most zeros that a file begins with. Those of 64 idle gateways must not use up a mirror's room for segments.
+const MAX_FIRST_ZEROS: u64 = 31 << 20;
 /// Nor may they take the last of a disk, which the decisions themselves need.
 const ROOM_PER_FIRST_ZERO: u64 = 64;
 

@@ -115,3 +115,14 @@ pub fn check_room(folder: &Path) -> io::Result<()> {
     }
     Ok(())
 }
+
+/// Nothing would ever free that room, so the mirror would begin no further segment.
+#[test]
+fn the_zeros_of_64_idle_gateways_do_not_use_up_a_mirrors_room() {
+    let root = tempfile::tempdir().unwrap();
+    for gateway in 0..64 {
+        let segment = fs::File::create(root.path().join(gateway.to_string())).unwrap();
+        segment.set_len(crate::appender::most_zeros(u64::MAX)).unwrap();
+    }
+    assert!(bytes_in(root.path()) < MAX_SEGMENT_BYTES);
+}

@@ -232,12 +232,15 @@ fn used_path(folder: &Path, stream: &Stream) -> PathBuf {
 
 /// Leaves an empty file in place of a converted segment, which a successor may then be made of. It needs no free space.
 pub fn empty(converted: &Path, stream: &Stream) -> io::Result<()> {
-    let (folder, bytes) = (converted.with_file_name(""), fs::metadata(converted)?.len());
+    let (folder, found) = (converted.with_file_name(""), fs::metadata(converted)?);
     let room = crate::disk::room(&folder).map_or(0, |(free, _)| free);
-    if (LEAST_REUSED_BYTES..=appender::most_zeros(room)).contains(&bytes) {
+    // Under a name that a backup has given it, later decisions would pass for this segment's.
+    if found.nlink() == 1 && (LEAST_REUSED_BYTES..=appender::most_zeros(room)).contains(&found.len()) {
         // No writer may find the file while it still has its other name, or emptying that would destroy decisions.
         let aside = aside_path(&folder, stream);
-        if File::create(&aside).and_then(|_| exchange(&aside, converted)).is_ok() {
+        // A disk without a journal could lose the name along with a file that it had never been given.
+        let stand_in = File::create(&aside).and_then(|file| file.sync_all());
+        if stand_in.and_then(|()| exchange(&aside, converted)).is_ok() {
             return fs::rename(aside, used_path(&folder, stream));
         }
     }
@@ -438,6 +441,18 @@ mod tests {
             assert_eq!((contents.rows(), contents.end), (7, End::Interrupted));
             assert_eq!(successor.identity.inode, inode);
         }
+    }
+
+    #[test]
+    fn a_segment_that_has_another_name_never_gets_later_decisions() {
+        let (folder, header) = (tempfile::tempdir().unwrap(), header());
+        let [converted, backup] = ["converted", "backup"].map(|name| folder.path().join(name));
+        fs::write(&converted, vec![1; LEAST_REUSED_BYTES as usize]).unwrap();
+        fs::hard_link(&converted, &backup).unwrap();
+        empty(&converted, &header.stream).unwrap();
+        let mut successor = Segment::successor(folder.path(), &header, 0, 0, || true).unwrap();
+        successor.add_group(0, 7, &[2; 100]).and_then(|()| successor.sync()).unwrap();
+        assert_eq!(Contents::read(&fs::read(backup).unwrap(), successor.identity).rows(), 0);
     }
 
     #[test]
