@@ -133,8 +133,20 @@ impl Draft<'_> {
         let rows = index.history_within(customer, &reach.until);
         match self.home.is_bank {
             true => self.decide_at_bank(index, customer, place, &rows),
+            false if rows.is_empty() && self.has_yet_to_reach(index, reach, customer, place?) => {
+                Some(Decision::Give(place?.row, Contribution::Withheld))
+            }
             false => self.decide_at_member(index, customer, place?, &rows, touch),
         }
+    }
+
+    /// Whether an added customer has a row further on in a backlog. If nulls stood in for it meanwhile, the alerts would
+    /// take that row for a leap from them.
+    fn has_yet_to_reach(&self, index: &Index, reach: &Reach, customer: &CustomerKey, place: Place) -> bool {
+        !self.is_sealed(place)
+            && !place.has_ended
+            && !self.followed.floor.is_covered_by(&reach.until)
+            && !index.history(customer).is_empty()
     }
 
     fn decide_at_bank(

@@ -193,3 +193,28 @@ async fn a_graded_member_answers_through_a_lost_disk_and_a_restore_and_is_missin
     success(it.command(&["refresh"]).await);
     it.assert_like_their_twins(&customers[..80]).await;
 }
+
+/// The bank's additions reach payroll several replies before its log reaches their rows.
+#[tokio::test]
+async fn a_newcomer_whose_row_is_late_in_a_backlog_draws_no_replay_in_a_rollback() {
+    let it = Consortium::under(world(), &["privacy.label_epsilon = 'off'"]).await;
+    it.train().await;
+    success(it.command(&["refresh"]).await);
+    let customers = &it.customers()[..TWINS as usize];
+    let strangers = (0..250_000).map(|at| (format!("stranger {at}").parse().unwrap(), customers[0]));
+    let twins = Vec::from_iter(customers.iter().map(|&it| (twin(it), it)));
+    let update = async |member, rows: &[_]| {
+        success(it.command(&["update", "--member", member, text(&it.lend(member, rows))]).await);
+    };
+    update("payroll", &Vec::from_iter(strangers)).await;
+    for member in MEMBERS.into_iter().rev() {
+        update(member, &twins).await;
+    }
+    it.assert_like_their_twins(customers).await;
+
+    success(it.command(&["rollback"]).await);
+    it.assert_like_their_twins(customers).await;
+    let answers = it.client().score_all(&Vec::from_iter(twins.iter().map(|it| it.0)), false).await.unwrap();
+    let alerts = answers.iter().flat_map(|it| &it.alerts);
+    assert_eq!(alerts.filter(|it| it.kind == AlertKind::Replay).count(), 0);
+}
