@@ -195,9 +195,11 @@ impl Floor {
     /// Whether the ledger has forgotten the version in this floor. One whose switch is decided may be served already.
     pub fn is_above(&self, serving: &Serving) -> bool {
         let decided = serving.next.as_ref().filter(|next| next.phase == Phase::Decided);
-        if decided.is_some_and(|next| self.admits(&next.publication)) {
-            return false;
-        }
+        self.is_above_the_active(serving) && decided.is_none_or(|next| !self.admits(&next.publication))
+    }
+
+    /// Whether naming the active version would go back, whatever is about to follow it.
+    pub fn is_above_the_active(&self, serving: &Serving) -> bool {
         serving.active.as_ref().map_or(self.version > Version(0), |active| !self.admits(active))
     }
 

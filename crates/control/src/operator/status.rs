@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use charter::{Digest, LabelPrivacy, MemberId, MemberSet, Night, RunId, Step, Version};
+use charter::{Digest, LabelPrivacy, MemberId, MemberSet, Night, Publication, RunId, Step, Version};
 use cluster::{
     ledger::{Entry, LedgerRevision},
     quota::Breach,
@@ -246,7 +246,7 @@ impl Operator {
         // The leader has found the ledger old, and the bank's copy could not be read from here.
         let is_unknown = !stale && pulse.refusal.as_deref() == Some(mirror::STALE_LEDGER);
         let serving = if is_unknown { &Serving::default() } else { &seen.record.serving };
-        let active = serving.active.as_ref().filter(|_| forgotten.is_none());
+        let active = unless_passed(serving, &floors);
         let published = active.and(seen.record.published_unix_ms);
         let age =
             published.map(|published| Duration::from_millis(clock::unix_ms().saturating_sub(published)));
@@ -347,6 +347,12 @@ async fn pause_now<F: Future<Output = Result<(Option<Pulse>, LedgerRevision), Re
     Ok(pulse.pause)
 }
 
+/// The active version, unless a client may have seen a later one. A decided switch ends the gateways' refusal a moment
+/// before it replaces that version.
+fn unless_passed<'a>(serving: &'a Serving, floors: &[Floor]) -> Option<&'a Publication> {
+    serving.active.as_ref().filter(|_| !floors.iter().any(|it| it.is_above_the_active(serving)))
+}
+
 /// One look at the ledger.
 pub(super) struct Seen {
     pub record: Record,
@@ -379,7 +385,20 @@ impl Seen {
 mod tests {
     use std::cell::Cell;
 
+    use commit::{Next, Phase};
+
     use super::*;
+
+    #[test]
+    fn a_restored_ledgers_version_stays_hidden_while_the_switch_to_a_new_one_is_decided() {
+        let publication = |version| Publication { version: Version(version), ..Publication::default() };
+        let next = Next { publication: publication(4), phase: Phase::Decided, voters: None };
+        let serving = Serving { active: Some(publication(2)), next: Some(next), ..Serving::default() };
+        let floor = |version| Floor { version: Version(version), ..Floor::default() };
+        let shown = |version| unless_passed(&serving, &[floor(1), floor(version)]).map(|it| it.version);
+        assert_eq!([2, 3, 4].map(shown), [Some(Version(2)), None, None]);
+        assert!(!floor(3).is_above(&serving), "the gateways may finish the switch");
+    }
 
     /// The pause that is shown if every pulse is from 1970 and names none, and only so many more arrive.
     async fn pause_after(more_pulses: i64) -> Option<Pause> {
