@@ -72,6 +72,7 @@ Testers (models) found most of these in 6.0.0, on real processes.
 
 - [A35](7-A35-a-new-norm-ended-an-anomaly.md). A new norm ended an update's `anomaly`.
 - [A44](7-A44-facts-went-with-their-version.md). A withdrawn customer's `replay` went with its version.
+- [A61](6-A61-a-backlog-gave-added-customers-a-replay.md). A backlog gave added customers a `replay`.
 - [A70](7-A70-a-lagging-gateway-at-a-rollback.md). A lagging gateway was thought to serve a rollback without its alerts.
 - [A71](7-A71-an-alert-came-one-entry-late.md). An alert reached the next version one entry late.
 - [K31](6-K31-a-slow-ledger-stopped-the-coordinators.md). A slow ledger stopped the coordinators, and a switch.
