@@ -180,3 +180,12 @@ A server that is busy with our own puts loses to the best of eleven now and then
 | **One more loss in a row for each 4 MB, up to five, and a race's winner gets its lane back** | Chosen. A large call leaves a frozen server after about 2.5 s, and a small one as soon as before. |
 
 In the retrain, under load, 4 of the leader's 541 puts were dropped, and that phase took 132 s and not 289. The first night also stored a draw of labels, of about 0.6 GB. We did not measure the two changes apart.
+
+## After the changes
+
+The fix above, one put for an entry, the end of the writers' duel, a quicker backlog and a cheaper night were each measured on one machine, or not at all. So, with the same layout:
+
+1. Which phases of a first night did they shorten?
+2. What does a changed row wait for now?
+3. Does a loss of power at the bank's writer, or at the leader, now lose a row or make an answer wrong?
+4. How long does a backlog hold up a roll-out?
