@@ -26,7 +26,7 @@ With 250 million customers, 100,000 applications and 5,000 changed rows a second
 | a retrain under load and faults | **1,416 s**, where 5.0.0 took 984 | 366 s | 3.9 | the same, and a backlog that moves at 36,000 rows a second |
 | a rollback under load | **688 s** | about 100 s | 7 | that backlog, and fetching the old version again |
 
-**Scoring is near its limit. Everything else mostly waits**, so it needs other coordination and not quicker code.
+**Scoring is near its limit. Everything else mostly waits**, so it needs other coordination and not quicker code. [The last section](#after-the-changes) has the figures after the first changes.
 
 ## The machines and the method
 
@@ -189,3 +189,64 @@ The fix above, one put for an entry, the end of the writers' duel, a quicker bac
 2. What does a changed row wait for now?
 3. Does a loss of power at the bank's writer, or at the leader, now lose a row or make an answer wrong?
 4. How long does a backlog hold up a roll-out?
+
+The layout, the world and the method were the same, with a release build of `e062d3a3`. Each run was made once, and the visit took 86 core-hours. **The hosts were a generation older**, and the leader's and four of the five trainers' hashed 12 to 40% more slowly, so this is no alternating comparison.
+The clients replayed traces with keys by Zipf's law, and did not fetch the roster. The limits are the earlier ones.
+
+| | before | after | the limit | times the limit |
+|---|---|---|---|---|
+| a first night | 1,217 s | **791 s**, with the same digest | 309 s | 2.6 |
+| a calm answer in the south, p50 and p99 | 4.5, 16 ms | 7.5, 22 | 3.7, but pings now took 2.5 where they took 1.8 | 2 |
+| the same in the north | 7.6, 32 | 11, 36 | pings took 4 to 5 | |
+| a changed row, when all is calm | 1.0, 2.3 s | **1.2, 2.8: no gain** | 0.13 s | 9 |
+| a backlog, in rows a second | 36,000, of 7 million | **about 90,000**, of 1.6 and of 2.7 million, the switch included | 120,000, for the work done then | 1.3 |
+| a rollback under load | 688 s, after 11 million rows | 213 s, after 2.7 million | | |
+
+Both rollbacks were to the served version's own contents, so they do not compare with the earlier one. The other took 128 s, with changed rows but no applications.
+
+### The night, again
+
+| phase | before, s | after | limit | who works | computing | sending | disk | store | others | cores of 8 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| reading IDs and labels | 70 | 54 | 46 | leader | 97% | 0 | 2% | 0 | 0 | 4.4 |
+| storing the roster and the IDs | 289 | 109 | 73 | leader | 51% | 0 | 0 | 49% | 0 | 1.0 |
+| making the tables | 386 | 277 | 91 | trainers | 40% | 7% | 1% | 38% | 14% | 0.7 |
+| training and refit | 37 | 41 | 20 | trainers | 18% | 10% | 0 | 5% | 67% | 0.4 |
+| the members' seals | 76 | 59 | 14 | trainers | 58% | 8% | 0 | 29% | 6% | 1.7 |
+| bundling and alerts | 209 | 132 | 50 | leader | 61% | 0 | 0 | 37% | 1% | 2.6 |
+| loading the version | 150 | 119 | 15 | gateways | 57% | 0 | 2% | 27% | 14% | 1.1 |
+
+The leader put 9.9 GB where it had put 46. The changes were not measured apart.
+
+| seconds into the phase | half | all but one | the last | why it was last |
+|---|---|---|---|---|
+| tables | 258 (was 271) | 275 (342) | 277 (386): retailer | We did not find out. It has the fewest rows, and the bank was first at 176. |
+| seals | 59 (71) | 59 (74) | 60 (76) | There was no tail. |
+| gateways loaded | 78 to 81 (85) | the same (116) | 81 (122), and the leader 119 (150) | The leader also needs the alerts' history. |
+
+### Changed rows and losses of power
+
+| seconds | served: p50, p99, longest | durable at the bank: p50, p99 | at the others | served before |
+|---|---|---|---|---|
+| the first two minutes after the night | 1.3, **36, 43** | 0.6, 1.3 | 0.3, 39 | not measured |
+| calm: the last 68 s of those | 1.2, 2.8, 3.9 | 0.5, 1.3 | 0.2, 1.1 | 1.0, 2.3, 3.9 |
+| the 17 s without the bank's writer | 1.1, 2.5, 3.3 | 0.5, 2.3 | 0.2, 0.5 | 1.2, 5.1, 7.2, over a minute |
+| the 16 s as it returns, which end as the leader loses power | 1.7, 10, 11 | 0.6, 1.3 | 0.2, 1.2 | |
+| the 17 s without that coordinator | 2.1, 8.2, 8.9 | 0.8, 3.1 | 0.2, 1.3 | 41, 79, 83, with its site |
+| as it returns | 4.7, 9.7, 9.9 | 1.9, 7.2 | 0.3, 5.5 | |
+| the rollback with no applications, while the clients' check read the store | 3.1, 21, 26 | 1.1, 23 | 0.3, 2.0 | |
+| the rollback under load | 8.5, **58, 60** | up to 30 | up to 7 | 2.8, 38, 42 |
+
+None of 13,750 submissions failed. All 19 million applications of the calm minutes and the two losses were answered on time, the slowest in 90 ms. `tribunal check` recomputed them all, and none was wrong.
+The same holds for the 20 million during the rollback, whose p99 was 28 ms in the south and 42 in the north.
+
+### What still stands in the way
+
+- **On Garage 2.2 one put is still four calls.** An entry took 0.36 s to store, against 0.29, and the calls were slower: 85 ms to begin or end an upload, 116 to send it and 48 to read it back.
+- **Small calls still queue behind bulk reads.** In both rollbacks the bank's rows took over 20 s to be durable.
+- **The standby still unseats a live leader.** It happened twice in the rollback under load, with no fault under way. After the second time, rows waited up to 60 s while the new leader loaded the versions. We did not find the cause.
+- **Embedders that lose a load begin it again.** At the first switch, four of the eleven had most of the 4 GB roster, and then fetched all of it again. Their two members' rows waited up to 43 s. Probably the load is aborted with the request that began it.
+- **A rollback fetches everything again**, even to the served contents. Of the 128 s, 38 went before the roll-out, and 72 on loading. A coordinator wrote 17 GB to its disk for the second.
+- **The tables are the night's longest phase**, at three times their limit, on 0.7 of 8 cores.
+
+Not run: a retrain, a refresh, a backlog of the earlier size, a switch while applications were coming, the loss of a gateway, a member's writer or a site, and the rates at which scoring breaks. We did not look for the answers in the decision log, or read the acknowledged rows back after the losses.
