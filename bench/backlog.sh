@@ -3,8 +3,8 @@
 #
 #     bench/backlog.sh rollback
 #
-# Payroll changes ROWS (1400000) rows of CUSTOMERS (1500000), or only those of HOT customers again and again. Then each of
-# TURNS (3) rollbacks is timed, while the bank hands in FRESH (0) rows a second. A refresh keeps the weights, so without
+# Payroll changes ROWS (1400000) rows of CUSTOMERS (1500000), or for as long only those of HOT customers, ten times a second.
+# Then each of TURNS (3) rollbacks is timed, while the bank hands in FRESH (0) rows a second. A refresh keeps the weights, so without
 # those a sample's risks must be the same after each. FEATURES (40) is over all five members.
 #
 #     bench/backlog.sh pay-run
@@ -25,7 +25,7 @@ part=${1:?say rollback or pay-run}
 [ -n "$TRIBUNAL" ] && [ -n "$LAB" ] || cargo build --release --quiet --workspace --bin tribunal --bin tribunal-lab
 tribunal=${TRIBUNAL:-target/release/tribunal} lab=${LAB:-target/release/tribunal-lab}
 work=$(mktemp -d) && dir=$work/cluster world=(--customers "$CUSTOMERS" --features "$FEATURES")
-trap '"$tribunal" down --dir "$dir" 2>/dev/null; jobs -p | xargs -r kill; rm -rf "$work"' EXIT
+trap '"$tribunal" down --dir "$dir" 2>/dev/null; jobs -p | xargs -r kill 2>/dev/null || true; rm -rf "$work"' EXIT
 ulimit -n hard
 store=()
 if [ -n "$STORE_MS" ]; then

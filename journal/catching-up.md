@@ -21,6 +21,18 @@ A call to that store takes 49 ms on average, and the slowest of five members' ab
 
 Before, a reply of 35,000 rows took 300 ms. The member computed for a third of that, and waited for its store for the rest: it read the packs only once it knew whose rows it needed, and then listed `updates/dropped`. The leader computed for 100 ms of each 300, and waited for the reply. The last were last because they came last: there is no tail, only a chain.
 
+## The result
+
+These are release builds on 12 cores of a quiet machine. The first row was run alternately with the build before. The new build also has this release's quicker entries and commits.
+
+| | before | after |
+|---|---|---|
+| 1.4 million rows, s | 13.4, 14.0, 13.6, which go on without payroll | **7.1, 7.4, 7.0** |
+| the same by `bench/backlog.sh`, beside the pay run below | | 7.9, 7.1, 8.4. Of 2,000 answers none lacked payroll, and none had another risk |
+| 14 million rows of 15 million customers, one run, likewise | | **54.6 s**, with payroll present and the same risks |
+
+So the target of 10 s holds, at 2.4 times the limit. Ten times the rows come at only about 280,000 a second. The leader then took 10 µs of processor time a row, the standby 5.6, the member 4.3 and each gateway 2.8, which together kept 7 of the 12 cores busy. The 1.4 million cost about as much a row, so a release build is no cheaper than the other, and the limit's estimate of the processor time is far too low or the judging far too dear. It was not profiled. While those 14 million were handed in at 70,000 a second, the p99 until served was 5.1 s, and the longest wait 16 s.
+
 ## What changed
 
 Only the first two were timed apart from the rest.
@@ -56,7 +68,22 @@ The price is that a liar can hold a rollback up for 12 to 60 s, where it could f
 
 ## The pay run
 
-PAYRUN
+Payroll changed 36 million rows of 40 million in ten minutes, with 8 columns, on folders and 20 cores. The rollbacks above ran on the machine's other cores. It is one run, and the answers were timed and not checked.
+
+| | p50, s | p99 | longest |
+|---|---|---|---|
+| payroll's 60,000 rows a second, until served | 0.24 | 1.08 | **5.9** |
+| the bank's 1,000 a second | 0.23 | 0.40 | 1.0 |
+
+No submission failed. Of 3 million answers, **683 were late**. Their p99 was 7.1 ms, and 167 in the worst 10 s. Payroll's longest waits came between seconds 150 and 210, and were for the acknowledgement. Neither was traced. A tidying saves the whole index as one object, which is the first thing to suspect. In the last five minutes no row waited for over 0.5 s.
+
+| node | most memory, GB | cores |
+|---|---|---|
+| each coordinator | 10 | 0.9 if it leads, and otherwise 0.3 |
+| each of payroll's embedders | 5.5 | 0.7 and 0.45 |
+| each gateway, with 2,500 answers a second | 3.2 | 0.9 |
+
+Memory grows with the changed rows until a table contains them, and the quota of one row for each customer bounds those. An embedder's disk held 2 GB, so this pay run needs a `journal_megabytes` of about 2,000. The quotas needed no change.
 
 ## Added customers after a restart
 
@@ -65,6 +92,8 @@ An update of unknown age is overdue at once, so a gateway used the first reply a
 ## What stands in the way
 
 - **The entry in which a member comes level judges all of its rows**, and holds up every other row meanwhile: 0.43 s for 1.4 million, busy. After a training it also has a fact for each. Spreading that over several entries is safe only until a switch is allowed, and a rollback may be allowed while that very entry is being written. It needs a model first.
+- **Judging is the dearest step**, and a backlog's rows are judged three times: as the version loads, as they come, and once their member is level.
+- **A gateway that starts applies its overlay on one thread.** At 250 million customers, 14 million rows took over a minute before this work.
 - **Judging and storing an entry take turns**, and so do a member's replies.
 - **The signature takes 14 calls in a row**, and the puts among them are not repeated. About one rollback in three meets a slow one.
 - **A rollback reads the whole kept version back**, and the gateways then read it again. At 250 million those took 70 s and 120 s before this work.
