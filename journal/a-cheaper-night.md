@@ -23,6 +23,8 @@ The figure of 9.5 came from another set-up, so compare the columns.
 | **all roles** | 11.61, 11.38, 12.01 | **8.00, 7.86, 7.90** | 2.8 |
 | seconds | 18.7, 18.7, 19.6 | 14.6, 14.3, 14.0 | |
 
+Without [the ring](#short-hashes), `0e819ff5` took 7.73, 7.84 and 8.40 µs on another such machine, in turns with `b0e0df23`, which took 10.70, 11.57 and 10.63.
+
 The limit counts 19 short hashes at 77 ns, which the formats demand: an ID and a leaf at each member, and at the bank the ID twice, the held-out lot and six leaves. That is 1.5 µs. The rest is 7 fingerprints at 17 ns,
 decoding, the towers, and 700 bytes written and read at the speed of memory. So examining, with the alerts' one rule, was level with 6.0.0's 2.3 before, and is now below it.
 

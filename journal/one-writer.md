@@ -98,9 +98,19 @@ The model's figures are from a queue with this store's waits, as p50 and p99 in 
 
 ## Whether followers are needed
 
-A follower's disk would commit a batch in place of the store, in about 5 ms. **They are not built**, since the target should be met without them. By the model the member now takes 0.4 s at p99, and the bank's half was measured at 0.39 s. Those tails seldom meet in one row. The whole has yet to be run on a quiet machine.
+A follower's disk would commit a batch in place of the store, in about 5 ms. **They are not built**, since the target is met without them on a store with S3's waits. By the model the member now takes 0.4 s at p99, and the bank's half was measured at 0.39 s. Those tails seldom meet in one row. On Garage 2.2 at full size [it is missed](where-the-time-goes.md#after-the-changes), and followers would help most there.
 
-They would also cost something. An acknowledged row would for a moment be on two disks and in no store, so every run, backup and check would have to ask for it, and restarting a member on empty disks would lose it.
+Release builds took turns on a quiet machine, with 10 to 12 cores for each trial. The start is `b0e0df23`, and the end `0e819ff5`.
+
+| p99 until served, s | at the start | at the end | its p50 | its p99 until acknowledged |
+|---|---|---|---|---|
+| steady | 1.10, 0.92, 1.25 | 0.62, 0.62, 0.67 | 0.34 | 0.43, 0.40, 0.47 |
+| through a switch | 1.29, 1.25, 1.18 | 0.63, 0.63, 0.59 | 0.33 | 0.44, 0.42, 0.39 |
+| a pay run | | 1.07, 0.79, 1.46 | 0.50 | 0.80, 0.55, 1.16 |
+| an embedder is killed | | 1.03, 0.79, 0.75 | 0.39 | 0.85, 0.71, 0.57 |
+| a gateway is killed | | 1.85, 1.79, 1.84 | 0.35 | 0.42, 0.44, 0.46 |
+
+Followers would also cost something. An acknowledged row would for a moment be on two disks and in no store, so every run, backup and check would have to ask for it, and restarting a member on empty disks would lose it.
 
 What only they can remove is the wait for a store that is itself slow. At 250 million customers on Garage, a row was durable after 0.2 s at the median when calm, and after 1 to 2.5 s while a trainer streamed its table into the same store.
 

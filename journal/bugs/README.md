@@ -11,7 +11,8 @@ These faults have been seen, and have no test:
 - Two of 46 `replay` alerts from 4.0.0 were gone after the upgrade, two rollbacks and a training. It did not repeat beside a control.
 - Once, on a busy machine, a gateway refused for 40 s after a rollback without a member and the loss of the coordinators' disks.
 - In ten minutes at 15,000 requests a second on an overloaded machine, 4.7% got no answer. Nobody has looked for another cause than the load.
-- At 250 million customers, [a standby unseated a healthy leader](../where-the-time-goes.md#the-night) while a rollback waited for its backlog, and a returning gateway took 62 to 106 s to apply 14 million changed rows.
+- At 250 million customers, [a standby unseated a healthy leader](../where-the-time-goes.md#what-still-stands-in-the-way) three times in two rollbacks, and rows then waited up to 60 s. Four embedders fetched a roster twice at the first switch, and a returning gateway took 62 to 106 s to apply 14 million changed rows.
+- In [a pay run of ten minutes](../catching-up.md#the-pay-run), 683 of 3 million answers were late, and one submission waited 5.9 s. Neither was traced.
 
 These leads were read from the code, or seen only in passing:
 
