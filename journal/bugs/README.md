@@ -110,6 +110,7 @@ Testers (models) found most of these in 6.0.0, on real processes.
 - [J26](7-J26-no-pod-was-replaced-while-replica-0-was-down.md). No pod was replaced while replica 0 was down.
 - [J27](7-J27-rules-were-silent-when-pods-vanished.md). Alert rules were silent when pods vanished or were new.
 - [J28](7-J28-a-second-secret-ended-receipts.md). A second new secret ended a kept version's receipts.
+- [J29](7-J29-a-repair-withheld-a-return-in-silence.md). A repair withheld a returned customer in silence.
 - [K7](7-K7-a-plain-put-could-take-an-object.md). A plain put could still take an object from Garage.
 - [K50](7-K50-a-full-disk-that-failed-no-write.md). A test filled a disk that failed no write.
 - [S50](7-S50-copies-went-on-the-stores-first-word.md). Nodes dropped their copies on the store's first word.

@@ -40,6 +40,8 @@ pub struct Index {
     heads: BTreeMap<BatchId, Held>,
     /// The [`Head::unlisted`] that are not empty.
     unlisted: BTreeMap<BatchId, LogCursor>,
+    /// The batches that have had repaired rows, by those rows' position. With no gap, these lie in an ordinary stream.
+    repairs: BTreeMap<u64, BTreeSet<BatchId>>,
     /// A tree, since a hash table would stop everything while it grew.
     places: BTreeSet<Place>,
     streams: Vec<StreamId>,
@@ -314,18 +316,14 @@ impl Index {
 
     /// Those for whom the submission at this position has rows.
     pub fn customers_at(&self, position: u64) -> Vec<CustomerKey> {
-        let mut customers = Vec::new();
-        for (stream, mark) in self.named.marks().filter(|(_, mark)| mark.position >= position) {
-            // Positions rise with the numbers, but for the rows of a repair.
-            let heads = self.heads_reaching(stream, mark, position).enumerate();
-            for (_, Held { head, .. }) in
-                heads.take_while(|(at, it)| *at == 0 || it.head.repairs_from.is_some())
-            {
-                let lists =
-                    head.contents().filter(|it| it.receipt().is_some_and(|it| it.position == position));
-                customers.extend(lists.flat_map(Content::rows).map(|row| row.customer));
-            }
-        }
+        let streams = self.named.marks().filter(|(_, mark)| mark.position >= position);
+        // Positions rise with the numbers, but for the rows of a repair.
+        let numbered =
+            streams.filter_map(|(stream, mark)| self.heads_reaching(stream, mark, position).next());
+        let repairs = self.repairs.get(&position).into_iter().flatten().filter_map(|it| self.heads.get(it));
+        let contents = numbered.chain(repairs).flat_map(|it| it.head.contents());
+        let lists = contents.filter(|it| it.receipt().is_some_and(|it| it.position == position));
+        let mut customers = Vec::from_iter(lists.flat_map(Content::rows).map(|row| row.customer));
         // Two attempts may both have stored it.
         customers.sort_unstable();
         customers.dedup();
@@ -455,6 +453,11 @@ impl Index {
                 let copy = Known { body, position, batch: head.id, erases, likeness };
                 let highest = self.submissions.entry(id).or_insert(copy);
                 *highest = std::cmp::max_by_key(*highest, copy, |it| (it.position, it.batch));
+            }
+            if let Content::Rows(list) = &part.content
+                && (list.is_repaired || head.repairs_from.is_some())
+            {
+                self.repairs.entry(list.receipt.position).or_default().insert(head.id);
             }
             if let Content::Erasure { erasure, receipt } = &part.content {
                 let stored = self.erasures_stored.entry(erasure.name).or_insert(head.position);

@@ -319,3 +319,30 @@ async fn a_backup_can_tell_which_batches_a_pack_has() {
     assert_eq!((run.first, run.last), (1, 3));
     assert!(loose[2].ends_with(&format!("-{}-3", run.stream)));
 }
+
+/// J29. The intake warns of withheld rows among the customers that it finds at the repair's position.
+#[tokio::test]
+async fn a_repair_after_a_recovery_is_found_at_its_position_although_the_feed_has_gone_on() {
+    for feed_goes_on in [false, true] {
+        let (bank, journal) = (bank(), Arc::default());
+        let log = bank.on(&journal).await;
+        send(&log, erasure_of_ann("first", true)).await;
+        let returned = send(&log, rows("ann,1")).await;
+        let backup = bank.backup();
+        send(&log, rows("bob,1")).await;
+        bank.restore(&backup);
+        let log = bank.on(&journal).await;
+        assert_eq!(served(&log, "ann").await, Some(returned));
+        if feed_goes_on {
+            send(&log, rows("cy,1")).await;
+        }
+        let first = log.index().recovered().unwrap().first;
+        send(&log, rows("ann,1 bob,1").repaired_at(first, true)).await;
+        assert_eq!(served(&log, "ann").await, None, "nothing shows that the file followed the erasure");
+        for log in [&log, &bank.embedder().await] {
+            assert!(log.index().customers_at(first).contains(&key("ann")), "feed: {feed_goes_on}");
+        }
+        let again = send(&log, rows("ann,2")).await;
+        assert_eq!(served(&log, "ann").await, Some(again));
+    }
+}
