@@ -68,7 +68,7 @@ impl Suspicion {
     }
 }
 
-fn is_silent(written: Option<Moment>, now: Moment) -> bool {
+pub(crate) fn is_silent(written: Option<Moment>, now: Moment) -> bool {
     written.is_some_and(|at| now.since(at) > DISMISSED_AFTER)
 }
 

@@ -8,7 +8,7 @@ use crate::{
     overlay::Head,
     rollout::{
         Attendance, Disbelief, Lease, Reading, StoredCopy,
-        dismissal::Dismissal,
+        dismissal::{Dismissal, is_silent},
         votes::{Vote, Voter},
     },
 };
@@ -160,7 +160,16 @@ impl<S: Loaded> Viewer<S> {
 
     /// Whether a reply that is not logged may name the version, to a request that `arrived` then.
     pub fn is_confirmed_since(&self, arrived: Moment, now: Moment) -> bool {
-        self.tenure.read.max(Some(self.suspicion.denied)) > Some(arrived) && !self.doubts_its_mirrors(now)
+        self.last_confirmed() > Some(arrived) && !self.doubts_its_mirrors(now)
+    }
+
+    /// Whether the gateway may have been dismissed without hearing of it, as when it wakes from a pause.
+    pub fn is_out_of_touch(&self, now: Moment) -> bool {
+        is_silent(self.last_confirmed(), now)
+    }
+
+    fn last_confirmed(&self) -> Option<Moment> {
+        self.tenure.read.max(Some(self.suspicion.denied))
     }
 
     /// No write under an earlier key is still awaited.

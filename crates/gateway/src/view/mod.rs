@@ -182,8 +182,12 @@ impl Views {
 
     pub async fn keep(self: &Arc<Self>) -> Infallible {
         let views = Arc::downgrade(self);
-        self.node
-            .ready_while(move || views.upgrade().is_some_and(|it| it.viewer.lock().is_ready(clock::now())));
+        self.node.ready_while(move || {
+            views.upgrade().is_some_and(|it| {
+                let (viewer, now) = (it.viewer.lock(), clock::now());
+                viewer.is_ready(now) && !viewer.is_out_of_touch(now)
+            })
+        });
         let outlook = self.outlook.subscribe();
         let lease = Reading::new(move || outlook.borrow().covers_until.since(clock::now()).as_secs_f64());
         self.node.register("lease_remaining_seconds", "How long it could serve without the ledger", lease);
