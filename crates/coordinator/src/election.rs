@@ -106,6 +106,9 @@ impl Watch {
             return Ok(None);
         };
         let seat = hub.ledger.put(LEADER, hub.node.name.clone().into(), unchanged).await?;
+        if seat.is_some() && outreached {
+            tracing::warn!(?its_reach, ?own_reach, "taking the lead from a coordinator that reaches less");
+        }
         if seat.is_some() && unfit {
             unseatings.0 = Some((now, unseatings.next(now)));
         }

@@ -12,23 +12,52 @@ use cluster::{
 use commit::{Job, Record};
 use control::ledger::keys::{self, PULSE, Pulse, Reach};
 use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    hub::{
-        Hub,
-        probes::{self, PROBE},
-    },
+    hub::{Hub, probes},
     timers,
 };
 
+/// A write to the bank's store that may outlast several measurements.
+///
+/// A busy store is slow for every coordinator, by turns. So only a write that fails or hangs counts against one, or
+/// the lead would go to whichever was lucky, and a new leader takes a minute to load a large version.
+#[derive(Default)]
+struct WriteProbe {
+    under_way: Option<AbortOnDropHandle<bool>>,
+    has_succeeded: Option<bool>,
+}
+
+impl WriteProbe {
+    /// Whether the latest write to end has succeeded, or `None` until one has ended.
+    async fn outcome<F>(&mut self, write: impl FnOnce() -> F) -> Option<bool>
+    where
+        F: Future<Output = Result<(), StoreError>> + Send + 'static,
+    {
+        let under_way = self.under_way.get_or_insert_with(|| {
+            let write = timeout(timers::STORE_HUNG_AFTER, write());
+            AbortOnDropHandle::new(tokio::spawn(async { matches!(write.await, Ok(Ok(()))) }))
+        });
+        if let Ok(ended) = timeout(timers::PROBE_TIMEOUT, under_way).await {
+            *self = Self { under_way: None, has_succeeded: Some(ended.unwrap_or(false)) };
+        }
+        self.has_succeeded
+    }
+}
+
 /// Keeps `hub.reach` up to date while the leader is held up, and empty otherwise.
 pub async fn keep(hub: &Hub) -> Infallible {
+    let mut writes = WriteProbe::default();
     loop {
         let pulse = keys::read::<Pulse>(&hub.ledger, PULSE).await.ok().and_then(|(pulse, _)| pulse);
         let is_held_up = |it: &Pulse| it.pause.is_some() || it.is_cut_off;
         hub.reach.send_replace(match pulse.filter(is_held_up) {
-            Some(pulse) => measure(hub, &pulse).await,
-            None => None,
+            Some(pulse) => measure(hub, &pulse, &mut writes).await,
+            None => {
+                writes = WriteProbe::default();
+                None
+            }
         });
         sleep(timers::MEASURE_REACH_EVERY).await;
     }
@@ -49,7 +78,7 @@ pub async fn watch_store(hub: &Hub) -> Infallible {
 /// A disk that fails costs a leader only its copies, but one that hangs would hold up its work.
 pub async fn watch_disk(hub: &Hub) -> Infallible {
     loop {
-        let path = hub.node.data_dir.join(PROBE);
+        let path = hub.node.data_dir.join("probe");
         let mut probe = pin!(cluster::blocking(move || {
             let _timer = Timer::start(Cause::Disk);
             File::create(path)?.sync_all()
@@ -81,18 +110,17 @@ async fn lacks_served(hub: &Hub, record: &Record, found: &mut Option<String>) ->
     matches!(timeout(timers::PROBE_TIMEOUT, look).await, Ok(Ok(true)))
 }
 
-async fn measure(hub: &Hub, pulse: &Pulse) -> Option<Reach> {
+async fn measure(hub: &Hub, pulse: &Pulse, writes: &mut WriteProbe) -> Option<Reach> {
     let addresses = |role| hub.directory.addresses(role);
     let (trainers, embedders) = tokio::try_join!(addresses(Role::Trainer), addresses(Role::Embedder)).ok()?;
-    let takes_writes =
-        async || matches!(timeout(timers::PROBE_TIMEOUT, probes::store_and_entries(hub)).await, Ok(Ok(())));
+    let write = || probes::store_and_entries(hub);
     // A member may be down for days, so between pauses the store is written to only if that may decide who leads.
     let is_in_doubt =
         pulse.pause.is_some() || hub.overlay.is_stalled() || pulse.reach.is_some_and(|it| !it.store);
     let record = hub.record.borrow().clone()?;
     let (lacks_served, store, trainers, embedders) = tokio::join!(
         async { lacks_served(hub, &record, &mut None).await },
-        async { !is_in_doubt || takes_writes().await },
+        async { if is_in_doubt { writes.outcome(write).await } else { Some(true) } },
         probes::trainers_answering(hub, trainers),
         probes::embedders_answering(hub, embedders)
     );
@@ -106,9 +134,12 @@ async fn measure(hub: &Hub, pulse: &Pulse) -> Option<Reach> {
     let needs_trainers = record.active_run().is_some() || pulse.pause.is_some();
     let members = trainers_that_count(count(trainers), hub.charter().members.len(), needs_trainers);
     let disk = !hub.is_disk_hung.load(Relaxed);
-    let mut reach = Reach { served: !lacks_served, store, disk, members, table, embedders: count(embedders) };
+    let (served, embedders) = (!lacks_served, count(embedders));
+    let mut reach = Reach { served, store: store?, disk, members, table, embedders };
     if !is_in_doubt && pulse.reach.is_none_or(|leaders| leaders < reach) {
-        reach.store = takes_writes().await;
+        reach.store = writes.outcome(write).await?;
+    } else if !is_in_doubt {
+        *writes = WriteProbe::default();
     }
     Some(reach)
 }
@@ -120,7 +151,28 @@ fn trainers_that_count(answering: usize, members: usize, needs_trainers: bool) -
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
+
+    /// What the measurements say over half a minute in which each write takes this long, without repeats.
+    async fn outcomes(probe: &mut WriteProbe, write_takes: Duration) -> Vec<Option<bool>> {
+        let (mut outcomes, began) = (Vec::new(), tokio::time::Instant::now());
+        while began.elapsed() < Duration::from_secs(30) {
+            outcomes.push(probe.outcome(|| futures::FutureExt::map(sleep(write_takes), Ok)).await);
+            sleep(timers::MEASURE_REACH_EVERY).await;
+        }
+        outcomes.dedup();
+        outcomes
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_store_that_is_slow_still_takes_writes_and_one_that_hangs_does_not() {
+        let mut probe = WriteProbe::default();
+        assert_eq!(outcomes(&mut probe, Duration::from_secs(4)).await, [None, Some(true)]);
+        assert_eq!(outcomes(&mut probe, Duration::from_hours(1)).await, [Some(true), Some(false)]);
+        assert_eq!(outcomes(&mut probe, Duration::ZERO).await.last(), Some(&Some(true)));
+    }
 
     #[test]
     fn a_store_that_lacks_the_served_version_is_better_than_one_that_does_not_answer() {

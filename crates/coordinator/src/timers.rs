@@ -94,7 +94,7 @@ pub const RUN_POLL: Duration = Duration::from_millis(100);
 /// A stage's time reaches the ledger at least this often.
 pub const LONGEST_TICK: Duration = Duration::from_mins(1);
 pub const PROBE_STORE_EVERY: Duration = Duration::from_secs(5);
-/// Long enough for a small write that has to queue behind the term's large ones.
+/// A small write that takes this long has hung. It may rightly have to queue behind a run's large ones.
 pub const STORE_HUNG_AFTER: Duration = Duration::from_secs(10);
 /// A wait of this long, for something that should be quick, is reported as a pause.
 pub const SLOW: Duration = Duration::from_secs(2);

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use charter::{MemberId, MemberSet, Role, RunId};
+use charter::{Digest, MemberId, MemberSet, Role, RunId};
 use cluster::{
     identity::Peer,
     net::{self, Channel},
-    store::StoreError,
+    store::{Store, StoreError},
     wire::{self, embedder_client::EmbedderClient, trainer_client::TrainerClient},
 };
 use commit::{Chain, Floor};
@@ -18,8 +18,6 @@ use tonic::Code;
 use super::Hub;
 use crate::timers;
 
-pub const PROBE: &str = "probe";
-const PROBE_AMONG_ENTRIES: &str = "overlay/entries/probe";
 static PROBE_BYTES: [u8; 64 << 10] = [0; _];
 pub const SHORT_REPLY_BYTES: usize = 1 << 10;
 
@@ -50,17 +48,26 @@ pub async fn embedders_answering(hub: &Hub, addresses: Vec<Vec<String>>) -> Memb
 
 /// A small write to the bank's store.
 pub async fn store(hub: &Hub) -> Result<(), StoreError> {
-    write_and_delete(hub, PROBE).await
+    write_and_delete(hub.store(), &probe_name(hub, "run-probe")).await
 }
 
-/// The same, and another among the entries of updates, since their folder may have rights of its own.
-pub async fn store_and_entries(hub: &Hub) -> Result<(), StoreError> {
-    tokio::try_join!(store(hub), write_and_delete(hub, PROBE_AMONG_ENTRIES)).map(drop)
+/// Two small writes to the bank's store. One is among the entries of updates, since their folder may have rights of its own.
+pub fn store_and_entries(hub: &Hub) -> impl Future<Output = Result<(), StoreError>> + use<> {
+    let (store, [top, among_entries]) =
+        (hub.store().clone(), ["probe", "overlay/entries/probe"].map(|stem| probe_name(hub, stem)));
+    async move {
+        tokio::try_join!(write_and_delete(&store, &top), write_and_delete(&store, &among_entries)).map(drop)
+    }
 }
 
-async fn write_and_delete(hub: &Hub, name: &str) -> Result<(), StoreError> {
-    hub.store().put(name, Bytes::from_static(&PROBE_BYTES)).await?;
-    hub.store().delete(name).await
+/// Each coordinator has names of its own. On Garage, deleting an object fails another's upload of the same name.
+fn probe_name(hub: &Hub, stem: &str) -> String {
+    format!("{stem}-{:.16}", Digest::of(hub.node.name.as_bytes()))
+}
+
+async fn write_and_delete(store: &Store, name: &str) -> Result<(), StoreError> {
+    store.put(name, Bytes::from_static(&PROBE_BYTES)).await?;
+    store.delete(name).await
 }
 
 /// Whether any trainer of this member says that its disk syncs within this time.

@@ -15,6 +15,7 @@ mod gateways;
 mod idle;
 mod intake;
 mod lack;
+mod loaded_once;
 mod mirror;
 mod newcomers;
 mod pings;

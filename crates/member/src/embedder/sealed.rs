@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use updates::version_table::VersionTable;
 
-use super::{fallback::Clearance, newcomers::Newcomers};
+use super::{fallback::Clearance, loaded_once::LoadedOnce, newcomers::Newcomers};
 use crate::{archive::TableId, nulls, signed, waiting};
 
 /// The active version, the next, and the one that a slow gateway may still name.
@@ -29,7 +29,7 @@ pub struct Sealed {
     nulls_through: u64,
     towers: Towers,
     /// The roster is large, so it is fetched only where there may be updates.
-    table: OnceCell<Arc<VersionTable>>,
+    table: LoadedOnce<Arc<VersionTable>>,
 }
 
 /// Some rows as one version reads them.
@@ -77,17 +77,17 @@ impl Versions {
 
     pub async fn with_table(&self, version: &SignedVersion) -> Result<(Arc<Sealed>, Arc<VersionTable>)> {
         let sealed = self.get(version).await?;
-        let fetch = async || {
+        let fetch = || {
             self.clear_disk();
-            self.table_of(&sealed.contents).await
+            self.table_of(&sealed.contents)
         };
-        let table = sealed.table.get_or_try_init(fetch).await?.clone();
+        let table = sealed.table.get_or_load(fetch).await?;
         Ok((sealed, table))
     }
 
     pub fn table_in_use(&self, version: &SignedVersion) -> Option<Arc<VersionTable>> {
         let loaded = self.loaded.lock();
-        loaded.iter().find(|(manifest, _)| *manifest == version.manifest)?.1.get()?.table.get().cloned()
+        loaded.iter().find(|(manifest, _)| *manifest == version.manifest)?.1.get()?.table.get()
     }
 
     /// The versions that the bank still keeps, as far as the member's store knows.
@@ -106,23 +106,18 @@ impl Versions {
         Ok(kept)
     }
 
-    /// It is loaded afresh, unless the version is in use.
-    pub async fn table_of(&self, contents: &Contents) -> Result<Arc<VersionTable>> {
-        let in_use =
-            |(_, slot): &(_, Slot)| slot.get().filter(|it| it.contents == *contents)?.table.get().cloned();
+    /// Loads a version's table afresh, unless a version that is in use has the same contents.
+    pub fn table_of(&self, contents: &Contents) -> impl Future<Output = Result<Arc<VersionTable>>> + use<> {
+        let in_use = |(_, slot): &(_, Slot)| slot.get().filter(|it| it.contents == *contents)?.table.get();
         let loaded = self.loaded.lock().iter().find_map(in_use);
-        if let Some(table) = loaded {
-            return Ok(table);
+        let (cache, contents, member) = (self.cache.clone(), contents.clone(), self.member.clone());
+        async move {
+            if let Some(table) = loaded {
+                return Ok(table);
+            }
+            let roster = load_roster(cache.clone(), &contents).await?;
+            Ok(waiting::version_table(cache.store(), &contents, &member, roster).await?.into())
         }
-        let roster = self.roster_of(contents).await?;
-        Ok(waiting::version_table(self.cache.store(), contents, &self.member, roster).await?.into())
-    }
-
-    /// Loading a roster takes enough memory to hold up the pings, so it is done on a thread of its own.
-    async fn roster_of(&self, contents: &Contents) -> Result<Roster> {
-        let (cache, folder, digest) =
-            (self.cache.clone(), folders::sealed(contents.run, "roster"), contents.roster);
-        on_own_thread(async move { Ok(Roster::from_bytes(cache.cut(&folder, digest).await?.file)?) }).await
     }
 
     /// Deletes the copies of rosters that are not in use.
@@ -157,11 +152,17 @@ impl Versions {
                 embedding_bytes: layout.embedding_bytes(member),
                 nulls_through,
                 towers: Towers::from_bytes(&layout, member, &towers)?,
-                table: OnceCell::new(),
+                table: LoadedOnce::new(),
             }))
         })
         .await
     }
+}
+
+/// Loading a roster takes enough memory to hold up the pings, so it is done on a thread of its own.
+async fn load_roster(cache: Cache, contents: &Contents) -> Result<Roster> {
+    let (folder, digest) = (folders::sealed(contents.run, "roster"), contents.roster);
+    on_own_thread(async move { Ok(Roster::from_bytes(cache.cut(&folder, digest).await?.file)?) }).await
 }
 
 impl Sealed {

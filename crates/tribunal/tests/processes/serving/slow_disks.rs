@@ -41,6 +41,23 @@ async fn a_leader_whose_disk_hangs_gives_way_and_such_a_gateway_says_that_it_can
     assert_eq!(scene.sample(&[1]).await.versions(), [0; 0]);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_whose_calls_to_the_store_hang_gives_way() {
+    let mut scene = Scene::up().await;
+    scene.stop("coordinator").await;
+    let (preload, hung) = (scene.preload("hang", HANG), scene.cluster.dir.join("hung"));
+    let store = format!("BELOW={}", text(&scene.cluster.store("bank")));
+    scene.run_under("coordinator-0", &["env", &preload, &store, &format!("HUNG={}", text(&hung))]);
+    scene.start("coordinator-0");
+    let unfit = scene.leader().await.name;
+    success(scene.command(&["erase", scene.world.customer(2).as_str()]).await);
+    std::fs::write(&hung, "").unwrap();
+    scene.start("coordinator-1");
+    let erasing = tokio::spawn(scene.command(&["erase", scene.world.customer(1).as_str()]));
+    eventually("the standby leads", async || scene.leader().await.name != unfit).await;
+    success(erasing.await.unwrap());
+}
+
 /// V48.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_leader_that_may_write_everything_but_the_updates_gives_way() {
