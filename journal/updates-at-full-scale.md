@@ -29,7 +29,7 @@ So we have a p99 for each half minute, over 750 submissions of 400 rows, and non
 The median was 1.2 s at rest. Near the end of the second run we also cut the new leader off before its power went, and the slowest submission took 5.2 s. `check` recomputed every answer of both runs
 at its revision, and `decisions --check` found no gap. Both models had the same digest, an AUC of .813, and 67.1% certified. The second run's first night was on an earlier build with the same fixes.
 
-**The second run had a fault that we had not planned.** One of the retailer's five store machines vanished during sealing, and its store took no writes for about 115 s, [as SeaweedFS does](../docs/etcd-and-s3.md#what-to-expect).
+**The second run had a fault that we had not planned.** One of the retailer's five store machines vanished during sealing, and its store took no writes for about 115 s, [as SeaweedFS does](../docs/etcd-and-s3.md#which-store-to-choose).
 The client gave up on 253 of the retailer's submissions, none of which had been acknowledged. No answer was degraded, and the updates and the retrain went on unaided. So sealing has not been measured since the fixes.
 
 ## What was slow

@@ -1,4 +1,4 @@
-//! `bench/servers.sh`, with stand-ins for the programs that it runs.
+//! `bench/servers.sh` and `deploy/seaweedfs-start.sh`, with stand-ins for the programs that they run.
 
 use std::{
     env, fs,
@@ -12,11 +12,9 @@ use rustix::process::{Pid, Signal, kill_process_group, test_kill_process};
 
 const SCRIPT: &str = concat!("exec ", env!("CARGO_MANIFEST_DIR"), "/../../bench/servers.sh s3 . a,b,c a .");
 
-/// The document's `start.sh`, with its folder in the working directory.
+/// The script that the manual has members run, with its folder in the working directory.
 fn recipe() -> String {
-    let recipe =
-        include_str!("../../../docs/etcd-and-s3.md").split("```sh\n").find(|it| it.starts_with("set -e"));
-    recipe.unwrap().split("```").next().unwrap().replace("/var/lib/seaweedfs", "volumes")
+    include_str!("../../../deploy/seaweedfs-start.sh").replace("/var/lib/seaweedfs", "volumes")
 }
 
 #[test]
