@@ -1,7 +1,7 @@
-//! Reading the latest checkpoint back, a shard at a time.
+//! Reads the latest checkpoint of the alerts' history back from the bank's store, a shard at a time.
 //!
-//! It lies beside the version that its run sealed. If any of it is lost, an older one stands in, with the facts since that
-//! and the seals of the versions that are passed over.
+//! A checkpoint is stored beside the version that its run sealed. If any of it is lost, an older checkpoint stands in,
+//! with the facts since then and the sealed embeddings of the versions in between.
 
 use std::{ops::Range, sync::Arc};
 
@@ -29,10 +29,10 @@ use crate::{attachments, overlay::erasures::Erasures};
 /// The kind of attachment that holds the index of a checkpoint's history, with its [`Header`].
 pub const KIND: &str = "alert-history";
 
-/// So many shards are made into a watch at once. Each takes a few megabytes, and mostly waits for the store.
+/// How many shards become [`WatchPart`]s at once. Each takes a few megabytes, and mostly waits for the store.
 const PARTS_AT_ONCE: usize = 24;
 
-/// Where a run's checkpoint has its shards.
+/// The folder that holds the shards of a run's checkpoint.
 pub fn shards(run: RunId) -> String {
     format!("{}/shards", folders::sealed(run, KIND))
 }
@@ -43,7 +43,7 @@ pub struct Header {
     pub coverage: Coverage,
     /// The shards of the [`Absent`].
     pub absent: Vec<Digest>,
-    /// The kept runs whose tables no longer count, each with the member's name.
+    /// Each run and member whose table `tribunal repair void-run` has voided, for as long as that run is kept.
     pub voided: Vec<(RunId, String)>,
 }
 
@@ -66,7 +66,7 @@ impl Sources {
             .into())
     }
 
-    /// `None` if the store has lost some of it.
+    /// Loads a version's bundle. `None` if the store has lost some of it.
     pub(super) async fn bundle(&self, publication: &Publication) -> Result<Option<Arc<Bundle>>, StoreError> {
         match Bundle::load(&self.cache, &self.charter, publication.clone()).await {
             Ok(bundle) => Ok(Some(bundle.into())),
@@ -93,12 +93,12 @@ struct Checkpoint {
 }
 
 enum Files {
-    /// As it was stored before 5.0.0.
+    /// The whole history in one file, as releases before 5.0.0 stored it.
     Whole(bytes::Bytes),
     Sharded(Index),
 }
 
-/// A roster that a checkpoint is laid over.
+/// The roster and members for which a checkpoint is read. They may differ from those of the run that made it.
 #[derive(Clone)]
 pub struct Target {
     pub roster: Digest,
@@ -107,7 +107,7 @@ pub struct Target {
 }
 
 impl Checkpoint {
-    /// `None` if it is lost, or the roster that says whose it is.
+    /// Opens a version's checkpoint. `None` if the store has lost it, or the roster that names its rows.
     async fn open(
         sources: &Sources,
         manifest: &Manifest,
@@ -135,7 +135,7 @@ impl Checkpoint {
         Ok(absent.map(|absent| Self { contents, customers, files, header, absent }))
     }
 
-    /// `None` if a shard that it needs is lost.
+    /// Copies into `carried` what this checkpoint has for its range of keys. `None` if a needed shard is lost.
     async fn lay_over(
         self: &Arc<Self>,
         cache: &Cache,
@@ -143,7 +143,7 @@ impl Checkpoint {
         mut carried: Carried,
     ) -> Result<Option<Carried>, StoreError> {
         let (rows, all) = (self.customers.rows_within(&carried.keys()), self.customers.roster.len());
-        // Even a shard of newcomers reads one, since each has the members' thresholds.
+        // Read one shard even if all these customers are new, since every shard holds the members' thresholds.
         let wanted = rows.start.min(all.saturating_sub(1))..rows.end.max(rows.start + 1);
         let places = Arc::new(Vec::from_iter(members.iter().map(|name| self.contents.place(name))));
         let files = match &self.files {
@@ -181,7 +181,7 @@ impl Checkpoint {
     }
 }
 
-/// The shards end to end, or `None` if one is lost.
+/// Loads these shards of a run's checkpoint and joins them end to end. `None` if one is lost.
 pub(super) async fn load_all(
     cache: &Cache,
     run: RunId,
@@ -197,22 +197,22 @@ pub(super) async fn load_all(
     all.finish().await.map(Some)
 }
 
-/// The latest checkpoint that can be read, and the versions whose own cannot.
+/// The latest checkpoint that can be read, and the later versions whose own checkpoints are lost.
 pub struct Recollection {
     sources: Sources,
     pub target: Target,
     /// One version of each run, the latest first.
     line: Vec<Publication>,
-    /// How many of those have been passed over.
+    /// How many versions at the start of `line` have been passed over.
     lost: usize,
     checkpoint: Option<Arc<Checkpoint>>,
-    /// Those that still have their seals, the latest first.
+    /// The passed-over versions whose sealed embeddings can still be read, the latest first.
     passed: Vec<(Arc<Bundle>, Arc<RosterCustomers>)>,
     counts_sealed_alerts: bool,
 }
 
 impl Recollection {
-    /// It begins after the first `skipped` of the `line`, of which only the seals count.
+    /// Finds the first readable checkpoint in `line`. Of its first `skipped` versions, only the seals are read.
     pub async fn open(
         sources: Sources,
         target: Target,
@@ -247,12 +247,12 @@ impl Recollection {
         Ok(found)
     }
 
-    /// What to go on with if a shard has turned out to be lost.
+    /// Falls back to an older checkpoint, once a shard of this one has turned out to be lost.
     pub async fn older(self) -> Result<Self, StoreError> {
         Self::open(self.sources, self.target, self.line, self.lost + 1).await
     }
 
-    /// Leaves out the seals of the runs that are chosen, and the others' alerts, which may rest on those.
+    /// Ignores the chosen runs' seals. It also ignores other runs' sealed alerts, which may rest on those seals.
     #[must_use]
     pub fn without(mut self, is_chosen: impl Fn(RunId) -> bool) -> Self {
         self.counts_sealed_alerts = false;
@@ -264,7 +264,7 @@ impl Recollection {
         self.lost == 0
     }
 
-    /// The version whose checkpoint it has.
+    /// The version whose checkpoint is in use, if any could be read.
     pub fn version(&self) -> Option<Version> {
         self.line.get(self.lost).map(|it| it.version)
     }
@@ -273,7 +273,8 @@ impl Recollection {
         self.checkpoint.iter().flat_map(|it| it.header.voided.clone()).collect()
     }
 
-    /// A table accounts for the updates that it contains, since its run has doubted whomever they could hide.
+    /// Which facts and updates the checkpoint accounts for. The updates that a run's table contains count too, since
+    /// that run has already doubted every customer whose leap they could hide.
     pub fn coverage(&self) -> Coverage {
         let mut coverage = self.checkpoint.as_ref().map(|it| it.header.coverage.clone()).unwrap_or_default();
         for origin in
@@ -284,8 +285,8 @@ impl Recollection {
         coverage
     }
 
-    /// Whether alerts may have stood in a lost checkpoint of which nothing tells. A coordinator's copy tells of all of them. So
-    /// do the lost versions' seals, with the checkpoint before those.
+    /// Whether the latest checkpoint is lost and nothing tells which alerts stood in it. Two things can tell: a
+    /// coordinator's copy of those alerts, or an older checkpoint with the seals of every version since.
     pub fn is_blind(&self, journal: &Journal) -> bool {
         let Some(latest) = self.line.first().filter(|_| self.lost > 0) else { return false };
         let has_a_start =
@@ -302,7 +303,7 @@ impl Recollection {
         .await
     }
 
-    /// All that is remembered of one shard of the target, but for the journal. `None` if some of it is lost.
+    /// What is remembered of these rows of the target, without the journal's facts. `None` if some of it is lost.
     pub async fn carry(&self, rows: Range<usize>) -> Result<Option<Carried>, StoreError> {
         let (mut carried, members) = (self.empty(rows).await, self.target.members.clone());
         if let Some(checkpoint) = &self.checkpoint {
@@ -320,7 +321,7 @@ impl Recollection {
                     let Some(was) = bundle.publication.manifest.contents.place(name) else { continue };
                     let views = bundle.heads.views(was, &bundle.members[was.index()].values(rows.clone()));
                     for ((row, view), alerts) in rows.clone().zip(views).zip(alerts.chunks(width)) {
-                        // A later run has ended any alert that it did not seal again.
+                        // Only the latest seal's alerts count, since its run has ended any that it did not seal again.
                         let has_a_replay =
                             counts_alerts && nth == 0 && Alerts::from_bytes(alerts).replay.contains(was);
                         carried.take_in_seal(

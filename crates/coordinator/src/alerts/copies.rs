@@ -1,4 +1,5 @@
-//! The copies that outlast a loss in the bank's store: each coordinator's own, and those that it puts back.
+//! Copies of the facts that outlast a loss in the bank's store. Each coordinator keeps them on its [`Disk`], and puts
+//! back through [`Handover`] whatever the store lacks.
 //!
 //! A copy that is missing or cannot be read is never taken for an empty one. The facts say how much of each member's log
 //! they account for, so their reader finds the gap, and refers whomever it could hide.
@@ -27,7 +28,7 @@ use tokio::{sync::oneshot, time::timeout};
 
 use crate::timers;
 
-/// How many batches may wait for a disk. Any more are done without.
+/// How many batches may wait to be written to the disk. Any more get no copy there.
 const QUEUE: usize = 4096;
 const SEGMENT_BYTES: u64 = 64 << 20;
 /// A file or an object of batches is named `facts-LAST-…`, and one with a checkpoint's alerts `standing-RUN-…`.
@@ -35,12 +36,12 @@ const FACTS: &str = "facts";
 const STANDING: &str = "standing";
 const HANDED: &str = "handed-peaks";
 
-/// Each batch follows its digest and its length.
+/// Frames a batch for a file: its digest, its length, and then the batch.
 fn record(batch: &[u8]) -> Vec<u8> {
     [&Digest::of(batch).0[..], &(batch.len() as u64).to_le_bytes(), batch].concat()
 }
 
-/// The batches up to the first that is torn or damaged.
+/// Reads a file's batches, up to the first that is torn or damaged.
 fn records(mut file: Bytes) -> impl Iterator<Item = Bytes> {
     iter::from_fn(move || {
         let mut digest = [0; 32];
@@ -55,7 +56,8 @@ fn kind_and_number(name: &str) -> Option<(&str, u64)> {
     Some((words.next()?, words.next()?.parse().ok()?))
 }
 
-/// Whether no kept checkpoint needs a file or an object. Earlier releases' are needed until none of theirs is kept.
+/// Whether a file or object can be deleted, because no kept checkpoint needs it. One that an earlier release wrote is
+/// needed for as long as any of that release's checkpoints is kept.
 fn is_spare(name: &str, needed: Revision, last_copy: Option<u64>) -> bool {
     match kind_and_number(name) {
         Some((FACTS, last)) => last < needed.0,
@@ -68,7 +70,7 @@ fn last_copy(names: &[String]) -> Option<u64> {
     names.iter().filter_map(|it| kind_and_number(it)).filter(|it| it.0 == STANDING).map(|it| it.1).max()
 }
 
-/// It has a thread of its own, so a disk that fails holds up no update.
+/// This coordinator's copy of the facts. It has its own thread, so a disk that fails holds up no update.
 pub struct Disk {
     folder: PathBuf,
     requests: mpsc::SyncSender<Request>,
@@ -109,7 +111,7 @@ impl Disk {
         self.requests.try_send(Request::DeleteBefore(needed)).ok();
     }
 
-    /// All that it gives in time.
+    /// Every batch on the disk, or none if the disk does not answer in time.
     pub async fn read(&self) -> Vec<Bytes> {
         let (reply, answer) = oneshot::channel();
         self.requests.try_send(Request::Read(reply)).ok();
@@ -123,7 +125,7 @@ impl Disk {
 
 struct Writer {
     folder: PathBuf,
-    /// The file that is being appended to, and the last revision in it. Its name has that too, so it can be deleted unread.
+    /// The file being appended to, and its last revision. That is also in its name, so it can be deleted unread.
     segment: Option<(File, PathBuf, Revision)>,
     needed: Revision,
 }
@@ -197,8 +199,9 @@ impl Writer {
     }
 }
 
-/// Puts back in the bank's store the batches that its entries lack, since the coordinator that leads after a loss may have
-/// lost its disk too. Each object begins with a seal, or whoever can write to the store could force referrals.
+/// Puts back in the bank's store the batches that its entries lack, since the coordinator that leads after a loss may
+/// have lost its disk too. Each object begins with a keyed hash. Without one, whoever can write to the store could
+/// force referrals.
 pub struct Handover {
     store: Store,
     secret: Secret,
@@ -215,7 +218,8 @@ impl Handover {
         blake3::keyed_hash(self.secret.derive(&format!("seal on {name}")).expose(), records).into()
     }
 
-    /// What to [note](Self::note_taken) once the batches that are new have been taken in, and those.
+    /// Reads the objects that this process has not seen. Returns their names with their batches' digests, and the
+    /// batches. The caller passes the former to [`Self::note_taken`] once it has taken in the latter.
     pub async fn take(&self) -> Result<(BTreeMap<String, Vec<Digest>>, Vec<Bytes>), StoreError> {
         let (mut names, mut taken, mut batches) =
             (self.store.list(HANDED).await?, BTreeMap::new(), Vec::new());
@@ -245,8 +249,8 @@ impl Handover {
         self.known.lock().extend(taken);
     }
 
-    /// Puts back those of the `held` batches that the store lacks, and deletes the objects that are spare. Returns whether
-    /// there were any.
+    /// Puts back those of the `held` batches that the store lacks, and deletes the objects that no checkpoint needs.
+    /// Returns whether it put any back.
     pub async fn give(
         &self,
         mut held: Vec<BatchId>,
@@ -256,7 +260,7 @@ impl Handover {
     ) -> Result<bool, StoreError> {
         let handed = BTreeSet::from_iter(self.known.lock().values().flatten().copied());
         held.retain(|it| !handed.contains(&it.digest));
-        // An entry from before a version's updates were collected anew may be there, and be damaged or another.
+        // If a version's updates were collected anew, an earlier entry in the store may be damaged or replaced.
         let restarts = head.summary.restarted.keys().filter_map(|it| head.summary.firsts.get(it));
         let sound_from = restarts.max().copied().unwrap_or(Revision(1));
         let stored = if held.is_empty() { Vec::new() } else { Shelf(self.store.clone()).spans().await? };
@@ -276,7 +280,7 @@ impl Handover {
             self.known.lock().insert(name, ids.iter().map(|it| it.digest).collect());
         }
         let names = Vec::from_iter(self.known.lock().keys().cloned());
-        // A name that nobody has sealed must not make a sound copy look old.
+        // Only objects with a valid hash count, or a forged name could have the latest copy deleted as old.
         let sealed =
             Vec::from_iter(self.known.lock().iter().filter(|it| !it.1.is_empty()).map(|it| it.0.clone()));
         for name in names.iter().filter(|it| is_spare(it, needed, last_copy(&sealed))) {

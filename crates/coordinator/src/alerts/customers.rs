@@ -1,4 +1,4 @@
-//! Who is in each row of a roster, and in which life.
+//! Maps a roster's rows to the alerts' [`Customer`]s: a stable key, and a life that each erasure begins anew.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -27,9 +27,10 @@ pub fn customer(fingerprint: Fingerprint, life: Life) -> Customer {
 
 pub struct RosterCustomers {
     pub roster: Roster,
-    /// Those who had been erased before they were sealed.
+    /// The lives of the customers who had been erased, and had come back, before this roster was sealed.
     returned: HashMap<Fingerprint, Life>,
-    /// For a version from a release that listed no lives: the position of the bank's table, and the register that tells them.
+    /// Set if the version's list of lives is lost or was never stored. Lives then follow from the register of erasures,
+    /// and from the position in the bank's log that its table had reached.
     unlisted: Option<(u64, LivesByPosition)>,
 }
 
@@ -39,7 +40,7 @@ impl RosterCustomers {
         Self { roster, returned, unlisted: None }
     }
 
-    /// A version's. If its list of lives is lost, the register tells them too.
+    /// Loads a version's customers. If its list of lives is lost, they follow from the register of erasures.
     pub async fn load(
         (store, charter, erasures): (&Store, &Charter, &Arc<Erasures>),
         contents: &Contents,
@@ -93,7 +94,7 @@ type Erased = BTreeMap<u64, (CustomerKey, Life)>;
 /// Tells the life that a customer had when the bank's log had come to some position.
 pub(super) struct LivesByPosition {
     erasures: Arc<Erasures>,
-    /// The size of the register, and its customers by their stable keys.
+    /// A cache of the register of erasures: its size when it was read, and its customers by stable key.
     erased: Mutex<(usize, Erased)>,
 }
 
@@ -102,7 +103,7 @@ impl LivesByPosition {
         Self { erasures: erasures.clone(), erased: Mutex::default() }
     }
 
-    /// This blocks.
+    /// The customer with this stable key, in the life that they had at this position. This blocks.
     pub fn customer(&self, stable: u64, position: u64) -> Customer {
         let (count, mut erased) = (self.erasures.count(), self.erased.lock());
         if erased.0 != count {

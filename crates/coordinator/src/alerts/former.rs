@@ -1,8 +1,8 @@
 //! Turns what releases before 7.0.0 stored about alerts into facts.
 //!
-//! Their history is [read as a checkpoint](model::alerts::History::of_shard) that covers no batch. The rest is here: the
-//! lists beside it, the entries since, and the files of peaks on a coordinator's disk. None is changed, and the first run
-//! folds all of it into a checkpoint of today's.
+//! Their stored history is [read as a checkpoint](model::alerts::History::of_shard) that covers no batch. This module
+//! converts the rest: the lists beside that history, the entries of updates since, and the files of peaks on a
+//! coordinator's disk. It changes none of them. The first run folds them all into a new checkpoint.
 
 use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
 
@@ -43,8 +43,8 @@ struct Waiting {
     versions: u16,
 }
 
-/// The `replay` alerts of the absent, peaks that the history has too, the leavers' shards, runs that doubted everyone, and
-/// the `anomaly` alerts of the absent.
+/// The header of a former history. In order: absent customers' `replay` alerts, peaks that the history repeats, the
+/// shards of those who left the roster, runs that doubted everyone, and absent customers' `anomaly` alerts.
 #[derive(Default, Deserialize)]
 struct Lists(
     Vec<(Owner, Waiting)>,
@@ -58,7 +58,7 @@ fn owner(lives: &LivesByPosition, stable: u64, life: u64) -> Customer {
     if life & IS_LIFE == 0 { lives.customer(stable, life) } else { Customer { stable, life } }
 }
 
-/// Those whom a history's roster lacks, given its index's `header`. `None` if some are lost.
+/// Converts a former history's `header` into the memories of those whom its roster lacks. `None` if some are lost.
 pub async fn absent(
     sources: &Sources,
     contents: &Contents,
@@ -98,7 +98,8 @@ pub async fn absent(
     Ok(Some(blocking(convert).await))
 }
 
-/// What a version's files in this `folder` and its former entries say. The `checkpoint` is that of the latest run.
+/// Converts a version's former entries, and its files of peaks in `folder`, into batches of facts. `checkpoint` is the
+/// run whose history those facts follow.
 pub async fn batches(
     sources: &Sources,
     folder: &Path,
@@ -145,11 +146,12 @@ fn batch(
     }
 }
 
-/// Peaks that updates have set, of which nothing else is known. An unknown one was a `replay`, until its doubt ended.
+/// Collects the peaks that updates set under an earlier release. A lost peak meant a `replay` until a later record
+/// ended that doubt.
 #[derive(Default)]
 struct Peaks {
     known: BTreeMap<(Customer, MemberId), Steps>,
-    /// The latest word on whether each is unknown. In a tie it is.
+    /// The order of the latest record on whether each peak is lost, and what it said. In a tie, it is lost.
     doubts: BTreeMap<(Customer, MemberId), (u64, bool)>,
 }
 
@@ -184,8 +186,9 @@ impl Peaks {
     }
 }
 
-/// Each file is a row of records: a digest of the rest, a revision, a count, and so many peaks. If the count's highest bit is
-/// set, the record has so many bytes of JSON that say how far the logs were examined.
+/// Converts a version's files of peaks. Each is a series of records: a digest of the rest, a revision, a count, and
+/// that many peaks. If the count's highest bit is set, the record instead holds that many bytes of JSON, which say how
+/// far the members' logs were examined.
 fn of_files(folder: &Path, (publication, before): (&Publication, u64), lives: &LivesByPosition) -> Batch {
     let stem = format!("{}-{}", publication.version, publication.manifest.digest());
     let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
@@ -218,7 +221,7 @@ fn of_files(folder: &Path, (publication, before): (&Publication, u64), lives: &L
                         member,
                         event: Event::Raised { kind: Kind::Disputed, view: peak, peak: UNSEEN },
                     }),
-                    // What a version was owed has the revision 0, and no entry ended it.
+                    // Peaks inherited from earlier versions have revision 0. They sort last, since no entry ended them.
                     kind => peaks.note((customer, member), peak, kind == 2, revision.wrapping_sub(1)),
                 }
             }
@@ -228,8 +231,9 @@ fn of_files(folder: &Path, (publication, before): (&Publication, u64), lives: &L
     batch(publication, Revision(0), examined.into_iter(), facts)
 }
 
-/// A member's rows become `Seen`, and the alerts that the bank last signed for them `Raised` or `Ended`. Only the version
-/// that `is_latest` can end one, since a rollback's had gone back to an older history.
+/// Converts a version's former entries. Members' rows become `Seen`, and the alerts that the bank last signed become
+/// `Raised` or `Ended`. Only the version that `is_latest` can end an alert, since a version made by a rollback was
+/// judged against an older history.
 async fn of_entries(
     sources: &Sources,
     publication: &Publication,

@@ -25,7 +25,7 @@ use super::{
 pub struct Facts {
     pub sources: Sources,
     journal: RwLock<Journal>,
-    /// The revisions whose entries have been read, and from which on the disk has been.
+    /// The revisions whose entries have been read from the store. The disk has been read from their start on.
     read: tokio::sync::Mutex<Option<RangeInclusive<u64>>>,
     /// The versions whose entries from an earlier release have been converted.
     converted: Mutex<BTreeSet<Digest>>,
@@ -35,7 +35,7 @@ pub struct Facts {
     handover: Handover,
 }
 
-/// A batch's stored form: the length of some JSON, that, and the facts.
+/// Encodes a batch for storage: the length of its JSON header, the header, and then the facts.
 pub fn encode(batch: &Batch) -> Bytes {
     let (header, mut file) = (wire::json(batch), Vec::new());
     file.put_u64_le(header.len() as u64);
@@ -62,7 +62,7 @@ impl Facts {
         self.journal.read()
     }
 
-    /// Takes in batches in their stored form, and copies those that are new to the disk, unless they come `from_disk`.
+    /// Adds encoded batches to the journal, and copies the new ones to the disk unless they came `from_disk`.
     pub async fn insert(self: &Arc<Self>, files: Vec<Bytes>, from_disk: bool) {
         let facts = self.clone();
         let insert = move |file: Bytes| {
@@ -88,8 +88,8 @@ impl Facts {
         }
     }
 
-    /// Makes sure that the journal has all that survives from this revision up to the head. The `bank` has signed the entries.
-    /// Nothing is forgotten while `then` looks at it.
+    /// Reads into the journal every surviving batch from revision `from` up to the head, and calls `then` on it.
+    /// Entries must be signed with one of the `bank`'s keys. Nothing is forgotten while `then` runs.
     pub async fn read<T>(
         self: &Arc<Self>,
         (from, head): (Revision, &Head),
@@ -115,7 +115,7 @@ impl Facts {
         Ok(then(&self.journal()))
     }
 
-    /// A copy of the journal that has all that survives since this checkpoint.
+    /// A copy of the journal, with every surviving batch that a checkpoint with this `coverage` lacks.
     pub async fn since(
         self: &Arc<Self>,
         coverage: &Coverage,
@@ -153,12 +153,12 @@ impl Facts {
         self.journal().iter().count()
     }
 
-    /// The highest revision that has facts, which no later entry may have.
+    /// The highest revision that has facts. No new entry may use it again.
     pub fn last_revision(&self) -> Revision {
         self.journal().iter().next_back().map_or(Revision(0), |it| it.0.revision)
     }
 
-    /// The first revision whose facts some kept checkpoint lacks. Any of those may have to stand in for the latest.
+    /// The first revision whose facts some kept checkpoint lacks. Any kept one may have to replace the latest.
     pub async fn needed_from(&self, serving: &Serving) -> Result<Revision, StoreError> {
         let mut all = BTreeMap::new();
         for Publication { manifest, .. } in serving.runs(serving.active.as_ref()) {

@@ -1,8 +1,8 @@
 //! Where the [facts behind the alerts](model::alerts) are kept.
 //!
-//! The sequencer writes them, in the entry that serves their rows, and every coordinator holds those in its [`Facts`]. A run
-//! folds them into a [`checkpoint`], which counts once its version is published. Every version and every run reads the
-//! latest one, so a rollback takes nothing back.
+//! The sequencer writes facts in the same entry that serves their rows, and every coordinator holds them in its
+//! [`Facts`]. A run folds them into a [`checkpoint`], which counts once that run's version is published. Every version
+//! and every run reads the latest checkpoint, so a rollback undoes no fact.
 
 pub mod checkpoint;
 mod copies;
@@ -15,7 +15,8 @@ pub use self::{
     journal::{Facts, encode, first_uncovered},
 };
 
-/// Stands for a member's towers in a fact. Two that share it only lose the allowance for a change between them.
+/// A 16-bit tag for each member's towers, by which a fact says which towers gave a view. If old and new towers share a
+/// tag, the only cost is that no [drift](model::alerts::Seen::drift) is allowed between them.
 pub fn towers_tags(contents: &charter::Contents) -> Vec<u16> {
     contents.towers.iter().map(|it| u16::from_le_bytes([it.0[0], it.0[1]])).collect()
 }

@@ -27,29 +27,29 @@ const CALL_BYTES: usize = 16 << 10;
 pub struct Erasures {
     charter: Arc<Charter>,
     held: watch::Sender<Held>,
-    /// What the latest whole pass with each member found.
+    /// What the latest complete exchange with each member found.
     members: watch::Sender<BTreeMap<MemberId, Level>>,
     pub taken_back: parking_lot::Mutex<TakenBack>,
 }
 
-/// What has become of the erasures under a key that the bank has just replaced.
+/// Progress in collecting the erasures that were signed with a key which the bank has just replaced.
 #[derive(Default)]
 pub struct TakenBack {
-    /// The members that have shown all of theirs.
+    /// The members that have handed over all such erasures.
     pub shown_by: MemberSet,
-    /// By their digests, those that only one member has shown, and on which the bank has yet to give its word.
+    /// By digest, the erasures that only one member has shown, and that the bank has yet to confirm or deny.
     pub in_doubt: BTreeMap<Digest, MemberId>,
 }
 
 struct Held {
     register: Register,
-    /// The same records, in the order in which they came.
+    /// The register's records, in the order in which this coordinator received them.
     arrivals: Vec<Arc<Erasure>>,
 }
 
 #[derive(Clone, Copy)]
 struct Level {
-    /// The member has the first so many [`Held::arrivals`].
+    /// How many of the [`Held::arrivals`] the member has, counted from the first.
     arrivals: usize,
     under_old_keys: u64,
 }
@@ -69,7 +69,7 @@ impl Erasures {
         self.held.borrow().register.digest()
     }
 
-    /// How many records there are.
+    /// How many erasures the register holds.
     pub fn count(&self) -> usize {
         self.held.borrow().arrivals.len()
     }
@@ -78,8 +78,8 @@ impl Erasures {
         self.held.subscribe().wait_for(|held| held.arrivals.len() > count).await.ok();
     }
 
-    /// Waits briefly for the members that had the first `earlier` records to store the rest. So a dead member is
-    /// waited for only once.
+    /// Waits briefly for the members that had the first `earlier` erasures to store the later ones. A member that was
+    /// already behind is not waited for, so a dead one causes only one delay.
     pub async fn until_spread(&self, earlier: usize) {
         let (due, mut members) = (earlier..self.count(), self.members.subscribe());
         let spread = members.wait_for(|members| members.values().all(|it| !due.contains(&it.arrivals)));
@@ -120,7 +120,7 @@ impl Erasures {
         lost.map(|(&member, it)| (self.charter.name(member).to_owned(), it.under_old_keys)).collect()
     }
 
-    /// This blocks.
+    /// Checks the erasures that an embedder has handed back, and adds them to the register. This blocks.
     fn take_in(&self, reply: &ExchangeReply) -> Result<(), exchange::BadExchange> {
         exchange::handed_back(reply, bank_key(&self.charter))?.into_iter().for_each(|it| self.insert(it));
         Ok(())
@@ -130,7 +130,7 @@ impl Erasures {
         self.held.borrow().register.has(erasure)
     }
 
-    /// The record must be under the bank's present key.
+    /// Adds an erasure to the register. It must be signed with the bank's present key.
     pub fn insert(&self, erasure: Erasure) {
         let erasure = Arc::new(erasure);
         self.held.send_if_modified(|held| {
@@ -145,7 +145,7 @@ fn bank_key(charter: &Charter) -> &PublicKey {
     &charter.members[charter.bank().index()].public_key
 }
 
-/// One member's share of the exchange. Whatever the member sends, only its own updates wait for it.
+/// Exchanges erasures with one member. Whatever the member sends, only its own updates wait for it.
 pub struct Exchanger<'a> {
     pub erasures: &'a Arc<Erasures>,
     pub member: MemberId,
@@ -172,7 +172,7 @@ impl Exchanger<'_> {
         self.exchange(client, given, patience).await
     }
 
-    /// The same, and the coordinator then has all of the embedder's too. Each call may take `patience`.
+    /// Brings the embedder's register and the coordinator's level, in both directions. Each call may take `patience`.
     pub async fn exchange(
         &self,
         client: &EmbedderClient<Channel>,
@@ -203,7 +203,7 @@ impl Exchanger<'_> {
         Ok(())
     }
 
-    /// The bank is exempt, so that its erasures never wait.
+    /// Counts these bytes against the member's quota. The bank never has to wait, so nor do its erasures.
     async fn charge(&self, bytes: usize) {
         let rest = self.quota.lock().charge(bytes);
         if let Some(rest) = rest.filter(|_| self.member != self.erasures.charter.bank()) {

@@ -30,7 +30,7 @@ pub struct Overlay {
 
 impl Overlay {
     pub fn new(node: &Node, store: &Store, secret: &Secret) -> std::io::Result<Self> {
-        // The runs' cache is emptied as each run ends, and a standby's never is.
+        // A cache of its own: the runs' cache is emptied as each run ends, and on a standby never.
         let cache = Cache::open(&node.data_dir.join("versions"), store.clone())?;
         let erasures = Arc::new(Erasures::new(node.charter.clone()));
         let sources = Sources { cache, charter: node.charter.clone(), erasures: erasures.clone() };
@@ -47,7 +47,7 @@ impl Overlay {
         self.waiting_since.lock().upgrade().is_some_and(|since| since.elapsed() > timers::STALLED_AFTER)
     }
 
-    /// The wait lasts until the result is dropped.
+    /// Marks the start of a wait for the store, for [`Self::is_stalled`]. It lasts until the result is dropped.
     pub fn begin_to_wait(&self) -> Arc<Instant> {
         let mut waiting_since = self.waiting_since.lock();
         let since = waiting_since.upgrade().unwrap_or_else(|| Arc::new(Instant::now()));

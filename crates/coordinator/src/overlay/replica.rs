@@ -26,7 +26,7 @@ pub struct Replica {
     facts: Arc<Facts>,
     loading: BTreeMap<Version, AbortOnDropHandle<Track>>,
     loaded: BTreeMap<Version, Following>,
-    /// What each of those versions is. A restore may give its number to another.
+    /// The manifest of each loaded or loading version. After a restore, the same number may mean another version.
     manifests: BTreeMap<Version, Manifest>,
     next: Option<Version>,
 }
@@ -36,9 +36,9 @@ struct Following {
     reader: Reader,
     /// The track holds the changes up to this revision. A leader applies its own before they are stored.
     applied: Revision,
-    /// Whether the track may hold changes that are in no entry, or half applied. They cannot be taken out again.
+    /// Whether the track may hold changes that are half applied or in no entry. If so, it must be loaded again.
     in_doubt: bool,
-    /// Whether the alerts that stand in its checkpoint have been copied, as they are once it is served.
+    /// Whether the checkpoint's standing alerts have been copied to the journal. That is done once it is served.
     is_copied: bool,
 }
 
@@ -48,7 +48,7 @@ impl Replica {
         Self { facts, loading, loaded, manifests, next: None }
     }
 
-    /// Oldest first.
+    /// The tracks that are loaded, the oldest version first.
     pub fn tracks(&self) -> Vec<Arc<Track>> {
         self.loaded.values().map(|following| following.track.clone()).collect()
     }
@@ -141,8 +141,8 @@ impl Replica {
         blocking(move || tracks.into_iter().map(has_work).collect()).await
     }
 
-    /// Judges the draft's changes, and signs the entry. Also returns its facts. The replica is then of no more use, unless
-    /// it is told that the entry was written.
+    /// Judges the draft's changes, and returns the signed entry and its encoded facts. The tracks then hold changes
+    /// that are not stored, so they are loaded again unless [`Self::on_written`] follows.
     pub async fn examine(
         &mut self,
         draft: Draft<VerifiedChanges>,
@@ -151,7 +151,7 @@ impl Replica {
     ) -> (Stored, Vec<Bytes>) {
         let Draft { revision, previous, summary, mut offers } = draft;
         let mut shares = Vec::new();
-        // An entry that only claims the sequence must not put the tracks at risk.
+        // An empty entry that only claims the sequence skips the tracks, so that its failure forces no reload.
         for (version, following) in
             self.loaded.iter_mut().filter(|_| has_work || !offers.is_empty()).collect::<Vec<_>>()
         {

@@ -30,7 +30,7 @@ use crate::alerts::{
     checkpoint::{Recollection, Target},
 };
 
-/// The alerts' own threads. In the common pool, an update would wait behind whole stages of a run.
+/// The threads that judge updates. In the common pool, an update would wait behind whole stages of a run.
 static EXAMINERS: LazyLock<ThreadPool> = LazyLock::new(|| {
     let threads = rayon::current_num_threads().clamp(4, 16);
     ThreadPoolBuilder::new().num_threads(threads).build().expect("threads can be started")
@@ -47,7 +47,7 @@ pub struct Track {
     pub signed: Vec<Option<SignedVersion>>,
     /// The first revision whose facts its checkpoint lacks.
     pub(super) facts_from: Revision,
-    /// Whether that checkpoint is the latest run's, and no older one that stands in for it.
+    /// Whether the checkpoint in use is the latest run's, and not an older one that replaces a lost one.
     pub(super) has_the_latest: bool,
     alert_bytes: usize,
     tally: RwLock<Tally>,
@@ -133,7 +133,7 @@ impl Track {
         self.tally.read()
     }
 
-    /// Whether its alerts call for an entry, where the last one has left things as in the `summary`. This blocks.
+    /// Whether this version's alerts call for a new entry, given the last entry's `summary`. This blocks.
     pub(super) fn has_work(&self, summary: &Summary) -> bool {
         let watch = &mut *self.watch.lock();
         watch.set_behind(summary.behind(&self.base.origin));
@@ -149,7 +149,7 @@ impl Track {
         }
     }
 
-    /// Takes in facts that this version has not made itself. This blocks.
+    /// Lets `read` give the watch facts that this version has not made itself. This blocks.
     pub(super) fn learn(&self, read: impl FnOnce(&mut Watch) + Send) {
         let watch = &mut *self.watch.lock();
         EXAMINERS.install(|| read(watch));
@@ -175,7 +175,7 @@ impl Track {
             .collect()
     }
 
-    /// The entry's writer gives the member's `floor`.
+    /// Applies one member's changes. Only the entry's writer, which will judge them, passes the member's `floor`.
     fn receive(
         &self,
         watch: &mut Watch,
@@ -216,8 +216,8 @@ impl Track {
         *tally.rows.entry(member).or_default() += changes.rows.len() as u64;
     }
 
-    /// Judges the members' `replies`, the bank's first, and whatever else is due. The entry leaves things as in the `summary`.
-    /// `None` if this version has no part in it.
+    /// Judges the members' `replies`, the bank's first, and any other rows that are due. `summary` is that of the entry
+    /// being made. Returns this version's part of the entry, or `None` if it has none.
     pub(super) fn examine(
         &self,
         (revision, summary): (Revision, &Summary),

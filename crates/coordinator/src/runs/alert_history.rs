@@ -28,7 +28,7 @@ const NAMED_CUSTOMERS: usize = 5;
 const ALL_IN_DOUBT: &str = "its table contains updates whose peaks the bank has lost, so every customer has a `replay` \
     until `tribunal repair clear-alerts` ends it";
 
-/// Where a run has the history that it starts from, in the shards of its own roster.
+/// The folder for the history that a run starts from, which is sharded like the run's own roster.
 pub fn carried(run: RunId) -> String {
     folders::scratch(run, checkpoint::KIND)
 }
@@ -36,11 +36,11 @@ pub fn carried(run: RunId) -> String {
 /// A checkpoint, and the facts since in the order of their keys.
 struct Past(Recollection, Arc<[Fact]>);
 
-/// What a run does to every shard, once that has the facts.
+/// What a run does to each shard of the history, after the facts have been applied to it.
 struct Orders {
     doubted: MemberSet,
     clearance: Option<Clearance>,
-    /// The stable keys of the customers whom it names.
+    /// The stable keys of the customers whom the `clearance` names.
     chosen: BTreeSet<u64>,
     lifetime: u16,
     /// By their stable keys, the present lives of those who have been erased.
@@ -50,7 +50,7 @@ struct Orders {
 struct FoldedShard {
     history: Digest,
     absent: Option<Digest>,
-    /// Stable keys.
+    /// The stable keys of the customers for whom something was cleared.
     cleared: Vec<u64>,
 }
 
@@ -67,7 +67,7 @@ impl Attempt<'_> {
         pinned: &Pinned,
     ) -> Result<(Vec<Digest>, Header), RunError> {
         let (hub, serving) = (&self.leader.hub, self.leader.record().serving.clone());
-        // Every term must raise the same alerts. Later facts are read by the new version's watch.
+        // Every attempt must raise the same alerts, so the first pins a revision. Later facts go to the new watch.
         let known = self.pinned(|run| run.examined_through.map(|it| (it, run.doubted.clone())));
         if let Some(served) = serving.active.as_ref().filter(|_| known.is_none()) {
             sequencer::until_gaps_are_known(self.leader, served).await;
@@ -130,7 +130,7 @@ impl Attempt<'_> {
         Ok((shards.iter().map(|it| it.history).collect(), Header { coverage, absent, voided }))
     }
 
-    /// Reads the facts since a checkpoint. Also returns whether that [is blind](Recollection::is_blind).
+    /// Reads the facts since a checkpoint. Also returns whether the recollection [is blind](Recollection::is_blind).
     async fn read_on(
         &self,
         from: Recollection,
@@ -197,7 +197,7 @@ impl Attempt<'_> {
         })
     }
 
-    /// `None` if some of the checkpoint is lost.
+    /// Builds and stores the history of one shard of the run's roster. `None` if some of the checkpoint is lost.
     async fn fold(
         &self,
         rows: Range<usize>,

@@ -29,7 +29,7 @@ impl Records {
         self.0[row / 8] >> (row % 8) & 1 == 1
     }
 
-    /// Those of one shard, counted from its first row.
+    /// The bits of these rows alone, renumbered from 0.
     #[must_use]
     pub fn among(&self, rows: Range<usize>) -> Self {
         Self(rows.clone().step_by(8).map(|row| self.byte_of(row..rows.end)).collect())
@@ -72,7 +72,7 @@ impl Records {
         Self(vec![0; Self::bytes(rows)])
     }
 
-    /// The bitmap grows to hold the row.
+    /// Sets one row's bit. The bitmap grows if it must.
     #[inline]
     pub(super) fn set(&mut self, row: usize, holds: bool) {
         if self.0.len() <= row / 8 {
@@ -81,7 +81,7 @@ impl Records {
         self.0[row / 8] = self.0[row / 8] & !(1 << (row % 8)) | u8::from(holds) << (row % 8);
     }
 
-    /// The rows that it holds.
+    /// The rows whose bits are set.
     pub(super) fn rows(&self) -> impl Iterator<Item = usize> {
         let bytes = self.0.iter().enumerate().filter(|&(_, &byte)| byte != 0);
         bytes.flat_map(|(at, _)| 8 * at..8 * at + 8).filter(|&row| self.holds(row))

@@ -1,4 +1,4 @@
-//! Laying a checkpoint over another roster, one range of keys at a time, and bringing it up to date.
+//! Carries a checkpoint over to another roster, one range of keys at a time, and brings it up to date.
 //!
 //! A checkpoint has a [`History`] of its own roster, and a list of the [`Absent`]. A customer moves between the two as the
 //! bank's tables come and go, and their memory is the same in either.
@@ -42,14 +42,14 @@ impl Absent {
 /// All that is remembered of the customers in one range of keys, which one shard of a roster covers.
 pub struct Carried {
     pub history: History,
-    /// Of the shard's rows, in the order of their stable keys.
+    /// The customer in each of the shard's rows, in the order of their stable keys.
     customers: Vec<Customer>,
     keys: RangeInclusive<u64>,
     absent: BTreeMap<(Customer, MemberId), Memory>,
 }
 
 impl Carried {
-    /// Nothing is remembered yet. The shard begins at the roster's row `first`.
+    /// A range of keys of which nothing is remembered yet. Its shard begins at the roster's row `first`.
     pub fn new(members: usize, first: usize, customers: Vec<Customer>, keys: RangeInclusive<u64>) -> Self {
         let history = History::empty_shard(members, first..first + customers.len());
         Self { history, customers, keys, absent: BTreeMap::new() }
@@ -66,12 +66,13 @@ impl Carried {
         namesakes.filter(move |&at| self.customers[at] == customer).map(|at| Row(at as u32))
     }
 
-    /// Takes over one shard of the checkpoint's history, whose rows are of these `customers`. `towers` are by member.
+    /// Copies in one shard of the checkpoint's history, whose rows belong to these `customers`. Those whom the new
+    /// roster lacks become absent. `towers` has the tag of each member's towers in that checkpoint.
     pub fn take_over(&mut self, from: &History, customers: &[Customer], towers: &[u16]) {
         let (mut earlier, mut at) = (vec![None; self.customers.len()], 0);
         for (was, &customer) in customers.iter().enumerate().filter(|(_, it)| self.keys.contains(&it.stable))
         {
-            // Both are in one order, so a search is needed only for namesakes.
+            // Both lists are sorted, so a search is needed only where customers share a stable key.
             at += self.customers[at..].iter().take_while(|it| it.stable < customer.stable).count();
             let row = match self.customers.get(at) == Some(&customer) && earlier[at].is_none() {
                 true => Some(at),
@@ -91,7 +92,7 @@ impl Carried {
         self.history.take_over(from, &earlier);
     }
 
-    /// Takes over those whom the checkpoint's roster lacked. `place` gives a member's present place.
+    /// Copies in those whom the checkpoint's roster lacked. `place` maps a member's place then to its place now.
     pub fn take_over_absent(&mut self, absent: &Absent, place: impl Fn(MemberId) -> Option<MemberId>) {
         for (customer, member, memory) in absent.among(self.keys()) {
             let Some(member) = place(member) else { continue };
@@ -115,8 +116,8 @@ impl Carried {
         }
     }
 
-    /// Takes in what a version has sealed, if its own checkpoint is lost. Only a member that has leapt has a `replay`, so
-    /// one that is not known to have was from a peak that is lost.
+    /// Takes in one sealed view of a version whose own checkpoint is lost. A sealed `replay` proves a leap, so if no
+    /// known peak explains it, the peak is recorded as [unknown](UNKNOWN_PEAK).
     pub fn take_in_seal(&mut self, customer: Customer, member: MemberId, view: Steps, has_a_replay: bool) {
         let (threshold, is_absent) =
             (self.history.members[member.index()].threshold, self.rows_of(customer).next().is_none());
@@ -136,8 +137,8 @@ impl Carried {
 
     /// Takes in the `facts` since the checkpoint, which are in the order of their keys, as a run does before it judges.
     pub fn take_in(&mut self, facts: &[Fact]) {
-        // Every member has caught up in the checkpoint's version, so each update that it still serves is among the facts.
-        // Its latest view is kept until those are in, since a row that is sent again does not repeat it.
+        // Every member has caught up in the checkpoint's version, so the facts will mark again each update that is
+        // still served. The latest views are kept meanwhile, since a row that is only sent again does not repeat one.
         let notes = self.history.members.iter_mut().flat_map(|it| it.all.notes.values_mut());
         notes.chain(self.absent.values_mut()).for_each(|memory| memory.is_updated = false);
         let first = facts.partition_point(|it| it.customer.stable < *self.keys.start());
@@ -153,7 +154,7 @@ impl Carried {
         self.absent.values_mut().for_each(change);
     }
 
-    /// Gives every customer a `replay` against the member, since a gap could hide any of them.
+    /// Gives every customer a `replay` against the member, since lost facts could hide a leap by any of them.
     pub fn doubt(&mut self, member: MemberId) {
         let doubted = |mut memory: Memory| {
             memory.apply(Event::Doubted);
@@ -165,7 +166,8 @@ impl Carried {
         self.absent.iter_mut().filter(|it| it.0.1 == member).for_each(|(_, it)| *it = doubted(*it));
     }
 
-    /// Ends the member's alerts, or forgets its `withdrawals`, for the chosen stable keys. Returns those that had any.
+    /// For the chosen stable keys, ends the member's alerts or, with `withdrawals`, forgets its withdrawn records.
+    /// Returns the keys for which there was something to clear.
     pub fn clear(
         &mut self,
         member: MemberId,
@@ -187,7 +189,8 @@ impl Carried {
         cleared
     }
 
-    /// Brings the member's peaks and limits down to those of the same range as it would be `without` some runs' tables.
+    /// Undoes what voided runs' tables did: lowers the member's peaks to those in `without`, takes its threshold from
+    /// there, and ends each `replay` that is then no leap. `without` is this range as if they had never been sealed.
     pub fn void(&mut self, member: MemberId, without: &Self) {
         let (past, theirs) =
             (&mut self.history.members[member.index()], &without.history.members[member.index()]);
@@ -210,13 +213,13 @@ impl Carried {
         }
     }
 
-    /// Takes the absent through one run, as [`Rules::raise`](super::Rules::raise) does the roster. They are forgotten once
-    /// they are `erased`, or have had no row and no alert for the `lifetime`.
+    /// Ages the absent customers by one run, as [`Rules::raise`](super::Rules::raise) does those on the roster. One is
+    /// forgotten if they have been erased, or have no alert and have had no row for `lifetime` runs.
     pub fn age_the_absent(&mut self, lifetime: u16, is_erased: impl Fn(Customer) -> bool) {
         self.absent.retain(|&(customer, member), memory| {
             let past = &self.history.members[member.index()];
             memory.age(lifetime);
-            // No row can show that ordinary change has explained an alert, so its peak waits as it is.
+            // The peak behind a `replay` does not fade, since no row can show that ordinary change explains it.
             if memory.replay.is_none() && memory.idle > 0 {
                 memory.peak =
                     if past.threshold == 0 { UNSEEN } else { memory.peak.saturating_sub(past.fade) };

@@ -10,7 +10,7 @@ use super::own_head::Steps;
 
 /// Stands for a view or a peak that there has never been.
 pub const UNSEEN: Steps = Steps::MIN;
-/// Stands for a peak that the bank has lost. Every view has leapt from it, and it does not fade.
+/// Stands for a peak that the bank has lost. Every view counts as a leap from it, and it does not fade.
 pub const UNKNOWN_PEAK: Steps = Steps::MAX;
 
 /// A customer in one life. An erasure begins another, of which nothing is known.
@@ -31,23 +31,23 @@ pub struct Fact {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event {
     Seen(Seen),
-    /// The member serves no row in place of the sealed one, so that is no view of the customer.
+    /// The member has withheld the customer's row, so that neither the sealed row nor an update is served.
     Withheld {
         is_catching_up: bool,
     },
-    /// The `view` is also the alert's name.
+    /// Starts an alert. Its `view` is also its name, by which an `Ended` refers to it.
     Raised {
         kind: Kind,
         view: Steps,
         peak: Steps,
     },
-    /// The `name` [`UNSEEN`] fits any alert of the kind.
+    /// Ends the alert of this kind and name. The `name` [`UNSEEN`] fits any alert of the kind.
     Ended {
         kind: Kind,
         name: Steps,
         reason: Reason,
     },
-    /// Facts that are lost may have raised a `replay`. This is worked out by each reader, and is in no journal.
+    /// Lost facts may have raised a `replay`. Each reader works this out for itself, and it is in no journal.
     Doubted,
 }
 
@@ -56,17 +56,17 @@ pub struct Seen {
     pub view: Steps,
     pub has_record: bool,
     pub is_update: bool,
-    /// It is the member's latest word on the customer, which a row that a rollback brings back may not be.
+    /// This is the member's latest row for the customer. A row that a rollback brings back may not be.
     pub is_latest: bool,
-    /// The version had yet to be sent all that was served before. It then gets only the latest of several rows.
+    /// The row came while the version was being sent updates served before. It may stand for several earlier rows.
     pub is_catching_up: bool,
-    /// Stands for the towers that gave the view.
+    /// A tag for the towers that gave the view.
     pub towers: u16,
-    /// How far the peak comes down, because other towers set it.
+    /// How far to lower the peak first, because other towers set it and honest views differ between towers.
     pub drift: Steps,
 }
 
-/// The `anomaly` kinds are in rising order of what it takes to end them.
+/// The test that raised an alert. All but `Replay` are shown as `anomaly`, in rising order of how hard they are to end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
     Replay,
@@ -80,14 +80,14 @@ pub enum Kind {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reason {
-    /// Also if ordinary change has made the leap unremarkable, which the test cannot tell apart.
+    /// A newer row passes the test. It cannot tell a lie that was taken back from ordinary change.
     TakenBack,
     BorneOut,
     /// The run that set the peak has been voided.
     Voided,
-    /// Honest customers do recover, and nothing tells that from a lie that is kept up. The view is accepted.
+    /// The alert has had its lifetime, and the view is accepted. An honest recovery looks like a lie that is kept up.
     Aged,
-    /// The view is accepted.
+    /// The bank's operator has cleared the alert, and the view is accepted.
     Cleared,
 }
 
@@ -106,9 +106,9 @@ pub struct Standing {
 pub struct Memory {
     /// The riskiest view since the last that was accepted, less what has faded.
     pub peak: Steps,
-    /// The latest view. A checkpoint keeps it only where it has more to say than the peak.
+    /// The latest view. A checkpoint keeps it only if the memory is not [plain](Self::is_plain).
     pub view: Steps,
-    /// The view on which an alert was cleared or grew old. It is no `anomaly` while it stays put.
+    /// The view at which an alert was cleared or aged out. Views near it raise no new `anomaly`.
     pub accepted: Steps,
     pub replay: Option<Standing>,
     pub anomaly: Option<Standing>,
@@ -116,7 +116,7 @@ pub struct Memory {
     /// How many runs have passed since a row was seen.
     pub idle: u16,
     pub has_held: bool,
-    /// Whether the latest view is of a record.
+    /// Whether the member held a record of the customer in the latest view.
     pub holds: bool,
     /// An update has been served since the last run. The next table may lack it, so that table's row counts only
     /// once it is known to be served.
@@ -203,7 +203,8 @@ impl Memory {
         chosen.map(|it| self.apply(Event::Ended { kind: it.kind, name: it.name, reason })).count() > 0
     }
 
-    /// A checkpoint outlives the search for lost facts, so a doubt in it becomes an alert like any other.
+    /// Turns a doubt into a `replay` like any other. A run does so because its checkpoint is final, even if the lost
+    /// facts turn up later.
     pub(super) fn confirm_doubt(&mut self) {
         if std::mem::take(&mut self.is_doubted) {
             self.apply(Event::Raised { kind: Kind::Replay, view: self.view, peak: UNKNOWN_PEAK });
@@ -211,7 +212,7 @@ impl Memory {
         }
     }
 
-    /// Counts one more version, unless an alert has had its `lifetime` of them.
+    /// Ends each alert that has stood for `lifetime` versions, and counts one more version for the others.
     pub(super) fn age(&mut self, lifetime: u16) {
         self.end(Reason::Aged, |it| it.versions >= lifetime);
         self.replay.iter_mut().chain(&mut self.anomaly).for_each(|it| it.versions += 1);
@@ -302,7 +303,7 @@ impl Fact {
         steps.into_iter().for_each(|it| file.put_i16_le(it));
     }
 
-    /// `None` unless the file is a whole number of facts.
+    /// Decodes a file of facts. `None` unless it holds a whole number of them, all valid.
     pub fn read_all(file: &[u8]) -> Option<Vec<Self>> {
         let read = |bytes: &[u8; Self::BYTES]| {
             let mut bytes = &bytes[..];

@@ -22,7 +22,7 @@ const SAFEST: [(f64, Steps); 2] = [(0.02, RISKY), (0.1, deviations(0.8))];
 /// Favourites are judged in bands of at least this many, so that a majority is unlikely to be chance.
 const MIN_BAND_ROWS: usize = 32;
 
-/// A member's favourites, by its view and then the others'. All that they do not find risky counts as [`RISKY`] itself.
+/// Counts a member's favourites by its view and the others' view. Any of the latter below [`RISKY`] counts as that.
 #[derive(Serialize, Deserialize)]
 pub struct Favourites(Counts<(Steps, Steps)>);
 
@@ -49,7 +49,7 @@ impl Favourites {
         self.0.add(other.0);
     }
 
-    /// Finds where the others dispute too many of them to be honest, in a roster of so many `rows`.
+    /// Finds the bands of favourites in which the others dispute too many. `rows` is the size of the roster.
     pub fn disputes(&self, rows: usize, members: usize) -> Disputes {
         let (mut bands, mut band, mut end) = (Vec::new(), Counts::default(), 0);
         let counts = Vec::from_iter(self.0.iter());
@@ -82,7 +82,8 @@ impl Disputes {
     }
 }
 
-/// The rows whose views are below an edge. No branch could foresee which, so each is written, and kept only by being counted.
+/// The rows whose views are below `edge`. A branch would be mispredicted, so every row is written to the output, and
+/// the count advances only past those that are wanted.
 fn rows_below(views: &[Steps], edge: Steps) -> impl Iterator<Item = usize> {
     const TILE_ROWS: usize = 256;
     views.chunks(TILE_ROWS).enumerate().flat_map(move |(tile, views)| {
@@ -95,13 +96,13 @@ fn rows_below(views: &[Steps], edge: Steps) -> impl Iterator<Item = usize> {
     })
 }
 
-/// Whether a member's view and the others' keep up the dispute over an `updated` view. A later version ranks it among all
-/// that has been updated too, so a member could otherwise end the alert by sending many safe customers' rows along with it.
+/// Whether the dispute over an `updated` view goes on, given the member's present `view` and the `others`'. It does not
+/// depend on rank. Otherwise a member could end the alert by updating many customers to look as safe.
 pub fn is_still_disputed((view, others): (Steps, Steps), updated: Steps, threshold: Steps) -> bool {
     view < FAVOURITE && view.saturating_sub(updated) <= threshold && others > RISKY
 }
 
-/// The same test for one changed row, which is ranked among the views that the member has sealed.
+/// The [`SAFEST`] test for one updated row, which is ranked among the views that the member has sealed.
 pub struct Safest([Steps; SAFEST.len()]);
 
 impl Safest {

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::tensors::{Reader, WeightsError};
 
-/// Both sets of memories come in with the stored peaks, which counted updates.
+/// Reads the former lists of the member at `index`. `all` and `of_seals` must both hold the stored peaks already.
 pub fn read(
     (reader, index): (&Reader, usize),
     threshold: Steps,
@@ -18,7 +18,7 @@ pub fn read(
     of_seals: &mut Memories,
 ) -> Result<(), WeightsError> {
     let count = all.peaks.len();
-    // A bitmap of rows, which is absent if it has none, and so many values for each of those.
+    // Each list is a bitmap of rows, which is absent if it has none, and `width` values for each of those rows.
     let rows_in = |which: &str| {
         let set = reader.vector(&format!("{index}.{which}"), Records::bytes(count)).map(Records).ok()?;
         Some(Vec::from_iter((0..count).filter(|&at| set.holds(at)).map(|at| Row(at as u32))))
@@ -37,7 +37,7 @@ pub fn read(
             let (mut memory, versions, view) =
                 (Memory { view: age[1], ..memories.get(row) }, age[0] as u16, age[1]);
             let standing = |kind| Some(Standing { kind, name: view, versions });
-            // An age did not say which alert it was of. One that was both gets its `anomaly` back from the next run.
+            // A stored age did not name its alert. A row that had both gets its `anomaly` back from the next run.
             match versions {
                 0 => memory.accepted = view,
                 _ if memory.peak.saturating_sub(view) > threshold => memory.replay = standing(Kind::Replay),

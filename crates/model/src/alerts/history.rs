@@ -18,30 +18,30 @@ use crate::tensors::{Reader, WeightsError, Writer};
 /// of a hash, so its first rows are a fair sample, and much the same one every night.
 pub(super) const TROUGH_ROWS: usize = 1 << 18;
 
-/// It takes 18 bits for each member and customer, and 27 bytes for each alert or updated row. Its rows count from the
-/// shard's first.
+/// What the bank remembers of each member and each row in one shard of a roster. It takes 18 bits for each member and
+/// customer, and 27 bytes for each alert or updated row. Rows count from the shard's first.
 #[derive(Clone, Debug, PartialEq)]
 pub struct History {
     pub(super) members: Vec<MemberHistory>,
-    /// The roster's row at which it begins.
+    /// The roster's row at which the shard begins.
     pub(super) first: usize,
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct MemberHistory {
     pub all: Memories,
-    /// As they would be if no member had ever sent an update. The limits are learned from these, or updates for some
-    /// customers would excuse others.
+    /// The memories as they would be if no member had ever sent an update. Thresholds are learned from these, since a
+    /// member could otherwise update some customers to excuse leaps by others.
     pub of_seals: Memories,
     /// The safest view that the member has sealed, less what has faded, for the first rows only.
     pub troughs: Vec<Steps>,
-    /// It is 0 if the member's earlier views have been forgotten, as they are in an overhaul.
+    /// How far a view may fall from its peak. It is 0 if earlier views have been forgotten, as in an overhaul.
     pub threshold: Steps,
     /// How far the peaks, the troughs and the threshold fade before the next version is compared with them.
     pub fade: Steps,
     /// The records that the member has sealed.
     pub records: Records,
-    /// The others that it has ever held.
+    /// The records that the member once held, and that are not in `records`.
     pub withdrawn: Records,
 }
 
@@ -114,7 +114,7 @@ impl History {
         Self { first: shard.start, members: vec![member; members] }
     }
 
-    /// The roster's rows that it is of.
+    /// The roster's rows that this shard covers.
     pub fn rows(&self) -> Range<usize> {
         self.first..self.first + self.members[0].all.peaks.len()
     }
@@ -201,7 +201,7 @@ impl History {
         });
     }
 
-    /// It holds the memories of the seals alone, and then those that differ from them.
+    /// Encodes the history: each member's `of_seals`, and then only what differs from that in `all`.
     pub fn into_bytes(self) -> Vec<u8> {
         let mut writer = Writer::default();
         for (index, MemberHistory { all, of_seals, troughs, threshold, fade, records, withdrawn }) in

@@ -3,9 +3,9 @@
 //! Each entry of updates holds one [`Batch`] for each version that it changes. A batch never changes, so copies of the
 //! [`Journal`] merge by union. A [`Reading`] goes through it in order, from a checkpoint on.
 //!
-//! A member that is asked again for updates that were served sends only its latest rows. If the facts of the earlier
-//! ones are missing, nothing tells which had leapt, so each such row is [doubted](Event::Doubted). A doubt is in no
-//! batch, so it ends as soon as the missing ones turn up.
+//! A gap is a stretch of a member's log that was served, and whose facts are lost. Asked for it again, the member sends
+//! only each customer's latest row, so nothing tells whether an earlier row made that a leap. Each such row is
+//! therefore [doubted](Event::Doubted). A doubt is in no batch, so it ends as soon as the lost facts turn up.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -23,7 +23,7 @@ pub struct Batch {
     /// Set if it only repeats the alerts that stand in this run's checkpoint, in case that is lost.
     pub copy_of: Option<RunId>,
     pub version: Version,
-    /// The names that the facts' members have.
+    /// The members' names, in the order by which the facts' `MemberId`s count.
     pub members: Vec<String>,
     pub logs: Vec<LogStep>,
     pub boundaries: Vec<BrokenBoundary>,
@@ -35,10 +35,10 @@ pub struct Batch {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct LogStep {
     pub member: String,
-    /// What had been served before.
+    /// How much of the log had been served before this batch.
     pub floor: CursorSet,
     pub until: LogCursor,
-    /// With this batch the version has been sent all that was served before, so every row that a gap hides is known.
+    /// With this batch the version has been sent all that was served before, so any gap's customers are all known.
     pub has_caught_up: bool,
 }
 
@@ -48,7 +48,7 @@ pub struct LogStep {
 pub struct BrokenBoundary {
     pub member: String,
     pub number: u16,
-    /// It says nothing of other towers' embeddings.
+    /// The tag of the towers whose embeddings it bounds. It says nothing of other towers'.
     pub towers: u16,
     pub boundary: Boundary,
     /// How many runs it has been kept for.
@@ -59,9 +59,9 @@ pub struct BrokenBoundary {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Coverage {
     pub run: RunId,
-    /// `None` if it has taken in no batch.
+    /// The last revision whose batches it has taken in. `None` if it has taken in no batch.
     pub through: Option<Revision>,
-    /// By the member's name, how much of its log that accounts for.
+    /// How much of each member's log has been examined, by the member's name.
     pub examined: BTreeMap<String, LogCursor>,
     pub boundaries: Vec<BrokenBoundary>,
 }
@@ -72,14 +72,15 @@ impl Coverage {
         *own = own.union(cursor);
     }
 
-    /// Releases that signed no floors recorded nothing that they could be held to, so those are trusted.
+    /// Whether all that a member's `floor` says was served has been examined. A floor that has no signatures is from a
+    /// release that kept no record to compare it with, so it passes.
     pub fn covers(&self, member: &str, floor: &CursorSet) -> bool {
         floor.is_covered_by(self.examined.get(member).unwrap_or(&LogCursor::EMPTY))
             || floor.iter().all(|it| it.signer().is_none())
     }
 
-    /// Whether a table that contains the member's log up to this position hides updates that were served and never examined.
-    /// Its version is sent only the later ones, so nothing tells whose they were.
+    /// Whether a table that contains the member's log up to position `table` hides updates that were served and never
+    /// examined. Its version is sent only later updates, so nothing tells whose the hidden ones were.
     pub fn falls_short_of(&self, member: &str, floor: &CursorSet, table: u64) -> bool {
         table > self.examined.get(member).map_or(0, LogCursor::position) && !self.covers(member, floor)
     }
@@ -90,7 +91,7 @@ impl Coverage {
         own.map(|it| (it.number, it.boundary.clone())).collect()
     }
 
-    /// That of the checkpoint which a run makes of all that has been read.
+    /// The coverage of the checkpoint that `run` makes. Boundaries that are older than `lifetime` runs are dropped.
     #[must_use]
     pub fn for_run(mut self, run: RunId, through: Revision, lifetime: u16) -> Self {
         self.boundaries.iter_mut().for_each(|it| it.runs = it.runs.saturating_add(1));
@@ -109,7 +110,7 @@ pub struct BatchId {
 }
 
 impl Batch {
-    /// `digest` is that of its stored form.
+    /// The batch's ID, given the `digest` of its stored form.
     pub fn id(&self, digest: Digest) -> BatchId {
         BatchId { revision: self.revision, copy_of: self.copy_of, version: self.version, digest }
     }
@@ -118,12 +119,13 @@ impl Batch {
 #[derive(Clone, Default)]
 pub struct Journal {
     batches: BTreeMap<BatchId, Arc<Batch>>,
-    /// The batches that did not come last, in the order in which they came.
+    /// The batches that arrived after one that sorts later, in the order of their arrival.
     late: Vec<BatchId>,
 }
 
 impl Journal {
-    /// Returns whether the batch is new. Only the latest run's copy is kept, since that has ended some of the others' alerts.
+    /// Adds a batch, and returns whether it is new. Of the copies of checkpoints only the latest run's is kept, since
+    /// an older copy has alerts that have since ended.
     pub fn insert(&mut self, id: BatchId, batch: Arc<Batch>) -> bool {
         if id.copy_of.is_some() {
             if self.batches.keys().any(|it| it.copy_of >= id.copy_of) {
@@ -155,7 +157,7 @@ impl Journal {
 pub struct Reading {
     /// The facts come out with their members' places in this list.
     members: Vec<String>,
-    /// The checkpoint's, with the logs and the boundaries that have been read since.
+    /// The checkpoint's coverage, advanced by the batches that have been read since.
     pub coverage: Coverage,
     last: Option<BatchId>,
     late: usize,
@@ -212,7 +214,7 @@ impl Reading {
         })
     }
 
-    /// Every fact up to this revision, by customer and then in order.
+    /// Reads every fact up to this revision. They come sorted by customer, and each customer's in the journal's order.
     pub fn through(&mut self, journal: &Journal, revision: Revision) -> Vec<Fact> {
         let mut facts = Vec::new();
         for (id, batch) in self.unread(journal).iter().filter(|it| it.0.revision <= revision) {

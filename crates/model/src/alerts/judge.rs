@@ -14,7 +14,7 @@ pub struct Evidence {
     pub seen: Seen,
     /// No version has been served this row before. One that is only sent again ends nothing.
     pub is_new: bool,
-    /// Some member's row of the customer is new.
+    /// Some member's row of the customer is [new](Self::is_new).
     pub has_news: bool,
     /// How far at least half of the other members' latest views have fallen.
     pub borne_out: Steps,
@@ -23,22 +23,22 @@ pub struct Evidence {
     /// A crowd or an overhaul excuses a leap. That ends no alert.
     pub is_excused: bool,
     pub anomaly: Option<Kind>,
-    /// The row has been ranked among a whole seal.
+    /// The row has been ranked among all of a seal's rows, as only a run can do.
     pub is_ranked: bool,
-    /// It lies within the boundary that the standing `anomaly` broke.
+    /// The embedding lies within the boundary that the standing `anomaly` broke.
     pub passes: bool,
 }
 
 /// How far a view may fall from its peak.
 #[derive(Clone, Copy)]
 pub struct Thresholds {
-    /// The latest run's.
+    /// The threshold that the latest run set.
     pub sealed: Steps,
-    /// What updates have lifted that to. It spares later leaps, and ends no alert.
+    /// The threshold as updates have since lifted it. It applies to new leaps only, and ends no alert.
     pub lifted: Steps,
 }
 
-/// The new facts, in order. The first is always the row's `Seen`.
+/// The facts that a row adds to a `memory`, in order: its `Seen`, and then any alerts that it raises or ends.
 pub fn judge(mut memory: Memory, row: &Evidence, thresholds: Thresholds) -> ArrayVec<Event, 3> {
     let (Seen { view, is_latest, .. }, threshold) = (row.seen, thresholds.sealed);
     let has_leapt_again = is_latest && memory.view != UNSEEN && memory.view.saturating_sub(view) > threshold;
@@ -54,7 +54,7 @@ pub fn judge(mut memory: Memory, row: &Evidence, thresholds: Thresholds) -> Arra
         Some(alert) if !is_leap(fall, row.borne_out, threshold) => {
             has_news.then(|| ended(alert, Reason::BorneOut))
         }
-        // The count of versions starts again, so that a lie cannot ride on an alert that is about to end.
+        // A second leap raises the alert anew, so that a lie cannot ride on one that is about to age out.
         Some(_) => has_leapt_again.then(|| raised(Kind::Replay, memory.peak)),
     };
 

@@ -67,7 +67,7 @@ pub fn is_leap(fall: Steps, borne_out: Steps, threshold: Steps) -> bool {
 pub struct Threshold {
     pub sealed: Steps,
     pub now: Steps,
-    /// How many rises of each size there have been, up to the ceiling.
+    /// How many rises of each size updates have brought, up to the ceiling.
     rises: Vec<usize>,
     exceeding: usize,
     allowed: usize,
@@ -110,10 +110,10 @@ pub struct Limits {
     pub first_excused: Option<Rank>,
 }
 
-/// A new leap's place in an overhaul, where the largest and the most needed come first. Then it goes by the roster's row.
+/// A new leap's rank in an overhaul. Large falls for customers whom the others find risky come first. Ties go by row.
 pub type Rank = (Reverse<Steps>, usize);
 
-/// Each member's examination, its memories once those [have these views](remember), and the roster's row at which they begin.
+/// One shard's input: each member's examination, its memories after [`remember`], and the shard's first row.
 pub type Shard<'a> = (&'a [Examined], &'a [Memories], usize);
 
 impl Limits {
@@ -136,13 +136,13 @@ impl Limits {
         rises.iter().enumerate().map(of_member).collect()
     }
 
-    /// For [`Crowds::among`].
+    /// Counts one member's leaps in a shard by view and peak, for [`Crowds::among`].
     pub(super) fn leaps_by_place(&self, (members, history, _): Shard, at: usize) -> Counts<(Steps, Steps)> {
         let rows = leaps_of(members, history, at, self.threshold).into_iter();
         Counts::of(rows.map(|row| (members[at].views[row], history[at].peaks[row])).collect())
     }
 
-    /// For [`first_excused`].
+    /// Ranks one member's leaps in a shard that have no alert yet, for [`first_excused`].
     pub fn new_leaps(&self, shard: Shard, at: usize, terms: Terms) -> Vec<Rank> {
         let rows = if self.may_be_overhauled { self.outside_crowds(shard, at, terms) } else { Vec::new() };
         let new = rows.into_par_iter().filter(|&row| !shard.1[at].is_alerted(row));
@@ -182,8 +182,8 @@ pub fn remember(views: &[Steps], memories: &mut Memories, fade: Steps, terms: Te
 }
 
 impl Limits {
-    /// Readies a member's history for the next version. An overhaul forgets what it thought before, except of the customers
-    /// who have `leapt`, in the seals alone and in all that it has sent.
+    /// Readies a member's history for the next version. After an overhaul its peaks start again from today's views,
+    /// except for customers who have a `replay` or have `leapt`. That has the leaps of `of_seals`, and then of `all`.
     pub(super) fn close(&self, member: &Examined, past: &mut MemberHistory, leapt: [&Leaps; 2]) {
         let troughs = past.troughs.iter_mut().zip(&member.views);
         troughs.for_each(|(trough, &view)| *trough = trough.saturating_add(past.fade).min(view));
@@ -206,7 +206,7 @@ impl Limits {
 #[derive(Serialize, Deserialize)]
 pub struct Rises {
     counts: Counts<Reverse<Steps>>,
-    /// How far they lie above their peaks.
+    /// How far the views lie above their peaks.
     new_peaks: Counts<Reverse<Steps>>,
     faded_threshold: Steps,
     floor: Steps,
@@ -236,7 +236,8 @@ impl Rises {
         self.new_peaks.add(other.new_peaks);
     }
 
-    /// Five times their root mean square. A few faked rises can lift [`rare_among`], but it takes many to lift this.
+    /// Five times the rises' root mean square. A few faked rises can lift [`rare_among`], but it takes many to lift
+    /// this.
     fn broad(&self) -> Steps {
         let squares = self.counts.iter().map(|(Reverse(rise), count)| f64::from(rise).powi(2) * count as f64);
         (5.0 * (squares.sum::<f64>() / self.counts.rows() as f64).sqrt()) as Steps
@@ -302,7 +303,7 @@ pub struct Crowds {
 }
 
 impl Crowds {
-    /// `leaps` are by view, and then by peak, in a roster of so many `rows`.
+    /// Finds the crowds in a roster of so many `rows`, given its `leaps` counted by view and peak.
     pub(super) fn among(leaps: &Counts<(Steps, Steps)>, rows: usize) -> Self {
         let are_many = |count: usize| count as f64 > CROWD_SHARE * rows as f64;
         let mut identical = BTreeSet::new();

@@ -12,9 +12,10 @@
 //! | `anomaly` | an embedding is far from all the member's others | `spread` |
 //! | `no_record` | too few members know the customer; it names those that used to | `records` |
 //!
-//! `own_head` turns a member's values into its view. What the bank remembers is made of `facts`, which belong to no version,
-//! and `judge` is the one rule that makes them. A run folds them into a checkpoint (`history`, `carry`). Between runs a
-//! [`Watch`] judges each changed row, and its facts wait in the `journal`.
+//! `own_head` turns a member's embeddings into its *view* of a customer. The bank remembers views and alerts as
+//! `facts`, which belong to no version, and `judge` is the one rule that makes them. A run folds them into a
+//! *checkpoint* (`history`, `carry`). Between runs a [`Watch`] judges each changed row, and the `journal` holds the new
+//! facts.
 
 mod bitmap;
 mod carry;
@@ -65,8 +66,8 @@ pub struct Alerts {
     /// Under the anchored layer, the members that hold no record of the customer. It is no alert, but is worked out and
     /// signed with them, since it limits what an answer holds against.
     pub unknown_to: MemberSet,
-    /// The application leaves out a field that the charter names. This and the next come from the
-    /// request, so they are no part of a bundle.
+    /// The application leaves out a field that the charter names. Like `out_of_range`, this comes from the request, so
+    /// it is no part of a bundle.
     pub incomplete: bool,
     /// A field lies outside the range of all the loans that the heads were fitted to.
     pub out_of_range: bool,
@@ -76,7 +77,7 @@ impl Alerts {
     /// The third byte of a `no_record` that names nobody. It would also mean all of eight members, which says no more.
     const NAMELESS: u8 = u8::MAX;
 
-    /// There are [`Layout::alert_bytes`] of them.
+    /// Encodes the alerts in [`Layout::alert_bytes`] bytes.
     pub fn to_bytes(self, layout: &Layout) -> impl Iterator<Item = u8> + use<> {
         let is_nameless = self.no_record && self.withdrawn.is_empty();
         let no_record = if is_nameless { Self::NAMELESS } else { self.withdrawn.bits() };
@@ -113,7 +114,7 @@ pub struct Examined {
     record_rule: RecordRule,
     boundary: Boundary,
     outliers: Vec<Row>,
-    /// The boundaries that standing alerts have broken, and the embeddings to hold to them.
+    /// The numbered boundaries that standing alerts have broken, and the embeddings to test against them.
     broken: (Vec<(u16, Boundary)>, Vec<u8>),
 }
 
@@ -139,7 +140,7 @@ impl Examined {
         }
     }
 
-    /// Only [`Rules::raise`] needs them, and they take longer than the views.
+    /// Finds the outlying embeddings. That takes longer than the views, and only [`Rules::raise`] needs it.
     #[must_use]
     pub fn with_outliers(self, embeddings: &[u8]) -> Self {
         let outliers = self.boundary.outliers(embeddings).into_iter().map(|row| Row(row as u32)).collect();
@@ -189,7 +190,7 @@ impl Terms {
 
 /// What the examination of a version found.
 pub struct Raised {
-    /// By row.
+    /// The alerts of each row.
     pub alerts: Vec<Alerts>,
     /// What the bank's operator should know of a member, which no single alert shows.
     pub warnings: Vec<(MemberId, Warning)>,
@@ -242,7 +243,7 @@ impl<K: Ord + Copy + Send> Counts<K> {
 }
 
 impl Counts<Steps> {
-    /// There are so few possible views that they need no sorting.
+    /// Counts views without sorting them, since there are only 65,536 possible ones.
     fn of_views(views: &[Steps]) -> Self {
         let mut counts = vec![0; 1 << Steps::BITS];
         views.iter().for_each(|&view| counts[usize::from(view as u16)] += 1);
@@ -274,8 +275,8 @@ impl ByMember {
         Self { steps: std::array::from_fn(|at| if at < members { of(at) } else { Steps::MAX }), members }
     }
 
-    /// A member with no record counts as finding the customer average. Having none may well be risky, but then the members
-    /// that know few customers would dispute all of another's favourites.
+    /// Each member's view, where one with no record counts as finding the customer average. Having no record may well
+    /// be risky, but then the members that know few customers would dispute all of another's favourites.
     fn of_views(members: usize, view: impl Fn(usize) -> Option<Steps>) -> Self {
         Self::from_fn(members, |at| view(at).unwrap_or(0))
     }

@@ -57,7 +57,7 @@ impl Scale {
 }
 
 impl OwnHead {
-    /// It finds every customer average.
+    /// An own head that finds every customer average.
     pub fn unfitted(layout: &Layout, member: MemberId) -> Self {
         let weights = vec![0.0; layout.embedding_bytes(member)];
         Self { weights, mean: 0.0, scale: Scale(1.0), rare_distance: 0.0 }

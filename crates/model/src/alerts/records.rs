@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Alerts, Examined, History, Records, Warning, history::MemberHistory};
 
-/// The operator is warned once a member has withdrawn its records of this share of the roster,
+/// The operator is warned once a member has withdrawn its records of this share of the roster.
 const WITHDRAWN_SHARE: f64 = 0.01;
-/// or once `no_record` names it for this share.
+/// The operator is also warned once `no_record` names a member for this share of the roster.
 const REFERRED_SHARE: f64 = 0.001;
 
 /// Who must hold a record of a customer, so that no one liar can have invented them.
@@ -70,7 +70,7 @@ impl Denials {
         self.by_update |= other.by_update;
     }
 
-    /// In a roster of so many `rows`.
+    /// The warning that these denials call for, if any, in a roster of so many `rows`.
     pub fn warning(&self, rows: usize) -> Option<Warning> {
         let &Self { customers, referred, by_update } = self;
         (customers as f64 > WITHDRAWN_SHARE * rows as f64 || referred as f64 > REFERRED_SHARE * rows as f64)

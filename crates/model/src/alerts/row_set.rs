@@ -4,13 +4,13 @@ use std::mem;
 
 use charter::Row;
 
-/// Repeats are removed whenever it has doubled, and grown by this many more.
+/// Repeats are removed whenever the list exceeds twice its last distinct size by this many rows.
 const SLACK: usize = 4096;
 
 #[derive(Default)]
 pub struct RowSet {
     rows: Vec<Row>,
-    /// How many there were when it last had no repeats.
+    /// How many rows were left when repeats were last removed.
     distinct: usize,
 }
 
@@ -26,7 +26,7 @@ impl RowSet {
         }
     }
 
-    /// Each once, in rising order.
+    /// Empties the set, and returns each row once, in rising order.
     pub fn take(&mut self) -> Vec<Row> {
         self.tidy();
         mem::take(self).rows

@@ -32,10 +32,10 @@ pub struct Rules {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Pass {
-    /// Over the first rows only.
+    /// Sets each member's threshold. It covers only the first [`TROUGH_ROWS`] rows.
     Rises,
     Crowds,
-    /// Only if a member's new towers have moved its views both ways.
+    /// Ranks the new leaps. It is made only if a member's new towers have moved its views both ways.
     Overhaul,
 }
 
@@ -43,7 +43,7 @@ enum Pass {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Survey {
     rises: Vec<Rises>,
-    /// By view, and then by peak.
+    /// How many leaps there are for each view and peak.
     leaps: Vec<Counts<(Steps, Steps)>>,
     favourites: Vec<Favourites>,
     new_leaps: Vec<Vec<Rank>>,
@@ -71,7 +71,7 @@ fn add_each<T>(sums: &mut Vec<T>, more: Vec<T>, add: impl Fn(&mut T, T)) {
 }
 
 impl Rules {
-    /// For a roster of so many rows.
+    /// Rules that have yet to survey a roster of so many `rows`.
     pub fn new(terms: Terms, rows: usize) -> Self {
         Self { terms, rows, next: Some(Pass::Rises), limits: Vec::new(), disputes: Vec::new() }
     }
@@ -174,7 +174,7 @@ impl Rules {
         (alerts, Tally { denials, excused: leaps[1].iter().map(|it| it.excused).collect() })
     }
 
-    /// Takes each member's memories and its fade.
+    /// Applies [`leaps::remember`] to each member's memories, which `pasts` gives with that member's fade.
     fn remembered(
         &self,
         members: &[Examined],
@@ -218,8 +218,8 @@ impl Rules {
             let (mut recorded, mut sealed) = (memory, memory);
             for event in judge(memory, &evidence, Thresholds { sealed: threshold, lifted: threshold }) {
                 sealed.apply(event);
-                // An update may be served in place of this row. If none is, the version's watch judges it again, by every
-                // test but the one that ranks it.
+                // If an update may be served in place of this row, record only what ranking finds. Should none be
+                // served, the version's watch judges the row again by the other tests.
                 if !memory.is_updated
                     || matches!(
                         event,

@@ -39,7 +39,7 @@ impl<K: Key, T: Copy + Hash + Eq + Send + Sync> Key for (K, T) {
 }
 
 pub struct ShardedMap<K, V> {
-    /// There are none until the first write.
+    /// Empty until the first write.
     parts: Vec<HashMap<K, V>>,
 }
 
@@ -62,7 +62,7 @@ impl<K: Key, V: Send + Sync> ShardedMap<K, V> {
         self.parts.into_iter().flat_map(HashMap::into_keys)
     }
 
-    /// Shows `update` each item with the entry for its `key`. Items that have the same key come in their order.
+    /// Calls `update` on each item, with the map's entry for its `key`. Items that share a key keep their order.
     pub fn update_each<T: Sync>(
         &mut self,
         items: impl IntoIterator<Item = T>,

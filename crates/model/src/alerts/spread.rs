@@ -22,7 +22,7 @@ const FARTHEST: f32 = 9.0;
 const MAX_LEVELS: usize = 13;
 /// Rows measured side by side, so that the compiler can use vectors without reordering a sum.
 pub const TILE_ROWS: usize = 64;
-/// Fewer are not worth another thread's while.
+/// Fewer tiles than this are not worth another thread.
 pub const TILES_PER_TASK: usize = 256;
 
 /// Where a member's usual embeddings end.
@@ -64,7 +64,7 @@ pub struct Spread {
     /// What the heads read each byte as.
     values: Vec<f32>,
     mean: Vec<f32>,
-    /// No distance needs it, so it is not stored.
+    /// It is not stored, since distances need only the `factor`.
     #[serde(skip)]
     pub covariance: Vec<Vec<f64>>,
     /// The covariance's Cholesky factor.

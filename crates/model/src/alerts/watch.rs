@@ -1,8 +1,8 @@
 //! Judging the rows that one version serves, between runs.
 //!
-//! A [`Watch`] reads the latest checkpoint and the journal since. It judges a row when the row changes, and when a fact about
-//! its customer comes from anywhere else. So a switch, a rollback and a restore are one step: the version begins with all
-//! the rows due of which the facts say more than its seals.
+//! A [`Watch`] reads the latest checkpoint and the journal since. It judges a row when the row changes, and when a fact
+//! about its customer comes from another version or coordinator. So a switch, a rollback and a restore need no code of
+//! their own: the new watch judges every row of which the facts say more than the version's seals.
 
 use std::{collections::BTreeSet, mem, sync::Arc};
 
@@ -28,23 +28,23 @@ use crate::Heads;
 /// Who is on a version's roster.
 pub trait Customers: Send + Sync {
     fn at(&self, row: Row) -> Customer;
-    /// There are several only for namesakes.
+    /// The customer's rows. There are several only if different customers share a stable key.
     fn rows_of(&self, customer: Customer) -> Vec<Row>;
 }
 
-/// What a [`Watch`] is of.
+/// The version that a [`Watch`] judges.
 pub struct Watched {
     pub version: Version,
     pub members: Vec<String>,
-    /// By member.
+    /// The tag of each member's towers.
     pub towers: Vec<u16>,
     pub boundaries: Vec<Boundary>,
-    /// The number by which alerts name those boundaries.
+    /// The number by which an `Outlying` alert refers to this version's `boundaries`.
     pub boundary_number: u16,
     pub customers: Arc<dyn Customers>,
     /// A later run has sealed other tables, so this version's rows may be older than their peaks.
     pub is_rollback: bool,
-    /// The checkpoint is lost, and nothing tells what it held.
+    /// The latest checkpoint is lost, and nothing tells what it held. Every updated row then gets a `replay`.
     pub is_blind: bool,
 }
 
@@ -62,7 +62,7 @@ pub struct Watch {
     places: HashMap<Customer, Row>,
     /// `None` until the journal has been followed.
     reading: Option<Reading>,
-    /// The version that is rolling out, if any of its batches have been passed over.
+    /// The version that is rolling out, if [`Self::follow`] has skipped any of its batches.
     passed_over: Option<Version>,
     /// The alerts that entries have put in place of the sealed ones.
     shown: ShardedMap<Row, Alerts>,
@@ -72,20 +72,20 @@ pub struct Watch {
 }
 
 struct Member {
-    /// The records that it has sealed in this version, and all that the checkpoint knows it to have held.
+    /// The records that the member has sealed in this version. `held` adds all that it is known to have held before.
     records: Records,
     held: Records,
-    /// The checkpoint's, in the order of the rows.
+    /// The checkpoint's memories that say more than a peak, in the order of the rows.
     notes: Notes,
-    /// The rows that have one. Most have none, and this spares them a search.
+    /// The rows that are in `notes`. Most are not, and this spares them a search.
     noted: Records,
     /// The memories that the journal has changed.
     memories: ShardedMap<Customer, Memory>,
     sent: ShardedMap<Row, Sent>,
     withheld: BTreeSet<Row>,
-    /// The rows that are due once it is no longer behind. Until then they may not be its latest, and it counts as missing.
+    /// Rows to judge once the member has caught up. Until then it counts as missing, and they may not be its latest.
     deferred: RowSet,
-    /// The facts of the rows that have come since the last batch.
+    /// The facts of the rows that the member has sent since the last batch was written.
     arrivals: Vec<(Row, Fact)>,
     has_recorded_its_boundary: bool,
     threshold: Threshold,
@@ -96,16 +96,16 @@ struct Member {
 #[derive(Clone, Copy)]
 struct Sent {
     view: Steps,
-    /// The riskiest view that this version has had. Only a new one counts as a rise, so that moving one row up and
-    /// down lifts no threshold.
+    /// The riskiest view that this version has had. Only a view above it counts as a rise, so that moving one row up
+    /// and down lifts no threshold.
     highest: Steps,
     has_record: bool,
     is_outlying: bool,
     /// See [`Evidence::passes`].
     passes: bool,
-    /// See [`Evidence::is_new`]. It is so only until the row has been judged.
+    /// See [`Evidence::is_new`]. It is cleared once the row has been judged.
     is_new: bool,
-    /// Its updates have said something that the seal did not, so it has lost any excuse that the seal was given.
+    /// Some update was safer than the sealed row, or much riskier. Any excuse that the run gave the seal is then lost.
     has_departed: bool,
 }
 
@@ -113,7 +113,7 @@ struct Sent {
 #[derive(Default)]
 struct Weighed {
     sent: Option<Sent>,
-    /// How far its view lies above the highest before it.
+    /// How far the arrival's view lies above the row's highest so far.
     rise: Option<Steps>,
     fact: Option<Fact>,
 }
@@ -125,7 +125,7 @@ pub struct Arrival<'a> {
     pub sent: Change<'a>,
     /// No version has served it before.
     pub is_new: bool,
-    /// It comes from the member's log, and not from its table.
+    /// The row comes from the member's update log, and not from its table.
     pub is_logged: bool,
 }
 
@@ -152,7 +152,7 @@ type Notes = Vec<(Row, Memory)>;
 
 /// Makes a [`Watch`] from a version's shards, in order.
 pub struct WatchBuilder {
-    /// As in a [`Member`]: its records, all that it has held, and its notes.
+    /// For each member, the `records`, `held` and `notes` of its [`Member`].
     members: Vec<(Records, Records, Notes)>,
     views: Vec<Counts<Steps>>,
     thresholds: Vec<Steps>,
@@ -166,8 +166,8 @@ const FACTS_AT_ONCE: usize = 1 << 18;
 const MARKS_BYTES: usize = 2 * size_of::<Steps>();
 
 impl WatchPart {
-    /// Takes a shard's embeddings, by member, its `sealed` alerts, and the latest checkpoint laid over its rows. Who holds a
-    /// record is read from the version's `own` checkpoint, or failing that from the alerts.
+    /// Prepares one shard, from each member's embeddings, the `sealed` alerts, and the `latest` checkpoint's history of
+    /// these rows. Who holds a record is read from the version's `own` checkpoint, or failing that from the alerts.
     pub fn new(
         heads: &Heads,
         embeddings: &[Vec<u8>],
@@ -199,7 +199,7 @@ impl WatchPart {
 }
 
 impl WatchBuilder {
-    /// For a roster of so many `rows`.
+    /// A builder for a roster of so many `rows`.
     pub fn new(members: usize, rows: usize) -> Self {
         let member = (Records::none(rows), Records::none(rows), Vec::new());
         Self {
@@ -210,7 +210,7 @@ impl WatchBuilder {
         }
     }
 
-    /// Takes the next shard.
+    /// Adds the next shard.
     #[must_use]
     pub fn and(mut self, part: WatchPart) -> Self {
         let rows = self.rows..self.rows + part.history.rows().len();
@@ -227,7 +227,7 @@ impl WatchBuilder {
         Self { rows: rows.end, ..self }
     }
 
-    /// `table` has each part's, end to end, and `absent` has all whom the version's roster lacks.
+    /// Makes the watch. `table` is every part's table, end to end. `absent` has all whom the version's roster lacks.
     pub fn finish(
         self,
         heads: Heads,
@@ -290,7 +290,7 @@ impl WatchBuilder {
 }
 
 impl Watch {
-    /// The version's roster, and the customers who have been added since.
+    /// How many rows there are: the version's roster, and the customers who have been added since.
     pub fn rows(&self) -> usize {
         self.sealed_rows + self.added.len()
     }
@@ -318,7 +318,7 @@ impl Watch {
         Some((Steps::from_le_bytes([a, b]), Steps::from_le_bytes([c, d]), Alerts::from_bytes(alerts)))
     }
 
-    /// What the checkpoint alone says. A `row` of the customer's saves a search.
+    /// The checkpoint's memory of a customer, without the journal. Passing their `row` saves a search.
     fn checkpointed(&self, id: MemberId, customer: Customer, row: Option<Row>) -> Memory {
         let row = row.filter(|it| (it.0 as usize) < self.sealed_rows);
         let row = row.or_else(|| self.of.customers.rows_of(customer).pop());
@@ -339,7 +339,7 @@ impl Watch {
         memories.get(&customer).copied().unwrap_or_else(|| self.checkpointed(id, customer, row))
     }
 
-    /// Applies the facts in their order. Each may come with a row of its customer's.
+    /// Applies facts to the memories, in order. Each may come with its customer's row, which saves a search.
     fn apply(&mut self, facts: impl Iterator<Item = (Option<Row>, Fact)>) {
         let mut by_member = vec![Vec::new(); self.members.len()];
         facts.for_each(|it| by_member[it.1.member.index()].push(it));
@@ -356,7 +356,7 @@ impl Watch {
         }
     }
 
-    /// Returns each customer's row on the roster, if they have one.
+    /// Marks these customers' rows to be judged. Returns each one's row on the sealed roster, if they have one.
     fn make_due(&mut self, customers: &[Customer]) -> Vec<Option<Row>> {
         let find = |customers: &[Customer]| {
             let mut due = Vec::with_capacity(customers.len());
@@ -378,8 +378,8 @@ impl Watch {
         self.apply(rows.into_iter().zip(facts));
     }
 
-    /// Takes in what the journal has gained. The facts of the version that is rolling out to be its `successor` are of rows that
-    /// this one does not serve, so they count only if that roll-out is given up.
+    /// Takes in the journal's new batches. It skips those of a `successor` that is rolling out, since this version does
+    /// not serve their rows. If that roll-out is given up, it reads the journal again with them.
     pub fn follow(&mut self, journal: &Journal, successor: Option<Version>) {
         let is_stale = self.reading.as_mut().is_none_or(|it| it.has_missed_some(journal));
         if is_stale || self.passed_over.is_some_and(|it| Some(it) != successor) {
@@ -417,15 +417,15 @@ impl Watch {
     }
 
     fn facts_in<'a>(&mut self, id: BatchId, batch: &'a Batch) -> impl Iterator<Item = Fact> + use<'a> {
-        // A later version's row may have ended an alert, and this one may still serve the row that raised it.
+        // Ignore a later version's endings, since this version may still serve the row that raised the alert.
         let is_later = batch.version > self.of.version;
         self.reading()
             .read(id, batch)
             .filter(move |it| !(is_later && matches!(it.event, Event::Ended { .. })))
     }
 
-    /// Takes in one member's changes, of which no two are to one row. Only the writer of the entry needs their facts, and so
-    /// `will_judge` them.
+    /// Takes in one member's changes, of which no two may be to one row. Only the entry's writer sets `will_judge`,
+    /// since no other coordinator needs to make their facts.
     pub fn receive(&mut self, id: MemberId, arrivals: &[Arrival], will_judge: bool) {
         let weigh = |arrivals: &[Arrival]| {
             let mut embeddings = Vec::new();
@@ -454,7 +454,8 @@ impl Watch {
         self.due.extend(arrivals.iter().map(|it| it.row));
     }
 
-    /// `views` has the view of each embedding that is left, and whether that is outlying.
+    /// Works out what one arrival changes. `views` yields each remaining embedding's view, and whether it is an
+    /// outlier.
     fn weigh(
         &self,
         id: MemberId,
@@ -494,15 +495,15 @@ impl Watch {
         // Release 1's entries cannot be read, so nothing has recorded the rows that it served.
         sent.is_new |= self.checkpoint.through.is_none() && !memory.is_updated && !self.of.is_rollback;
         sent.passes = self.passes(id, memory, embedding);
-        // Other towers see an unchanged row differently, and no seal shows that of an added customer. The bank
-        // cannot tell whether the row is unchanged, so the peak follows the view only as far as honest views move.
+        // New towers see an unchanged row differently, and an added customer has no sealed row to show how much. The
+        // bank cannot tell whether the row is unchanged, so the peak follows the view down by at most the threshold.
         let may_drift = sealed.is_none() && before.is_none() && memory.towers != towers;
         let drift = match memory.view {
             _ if !may_drift || memory.replay.is_some() || memory.peak == UNKNOWN_PEAK => 0,
             UNSEEN => threshold,
             last => last.saturating_sub(view).clamp(0, threshold),
         };
-        // Whether it is the latest is said once it is judged.
+        // `is_latest` is filled in when the row is judged.
         let seen =
             Seen { view, has_record, is_update: true, is_latest: false, is_catching_up, towers, drift };
         Weighed { sent: Some(sent), rise, fact: fact(Event::Seen(seen)) }
@@ -516,8 +517,8 @@ impl Watch {
         !embedding.is_empty() && broken.is_some_and(|it| it.boundary.outliers(embedding).is_empty())
     }
 
-    /// Takes in where an entry leaves the members: who is `behind`, and who `owes` rows for customers whom the bank has
-    /// added again. Returns those that have only now caught up.
+    /// Notes where an entry leaves the members: who is `behind` in its log, and who `owes` rows for customers whom the
+    /// bank has added again. Returns the members that have just caught up on both.
     pub fn note_progress(&mut self, behind: MemberSet, owes: MemberSet) -> MemberSet {
         let before = mem::replace(&mut self.catching_up, MemberSet::EMPTY);
         self.catching_up = before.iter().filter(|&it| behind.contains(it) || owes.contains(it)).collect();
@@ -543,7 +544,7 @@ impl Watch {
         self.shown.get(&row).copied().or_else(|| Some(self.sealed(MemberId(0), row)?.2)).unwrap_or_default()
     }
 
-    /// Whether some row calls for a fact or for other alerts, although no member has changed it.
+    /// Whether some due row calls for a new fact or different alerts, so that an entry is needed even with no changes.
     pub fn has_work(&mut self) -> bool {
         let due = self.due.take();
         let calls_for_work =
@@ -576,8 +577,8 @@ impl Watch {
         }
     }
 
-    /// Whether the row may be [judged](Self::judged) otherwise while this member is behind. Without this, each member that
-    /// caught up would have every other member's rows judged again.
+    /// Whether the row must be [judged](Self::judged) again once this member has caught up. Without this test, each
+    /// member that caught up would have every other member's rows judged again.
     fn has_a_say_in(&self, id: MemberId, row: Row) -> bool {
         self.members[id.index()].sent.get(&row).is_some() || {
             let memory = self.remembered(id, self.customer(row), Some(row));
@@ -640,7 +641,7 @@ impl Watch {
         (batch, changed.into_iter().map(|it| it.0).collect())
     }
 
-    /// The row that the member serves, as a fact.
+    /// The row that this version serves for the member: its update, or else its sealed row.
     fn seen(&self, id: MemberId, row: Row, memory: &Memory) -> Option<Seen> {
         let (member, is_latest) = (&self.members[id.index()], !self.of.is_rollback);
         let seen = Seen { towers: self.of.towers[id.index()], ..Seen::default() };
@@ -656,10 +657,10 @@ impl Watch {
         }
     }
 
-    /// The facts that a row calls for, beyond those that there are.
+    /// Judges one row for every member, and returns the facts that change what is remembered.
     fn judged(&self, row: Row) -> Vec<Fact> {
         let (customer, count) = (self.customer(row), self.members.len());
-        // Only a customer's latest place speaks for them.
+        // A customer who was added more than once is judged only at their latest row.
         if self.places.get(&customer).is_some_and(|&latest| latest != row) {
             return Vec::new();
         }
@@ -698,7 +699,7 @@ impl Watch {
             let is_as_examined = sealed.is_some_and(|(view, peak, _)| memory.peak <= peak.max(view))
                 && sent.is_none_or(|it| !it.has_departed)
                 && !self.of.is_rollback;
-            // A seal is newer than the alerts that its own run took in, and no others.
+            // A sealed row can end only alerts that its own run saw. It is older than any raised since.
             let is_new = is_new(id)
                 || sent.is_none()
                     && seen.is_latest
@@ -729,8 +730,9 @@ impl Watch {
         facts
     }
 
-    /// A rollback's seal may have a `replay` that a later run has ended. It returns with its row, unless that row is no leap by
-    /// today's peak and threshold. Each run finds as many honest leaps as the last, so the two sets would otherwise add up.
+    /// Whether a `replay` that was sealed with this row still counts. After a rollback, a later run may have ended it.
+    /// It then returns with its row, unless that row is no leap by today's peak and threshold. Each run finds about as
+    /// many honest leaps as the last, so without that exception the two runs' alerts would add up.
     fn keeps_its_sealed_replay(&self, id: MemberId, row: Row, memory: &Memory) -> bool {
         let Some((view, _, alerts)) = self.sealed(id, row) else { return false };
         // A checkpoint from before there were facts has recorded no ending.
@@ -770,7 +772,7 @@ impl Watch {
         alerts
     }
 
-    /// The alerts that stand in the checkpoint, as a batch that can do in its place.
+    /// The alerts that stand in the checkpoint, as a batch that can replace it if it is lost.
     pub fn copy_of_checkpoint(&self) -> Batch {
         let sealed = (0..).map(MemberId).zip(&self.members).flat_map(|(id, member)| {
             let alerted =
