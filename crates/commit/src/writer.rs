@@ -19,7 +19,7 @@ use crate::claim::Claim;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Seat {
     random: u64,
-    /// The highest that it has ever seen or made. A restore may have taken that one away.
+    /// The highest claim that it has ever seen or made. A restore may have removed that from the store.
     to_outbid: Claim,
     listed: Option<Claim>,
     tenure: Option<Claim>,
@@ -29,7 +29,8 @@ pub struct Seat {
 #[derive(Clone, Copy, Debug)]
 pub struct Check {
     pub highest: Option<Claim>,
-    /// The store has the intent that was just put and the one before it, and none later. If not, it may have been put back.
+    /// The store has the intent that was just put and the one before it, and none later. If not, it may have been
+    /// restored.
     pub is_as_left: bool,
 }
 
@@ -48,7 +49,7 @@ impl Seat {
         self.listed
     }
 
-    /// Takes in any listing of the claims, which may have begun before this process's tenure did.
+    /// Notes the highest claim in a listing. A lower one ends no tenure, since the listing may be older than that.
     pub fn hear(&mut self, highest: Option<Claim>) {
         self.to_outbid = self.to_outbid.max(highest.unwrap_or_default());
         self.tenure.take_if(|own| highest > Some(*own));
@@ -61,26 +62,27 @@ impl Seat {
         self.to_outbid
     }
 
-    /// Since the bid was put, a listing has shown it to be the highest, and the intents and the log have been read.
+    /// Begins the tenure. Call it once a later listing has shown the bid highest, and the intents and log have been
+    /// read.
     pub fn begin(&mut self, bid: Claim) {
         self.tenure = Some(bid).filter(|&bid| bid == self.to_outbid);
     }
 
-    /// Returns whether the batch may be put.
+    /// Ends the tenure unless the check is clean. Returns whether the batch may be put.
     pub fn confirm(&mut self, check: Check) -> bool {
         self.tenure.take_if(|own| check.highest != Some(*own) || !check.is_as_left);
         self.hear(check.highest);
         self.tenure.is_some()
     }
 
-    /// A commit has failed or was dropped, so only the store can say what it has left.
+    /// Ends the tenure after a commit has failed or was dropped, since only the store can say what that has left.
     pub fn resign(&mut self) {
         self.tenure = None;
     }
 }
 
-/// Whether an intent failed its check, by the stored batches: each one's position, and whether its writer knew of the intent.
-/// `first` is the lowest position that the intent gave out anew.
+/// Whether an intent must have failed its check, so that its batch was never put. `first` is the lowest new position
+/// that it gave out. `batches` has each stored batch's position, and whether its writer knew of the intent.
 ///
 /// A deposed writer numbers from an old memory. A retry that took such a position could fall below a row that was
 /// acknowledged before it was first sent.
@@ -88,8 +90,8 @@ pub fn is_void(first: u64, mut batches: impl Iterator<Item = (u64, bool)>) -> bo
     batches.any(|(position, knew_of_it)| position >= first && !knew_of_it)
 }
 
-/// Of what several intents say of one ID, a retry must follow that of the highest claim. If a lower one had passed its
-/// check, the higher would have known of it, and would say the same.
+/// Of several intents' attempts under one ID, those that a retry must follow: the highest claim's. If a lower claim's
+/// intent had passed its check, the higher would have known of it, and would say the same.
 pub fn binding<T>(said: Vec<(Claim, T)>) -> Vec<T> {
     let highest = said.iter().map(|(claim, _)| *claim).max();
     said.into_iter().filter(|(claim, _)| Some(*claim) == highest).map(|(_, it)| it).collect()

@@ -1,4 +1,4 @@
-//! What one group commit holds.
+//! A batch: what one group commit stores. Its [`Head`] lists the rows, and their cells lie apart from that.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,7 +18,7 @@ use crate::{
     batch_set::{BatchSet, Point, Span},
 };
 
-/// A larger submission takes several parts. They become durable together, but may be served in turn.
+/// The most rows in one [`Part`]. A larger submission takes several, which are stored together but served in turn.
 pub const PART_ROWS: usize = 8192;
 const CELLS_LEVEL: i32 = 1;
 
@@ -36,12 +36,12 @@ pub(crate) struct Head {
     pub id: BatchId,
     /// The stream's batch before this one.
     pub follows: Point,
-    /// No submission in the batch has a higher one, and every batch that it had seen has a lower one.
+    /// No submission in the batch has a higher position, and every batch that its writer had seen has a lower one.
     pub position: u64,
-    /// What its writer knew of, as a short cursor.
+    /// The batches that its writer knew of, as a short cursor.
     pub seen: LogCursor,
-    /// The marks that `seen` has stopped listing with this batch. A reader would otherwise have to go through every
-    /// earlier batch to find them.
+    /// The streams that the previous batch's `seen` listed and this one's does not. A reader would otherwise have to go
+    /// through every earlier batch to find them.
     pub unlisted: LogCursor,
     /// In a repair, the first position of the loss. The batch is served from there, so that no cursor passes the lost
     /// batches without what makes up for them.
@@ -53,7 +53,7 @@ pub(crate) struct Head {
     pub overlapped: Option<BTreeMap<StreamId, u64>>,
 }
 
-/// What is served all at once.
+/// A stretch of a batch that is served all at once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Part {
     /// The row offsets that it takes up in a cursor. Thinning does not change them.
@@ -65,12 +65,13 @@ pub(crate) struct Part {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Content {
     Rows(RowList),
-    /// It has a receipt if it was submitted to this log, and none if it came by the exchange.
+    /// An erasure has a receipt if it was submitted to this log, and none if it came from the exchange with the bank.
     Erasure {
         receipt: Option<Receipt>,
         erasure: Arc<Erasure>,
     },
-    /// These batches are in the store again. A cursor may have passed them, so their customers are served afresh.
+    /// A note that these batches are in the store again. A cursor may have passed them, so their customers are served
+    /// afresh.
     Found {
         batches: BatchSet,
         by_journal: bool,
@@ -104,13 +105,14 @@ pub(crate) struct RowList {
 /// Which submission a part is from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Receipt {
-    /// An earlier release may have forgotten it.
+    /// The submission's ID. It is `None` if an earlier release had forgotten it.
     pub id: Option<Digest>,
     pub body: Digest,
     pub position: u64,
-    /// IDs had expired up to this position, so a submission there with the same ID is another one, and not a copy.
+    /// IDs up to this position had expired by then, so an earlier submission there with the same ID is no copy of this
+    /// one.
     pub forgotten: u64,
-    /// Fields are stored by their order, so only the last may be left out.
+    /// What the rows look like in any format. Fields are stored by their order, so only the last may be left out.
     #[serde(default, skip_serializing_if = "Likeness::is_unknown")]
     pub likeness: Likeness,
 }
@@ -126,13 +128,13 @@ pub enum RowKind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct RowHead {
     pub customer: CustomerKey,
-    /// Its place among the rows that the batch had at first. A converted batch skips most places.
+    /// The row's place among those that the batch had at first. A batch converted from release 4 skips most places.
     pub offset: u32,
     pub life: Life,
     pub kind: RowKind,
-    /// Its cells are gone.
+    /// The row's cells have been deleted, and only this head is left.
     pub is_thinned: bool,
-    /// An earlier release had dropped it from its log. It only explains that release's decisions.
+    /// An earlier release had dropped the row from its log. It stays only to explain that release's decisions.
     pub is_retired: bool,
     pub source_order: Option<NonZeroU64>,
 }
@@ -160,7 +162,7 @@ impl RowHead {
 }
 
 impl Content {
-    /// A note in as many parts as its customers need. With no batches, it only has them served afresh.
+    /// Makes a `Found` note, in as many parts as its customers need. With no batches, it only has them served afresh.
     pub fn found(batches: &BatchSet, by_journal: bool, customers: BTreeSet<CustomerKey>) -> Vec<Self> {
         let customers = Vec::from_iter(customers);
         let pieces = customers
@@ -204,7 +206,7 @@ impl Content {
 }
 
 impl Head {
-    /// An empty one that has seen nothing, and follows the number and position just below its own.
+    /// The head of an empty batch that has seen nothing, and follows the number and position just below its own.
     pub fn new(id: BatchId, position: u64) -> Self {
         Self {
             id,
@@ -222,7 +224,7 @@ impl Head {
         self.had_no_sign_of(other.id, other.position)
     }
 
-    /// Whether its writer surely found no sign of the batch with this name and position, nor of its intent.
+    /// Whether this batch's writer surely found neither the `other` batch, which has this position, nor its intent.
     pub fn had_no_sign_of(&self, other: BatchId, position: u64) -> bool {
         let misses = |overlapped: &BTreeMap<_, u64>| overlapped.get(&other.stream) < Some(&position);
         self.id.stream != other.stream
@@ -241,7 +243,7 @@ impl Head {
         self.contents().map(Content::len).sum()
     }
 
-    /// Whether the stream's next head is among these, and says all that this one does.
+    /// Whether this head can be dropped: it is empty, and the stream's next, which says as much, is among `batches`.
     pub fn is_needless_in(&self, batches: &BatchSet) -> bool {
         let next = BatchId { number: self.id.number + 1, ..self.id };
         self.parts.is_empty() && self.unlisted.is_empty() && batches.contains(next)
@@ -255,7 +257,7 @@ impl Head {
         self.contents().flat_map(Content::rows)
     }
 
-    /// The first part that ends beyond this offset.
+    /// The index of the part that has this row offset, or else of the next part.
     pub fn part_at(&self, offset: u32) -> usize {
         self.parts.partition_point(|part| part.end <= offset)
     }
@@ -312,7 +314,7 @@ impl Batch {
         self.head.len() * size_of::<RowHead>() + self.cells.iter().map(Bytes::len).sum::<usize>()
     }
 
-    /// The runs of parts that share their cells, which are the first one's.
+    /// The *blocks*: runs of parts that share one string of cells, which is stored with the first of them.
     pub fn blocks(&self) -> impl Iterator<Item = Range<usize>> {
         self.cells.chunk_by(|_, next| next.is_empty()).scan(0, |start, run| {
             let parts = *start..*start + run.len();
@@ -326,7 +328,8 @@ impl Batch {
         self.head.parts[block].iter().flat_map(|part| part.content.rows()).filter(|row| !row.is_thinned)
     }
 
-    /// A part that has lost all its rows stays for its ID, unless that is at or below `forgotten`.
+    /// A copy with only as much of each row as `keep` says. A part that loses all its rows stays for its ID, unless its
+    /// position is at or below `forgotten`.
     pub fn thinned(&self, keep: impl Fn(&RowHead) -> Keep, forgotten: u64) -> Result<Self> {
         let mut head = self.head.thinned(&keep);
         let is_needless = |part: &Part| matches!(&part.content, Content::Rows(it) if it.rows.is_empty() && it.receipt.position <= forgotten);
@@ -354,7 +357,7 @@ pub(crate) fn decompress(cells: &[u8]) -> Result<Rows> {
     Ok(Rows::from_bytes(&zstd::decode_all(cells)?)?)
 }
 
-/// A part's rows as one string of bytes, since a log has millions.
+/// Stores a part's row heads as one string of bytes, since a log has millions.
 mod packed_rows {
     use bytes::{Buf, BufMut};
     use serde::{Deserializer, Serializer, de::Error};

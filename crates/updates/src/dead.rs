@@ -1,4 +1,4 @@
-//! Which rows can change no answer under any kept version. Like the rule, it reads no file and no clock.
+//! Finds the *dead* rows, which can change no answer under any kept version. This reads no file and no clock.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
@@ -22,34 +22,35 @@ pub struct Needs {
     pub active: Version,
     /// No later version has been served.
     pub newest: Version,
-    /// What every gateway serves. No other row is dead yet.
+    /// What every gateway serves. No row outside this is dead yet.
     pub served: LogCursor,
-    /// Of every kept version. [`crate::tables::will_drop`] must have been told of them before they were listed.
+    /// The table of every kept version. [`crate::tables::will_drop`] must have been told of them before they were
+    /// listed.
     pub tables: Vec<Arc<VersionTable>>,
     /// The customers whom the bank has added to the served version. Only the embedder that the coordinator asks knows
     /// them, so only that one thins the store.
     pub added: Option<HashSet<CustomerKey>>,
 }
 
-/// One customer's.
+/// One customer's dead rows.
 #[derive(Default)]
 pub(crate) struct DeadRows {
-    /// Nothing need stay of these.
+    /// The rows of which nothing need stay.
     pub omitted: Vec<LoggedRow>,
-    /// These stay in the index until they are thinned, and this much of each stays for good.
+    /// The rows that stay in the index until the store is thinned, each with how much of it stays for good.
     pub condemned: Vec<(LoggedRow, Keep)>,
     /// Those of the condemned that an erasure has ended. The index lets go of their cells at once.
     pub hollowed: Vec<LoggedRow>,
-    /// They have a row that cannot be served now, and may be later.
+    /// The customer has a row that cannot be served now, and may be later.
     pub is_waiting: bool,
 }
 
 /// One customer's served rows.
 struct Served<'a> {
-    /// Whatever comes later, none of these can win.
+    /// The rows that cannot win, whatever comes later.
     replaced: Vec<&'a LoggedRow>,
     candidates: Vec<&'a LoggedRow>,
-    /// The rule reads all of this customer's rows to find the winner.
+    /// All of the customer's rows are needed to find the winner, as when a submission was stored twice.
     has_repeat: bool,
 }
 
@@ -79,7 +80,8 @@ impl<'a> Served<'a> {
     }
 }
 
-/// Those of the [`DeadRows::omitted`] that are dead whatever the tables contain. `served` must be exact.
+/// The customer's rows that a later served row has replaced, which are dead whatever the tables contain. `served` must
+/// be an exact cursor.
 pub(crate) fn replaced_rows(
     index: &Index,
     member: &str,
@@ -93,13 +95,13 @@ pub(crate) fn replaced_rows(
     replaced.into_iter().filter(|&row| !has_repeat && Some(row) != the_return).copied().collect()
 }
 
-/// Each run needs this row of the bank's to tell whether its table contains an erased customer's return.
+/// The bank's row that added an erased customer again. Each run needs it to tell whether its table contains that.
 fn the_return<'a>(rows: &'a [LoggedRow], history: &History<LoggedRow>) -> Option<&'a LoggedRow> {
     let is_return = |row: &&LoggedRow| row.kind == RowKind::Whole && history.judge(row) == Verdict::Good;
     (!history.life().is_empty()).then(|| rows.iter().find(is_return)).flatten()
 }
 
-/// `needs.served` must be exact.
+/// Finds one customer's dead rows. `needs.served` must be an exact cursor.
 pub(crate) fn dead_rows(index: &Index, needs: &Needs, waits: &Waits, customer: &CustomerKey) -> DeadRows {
     let (rows, register) = (index.history(customer), index.register());
     let history = History::new(customer, &rows, index, register, &needs.member);
@@ -125,7 +127,7 @@ pub(crate) fn dead_rows(index: &Index, needs: &Needs, waits: &Waits, customer: &
     };
     let was_erased = !history.life().is_empty();
     let the_return = is_bank.then(|| the_return(&rows, &history)).flatten();
-    // Such a table may have the row that this one replaced, and would speak for the customer after their return.
+    // A table that does not state this row may hold the one that it replaced, which must not return with the customer.
     let is_unstated =
         |row| needs.tables.iter().any(|table| !history.is_in(&table.contains.by_statement(), row));
     let will_outrank_a_table = |row| {
@@ -144,7 +146,8 @@ pub(crate) fn dead_rows(index: &Index, needs: &Needs, waits: &Waits, customer: &
     replaced.iter().for_each(|row| bury(row, None));
     for row in candidates {
         let (keep, must_wait) = match history.judge(row) {
-            // It shows that the member's table is from this life, even to a run whose bank table lacks the return.
+            // The row's head shows that the member's table is from this life, even to a run whose bank table lacks the
+            // return.
             Verdict::Good if is_settled && was_erased && !is_bank => (Some(Keep::Head), false),
             Verdict::Ended if !is_bank && is_unstated(row) => {
                 dead.hollowed.extend((!row.is_thinned).then_some(*row));
@@ -152,10 +155,10 @@ pub(crate) fn dead_rows(index: &Index, needs: &Needs, waits: &Waits, customer: &
             }
             _ if is_settled => (None, false),
             Verdict::Ended => (None, false),
-            // Its cells have the ID by which each version adds the customer.
+            // The row's cells have the ID by which each version adds the customer.
             Verdict::Withheld if is_bank && history.adds_in_either_order(row) => continue,
             Verdict::Withheld => (Some(Keep::Head), true),
-            // Its cells are only the ID.
+            // A withdrawal's cells are only the ID.
             Verdict::Good if is_bank && was_erased && row.kind == RowKind::Withdrawn => {
                 (Some(Keep::Head), true)
             }
@@ -174,8 +177,8 @@ pub(crate) fn dead_rows(index: &Index, needs: &Needs, waits: &Waits, customer: &
     dead
 }
 
-/// Those that were parted from the batch of a row that is no higher. Only their rows can be [unordered](History::is_unordered).
-/// The rows come by position.
+/// The batches that a restore parted from the batch of a row at the same position or a lower one. Only their rows can
+/// be [unordered](History::is_unordered). `rows` must be sorted by position.
 fn parted_batches(
     rows: &[(u64, BatchId)],
     lists_as_seen: impl Fn(BatchId, BatchId) -> bool,

@@ -10,14 +10,14 @@ use crate::{
     shelf::{DEAD, INDEX, LOG, MISSED, PACKS, WAITS},
 };
 
-/// `None` unless the name is that of a batch or a pack, or the object is one of the log's notes and is damaged.
+/// Whether a batch or a pack is whole. Any other object gives `None`, except that a damaged note gives `Some(false)`.
 pub fn is_intact(name: &str, bytes: &Bytes) -> Option<bool> {
     let (folder, leaf) = name.rsplit_once('/')?;
     let is_note = [INDEX, WAITS].contains(&name)
         || [DEAD, MISSED].iter().any(|it| folder.starts_with(it))
         || folder == LOG && leaf.contains("-summary-");
     if is_note {
-        // Most are rewritten, so a whole one may still be too old to stay.
+        // Most notes are rewritten in place, so a whole one may still be out of date.
         return decode::<IgnoredAny>(bytes).is_err().then_some(false);
     }
     // Release 4 kept another format in these folders, under names of other shapes.
@@ -29,7 +29,7 @@ pub fn is_intact(name: &str, bytes: &Bytes) -> Option<bool> {
     is_ours.then(|| Pack::from_bytes(bytes).is_ok())
 }
 
-/// `None` unless it is a pack whose label can be read.
+/// The batches that a pack's label lists. `None` if this is no pack, or its label cannot be read.
 pub fn batches_in_pack(name: &str, bytes: &Bytes) -> Option<Vec<BatchRun>> {
     name.strip_prefix(PACKS)?;
     let (label, _) = Layout::read(bytes).and_then(|layout| layout.label(bytes)).ok()?;

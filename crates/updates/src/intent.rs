@@ -16,7 +16,7 @@ use crate::{
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Intent {
     pub claim: Claim,
-    /// See [`writer::is_void`].
+    /// The lowest new position that the batch gives out. See [`writer::is_void`].
     pub first: u64,
     pub ids: BTreeMap<Digest, Attempt>,
     /// See [`Submission::taking_room`](crate::Submission::taking_room).
@@ -28,8 +28,8 @@ pub(crate) struct Intent {
 pub(crate) struct Attempt {
     pub position: u64,
     pub body: Digest,
-    /// A retry must take this position. A repair brings its own. An erasure takes the same name instead, so that both end
-    /// the same life, and a position of its own, so that it ends the rows sent meanwhile.
+    /// Whether a retry must take this position. A repair's retry brings its own. An erasure's takes the same name, so
+    /// that both end the same life, but a new position, so that it also ends the rows sent meanwhile.
     pub binds: bool,
     /// An erasure's [lost batches](charter::ErasureOrigin::lost). They go into its name, so a retry must take them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -53,7 +53,8 @@ impl Intent {
         head.contents().filter_map(attempt).collect()
     }
 
-    /// One that release 6.0.0 has left. It read the log before each commit, so none of its intents is void.
+    /// Reads an intent that release 6.0.0 has left. That read the log before each commit, so none of its intents is
+    /// void.
     pub fn of_release_6(bytes: &[u8]) -> Self {
         Self { first: u64::MAX, ids: decode(bytes).unwrap_or_default(), ..Self::default() }
     }
@@ -64,12 +65,12 @@ impl Intent {
 pub(crate) struct Unfinished {
     /// By their names, the intents whose batches may still land and change an answer.
     open: BTreeMap<String, Intent>,
-    /// How far each stream is known to have been intended. A restore may take an intent, and yet its batch land.
+    /// The highest intended position in each stream. A restore may remove an intent, and its batch may still land.
     reached: BTreeMap<StreamId, u64>,
 }
 
 impl Unfinished {
-    /// Takes all that a takeover has listed. It returns the names of those that are void.
+    /// Starts again from the intents that a takeover has listed. Returns the names of the [void](writer::is_void) ones.
     pub fn replace(&mut self, listed: BTreeMap<String, Intent>, index: &Index) -> Vec<String> {
         listed.keys().filter_map(|name| shelf::intended_by(name)).for_each(|it| self.reach(it));
         self.open = listed;
@@ -117,14 +118,14 @@ impl Unfinished {
         ids.filter_map(of).collect()
     }
 
-    /// The room that may still be taken in this version under any other ID. Of all the attempts under one, only one applies.
+    /// The room on this version's roster that open intents may still take, under any ID but `own`. Each ID counts once.
     pub fn room_besides(&self, own: Digest, version: Version, index: &Index) -> usize {
         let all = BTreeMap::<_, _>::from_iter(self.open.values().flat_map(|it| &it.room));
         let others = all.into_iter().filter(|&(&id, _)| id != own && index.submission(id).is_none());
         others.filter(|(_, (of, _))| *of >= version).map(|(_, (_, room))| room).sum()
     }
 
-    /// For [`Head::overlapped`].
+    /// The [`Head::overlapped`] of a new batch: the highest intended position in each stream whose end it has not seen.
     pub fn overlapped_by(&mut self, head: &Head, forgotten: u64) -> BTreeMap<StreamId, u64> {
         self.reached.retain(|&stream, &mut position| {
             position > forgotten.max(head.seen.omitted())

@@ -33,7 +33,7 @@ pub(crate) struct Journal {
     disk: Arc<dyn Disk>,
     clock: Arc<dyn Clock>,
     pub kept_for: Duration,
-    /// Beyond this size, the oldest files go early.
+    /// Beyond this total size, the oldest files are deleted early.
     pub most_bytes: usize,
     /// For how long this disk's embedder had run before this process.
     earlier_uptime: Duration,
@@ -41,12 +41,12 @@ pub(crate) struct Journal {
     /// The other files on the disk, once it has been listed. Only a file that has been read may be deleted.
     unread: Option<BTreeSet<u64>>,
     last_file: u64,
-    /// If the last file may be added to: when it was begun, and when it got its last [`Note`].
+    /// If the last file may be appended to: the uptimes at which it was begun, and at which it got its last [`Note`].
     filling: Option<(Duration, Duration)>,
     /// Every batch that it has ever had. Their names outlast them, so that their loss is still noticed.
     named: LogCursor,
     missed: BTreeMap<Digest, LogCursor>,
-    /// The batches that are too old to be copied again.
+    /// The batches that have been let go for their age or for room, and so are not copied again.
     pub expired: BatchSet,
     /// What the files hold.
     batches: BatchSet,
@@ -57,9 +57,9 @@ pub(crate) struct Journal {
 struct JournalFile {
     batches: BatchSet,
     bytes: usize,
-    /// An uptime at which it had all of those.
+    /// The uptime by which the file had all of its batches.
     filled: Duration,
-    /// The uptime at which some were last read, to be put back.
+    /// The uptime at which some of its batches were last read, to be put back in the store.
     resent: Duration,
 }
 
@@ -75,7 +75,7 @@ pub(crate) struct Seen {
 }
 
 impl JournalFile {
-    /// Whether the store has been seen to have its batches, late enough that it will not forget them.
+    /// Whether the store was seen to have this file's batches, so long after their puts that it will not forget them.
     fn is_settled(&self, seen: &Seen, now: Duration) -> bool {
         let sent = self.filled.max(self.resent);
         let is_seen = seen.settling.is_zero() || sent + seen.settling + seen.ago <= now;
@@ -83,7 +83,7 @@ impl JournalFile {
     }
 }
 
-/// A record is this, or else the bytes of a pack.
+/// What the journal remembers besides its batches. Each record is either a note or the bytes of a pack.
 #[derive(Serialize, Deserialize)]
 struct Note {
     uptime: Duration,
@@ -93,7 +93,7 @@ struct Note {
 }
 
 impl Journal {
-    /// What cannot be read yet is left alone, and [`Self::tend`] tries it again.
+    /// Opens the journal. Any file that cannot be read yet is left alone, and [`Self::tend`] tries it again.
     pub async fn open(
         disk: Arc<dyn Disk>,
         clock: Arc<dyn Clock>,
@@ -117,12 +117,12 @@ impl Journal {
             is_failing: false,
         };
         journal.read_unread().await.ok();
-        // So that the first submission is refused before it is stored, if the disk takes nothing.
+        // A test write, so that on a disk that takes nothing the first submission is refused before it is stored.
         journal.append(Vec::new()).await.ok();
         journal
     }
 
-    /// Fails only if the files cannot be listed.
+    /// Reads the files that have not been read yet. Fails only if they cannot be listed.
     async fn read_unread(&mut self) -> Result<()> {
         let mut unread = match &self.unread {
             Some(unread) => unread.clone(),
@@ -161,7 +161,7 @@ impl Journal {
         &self.batches
     }
 
-    /// All that it has had, and what was missed under this key of the member's.
+    /// Every batch that the journal has ever had, and those found to be lost while the member had this key.
     pub fn named(&self, key: Digest) -> LogCursor {
         self.named.union(self.missed.get(&key).unwrap_or(&LogCursor::EMPTY))
     }
@@ -175,12 +175,12 @@ impl Journal {
         }
     }
 
-    /// Which of these it should have, and has not.
+    /// Which of these batches the journal should have, and has not.
     pub fn lacks(&self, batches: &BatchSet) -> BatchSet {
         batches.without(&self.batches).without(&self.expired)
     }
 
-    /// When this returns, the objects are durable. With none, it writes a [`Note`].
+    /// Appends the objects, which are durable once this returns. With none, it writes a [`Note`].
     pub async fn append(&mut self, objects: Vec<Arc<Encoded>>) -> Result<()> {
         let written = self.write(objects).await;
         let was_failing = std::mem::replace(&mut self.is_failing, written.is_err());
@@ -233,7 +233,7 @@ impl Journal {
         Ok(())
     }
 
-    /// What the first file that has any of these has of them. If it has less than it had, the rest is no longer at hand.
+    /// Reads the `wanted` batches from the first file that has any. Those found damaged there no longer count as held.
     pub async fn read_some(&mut self, wanted: &BatchSet) -> Option<Vec<Arc<Encoded>>> {
         let (&number, _) = self.files.iter().find(|(_, file)| file.batches.overlaps(wanted))?;
         let mut objects = Vec::new();
@@ -302,7 +302,7 @@ impl Journal {
     }
 }
 
-/// Each record comes after its length and its digest.
+/// Frames records for a file: each comes after its length and its digest.
 fn frame(records: &[Bytes]) -> Bytes {
     let mut bytes = Vec::new();
     for record in records {
@@ -313,7 +313,7 @@ fn frame(records: &[Bytes]) -> Bytes {
     bytes.into()
 }
 
-/// Also returns whether every record was good.
+/// Returns a file's sound records, and whether all of them were sound.
 fn unframe(mut bytes: Bytes) -> (Vec<Bytes>, bool) {
     let (mut records, mut is_whole) = (Vec::new(), true);
     while !bytes.is_empty() {

@@ -1,10 +1,12 @@
 //! A member's log of updates: the rows that have changed since its files were written, and the bank's erasures.
 //!
-//! The log is a set of *batches* in the member's own store. One embedder at a time is its [writer](commit::writer). Each
-//! process writes *streams* of batches under names that nobody else makes, so recovery is a union of sets. A *position*
-//! gives order only. Which row is served is [a pure function](rule) of the set.
+//! The log is a set of *batches* in the member's own store. One embedder at a time is its [writer](commit::writer).
+//! Each process writes *streams* of batches under names that nobody else makes, so recovery is a union of sets. A
+//! *position* gives order only. Which row is served is [a pure function](rule) of the set. A batch is stored *loose*,
+//! and later joined into a *pack*. Besides rows and erasures it may hold *notes*, which record losses and repairs.
 //!
-//! An embedder holds an [`UpdateLog`], and everyone else reads a [`LogView`]. Both keep an [`Index`] in memory.
+//! An embedder holds an [`UpdateLog`], and everyone else reads a [`LogView`]. Both keep an [`Index`] in memory, which a
+//! *look* brings up to date with the store.
 //!
 //! A store that is put back to an older copy lacks batches that others still name. An embedder's journal puts those
 //! back. Any that none has are a *gap*, which no version may pass until the operator has written it off.

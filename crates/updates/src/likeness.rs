@@ -1,4 +1,4 @@
-//! Knowing a submission by its rows, when a repair hands it in as other bytes.
+//! Recognises a submission by its rows, for when a repair hands it in again as different bytes.
 
 use std::collections::BinaryHeap;
 
@@ -20,7 +20,7 @@ impl Likeness {
         Self::of_lines(pieces, pieces.iter().enumerate().flat_map(|(at, it)| keyed(at, it)))
     }
 
-    /// Each line comes as its customer, its piece and its place there.
+    /// The likeness of some lines. Each is given as its customer, the index of its piece, and its place in that piece.
     pub(crate) fn of_lines(
         pieces: &[Rows],
         lines: impl Iterator<Item = (CustomerKey, usize, usize)>,
@@ -42,7 +42,7 @@ impl Likeness {
         Self(u64::from_be_bytes(Digest::of(&bytes).0.as_chunks().0[0]).max(1))
     }
 
-    /// An erasure has none, and nor has what a release before 7.0.0 stored.
+    /// Whether there is no likeness, as for an erasure, or for what a release before 7.0.0 stored.
     pub(crate) fn is_unknown(&self) -> bool {
         self.0 == 0
     }

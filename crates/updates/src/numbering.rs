@@ -21,7 +21,7 @@ use crate::{
 
 /// The start of 2026, from which positions count microseconds.
 pub const EPOCH_UNIX_US: u64 = 1_767_225_600_000_000;
-/// A clock counts for no more than this, which leaves as many positions again.
+/// The highest position that the clock can give. That leaves as many positions again above it.
 const HIGHEST_BELIEVED: u64 = 1 << 52;
 /// A position's low bits are its process's lane, so that two embedders seldom give out the same one.
 const LANES: u64 = 16;
@@ -29,14 +29,15 @@ const RIVAL_STREAMS: usize = 8;
 /// The highest bits of the random number, in a stream of notes and in no other.
 pub(crate) const NOTES: u64 = 0xff << 56;
 
-/// A member writes its notes, and unless it is the bank its write-offs and its copies of erasures, in streams apart from its
-/// submissions. All of those can be made again, so the name of a lost batch shows that no update went with it.
+/// Whether a stream holds only notes, or a member's write-offs and copies of erasures (though never the bank's). All of
+/// those can be made again, so the name of a lost batch in such a stream shows that no update went with it.
 pub(crate) fn has_only_notes(stream: StreamId) -> bool {
     stream.random >= NOTES
 }
 
-/// The highest position that a word from outside may name. The log numbers above whatever it has believed, or the end of
-/// a made-up loss would outrank every later row. So the bound must keep ahead of a log that a thief has pushed up to it.
+/// The highest position that the log believes when it is shown one. It numbers above whatever it has believed, or the
+/// end of a made-up loss would outrank every later row. So this bound rises with the clock, and keeps ahead of a log
+/// that a key's thief has pushed up to it.
 pub(crate) fn highest_shown(unix_us: u64) -> u64 {
     HIGHEST_BELIEVED + unix_us.saturating_sub(EPOCH_UNIX_US).clamp(1 << 32, HIGHEST_BELIEVED / 2)
 }
@@ -63,20 +64,20 @@ impl StreamEnd {
 
 /// What numbering needs besides the index.
 pub(crate) struct Start {
-    /// `None` begins a stream.
+    /// The stream to continue. `None` begins a new one.
     pub end: Option<StreamEnd>,
     /// See [`Head::repairs_from`]. A stream is served in order, so each loss gets one of its own.
     pub repairs_from: Option<u64>,
     pub unix_us: u64,
     /// The highest position that pings and tables have named.
     pub told: u64,
-    /// The highest that this process has given out or seen given out, whether or not that was stored.
+    /// The highest position that this process has given out or seen given out, whether or not that was stored.
     pub given: u64,
     pub random: u64,
     pub attempts: Attempts,
 }
 
-/// Parts in a row that each have one of the same rows' lines.
+/// Consecutive parts that each hold one line of the same [`Rows`], and so share their cells.
 struct Block {
     first_part: usize,
     rows: Arc<Rows>,
@@ -87,10 +88,10 @@ struct Block {
 #[derive(Clone, Copy)]
 struct Origin {
     receipt: Receipt,
-    /// Only a repair has one.
+    /// How the position was chosen, if this is a repair.
     dating: Option<Dating>,
-    /// If they are not new, the lowest position at which they can have been sent. They knew only of the erasures that this
-    /// log had stored below that.
+    /// For a retry or a repair, the lowest position at which the rows can first have been sent. They count as knowing
+    /// only the erasures that this log had stored below that.
     sent_from: Option<u64>,
 }
 
@@ -105,7 +106,8 @@ pub(crate) struct Draft<'a> {
     blocks: Vec<Block>,
     /// The body and position of each submission in this batch.
     taken: HashMap<Digest, (Digest, u64)>,
-    /// This batch's. Registering millions takes seconds, so it waits until a row needs it.
+    /// The erasures in this batch. Registering millions takes seconds, so they stay `unregistered` until a row needs
+    /// them.
     erasures: Register,
     unregistered: Vec<Arc<Erasure>>,
     ids_lost_through: u64,
@@ -133,7 +135,7 @@ impl<'a> Draft<'a> {
         }
     }
 
-    /// The lowest position that it gives out itself.
+    /// The lowest new position that this batch gives out.
     pub fn first(&self) -> u64 {
         self.first
     }
@@ -152,7 +154,8 @@ impl<'a> Draft<'a> {
         self.parts.push((content, Bytes::new()));
     }
 
-    /// A batch's positions rise, so those that other attempts have given out come first.
+    /// Numbers a group of submissions. Retries that keep an earlier position go first, since a batch's positions must
+    /// rise.
     pub fn take_all(&mut self, group: &[Submission]) -> Vec<Appended> {
         let mut order = Vec::from_iter(0..group.len());
         order.sort_by_key(|&at| self.intended_position(&group[at]).unwrap_or(u64::MAX));
@@ -257,10 +260,11 @@ impl<'a> Draft<'a> {
         self.next - LANES
     }
 
-    /// What this batch follows. That is settled before any erasure is taken, since adopted positions come first.
+    /// The stream end that this batch follows. It is settled before any erasure is taken, since adopted positions come
+    /// first.
     fn end(&self) -> StreamEnd {
         let Start { repairs_from, random, .. } = self.start;
-        // Positions rise along a stream too, so an old one begins another.
+        // Positions rise along a stream too, so a batch that adopts an old position begins a new stream.
         let goes_on = |end: &StreamEnd| end.repairs_from == repairs_from && self.adopted.is_none();
         self.start.end.clone().filter(goes_on).unwrap_or_else(|| {
             let stream = StreamId { first_position: self.adopted.unwrap_or(self.first), random };

@@ -17,7 +17,7 @@ use crate::{
     shelf::{self, Read},
 };
 
-/// It holds no further object once it has this many, or this many bytes.
+/// No further object is read ahead once this many are held, or [`MOST_BYTES`].
 const MOST_OBJECTS: usize = 512;
 const MOST_BYTES: usize = 96 << 20;
 /// So many megabytes are on their way at once, the oldest first. A small object counts as one.
@@ -25,7 +25,7 @@ const MEGABYTES_AT_ONCE: usize = 48;
 
 type Reading = Shared<BoxFuture<'static, Option<Arc<Encoded>>>>;
 
-/// The objects that follow one reader's cursor, by name. They pass by the log's cache, which is for fresh rows. Dropping
+/// The objects that follow one reader's cursor, by name. They bypass the log's cache, which is for fresh rows. Dropping
 /// this ends the reads.
 pub struct ReadAhead {
     objects: BTreeMap<String, (BatchSet, Reading)>,
@@ -39,7 +39,8 @@ impl Default for ReadAhead {
 }
 
 impl ReadAhead {
-    /// `None` if it is not being read, or the read has failed. The caller's own read then finds out why.
+    /// Awaits the object with this batch. `None` if it is not being read, or the read failed. The caller then reads it
+    /// itself.
     pub(crate) async fn object_with(&self, batch: BatchId) -> Option<Arc<Encoded>> {
         self.objects.values().find(|(batches, _)| batches.contains(batch))?.1.clone().await
     }
@@ -72,7 +73,7 @@ impl ReadAhead {
         let megabytes = (bytes >> 20).clamp(1, MEGABYTES_AT_ONCE) as u32;
         let (store, mut turn) =
             (reader.store.clone(), Box::pin(self.room.clone().acquire_many_owned(megabytes)));
-        // The first poll takes its place in the queue, and tasks may start in any order.
+        // Poll once now to take a place in the semaphore's queue, since spawned tasks may start in any order.
         let at_once = (&mut turn).now_or_never();
         let read = async move {
             let _room = match at_once {

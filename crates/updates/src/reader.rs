@@ -31,7 +31,7 @@ pub(crate) struct Reader {
     pub editing: Arc<tokio::sync::Mutex<()>>,
     pub stock: Mutex<Stock>,
     pub cache: Mutex<Cache>,
-    /// See [`Self::is_durable`]. Only an embedder's does.
+    /// Whether it puts a batch again that may not be durable, as only embedders do. See [`Self::is_durable`].
     pub finishes_puts: bool,
 }
 
@@ -54,8 +54,8 @@ impl Gone {
         self.is_news |= self.names.insert(name.into());
     }
 
-    /// An object has probably been replaced. But one that is listed a second time is simply lost, as when an S3 server
-    /// keeps a name and loses its bytes.
+    /// Whether an object has newly gone, and so has probably been replaced. One that is listed a second time is simply
+    /// lost, as when an S3 server keeps a name and loses its bytes.
     fn calls_for_another_listing(&mut self) -> bool {
         std::mem::take(&mut self.is_news)
     }
@@ -103,7 +103,7 @@ impl Reader {
         if is_whole { self.stock.lock().start } else { 0 }
     }
 
-    /// It is only a cache, so one that is damaged is passed over.
+    /// Fills an empty index from the saved one. That is only a cache, so one that is damaged is passed over.
     async fn load_saved_index(&self) -> Result<()> {
         let editing = self.editing.clone().lock_owned().await;
         let is_empty = self.index.read().held().is_empty();
@@ -222,8 +222,8 @@ impl Reader {
         Ok((!gone.calls_for_another_listing()).then(|| batches_of(&self.stock.lock().loose)))
     }
 
-    /// Until its intent is emptied, a batch may be on only one of the store's servers, so that the next listing lacks it. It is
-    /// therefore put again before it counts, unless somebody who had it before has named it.
+    /// Whether a loose batch may count. Until its intent is emptied, it may be on only one of the store's servers, so
+    /// that the next listing lacks it. It is therefore put again first, unless another reader has already named it.
     async fn is_durable(&self, object: &Encoded) -> Result<bool> {
         let is_news = |head: &&Head| !self.index.read().cursor().contains(head.id);
         let Some(head) = object.pack.loose().filter(|_| self.finishes_puts).filter(is_news) else {

@@ -29,19 +29,20 @@ use serde::{Deserialize, Serialize};
 pub trait Logged {
     fn position(&self) -> u64;
     fn batch(&self) -> BatchId;
-    /// The customer's life, as the embedder knew it that took the row.
+    /// The customer's life, as the embedder that took the row knew it.
     fn life(&self) -> Life;
     /// Whether both come from one submission, as when a retry could not see its first attempt. A row is its own copy.
     fn is_copy_of(&self, other: &Self) -> bool;
     /// A repair has handed it in, in place of a batch that was lost.
     fn is_repaired(&self) -> bool;
-    /// If a repair has handed it in without its first position, the lowest that this can have been. Its own is the highest.
+    /// If a repair handed the row in without its first position, the lowest that can have been. `position` is the
+    /// highest.
     fn undated_from(&self) -> Option<u64>;
     /// A repair has chosen its position to order it among rows and tables. That places it on neither side of an erasure.
     fn is_estimated(&self) -> bool;
     /// Whether both came in the same bytes, under whatever IDs.
     fn has_body_of(&self, other: &Self) -> bool;
-    /// Whether one may be from the other's file, saved again.
+    /// Whether one row may be from the other's file, saved again in another form.
     fn may_have_rows_of(&self, other: &Self) -> bool {
         self.has_body_of(other)
     }
@@ -55,7 +56,7 @@ pub trait Batches {
     fn has_seen(&self, batch: BatchId, other: BatchId) -> bool;
     /// Whether a restore hid each of these from the other's writer. Two commits that merely overlapped were not parted.
     fn were_parted(&self, one: BatchId, other: BatchId) -> bool;
-    /// Whether it was written after a restore, with no sign of a batch that is still lost.
+    /// Whether the batch was written after a restore, with no sign of another that is still lost.
     fn was_blind_to_a_loss(&self, batch: BatchId) -> bool;
     /// Whether a note says that a journal has put this batch back.
     fn was_put_back(&self, batch: BatchId) -> bool;
@@ -68,9 +69,9 @@ pub trait Batches {
 /// The submissions that a table was exported after.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contains {
-    /// All with a copy at or below this position, by the word of the table's owner.
+    /// The table contains every submission with a copy at or below this position, by the word of its owner.
     pub stated: u64,
-    /// All with a copy in these batches, which a run has compared with the table or with one before it. It is exact.
+    /// It also contains those with a copy in these batches, which a run has compared with a table. The cursor is exact.
     pub compared: LogCursor,
 }
 
@@ -151,13 +152,13 @@ pub struct History<'a, R> {
     rows: Vec<&'a R>,
     batches: &'a (dyn Batches + Sync),
     life: Life,
-    /// With their names. Those that a row can follow by its position come last, in that order.
+    /// Each erasure's name and bounds. Those that a row can follow by its position come last, sorted by that.
     erasures: Vec<(Digest, ErasureBounds)>,
     records: Vec<Arc<Erasure>>,
 }
 
 impl<'a, R: Logged> History<'a, R> {
-    /// The rows may come in any order.
+    /// Gathers a customer's history. The rows may come in any order.
     pub fn new(
         customer: &CustomerKey,
         rows: impl IntoIterator<Item = &'a R>,
@@ -200,7 +201,7 @@ impl<'a, R: Logged> History<'a, R> {
         }
     }
 
-    /// The last row, less the repeats of a submission that had already taken effect, and repairs that have been overtaken.
+    /// The row that counts: the last, skipping repeats of a submission that had taken effect, and overtaken repairs.
     pub fn winner(&self, table: &Contains) -> Option<&'a R> {
         let counts = |&at: &usize| {
             !self.is_spent_repeat(at, table) && self.standing(self.rows[at]) != Standing::NoNewer
@@ -208,7 +209,7 @@ impl<'a, R: Logged> History<'a, R> {
         (0..self.rows.len()).rfind(counts).map(|at| self.rows[at])
     }
 
-    /// It judges the submission, so every copy gets the same verdict.
+    /// Judges a row by the table at the top of this module. Every copy of one submission gets the same verdict.
     pub fn judge(&self, row: &R) -> Verdict {
         let is_ended =
             |copy: &R| !copy.is_estimated() && self.erasures.iter().any(|(_, it)| copy.position() <= it.ends);
@@ -223,7 +224,7 @@ impl<'a, R: Logged> History<'a, R> {
         }
     }
 
-    /// Whether it may repeat a lost submission, whose ID its embedder could not know and had no reason to doubt.
+    /// Whether the row may repeat a lost submission, whose ID its embedder could not know and had no reason to doubt.
     fn may_be_a_retry(&self, row: &R) -> bool {
         self.copies(row).all(|copy| !copy.is_repaired() && self.batches.was_blind_to_a_loss(copy.batch()))
     }
@@ -248,7 +249,8 @@ impl<'a, R: Logged> History<'a, R> {
             }
         }
         replaced.sort_unstable();
-        // A life is only a digest, so this tries those that the embedder would have passed through.
+        // A life is only a digest, so to tell which erasures a row knew of, try each life that its embedder may have
+        // had.
         let life_with = |followed: &[Digest], replaced: &[(u64, Digest)]| {
             let names = known.iter().chain(followed).chain(replaced.iter().map(|(_, name)| name));
             Life::after(self.records.iter().filter(|it| names.clone().any(|name| *name == it.name)))
@@ -274,8 +276,8 @@ impl<'a, R: Logged> History<'a, R> {
         self.rows.iter().rev().any(|row| self.judge(row) == Verdict::Good)
     }
 
-    /// Whether a run must keep what its table says of them, if they are not sealed. An erased customer's row is kept only
-    /// if an update shows it to be from their present life, and at the bank only a return shows that.
+    /// Whether a run must keep its table's row for this customer, if they are not sealed. An erased customer's row is
+    /// kept only if an update shows it to be from their present life, and at the bank only a return shows that.
     pub fn needs_its_row_in(&self, table: &Contains, is_banks: bool) -> bool {
         if self.life.is_empty() {
             self.has_a_good_row()
@@ -293,7 +295,7 @@ impl<'a, R: Logged> History<'a, R> {
             .any(|row| !row.is_withdrawal() && self.is_in(table, row) && self.judge(row) == Verdict::Good)
     }
 
-    /// Whether an undated row has met one from the loss that it makes up for.
+    /// Whether the customer has both an undated repair, and a row that has come back from the loss which that repaired.
     pub fn has_a_contested_repair(&self) -> bool {
         self.rows.iter().any(|row| self.rivals(row).next().is_some())
     }
@@ -338,7 +340,8 @@ impl<'a, R: Logged> History<'a, R> {
         })
     }
 
-    /// An undated row is from a file that has come back, or else from the part of the loss that is still missing.
+    /// Ranks an undated row against those that have come back. It either repeats one of them, or is from the part of
+    /// the loss that is still missing.
     fn standing(&self, row: &R) -> Standing {
         let Some((first, last)) = row.undated_from().zip(self.rivals(row).last()) else {
             return Standing::Newer;
@@ -360,7 +363,7 @@ impl<'a, R: Logged> History<'a, R> {
         }
     }
 
-    /// The row itself also comes first, since it settles most questions without a search.
+    /// Every copy of a row. The row itself comes first as well, since it settles most questions without a search.
     fn copies<'b>(&'b self, row: &'b R) -> impl Iterator<Item = &'b R> {
         std::iter::once(row).chain(self.rows.iter().copied().filter(move |other| other.is_copy_of(row)))
     }

@@ -47,9 +47,9 @@ pub const ATTEMPTS: usize = 16;
 pub const KEEPS_CHANGING: &str = "the log of updates keeps changing in the member's store";
 /// How many calls to the store are made at once.
 pub const CALLS: usize = 16;
-/// Enough for nearly every label.
+/// How much of an object is read first. That is enough for nearly every label.
 const LABEL_BYTES: usize = 4096;
-/// A batch that others have overtaken by this many positions, which is ten minutes' worth, is below the horizon.
+/// How far the [horizon](Listing::horizon) stays below the newest loose batch: ten minutes' worth of positions.
 const HORIZON_LAG: u64 = 600_000_000;
 
 /// The names in [`LOG`]. Those that an earlier release wrote are left out.
@@ -91,7 +91,7 @@ impl<T> Read<T> {
     }
 }
 
-/// No batch in the object of this name has a higher position.
+/// The position with which an object's name begins. No batch in the object has a higher one.
 pub fn position_of(name: &str) -> Option<u64> {
     name.rsplit('/').next()?.split('-').next()?.parse().ok()
 }
@@ -128,13 +128,13 @@ pub async fn list_writers(store: &dyn Objects, start: u64) -> Result<Writers> {
     Ok(listing)
 }
 
-/// Where the embedder that made this claim is reached. There is none if the claim has gone or is damaged.
+/// The address in a claim. `None` if the claim has gone or is damaged.
 pub async fn address_in(store: &dyn Objects, made: Claim) -> Result<Option<String>> {
     let bytes = store.get(&claim(made)).await?.unwrap_or_default();
     Ok(decode(&bytes).ok().filter(|address: &String| !address.is_empty()))
 }
 
-/// Where the embedder is reached that last took over.
+/// The address of the embedder that last took over.
 pub async fn writers_address(store: &dyn Objects) -> Result<Option<String>> {
     match list_writers(store, ONLY_CLAIMS).await?.claims.pop() {
         Some(highest) => address_in(store, highest).await,
@@ -147,7 +147,7 @@ pub fn intended_by(name: &str) -> Option<(StreamId, u64)> {
     name.rsplit('-').next()?.parse().ok().zip(position_of(name))
 }
 
-/// Every batch from `start` on that was stored before this call is in the result, or is named by one of its summaries.
+/// Lists the log. Every batch from `start` on that was stored before this call is listed, or named by a listed summary.
 ///
 /// Whatever vanishes during a listing has been replaced by a summary that sorts later, which a bucket goes on to show.
 /// A folder may already have passed that, so it is listed until the summaries stand still.
@@ -177,7 +177,7 @@ pub async fn list_log(store: &dyn Objects, start: u64) -> Result<Listing> {
     bail!(KEEPS_CHANGING)
 }
 
-/// A pack's replacement may sort anywhere, so they are listed until two listings agree.
+/// Lists the packs. A pack's replacement may sort anywhere, so this repeats until two listings agree.
 pub async fn list_packs(store: &dyn Objects) -> Result<Vec<String>> {
     let mut last = None;
     for _ in 0..ATTEMPTS {
@@ -196,7 +196,7 @@ pub async fn read(store: &dyn Objects, name: &str) -> Result<Read<Arc<Encoded>>>
     Ok(Read::of(Encoded::read(bytes).await))
 }
 
-/// With the size of the whole object.
+/// Reads an object's label, and the size of the whole object.
 pub async fn read_label(store: &dyn Objects, name: &str) -> Result<Read<(Label, usize)>> {
     let Some(bytes) = read_start(store, name, |layout| layout.label).await? else { return Ok(Read::Gone) };
     Ok(Read::of(Layout::read(&bytes).and_then(|layout| Ok((layout.label(&bytes)?.0, layout.cells)))))
@@ -229,7 +229,7 @@ pub async fn write(store: &dyn Objects, object: &Encoded) -> Result<String> {
     store.put_promptly(&name, object.bytes.clone()).await.map(|()| name)
 }
 
-/// Running embedders notice the pack once a summary names its batches.
+/// Stores a pack, and returns its name. Running embedders notice it once a summary names its batches.
 pub async fn write_pack(store: &dyn Objects, object: &Encoded) -> Result<String> {
     // The label has the digest of the rest.
     let digest = Digest::of(&object.bytes[..Layout::read(&object.bytes)?.heads]);
@@ -237,7 +237,7 @@ pub async fn write_pack(store: &dyn Objects, object: &Encoded) -> Result<String>
     store.put(&name, object.bytes.clone()).await.map(|()| name)
 }
 
-/// Its name sorts after these batches, and after the summaries that it is to replace.
+/// Stores a summary of the `packed` batches. Its name sorts after theirs, and after the summaries that it replaces.
 pub async fn write_summary(
     store: &dyn Objects,
     packed: &BatchSet,
@@ -250,7 +250,8 @@ pub async fn write_summary(
     store.put(&format!("{LOG}/{position:016}-summary-{:.32}-{thinnings}", Digest::of(&bytes)), bytes).await
 }
 
-/// A look that finds this changed lists the packs. Summaries from before 6.0.0 have no count.
+/// How often the packs have been thinned, by the summaries' names. A look that finds this changed lists the packs.
+/// Summaries from before 6.0.0 have no count.
 pub fn thinnings(summaries: &[String]) -> u64 {
     summaries.iter().filter_map(|name| name.split('-').nth(3)?.parse().ok()).max().unwrap_or(0)
 }

@@ -14,24 +14,24 @@ use crate::{
 #[derive(Default)]
 pub(crate) struct Stock {
     pub loose: BTreeMap<String, Stored>,
-    /// As they were last listed. Most looks take the summaries' word. They are shared, since going through them costs
-    /// in proportion to the log, which must not be done under the lock.
+    /// The packs as they were last listed, which most looks skip. They are in an `Arc` so that they can be gone through
+    /// outside the lock, since that takes longer as the log grows.
     pub packs: Arc<BTreeMap<String, Stored>>,
     pub summaries: Vec<String>,
-    /// What those name.
+    /// The batches that the `summaries` name.
     pub summarised: BatchSet,
     /// What the packs hold.
     pub packed: BatchSet,
-    /// Each is read in full before it counts again.
+    /// The names of objects that were found damaged. Each is read in full before it counts again.
     pub damaged: BTreeSet<String>,
     /// The highest position of a batch that was passed over, since it could not be made durable.
     pub unfinished: u64,
     pub has_looked: bool,
     /// The position from which the log and the intents are listed. See `log::skipping`.
     pub start: u64,
-    /// That of the last look's listing, if the store is a bucket.
+    /// How far `start` may move up, by the last look's listing. It stays 0 unless the store is a bucket.
     pub horizon: u64,
-    /// The uptime before which they are not listed from their beginnings again.
+    /// The uptime before which there is no further sweep of the whole log and all intents.
     pub next_sweep: Duration,
 }
 

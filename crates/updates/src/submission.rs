@@ -15,7 +15,7 @@ use crate::{
 /// Makes the bank's record from its name, its customers, and its position and origin in the bank's log.
 type Sign = dyn Fn(Digest, Vec<CustomerKey>, u64, ErasureOrigin) -> Erasure + Send + Sync;
 
-/// It is applied once, and all or nothing.
+/// One call's rows or erasures. It is applied once, and all or nothing.
 #[derive(Clone)]
 pub struct Submission {
     pub(crate) id: Digest,
@@ -57,7 +57,7 @@ pub enum Appended {
 }
 
 impl Submission {
-    /// No piece may have more than [`crate::PART_ROWS`] rows. It blocks.
+    /// A submission of rows, in pieces of at most [`crate::PART_ROWS`]. This blocks.
     pub fn of_rows(id: Digest, body: Digest, pieces: &[Rows]) -> Self {
         let piece = |rows: &Rows| ((0..rows.len()).map(|line| head(rows, line)).collect(), compress(rows));
         let made: Vec<(Vec<_>, _)> = pieces.iter().map(piece).collect();
@@ -76,7 +76,8 @@ impl Submission {
         }
     }
 
-    /// One line of these rows. Neighbours in a batch that are lines of the same rows are stored together.
+    /// A submission of one line of these rows. Neighbours in a batch that are lines of the same rows are stored
+    /// together.
     pub fn of_line(id: Digest, body: Digest, rows: Arc<Rows>, line: usize) -> Self {
         let row = head(&rows, line);
         let likeness = Likeness::of_lines(std::slice::from_ref(&rows), [(row.customer, 0, line)].into_iter());
@@ -91,7 +92,7 @@ impl Submission {
         }
     }
 
-    /// Its rows are some of those in a file with this likeness.
+    /// Marks the rows as part of a larger file, which has this likeness.
     #[must_use]
     pub fn part_of(self, likeness: Likeness) -> Self {
         Self { likeness, ..self }
@@ -101,7 +102,8 @@ impl Submission {
         self.id
     }
 
-    /// `sign` is given each record's name, its customers, the submission's position and its origin. It must not use the log.
+    /// A submission of erasures. `sign` makes each record from its name, customers, position and origin, and must not
+    /// use the log.
     pub fn of_erasures(
         id: Digest,
         body: Digest,
@@ -119,38 +121,41 @@ impl Submission {
         }
     }
 
-    /// With a position it may be a retry, and its sender vouches that it was first sent after the log had reached that.
+    /// Records the sender's word that the first attempt came after the log had reached this position (`Made-After`).
     #[must_use]
     pub fn made_after(self, position: impl Into<Option<u64>>) -> Self {
         Self { made_after: position.into(), ..self }
     }
 
-    /// It makes so many changes to this version's roster. A writer that takes over while it may still land keeps that room free.
+    /// Records how many changes it makes to a version's roster. A writer that takes over while it may land keeps that
+    /// room free.
     #[must_use]
     pub fn taking_room(self, version: Version, changes: usize) -> Self {
         Self { room: Some((version, changes)), ..self }
     }
 
-    /// It makes up for a loss. Rows take this position, and an erasure takes a new one.
+    /// Makes this a repair of a loss. Rows take this position, and an erasure takes a new one.
     #[must_use]
     pub fn repaired_at(self, position: u64, is_undated: bool) -> Self {
         let dating = if is_undated { Dating::Undated } else { Dating::Exact };
         Self { repair: Some(Repair { position, dating, lost_from: None }), ..self }
     }
 
-    /// Likewise, at a position that was chosen only to put the rows before or after what has survived.
+    /// Makes this a repair, at a position that was chosen only to put the rows before or after what has survived.
     #[must_use]
     pub fn repaired_about(self, position: u64) -> Self {
         Self { repair: Some(Repair { position, dating: Dating::Estimated, lost_from: None }), ..self }
     }
 
-    /// Likewise, at the loss's end. The rows follow what has survived, and are undated against what comes back later.
+    /// Makes this a repair at the loss's end. The rows follow what has survived, and are undated against what returns
+    /// later.
     #[must_use]
     pub fn repaired_as_newer(self, position: u64) -> Self {
         Self { repair: Some(Repair { position, dating: Dating::Newer, lost_from: None }), ..self }
     }
 
-    /// The repair's position was chosen for a gap that began here. It would outrank what has come back from there since.
+    /// Has the repair refused unless the gap still begins here, since it would outrank whatever has come back from
+    /// there.
     #[must_use]
     pub fn while_lost_from(self, lost_from: Option<u64>) -> Self {
         Self { repair: self.repair.map(|it| Repair { lost_from, ..it }), ..self }
@@ -168,7 +173,8 @@ impl Submission {
         }
     }
 
-    /// Roughly how many bytes it takes to number it. A line's cells have yet to be compressed.
+    /// Roughly how many bytes of work it takes to number it. A single line counts for more, as it is yet to be
+    /// compressed.
     pub(crate) fn work(&self) -> usize {
         if let Change::Line(..) = self.change { 32 << 10 } else { self.rows() * size_of::<RowHead>() }
     }

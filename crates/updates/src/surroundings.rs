@@ -33,7 +33,7 @@ impl Surroundings {
     }
 }
 
-/// Nothing can land until this is awaited.
+/// A put that is ready to be sent. Nothing can land until it is awaited.
 pub type PreparedPut<'a> = BoxFuture<'a, Result<()>>;
 
 /// A member's store. As in [`Store`], a put that failed may still take effect, at any later time, or on
@@ -51,9 +51,9 @@ pub trait Objects: Send + Sync {
     }
     fn get<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<Option<Bytes>>>;
     fn get_part<'a>(&'a self, name: &'a str, range: Range<u64>) -> BoxFuture<'a, Result<Option<Bytes>>>;
-    /// Full names, sorted.
+    /// The full names in a folder, sorted.
     fn list<'a>(&'a self, folder: &'a str) -> BoxFuture<'a, Result<Vec<String>>>;
-    /// The same, of a folder whose names begin with a position in 16 digits, from that position on.
+    /// Lists a folder whose names begin with a position in 16 digits, from that position on.
     fn list_from<'a>(&'a self, folder: &'a str, position: u64) -> BoxFuture<'a, Result<Vec<String>>> {
         let from = move |mut names: Vec<String>| {
             names.retain(|name| Some(name) > before(folder, position).as_ref());
@@ -78,7 +78,7 @@ pub trait Objects: Send + Sync {
     }
 }
 
-/// A name that sorts just before all those that begin with this position, unless that is before any.
+/// A name that sorts just before all those that begin with this position. `None` for position 0.
 fn before(folder: &str, position: u64) -> Option<String> {
     (position > 0).then(|| format!("{folder}/{position:016}"))
 }
@@ -86,7 +86,7 @@ fn before(folder: &str, position: u64) -> Option<String> {
 /// The numbered files of an embedder's journal.
 pub trait Disk: Send + Sync {
     fn files(&self) -> BoxFuture<'_, Result<Vec<u64>>>;
-    /// A file that is absent is empty.
+    /// Reads a whole file. One that is absent reads as empty.
     fn read(&self, file: u64) -> BoxFuture<'_, Result<Bytes>>;
     /// Makes the file if need be. When this returns, the bytes are durable.
     fn append(&self, file: u64, bytes: Bytes) -> BoxFuture<'_, Result<()>>;

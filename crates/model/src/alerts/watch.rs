@@ -587,8 +587,8 @@ impl Watch {
         }
     }
 
-    /// Judges every row that is due, and returns the batch of an entry. `identify` is given that, and tells its place in the
-    /// journal. Also returns the rows whose alerts have changed.
+    /// Judges every due row, and returns this version's batch for an entry, with the rows whose alerts have changed.
+    /// `identify` is called on the batch to get its place in the journal.
     pub fn write(
         &mut self,
         revision: Revision,

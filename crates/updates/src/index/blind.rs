@@ -1,4 +1,4 @@
-//! The batches that were written after a restore, and before any word of what it had lost.
+//! Finds the *blind* batches: those written after a restore, and before any word of what it had lost.
 //!
 //! Their writer could not refuse the retry of a lost submission, since it knew of no loss. Such a retry may undo a later
 //! change or an erasure, and nothing tells it from a new row. So the rule withholds their rows while the lost batches are away.
@@ -15,7 +15,8 @@ use crate::{
     numbering::has_only_notes,
 };
 
-/// Notes have no IDs to retry. Release 4's positions need no signature, so the bank could make a loss of them up.
+/// Whether lost batches may have held submissions. Notes are none. Release 4's positions are left out because they need
+/// no signature, so the bank could make up a loss of them.
 fn may_have_had_ids(lost: &Span) -> bool {
     !has_only_notes(lost.stream) && lost.stream != StreamId::CONVERTED
 }
@@ -26,7 +27,7 @@ fn landmarks(lost: Span) -> impl Iterator<Item = (BatchId, u64)> {
     [(lost.last(), lost.through.position)].into_iter().chain((lost.after.number == 0).then_some(first))
 }
 
-/// A batch from before the lost one had not seen it either, and only its lower position shows that.
+/// Whether `head` was written after the lost batch, and with no sign of it. Only the positions show that it came after.
 fn follows_blindly(head: &Head, (lost, position): (BatchId, u64)) -> bool {
     head.position > position && head.had_no_sign_of(lost, position)
 }
@@ -44,14 +45,15 @@ impl Index {
             .any(|lost| self.heads.get(&batch).is_some_and(|it| follows_blindly(&it.head, lost)))
     }
 
-    /// Some may come twice.
+    /// The heads that were written with no sign of these lost batches. Some may come twice.
     fn heads_blind_to(&self, lost: Span) -> impl Iterator<Item = &Head> {
         landmarks(lost)
             .filter(move |_| may_have_had_ids(&lost))
             .flat_map(|it| self.heads_following_blindly(it))
     }
 
-    /// A writer that has heard of a batch never forgets it, so each stream is read only as far as that.
+    /// The heads blind to one lost batch. A writer never forgets a batch, so each stream is read only until it has seen
+    /// it.
     fn heads_following_blindly(&self, lost: (BatchId, u64)) -> impl Iterator<Item = &Head> {
         let above = lost.1.saturating_add(1);
         let streams = self.named.marks().filter(move |(_, mark)| mark.position >= above);
@@ -65,7 +67,8 @@ impl Index {
             .flat_map(of_stream)
     }
 
-    /// Those with a row in a batch that was blind to some of these. Their values change when those are lost or found.
+    /// The customers with a row in a batch that was blind to one of these. Their values change when these are lost or
+    /// found.
     pub(crate) fn customers_blind_to(&self, batches: &BatchSet) -> BTreeSet<CustomerKey> {
         let heads = batches.spans().flat_map(|lost| self.heads_blind_to(lost));
         heads.flat_map(Head::rows).map(|row| row.customer).collect()
@@ -75,8 +78,8 @@ impl Index {
         self.customers_blind_to(&self.spans_away().collect())
     }
 
-    /// The notes that serve afresh whoever was withheld for a loss that has since come back, unless that has been done.
-    /// Each names the last of the lost batches, which shows later looks that it has.
+    /// The notes still to write that serve afresh the customers who were withheld for a loss which has since come back.
+    /// Each names the last of the lost batches, so that later looks can tell that it has been written.
     pub(crate) fn ends_of_blindness(&self) -> Vec<Content> {
         let back =
             self.losses.once_lost.marks().map(|(stream, mark)| BatchId { stream, number: mark.number });

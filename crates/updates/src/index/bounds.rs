@@ -35,8 +35,8 @@ pub(crate) struct Saved {
 }
 
 impl Index {
-    /// Who must be recalled before these batches are added: those for whom they have a second copy of a submission,
-    /// a row or an erasure that is older than something omitted.
+    /// The customers whose omitted rows must be read again before these batches are added. They are those for whom the
+    /// batches have a row, a repeated submission or an erasure that is older than some omitted row.
     pub(crate) fn recall_for(&self, new: &[Heads]) -> Recall {
         let mut recall = Recall { from: u64::MAX, ..Recall::default() };
         let heads = new.iter().flat_map(|it| &it.heads);
@@ -61,7 +61,8 @@ impl Index {
         recall
     }
 
-    /// Likewise before these are forgotten, since the rows that they replaced then count again.
+    /// The customers to recall before these lost batches are forgotten, since the rows that they replaced then count
+    /// again.
     pub(crate) fn recall_without(&self, vanished: &BatchSet) -> Recall {
         let customers = self.customers_in(vanished).filter(|_| self.omitted_through > 0).collect();
         Recall { customers, ..Recall::default() }
@@ -125,7 +126,7 @@ impl Index {
         }
     }
 
-    /// Every batch has been [compacted](Self::compact).
+    /// Notes that every batch has been [compacted](Self::compact).
     pub(crate) fn note_compacted(&mut self) {
         self.uncompacted = 0;
     }
@@ -143,7 +144,7 @@ impl Index {
         self.submissions.retain(|_, known| known.erases || known.position > self.forgotten);
     }
 
-    /// What grows until the next tidying.
+    /// A rough count of the index's items, which grows until the next tidying.
     pub(crate) fn size(&self) -> usize {
         self.places.len() + self.uncompacted + self.submissions.len() + self.heads.len()
     }
@@ -158,7 +159,7 @@ impl Index {
         }
     }
 
-    /// Fills an empty index.
+    /// Fills an empty index from a saved one.
     pub(crate) fn load(&mut self, saved: Saved) {
         self.sheddings += 1;
         self.submissions = saved.submissions;

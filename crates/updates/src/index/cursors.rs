@@ -1,4 +1,5 @@
-//! Short and exact cursors, and what lies outside one.
+//! Cursors into the log, and the steps that lie outside one. An *exact* cursor lists every stream. A *short* one fits
+//! in a message: it lists only some streams, and also stands for all that their batches had seen.
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -11,11 +12,11 @@ use crate::{
     numbering::NOTES,
 };
 
-/// A short cursor lists this many streams for having the highest positions. The number is fixed, so that the position
-/// omitted never falls. The other places are for streams that no listed batch has seen, as after a late put.
+/// A short cursor always lists this many of the streams with the highest positions. The number is fixed, so that the
+/// position omitted never falls. Its other places are for streams that no listed batch has seen, as after a late put.
 const NEWEST_STREAMS: usize = 12;
 
-/// The least by which a cursor can move. It has at most [`crate::PART_ROWS`] customers, and may have none.
+/// The least by which a cursor can move: one part of a batch. It has from 0 to [`crate::PART_ROWS`] customers.
 pub struct Step<'a> {
     held: &'a Held,
     part: Option<&'a Part>,
@@ -51,17 +52,17 @@ impl<'a> Step<'a> {
         self.held.head.id
     }
 
-    /// Its submission's, or else its batch's.
+    /// The position of the step's submission, or of its batch if it is a note.
     pub fn position(&self) -> u64 {
         self.content().and_then(Content::receipt).map_or(self.held.head.position, |receipt| receipt.position)
     }
 
-    /// Those whose values it may change.
+    /// The customers whose values the step may change.
     pub fn customers(&self) -> Vec<CustomerKey> {
         self.content().into_iter().flat_map(Content::customers).collect()
     }
 
-    /// What its submission does to them. A note has none.
+    /// What the step's submission does to each of its customers. A note does nothing.
     pub fn effects(&self) -> Vec<(CustomerKey, Effect)> {
         let rows =
             self.content().into_iter().flat_map(Content::rows).map(|row| (row.customer, row.kind.into()));
@@ -106,8 +107,8 @@ impl Index {
         LogCursor::new(seen.marks().map(|(stream, mark)| (stream, listed(stream, mark).unwrap_or(mark))), 0)
     }
 
-    /// A cursor for a message. If too many of its streams have been seen by no other, it stands for less than `exact`
-    /// until that has the empty batch which the next look writes.
+    /// Shortens an exact cursor for a message. If too many of its streams have been seen by no other, the result stands
+    /// for less than `exact`, until that includes the empty batch which the next look writes.
     pub fn shorten(&self, exact: &LogCursor) -> LogCursor {
         self.shorten_to(exact, LogCursor::MAX_STREAMS)
     }
@@ -117,8 +118,9 @@ impl Index {
         self.shorten_to(&self.named, usize::MAX)
     }
 
-    /// The same without the gaps, which a thief of the member's key may have made up, and which must then end with that key.
-    /// Near the size at which cursors are shortened a note names them all the same, or a cursor could omit one.
+    /// What a batch of notes has seen: [`Self::seen`] without the gaps. A thief of the member's key may have made those
+    /// up, so their names must not outlive that key. With many streams they are named anyway, or a short cursor could
+    /// omit one.
     pub(crate) fn seen_by_a_note(&self) -> LogCursor {
         match self.named.marks().len() <= NEWEST_STREAMS {
             true => BatchSet::of(&self.named).without(self.gaps()).cursor(),
@@ -126,7 +128,7 @@ impl Index {
         }
     }
 
-    /// Whether the bank would take a batch for covered that no later one has seen.
+    /// Whether so many streams have been seen by no later batch that the bank would wrongly take one for covered.
     pub(crate) fn needs_an_empty_batch(&self) -> bool {
         self.named.marks().len() > LogCursor::MAX_STREAMS && self.seen().marks().len() > NEWEST_STREAMS
     }
@@ -138,8 +140,9 @@ impl Index {
             && (self.named.marks().len() <= LogCursor::MAX_STREAMS || reaching.count() <= NEWEST_STREAMS)
     }
 
-    /// Once such a loss is written off, this log's cursors must omit as much, or they would never cover the floor again.
-    /// So it names streams of notes in their place, which the next look lets lapse.
+    /// Names made-up streams of notes in place of those whose [names are lost](Self::lacks_names), and the next look
+    /// lets them lapse. After the write-off, this log's cursors must omit as much as before, or they would never cover
+    /// the floor.
     pub(crate) fn stand_in_for_lost_names(&mut self) {
         let (first_position, mut random) = (self.omitted_by_others, NOTES);
         while self.lacks_names() {
@@ -186,8 +189,8 @@ impl Index {
         }
     }
 
-    /// What the cursor lacks, in the order in which it is served. It stops at a batch whose writer had seen one that
-    /// is neither in the cursor, nor held, nor written off.
+    /// The steps that the cursor lacks, in the order in which they are served. They stop at a batch whose writer had
+    /// seen one that is neither in the cursor, nor held, nor written off.
     pub fn outside<'a>(&'a self, cursor: &LogCursor) -> impl Iterator<Item = Step<'a>> + use<'a> {
         let exact = self.expand(cursor);
         let order = |head: &Head| (head.repairs_from.map_or(head.position, |first| first - 1), head.id);

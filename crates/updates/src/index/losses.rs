@@ -18,7 +18,7 @@ pub struct WriteOff {
     pub loss: Loss,
     /// Their rows are left to the member's next table.
     pub in_table: bool,
-    /// The batch that says so, and its position.
+    /// The batch that records the write-off, and its position.
     pub note: BatchId,
     pub position: u64,
 }
@@ -33,26 +33,27 @@ enum Note {
 
 #[derive(Default)]
 pub(super) struct Losses {
-    /// What the last look lacked, although it was known of before that look began.
+    /// The batches that the last look did not find, although they had been named before it began.
     absent: BatchSet,
-    /// Those of them that the journal has.
+    /// The absent batches that the journal can put back.
     at_hand: BatchSet,
     gaps: BatchSet,
-    /// Those that would be gaps, but held only notes.
+    /// The absent batches that would be gaps, but held only notes.
     lapsing: BatchSet,
-    /// See [`Index::lacks_names`]. Even notes may then have been all that named some lost submissions.
+    /// See [`Index::lacks_names`]. A lost note may then have been the only sign of lost submissions, so none lapses.
     lacks_names: bool,
-    /// By position, batch and offset.
+    /// The log's notes about losses, by position, batch and offset.
     notes: BTreeMap<(u64, BatchId, u32), (Note, BatchSet)>,
     pub written_off: BatchSet,
     pub put_back: BatchSet,
     /// How far each stream is known to have been in a gap at some time.
     pub once_lost: LogCursor,
-    /// What has been put back without a note so far.
+    /// The batches that have been put back, and that no note in the log names yet.
     unnoted: BatchSet,
-    /// Erasures whose batches were lost after they had been read. By their digests.
+    /// By digest, the erasures whose batches were lost after they had been read, and that must be stored again.
     unstored: BTreeMap<Digest, Arc<Erasure>>,
-    /// At the bank, by the batch that made an erasure, the position of its first copy. Batches that are held may be left out.
+    /// At the bank: for each batch whose erasure a member has handed back, the position of the first copy. Batches that
+    /// are held may be left out.
     pub handed_back: BTreeMap<BatchId, u64>,
 }
 
@@ -61,7 +62,7 @@ impl Losses {
         self.absent.contains(batch)
     }
 
-    /// Whether it has been given up or put back since this position.
+    /// Whether a note above this position, or one still to be written, shows that the batch was lost.
     pub fn was_lost_after(&self, batch: BatchId, position: u64) -> bool {
         let later = self.notes.iter().rev().take_while(|((at, ..), _)| *at > position);
         later.map(|(_, (_, batches))| batches).chain([&self.unnoted]).any(|it| it.contains(batch))
@@ -96,7 +97,8 @@ impl Losses {
         }
     }
 
-    /// A batch that has turned up is written off no longer, so its next loss is reported again.
+    /// Works out from the notes what is written off. A batch that has turned up no longer is, so its next loss is
+    /// reported.
     fn count_notes(&mut self) {
         (self.written_off, self.put_back) = Default::default();
         for (note, batches) in self.notes.values() {
@@ -125,7 +127,8 @@ impl Index {
         &self.losses.gaps
     }
 
-    /// If names have been lost too, it reaches back to the last batch that is held.
+    /// The positions that the gaps span. If streams' names are lost too, that reaches back to the last batch that is
+    /// held.
     pub fn gap(&self) -> Option<Loss> {
         let Loss { first, last } = self.gaps().positions()?;
         let after_held =
@@ -144,8 +147,8 @@ impl Index {
         self.gaps().cursor()
     }
 
-    /// The same, with what is known of streams whose names may be lost. Release 4's positions are left out, since they
-    /// need no signature, and the bank could make them up.
+    /// The gaps as a cursor to remember, with what is known of streams whose names may be lost. Release 4's positions
+    /// are left out, since they need no signature, and the bank could make them up.
     pub(crate) fn names_of_gaps(&self) -> LogCursor {
         let gaps = self.gap_cursor();
         let signed = gaps.marks().filter(|&(stream, _)| stream != charter::StreamId::CONVERTED);
@@ -162,7 +165,7 @@ impl Index {
         self.losses.written_off.covers(&BatchSet::of(&self.expand(cursor)).without(&self.held))
     }
 
-    /// The oldest first.
+    /// The write-offs whose batches are still missing, the oldest first.
     pub fn write_offs(&self) -> Vec<WriteOff> {
         let write_offs = self.losses.notes.iter().filter_map(|(&(position, note, _), (kind, batches))| {
             let &Note::WrittenOff { in_table } = kind else { return None };
@@ -215,7 +218,7 @@ impl Index {
         &self.losses.absent
     }
 
-    /// The note may be the only sign of a pack's return, if its summary was never lost.
+    /// Whether a note says that a batch in a gap was put back. That may be the only sign that a pack has returned.
     pub(crate) fn has_a_gap_that_was_put_back(&self) -> bool {
         self.losses.gaps.overlaps(&self.losses.put_back)
     }
@@ -228,7 +231,7 @@ impl Index {
         &self.losses.at_hand
     }
 
-    /// The batches that are held although they were written off, and that no note has yet said so of.
+    /// The batches that were written off and are back in the store, with no note of that yet.
     pub(crate) fn turned_up(&self) -> BatchSet {
         self.losses.written_off.among(&self.held).without(&self.losses.absent)
     }
@@ -242,7 +245,7 @@ impl Index {
         heads.flat_map(|head| head.contents()).flat_map(Content::customers)
     }
 
-    /// Those whose undated rows may stand otherwise now that these batches are back.
+    /// The customers of repairs whose undated rows may rank differently now that these batches are back.
     pub(crate) fn repaired_for(&self, batches: &BatchSet) -> impl Iterator<Item = charter::CustomerKey> {
         let found = batches.positions().into_iter();
         let heads = found.flat_map(|found| {
@@ -261,8 +264,8 @@ impl Index {
         &mut self.losses.unnoted
     }
 
-    /// Takes what a look has lacked. Of that, it forgets what the journal cannot put back, as a reader would that had
-    /// come later. Only the erasures stay.
+    /// Notes which batches a look did not find. It forgets those that the journal cannot put back, so that it agrees
+    /// with a reader that starts later. Only their erasures are kept.
     pub(crate) fn note_absent(&mut self, absent: BatchSet, journal: &BatchSet) {
         let vanished = absent.without(journal).among(&self.held);
         self.losses.at_hand = absent.among(journal);

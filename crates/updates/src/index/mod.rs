@@ -31,18 +31,18 @@ use crate::{
 
 #[derive(Default)]
 pub struct Index {
-    /// Every batch that is known of. It is exact.
+    /// An exact cursor of every batch that is known to have existed.
     named: LogCursor,
     /// The highest position that a short cursor has left out.
     omitted_by_others: u64,
-    /// The batches that have been read. One that has no head holds nothing that can change an answer.
+    /// The batches that have been read. One that is not in `heads` holds nothing that can change an answer.
     held: BatchSet,
     heads: BTreeMap<BatchId, Held>,
-    /// The [`Head::unlisted`] that are not empty.
+    /// Each batch's [`Head::unlisted`], unless that is empty.
     unlisted: BTreeMap<BatchId, LogCursor>,
     /// The batches that have had repaired rows, by those rows' position. With no gap, these lie in an ordinary stream.
     repairs: BTreeMap<u64, BTreeSet<BatchId>>,
-    /// A tree, since a hash table would stop everything while it grew.
+    /// Every row's place, sorted by customer. It is a tree, since a hash table would stop everything while it grew.
     places: BTreeSet<Place>,
     streams: Vec<StreamId>,
     stream_numbers: HashMap<StreamId, u32>,
@@ -68,7 +68,7 @@ pub struct Index {
 
 struct Held {
     head: Arc<Head>,
-    /// The uptime at which it was last known not to be stored, if it is news.
+    /// The last uptime at which the batch was known not to be stored yet. `None` if its age is unknown.
     arrived: Option<Duration>,
 }
 
@@ -81,7 +81,7 @@ struct Place {
     offset: u32,
 }
 
-/// The highest copy of a submission.
+/// What the index knows of a submission ID, from its copy with the highest position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Known {
     pub body: Digest,
@@ -96,13 +96,13 @@ pub struct Known {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LoggedRow {
     pub customer: CustomerKey,
-    /// The same in every copy of a submission, within one customer's history.
+    /// Names the row's submission. It is equal for every copy of that, within one customer's history.
     pub submission: Digest,
     pub body: Digest,
     pub likeness: Likeness,
     pub position: u64,
     pub batch: BatchId,
-    /// For [`LogCursor::contains_row`].
+    /// The row's offset in its batch, for [`LogCursor::contains_row`].
     pub row: u32,
     pub life: Life,
     pub is_repaired: bool,
@@ -113,12 +113,12 @@ pub struct LoggedRow {
     /// An earlier release had dropped it. Only [`crate::LogView::of_customers`] shows such rows.
     pub is_retired: bool,
     pub kind: RowKind,
-    /// Its cells are gone.
+    /// The row's cells have been deleted.
     pub is_thinned: bool,
 }
 
 impl LoggedRow {
-    /// A repair has handed it in without the position at which it was first acknowledged.
+    /// Whether a repair handed the row in without the position at which it was first acknowledged.
     pub fn is_guessed(&self) -> bool {
         self.undated_from.is_some() || self.is_estimated
     }
@@ -150,7 +150,7 @@ impl Index {
         Self { register, is_bank, ..Self::default() }
     }
 
-    /// Every batch that is known of, whether it is held, lost, or has only been named. It is exact.
+    /// An exact cursor of every batch that is known of, whether it is held, lost, or has only been named.
     pub fn cursor(&self) -> &LogCursor {
         &self.named
     }
@@ -169,7 +169,7 @@ impl Index {
         self.taken_in
     }
 
-    /// It rises whenever the index lets go of a row, or takes in batches that may have lost some.
+    /// A counter that rises whenever the index lets go of a row, or takes in batches that may have been thinned.
     pub fn sheddings(&self) -> u64 {
         self.sheddings
     }
@@ -182,12 +182,13 @@ impl Index {
         self.len() == 0
     }
 
-    /// Unless its ID has expired.
+    /// The submission with this ID, unless the ID has expired.
     pub fn submission(&self, id: Digest) -> Option<Known> {
         self.last_use(id).filter(|known| known.position > self.forgotten)
     }
 
-    /// An erasure's ID is remembered here for good, so that its next use gets another name.
+    /// The last submission with this ID, even if it has expired. An erasure's is kept, so that its next use gets a new
+    /// name.
     pub(crate) fn last_use(&self, id: Digest) -> Option<Known> {
         self.submissions.get(&id).copied()
     }
@@ -220,8 +221,8 @@ impl Index {
         &self.held
     }
 
-    /// Whether the position lies within one of the streams, lost ones too, or a repair has named it. A count of
-    /// submissions does neither.
+    /// Whether the position lies within one of the streams, lost ones too, or a repair has named it. This catches a
+    /// table that states a count of submissions in place of a position.
     pub fn has_given_out(&self, position: u64) -> bool {
         self.named.marks().any(|(stream, mark)| (stream.first_position..=mark.position).contains(&position))
             || self.submissions.values().any(|known| known.position == position)
@@ -238,7 +239,8 @@ impl Index {
         self.history_among(customer, |_| true)
     }
 
-    /// It reads no row, so it counts those of any other customer with the same prefix too.
+    /// Whether the customer may have over `count` rows. It reads none, so it also counts others' with the same key
+    /// prefix.
     pub(crate) fn has_more_rows_than(&self, customer: &CustomerKey, count: usize) -> bool {
         self.places_from(customer.prefix())
             .take_while(|it| it.key_prefix == customer.prefix())
@@ -250,7 +252,7 @@ impl Index {
         self.history_among(customer, |place| exact.contains_row(self.batch_of(place), place.offset))
     }
 
-    /// Whether the cursor in this batch's head has the other, as it stands. If so, they were not parted.
+    /// Whether this batch's `seen` lists the other, without being expanded. If so, no restore has parted them.
     pub(crate) fn lists_as_seen(&self, batch: BatchId, other: BatchId) -> bool {
         self.heads.get(&batch).is_some_and(|it| it.head.seen.contains(other))
     }
@@ -281,7 +283,7 @@ impl Index {
         self.customers_from(0)
     }
 
-    /// In the order of their keys' prefixes.
+    /// The customers who have a history, in the order of their keys' prefixes, from this one on.
     pub(crate) fn customers_from(&self, key_prefix: u64) -> impl Iterator<Item = CustomerKey> + '_ {
         let mut alike = Vec::<CustomerKey>::new();
         let keys = self.places_from(key_prefix).filter_map(|place| Some(self.row(place)?.2.customer));
@@ -293,8 +295,8 @@ impl Index {
         })
     }
 
-    /// Those who have rows in two batches that [a restore parted](rule::Batches::were_parted), or in one that it parted
-    /// from a batch that is still lost. Some may come twice.
+    /// The customers who have rows in two batches that [a restore parted](rule::Batches::were_parted), or in one that
+    /// it parted from a batch that is still lost. Some may come twice.
     pub fn customers_with_parted_rows(&self) -> Vec<CustomerKey> {
         let (mut alike, mut customers) =
             (Vec::<&Place>::new(), Vec::from_iter(self.customers_blind_to_a_loss()));
@@ -314,7 +316,7 @@ impl Index {
         customers
     }
 
-    /// Those for whom the submission at this position has rows.
+    /// The customers for whom the submission at this position has rows.
     pub fn customers_at(&self, position: u64) -> Vec<CustomerKey> {
         let streams = self.named.marks().filter(|(_, mark)| mark.position >= position);
         // Positions rise with the numbers, but for the rows of a repair.
@@ -416,7 +418,8 @@ impl Index {
         }
     }
 
-    /// Takes in some batches, whose parts have been prepared. Of one that it holds, it keeps what both copies have.
+    /// Takes in some batches, whose parts have been prepared. If it holds one already, only the rows in both copies
+    /// stay.
     pub(crate) fn add(&mut self, Heads { label, heads }: &Heads, arrived: Option<Duration>) {
         if label.is_thinned {
             self.sheddings += 1;

@@ -20,13 +20,13 @@ const LEAST_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Default)]
 pub(super) struct Checks {
-    /// The uptime at the last.
+    /// The uptime at the last check.
     last: Duration,
     /// The name of the last object that was read again.
     reread: String,
-    /// What has been read beyond the allowance.
+    /// How many bytes have been read again beyond the allowance.
     debt: usize,
-    /// The uptime at the last that listed the packs, and what the index held then.
+    /// The uptime at the last check that listed the packs, and what the index held then.
     listed: (Duration, BatchSet),
 }
 
@@ -44,7 +44,7 @@ impl UpdateLog {
         if is_as_thought { Ok(()) } else { self.follow(Depth::Thorough).await }
     }
 
-    /// Returns whether it was.
+    /// Reads some of the log again and lists the packs, if either is due. Returns whether it listed them.
     pub(super) async fn check_if_due(&self) -> Result<bool> {
         let (now, held) = (self.clock.uptime(), self.index().held().clone());
         let mut is_due = self.checks.lock().last + CHECK_EVERY <= now;
@@ -75,8 +75,8 @@ impl UpdateLog {
         is_there && is_sound && !lacks_copies && index.is_whole() && index.examined().covers(index.cursor())
     }
 
-    /// An embedder may never need a batch again that it has read. A run would then be the first to find it damaged,
-    /// perhaps after the journals had let it go. It returns whether all that it has read was sound.
+    /// Reads the next few objects again, and returns whether all were sound. An embedder may never need a batch twice,
+    /// so a run would otherwise be the first to find it damaged, perhaps after the journals had let it go.
     async fn reread_some(&self) -> Result<bool> {
         let mut are_sound = true;
         let Checks { mut reread, debt, .. } = self.checks.lock().clone();
@@ -97,8 +97,8 @@ impl UpdateLog {
         Ok(are_sound)
     }
 
-    /// A put that a full disk spoilt, and that was given up, leaves a name without bytes, which every look would try to read.
-    /// It has nothing to lose, and goes once the log lacks nothing.
+    /// Deletes the empty objects that puts to a full disk have left, which every look would otherwise try to read. It
+    /// waits until the log lacks nothing.
     pub(super) async fn delete_emptied(&self) -> Result<()> {
         let (store, damaged) = (&*self.reader.store, self.reader.stock.lock().damaged.clone());
         let sound =
@@ -115,7 +115,7 @@ impl UpdateLog {
         Ok(())
     }
 
-    /// Thinning cannot reach the rows in a damaged object, so that goes once others have all its batches.
+    /// Deletes each damaged object once sound ones have all its batches, since thinning cannot reach the rows in it.
     pub(super) async fn delete_damaged(&self) -> Result<()> {
         let damaged = self.reader.stock.lock().damaged.clone();
         let sound =

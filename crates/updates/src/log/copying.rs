@@ -21,7 +21,7 @@ const BYTES_PER_LOOK: usize = 16 << 20;
 const UNREADABLE_RETRY: Duration = Duration::from_mins(1);
 
 impl UpdateLog {
-    /// So that a submission which cannot be acknowledged is not stored either.
+    /// Fails if the journal cannot be written, so that a submission which cannot be acknowledged is not stored either.
     pub(super) async fn require_journal(&self) -> Result<()> {
         let mut journal = self.journal.lock().await;
         if journal.is_failing { journal.append(Vec::new()).await } else { Ok(()) }

@@ -26,7 +26,7 @@ const PACK_BYTES: usize = 8 << 20;
 const PACKS_PER_MERGE: usize = 8;
 
 impl UpdateLog {
-    /// The work that no submission waits for. Call it every few seconds.
+    /// Does the upkeep that no submission waits for: checking, joining and merging. Call it every few seconds.
     pub async fn tend(&self) -> Result<()> {
         self.reader.cache.lock().rest();
         {
@@ -87,7 +87,7 @@ impl UpdateLog {
         self.check().await
     }
 
-    /// Returns whether there were packs to merge.
+    /// Merges one group of packs, and returns whether there was one.
     pub(super) async fn merge(&self) -> Result<bool> {
         let names = to_merge(&self.packs());
         if names.is_empty() || self.reader.store.is_held().await? {
@@ -105,7 +105,7 @@ impl UpdateLog {
         self.delete(&names).await.map(|()| written)
     }
 
-    /// `None` if one of them is damaged, or another embedder has got there first.
+    /// Reads these objects into one pack. `None` if one is damaged, or another embedder has already replaced it.
     pub(super) async fn read_together(&self, names: &[String]) -> Result<Option<Pack>> {
         let mut objects = Vec::new();
         for names in names.chunks(CALLS) {
@@ -125,7 +125,8 @@ impl UpdateLog {
     }
 }
 
-/// A loose copy of a packed batch comes from a late put or a backup, and may have rows that the pack has thinned.
+/// Whether to join the loose batches now. One reason is a loose copy of a packed batch, from a late put or a backup,
+/// since that may have rows which the pack has thinned.
 fn is_join_due(stock: &Stock, packed: &BatchSet) -> bool {
     stock.loose.len() >= LOOSE_BATCHES
         || stock.loose.values().map(|stored| stored.bytes).sum::<usize>() >= PACKS_PER_MERGE * PACK_BYTES
@@ -148,7 +149,7 @@ fn by_size<'a>(objects: impl Iterator<Item = (&'a String, &'a Stored)>) -> Vec<V
     groups
 }
 
-/// Two packs that overlap, or else some small ones of like size.
+/// The packs to merge next: two that overlap, or else some small ones of like size.
 fn to_merge(packs: &BTreeMap<String, Stored>) -> Vec<String> {
     let mut so_far = BatchSet::default();
     let mut tiers = BTreeMap::<u32, Vec<_>>::new();

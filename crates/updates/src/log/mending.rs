@@ -51,8 +51,8 @@ impl UpdateLog {
         }
     }
 
-    /// Whoever showed a lost batch's name may forget it, and so may this process. It is no batch that keeps the name,
-    /// since the other embedders would miss that if this is the wrong store.
+    /// Records the names of lost batches in the journal and the store, since whoever showed them may forget. The record
+    /// is not a batch. If this is the wrong store, the other embedders would take such a batch for lost.
     async fn name_gaps(&self, writer: &mut Writer) -> Result<()> {
         let gaps = self.index().names_of_gaps();
         if gaps.is_empty() {
@@ -108,7 +108,7 @@ impl UpdateLog {
         writer.owed.insert(name, note);
     }
 
-    /// What earlier processes have left unwritten.
+    /// Reads the notes that earlier processes have left in [`OWED`], and never committed.
     async fn read_owed(&self, writer: &mut Writer) -> Result<()> {
         for name in self.reader.store.list(OWED).await? {
             if let Some(bytes) = self.reader.store.get(&name).await? {
@@ -119,7 +119,8 @@ impl UpdateLog {
         Ok(())
     }
 
-    /// The note comes first, since a retry that was taken meanwhile would otherwise pass for the one that counts.
+    /// Puts lost batches back from the journal. Their note is written first, since a retry that was taken meanwhile
+    /// would otherwise pass for the copy that counts.
     async fn put_back(&self, writer: &mut Writer) -> Result<()> {
         let mut wanted = self.index().to_put_back().clone();
         if let Some(Loss { first, last }) = wanted.positions() {
@@ -135,7 +136,7 @@ impl UpdateLog {
         while let Some(mut objects) = self.read_journal(&wanted).await {
             let batches = BatchSet::from_iter(objects.iter().map(|it| &it.pack.label.batches));
             wanted = wanted.without(&batches);
-            // Notes need no note, or a store that kept nothing would be sent more and more of them.
+            // Putting back notes needs no note, or a store that kept nothing would be sent more and more of them.
             let heads =
                 Vec::from_iter(objects.iter().flat_map(|it| it.pack.batches.values()).map(|it| &it.head));
             let needs_note = heads.iter().any(|head| {

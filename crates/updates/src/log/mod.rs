@@ -49,7 +49,8 @@ type Guard = dyn Fn() -> BoxFuture<'static, bool> + Send + Sync;
 pub struct Settings {
     /// The bank's present key. See [`Register::new`].
     pub bank_key: Option<PublicKey>,
-    /// The member's. A gap is remembered only under it, since a thief of an earlier one may have made the batches up.
+    /// The member's present key. A gap is remembered only under it, since a thief of an earlier key may have made it
+    /// up.
     pub own_key: Option<PublicKey>,
     pub is_bank: bool,
     pub journal_kept_for: Duration,
@@ -74,7 +75,7 @@ impl Default for Settings {
     }
 }
 
-/// Whoever needs several of its locks takes them in the order of the fields.
+/// An embedder's handle on its member's log. Whoever needs several of its locks takes them in the order of the fields.
 pub struct UpdateLog {
     tidying: AsyncMutex<tidying::Tidying>,
     /// Held while packs are being replaced.
@@ -82,7 +83,8 @@ pub struct UpdateLog {
     writer: AsyncMutex<Writer>,
     /// The number of the last look that succeeded.
     looking: AsyncMutex<u64>,
-    /// Held while the journal is brought forward. It has the uptime at which each read for that last failed.
+    /// Held while batches are copied to the journal. It maps each unreadable object to the uptime at which its read
+    /// failed.
     copying: AsyncMutex<BTreeMap<String, Duration>>,
     journal: AsyncMutex<Journal>,
     /// Held while intents are cleared away, so that none is emptied after it has been deleted.
@@ -90,7 +92,7 @@ pub struct UpdateLog {
     /// Held while the claims are listed. It has the number of the last listing that succeeded.
     finding: AsyncMutex<u64>,
     finds_begun: AtomicU64,
-    /// The last claim that was read.
+    /// The last claim that was read, and the address in it.
     writers_address: AsyncMutex<(Claim, Option<String>)>,
     reader: Reader,
     unfinished: Mutex<Unfinished>,
@@ -99,7 +101,7 @@ pub struct UpdateLog {
     /// The highest claim in the latest listing, and the uptime at which that began.
     confirmed: Mutex<Option<(Tenure, Duration)>>,
     address: String,
-    /// What the journal has. A look must not wait for a disk that hangs.
+    /// The batches that the journal has. This copy spares a look from waiting for a disk that hangs.
     at_hand: Mutex<BatchSet>,
     /// What the first look found, which may be too old for the journal.
     found_at_start: OnceLock<BatchSet>,
@@ -108,7 +110,8 @@ pub struct UpdateLog {
     looks_begun: AtomicU64,
     /// The uptime at which the last look began that succeeded.
     followed: Mutex<Option<Duration>>,
-    /// The names that the next look is to take in. A ping must not wait for the index.
+    /// The batches that pings have [shown](Self::show), for the next look to take in. A ping must not wait for the
+    /// index.
     shown: Mutex<LogCursor>,
     shown_more: Notify,
     own_streams: Mutex<BTreeSet<StreamId>>,
@@ -127,8 +130,8 @@ pub struct UpdateLog {
 
 #[derive(Default)]
 struct Writer {
-    /// It is taken out for each put, and comes back only if that succeeds. So a put that failed or was dropped ends
-    /// its stream, and may land whenever it likes.
+    /// The end of this process's stream of submissions. It is taken out for each put, and comes back only if that
+    /// succeeds. So a put that failed or was dropped ends its stream, and may safely land at any later time.
     stream: Option<StreamEnd>,
     repairs: Option<StreamEnd>,
     notes: Option<StreamEnd>,
@@ -151,10 +154,10 @@ struct Writer {
 
 /// A group of submissions, just before its put.
 struct Numbered {
-    /// The batch of those that are new, and the lowest position that it gives out anew.
+    /// The batch of the submissions that are new, and the lowest new position that it gives out.
     batch: Option<(Batch, u64)>,
     appended: Vec<Appended>,
-    /// The batches that have the others.
+    /// The stored batches that already have the other submissions.
     repeated: BTreeSet<BatchId>,
 }
 
@@ -204,19 +207,19 @@ impl UpdateLog {
         }
     }
 
-    /// An empty folder looks like a store that has lost everything. A batch that was written there would be missed by
-    /// the member's other embedders, so the log asks this before it writes one of its own accord. Whoever hands it
-    /// something to write must ask for themselves.
+    /// Sets the test of whether the store is mounted, which the log makes before it writes of its own accord. An
+    /// unmounted folder looks like a store that has lost everything, and the other embedders would miss a batch written
+    /// there. Callers that hand in something to write must make the test themselves.
     pub fn guard_with(&self, is_mounted: impl Fn() -> BoxFuture<'static, bool> + Send + Sync + 'static) {
         *self.guard.lock() = Box::new(is_mounted);
     }
 
-    /// Never hold it across an `await`, or twice at once.
+    /// Locks the index for reading. Never hold it across an `await`, or twice at once.
     pub fn index(&self) -> RwLockReadGuard<'_, Index> {
         self.reader.index.read()
     }
 
-    /// Names batches that have been stored. Those that the next look lacks are missing.
+    /// Tells the log of batches that have been stored. Any that the next look does not find count as lost.
     pub fn show(&self, cursor: &LogCursor) {
         if cursor.position() <= highest_shown(self.clock.unix_us()) {
             let is_news = self.told.fetch_max(cursor.position(), SeqCst) < cursor.position();
@@ -229,7 +232,8 @@ impl UpdateLog {
         }
     }
 
-    /// For the one task that follows the log. The writer's own batches are no news.
+    /// Waits until [`Self::show`] has named a batch that the index lacks. Only the one task that follows the log may
+    /// call it.
     pub async fn until_shown_more(&self) {
         loop {
             self.shown_more.notified().await;
@@ -276,7 +280,8 @@ impl UpdateLog {
             Ok(mut writer) => self.mend(&mut writer).await,
             Err(_) => Ok(()),
         };
-        // An embedder whose disk fails goes on serving. One whose store keeps losing batches needs its journal the most.
+        // A failed copy is ignored, so that serving goes on. It is tried even if mending failed, when the journal
+        // matters most.
         self.copy_some().await.ok();
         mended
     }
@@ -368,7 +373,7 @@ impl UpdateLog {
         Ok(outcomes)
     }
 
-    /// Makes a batch of those that are new.
+    /// Numbers the group's new submissions, and makes a batch of them.
     async fn number(&self, writer: &Writer, group: &[Submission]) -> Numbered {
         let (repairs_from, forgotten) = {
             let index = self.index();
@@ -393,9 +398,9 @@ impl UpdateLog {
         numbered
     }
 
-    /// A first attempt whose put was cut short may be on only one of the store's servers. A summary follows only a pack
-    /// that is durable. Nor is a batch put again that this process has acknowledged: if every retry cost a put, a client
-    /// that retries because commits are slow would make them ever slower.
+    /// Before a retry is acknowledged, puts its first attempt's batch again, since a put that was cut short may be on
+    /// only one of the store's servers. A batch in a summary is durable, and so is one that this process has
+    /// acknowledged. Those are skipped, or clients that retry because commits are slow would make them ever slower.
     async fn put_again(&self, writer: &Writer, batches: &BTreeSet<BatchId>) -> Result<()> {
         let is_in_doubt = |&batch: &BatchId| {
             !writer.acknowledged.contains(batch) && !self.reader.stock.lock().summarised.contains(batch)
@@ -486,8 +491,9 @@ impl UpdateLog {
         Start { end: writer.notes.clone(), random: start.random | NOTES, ..start }
     }
 
-    /// Stores a batch that acknowledges no submission, and so does not fail with the journal. It takes over for that, or
-    /// else the writer's next rows would know nothing of an erasure in it.
+    /// Stores a batch of notes or erasures. It acknowledges no submission, so it succeeds even if the journal fails.
+    /// This process becomes the writer first, or else the writer's next rows would know nothing of an erasure in the
+    /// batch.
     async fn commit(&self, writer: &mut Writer, contents: Vec<Content>) -> Result<()> {
         let is_put_back = contents.iter().any(|it| matches!(it, Content::Found { by_journal: true, .. }));
         let mut attempt = 0;
@@ -515,7 +521,8 @@ impl UpdateLog {
         let tenure = self.become_writer(writer, |_| true).await?;
         let numbered = {
             let index = self.index();
-            // The bank's copy of an erasure may be the last, and its write-off may give one up.
+            // At the bank, erasures and write-offs cannot be made again, so they must not go in a stream of notes that
+            // can lapse.
             let is_last = |it: &Content| matches!(it, Content::Erasure { .. } | Content::WrittenOff { .. });
             let start = match index.is_banks() && contents.iter().any(is_last) {
                 true => self.start(writer, None),

@@ -8,15 +8,15 @@ use charter::LogCursor;
 use super::UpdateLog;
 use crate::{dead::replaced_rows, surroundings::work};
 
-/// Submissions wait while so many customers are gone through.
+/// How many customers are gone through under one lock. Submissions wait meanwhile.
 const CUSTOMERS_AT_ONCE: usize = 1024;
-/// One pass looks at no more rows. A busy customer is among the next pass's too.
+/// The most rows that one pass looks at. A busy customer will be among the next pass's too.
 const MOST_ROWS: usize = 1 << 18;
 
 impl UpdateLog {
-    /// Omits the rows that a `served` one has replaced, of some customers who have had a row `since`, and have more than
-    /// `longest`. It leaves the store alone. Do not call it between finding the [needs](crate::Needs) of a tidying and the
-    /// end of that, which would take these rows to have died under an earlier version.
+    /// Omits from the index the rows that a `served` row has replaced, for a sample of the customers who have had a row
+    /// `since` and have more than `longest`. Do not call it between finding a tidying's [needs](crate::Needs) and the
+    /// end of that tidying, which would take these rows to have died under an earlier version.
     pub async fn shorten_histories(&self, member: &str, [since, served]: [&LogCursor; 2], longest: usize) {
         let (mut customers, served) = {
             let index = self.index();
@@ -29,7 +29,7 @@ impl UpdateLog {
         };
         while !customers.is_empty() {
             let some = customers.split_off(customers.len().saturating_sub(CUSTOMERS_AT_ONCE));
-            // So that no second copy arrives between a row's being found dead and its being omitted.
+            // The lock keeps a second copy of a row from arriving after it is found dead, and before it is omitted.
             let editing = self.reader.editing.clone().lock_owned().await;
             let (index, served, member) = (self.reader.index.clone(), served.clone(), member.to_owned());
             work(some.len() * 1024, move || {

@@ -7,7 +7,8 @@
 //! listed since. A writer numbers above all that is stored or intended, so nothing that is acknowledged can lie below a
 //! start unseen. A look that lacks a batch which has been named lists everything, and so does each during a loss.
 //!
-//! What else lands below the start, as from a restore, is found by a *sweep* of everything, which no commit waits for.
+//! Anything else that lands below the start, as from a restore, is found by a *sweep*: a full listing that no commit
+//! waits for.
 
 use anyhow::Result;
 
@@ -38,7 +39,8 @@ impl UpdateLog {
         Ok(())
     }
 
-    /// The intents come first, since one goes only once its batch is stored.
+    /// The lowest position of any intent or batch from `start` on. Intents are listed first, as one goes only after its
+    /// batch lands.
     async fn lowest_from(&self, start: u64) -> Result<u64> {
         let store = &*self.reader.store;
         let intents = shelf::list_writers(store, start).await?.intents;

@@ -10,7 +10,8 @@ use crate::{
 };
 
 impl UpdateLog {
-    /// The same as [`Self::rows`], but it calls the store only if the journal lacks some of them.
+    /// Fetches cells like [`Self::rows`], but from the journal. It calls the store only if the journal lacks some of
+    /// them.
     pub async fn rows_from_the_journal(&self, asked: &[LoggedRow]) -> Result<Vec<Fetched>> {
         let (mut wanted, mut fetched) = (by_batch(asked), Vec::new());
         let with_cells = || asked.iter().filter(|row| !row.is_thinned);

@@ -62,7 +62,7 @@ impl Needed {
     }
 }
 
-/// One customer's rows that are due. The last must go last, or a reader of the packs would take another for the winner.
+/// One customer's rows that are due for thinning. The last must go last, or a reader would take another for the winner.
 #[derive(Default)]
 struct Due {
     last: (u64, BatchId),
@@ -123,7 +123,7 @@ impl UpdateLog {
         self.delete_damaged().await
     }
 
-    /// A row that has come to life again is struck off its list, so that its time starts afresh when it next dies.
+    /// Reads the lists of dead rows. A row that has come to life again is struck off, so that its time starts afresh.
     async fn read_lists(&self, needed: &Needed) -> Result<BTreeMap<Version, RowSet>> {
         let (store, mut lists) = (&self.reader.store, BTreeMap::new());
         for name in store.list(DEAD).await? {
@@ -163,7 +163,8 @@ impl UpdateLog {
         Ok((names, customers))
     }
 
-    /// Returns the new pack's name if it has rows that had to wait for another pack's.
+    /// Rewrites one pack without its due rows. Returns the new name if some had to stay until another pack is
+    /// rewritten.
     async fn rewrite(
         &self,
         name: String,
@@ -194,7 +195,7 @@ impl UpdateLog {
         Ok(is_unfinished.then_some(name))
     }
 
-    /// A peer would otherwise go on serving the rows from its cache.
+    /// Writes a summary that tells of the thinning, or another embedder would go on serving the rows from its cache.
     async fn announce_thinning(&self) -> Result<()> {
         self.follow(Depth::Quick).await?;
         let (summaries, packed) = {

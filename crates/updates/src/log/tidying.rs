@@ -19,7 +19,7 @@ use crate::{
 const TIDY_EVERY: Duration = Duration::from_hours(24);
 /// The index is also tidied once it has doubled, and grown by this many items.
 const LEAST_GROWTH: usize = 1 << 18;
-/// Submissions wait while so many customers are gone through.
+/// How many customers are gone through under one lock. Submissions wait meanwhile.
 const CUSTOMERS_AT_ONCE: usize = 8192;
 
 #[derive(Default)]
@@ -52,7 +52,7 @@ impl Occasion {
 pub(super) type Condemned = HashMap<(BatchId, u32), Keep>;
 
 impl UpdateLog {
-    /// `may_thin` says whether [`Needs::added`] is known.
+    /// Whether to call [`Self::tidy`] now. `may_thin` says whether [`Needs::added`] is known.
     pub async fn is_tidying_due(&self, active: Version, may_thin: bool) -> Result<bool> {
         if self.index().held().is_empty() || !self.index().is_whole() {
             return Ok(false);
@@ -114,12 +114,13 @@ impl UpdateLog {
         self.index().size() * size_of::<RowHead>()
     }
 
-    /// Also returns the customers whose rows are waiting.
+    /// Omits every dead row that it can from the index. Returns those that stay, and the customers whose rows are
+    /// waiting.
     async fn omit_dead_rows(&self, shared: &Arc<(Needs, Waits)>) -> (Condemned, Vec<CustomerKey>) {
         let (mut condemned, mut strangers) = (Condemned::new(), Vec::new());
         let mut from = Some(0);
         while let Some(key_prefix) = from {
-            // So that no second copy arrives between a row's being found dead and its being omitted.
+            // The lock keeps a second copy of a row from arriving after it is found dead, and before it is omitted.
             let editing = self.reader.editing.clone().lock_owned().await;
             let (index, shared) = (self.reader.index.clone(), shared.clone());
             let found = work(self.index_bytes(), move || {

@@ -1,7 +1,7 @@
 //! Drives [the protocol](commit::writer) by which one embedder at a time writes the log.
 //!
-//! Claims and intents share a folder, so one listing checks both. A writer empties an intent once its batch is stored, and
-//! leaves the name until its next commit. A store that lacks that name has been put back, and is read anew.
+//! Claims and intents share a folder, so one listing checks both. A writer empties an intent once its batch is stored,
+//! and leaves the name until its next commit. A store that lacks that name has been restored, and is read anew.
 //!
 //! A new writer stores no erasure until its claim is [`LEASE`] old. So for that long after a listing has confirmed its
 //! claim, a writer can say from memory which erasures there are.
@@ -31,14 +31,15 @@ use crate::{
     shelf::{self, CALLS, FORMER_INTENTS, WRITER},
 };
 
-/// A listing is taken to miss fewer new claims than this.
+/// How many claims a takeover leaves in the store. A listing is taken to miss fewer new claims than this.
 const CLAIMS_KEPT: usize = 4;
 const LEASE: Duration = Duration::from_secs(1);
-/// The bounds of a random wait, which double with each takeover that fails.
+/// The first and the largest bound on the random wait before a takeover. The bound doubles with each one that fails.
 const FIRST_WAIT: Duration = Duration::from_millis(100);
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
-/// Nothing has been put that a reader counts. Call the writer, or take over and try again.
+/// This process is not the writer, and has put nothing that a reader counts. Call the writer, or take over and try
+/// again.
 #[derive(Debug, thiserror::Error)]
 #[error("another embedder has taken over the log of updates, or the member's store has been put back")]
 pub struct Deposed;
@@ -54,7 +55,8 @@ pub(super) struct Leftovers {
     pub to_delete: Vec<String>,
 }
 
-/// Ends the tenure unless it is forgotten, so that a commit which fails or is dropped does.
+/// Resigns when it is dropped, so that a commit which fails or is cancelled ends the tenure. One that succeeds forgets
+/// it.
 struct Resigning<'a>(&'a Mutex<Seat>);
 
 impl Drop for Resigning<'_> {
@@ -64,12 +66,12 @@ impl Drop for Resigning<'_> {
 }
 
 impl UpdateLog {
-    /// If this process is the writer, for all that it knows.
+    /// This process's tenure, if it is the writer as far as it knows.
     pub fn tenure(&self) -> Option<Tenure> {
         self.seat.lock().tenure().map(Tenure)
     }
 
-    /// That of whoever was the writer when the store was last asked, which may be this process.
+    /// The tenure of whoever was the writer when the store was last asked, which may be this process.
     pub fn last_known_tenure(&self) -> Option<Tenure> {
         self.seat.lock().listed().map(Tenure)
     }
@@ -129,7 +131,7 @@ impl UpdateLog {
         self.take_over_if(|_| true).await
     }
 
-    /// Like [`Self::take_over`], but it also fails if the latest tenure is one that it may not end.
+    /// Like [`Self::take_over`], but it also fails if `may_end` refuses the present writer's tenure.
     pub async fn take_over_if(&self, may_end: impl Fn(Tenure) -> bool) -> Result<Tenure> {
         match self.tenure() {
             Some(tenure) => Ok(tenure),
@@ -161,7 +163,7 @@ impl UpdateLog {
         self.seat.lock().hear(listing.claims.last().copied());
         anyhow::ensure!(listing.claims.last() == Some(&bid), Deposed);
         let intents = self.read_intents(&listing.intents).await?;
-        // After the intents, since one that has gone or is empty has left its batch.
+        // The log is read after the intents, since an intent that has gone or is empty means that its batch is stored.
         self.follow(Depth::Quick).await?;
 
         let highest = listing.intents.iter().filter_map(|name| shelf::position_of(name)).max();
@@ -177,8 +179,8 @@ impl UpdateLog {
         Ok(self.tenure().ok_or(Deposed)?)
     }
 
-    /// Embedders that mend one restore at once would otherwise keep deposing each other. The first failure is no sign of
-    /// that, since it is how a process finds out that it was deposed long ago.
+    /// Waits a random time before another takeover, or embedders that mend one restore would keep deposing each other.
+    /// There is no wait after the first failure, which is how a process finds out that it was deposed long ago.
     pub(super) async fn give_way(&self, attempt: usize) {
         if attempt > 0 {
             let longest = LONGEST_WAIT.min(FIRST_WAIT * (1 << (attempt - 1)));
@@ -204,7 +206,7 @@ impl UpdateLog {
         Ok(intents)
     }
 
-    /// It comes before a store's first claim, so no later takeover need look for them.
+    /// Copies release 6.0.0's intents to today's folder. That is done before a store's first claim, and so only once.
     async fn copy_former_intents(&self) -> Result<()> {
         let store = &*self.reader.store;
         let names = store.list(FORMER_INTENTS).await?;
@@ -237,7 +239,7 @@ impl UpdateLog {
         self.unfinished.lock().room_besides(besides, version, &index)
     }
 
-    /// Puts the intent, checks the claim, and puts the batch. `first` is the lowest position that it gives out anew.
+    /// Commits a batch: puts its intent, checks the claim, and puts the batch. `first` is its lowest new position.
     pub(super) async fn put_as_writer(
         &self,
         writer: &mut Writer,
@@ -275,7 +277,7 @@ impl UpdateLog {
         Ok(object)
     }
 
-    /// Fails unless this process is still the writer, and the store has no intent since its last one but this.
+    /// Fails unless this process still has the highest claim, and the newest intents are its last one and `intent`.
     pub(super) async fn confirm(&self, writer: &Writer, intent: Option<&String>) -> Result<()> {
         let own = Vec::from_iter(writer.last_intent.iter().chain(intent).cloned());
         let last = writer.last_intent.as_ref().and_then(|it| shelf::position_of(it));
@@ -300,7 +302,8 @@ impl UpdateLog {
         futures::join!(empty, delete);
     }
 
-    /// A put that was repeated may land after its intent was deleted. These are the names that a listing has just shown.
+    /// Deletes those of the `listed` intents whose commits have ended. A repeated put may land after its intent was
+    /// deleted.
     pub(super) async fn clear_stray_intents(&self, listed: &[String]) {
         let Some(last) = self.writer.try_lock().ok().and_then(|it| it.last_intent.clone()) else { return };
         let is_stray = |name: &&String| {

@@ -29,14 +29,15 @@ impl Mark {
         self.0.iter().all(|kept| other.admits(kept))
     }
 
-    /// The lowest that a table may state.
+    /// The lowest position that a table may state.
     fn position(&self) -> u64 {
         self.0.iter().map(Contains::highest_position).min().unwrap_or(0)
     }
 }
 
-/// This must come before the log lets go of any row because these tables contain it. The caller must then read the kept
-/// versions again: a trainer may be signing an older table, and each writes before it looks, so one sees the other.
+/// Records that the log may let go of rows which all these tables contain. Call it before any goes, and then read the
+/// kept versions again. A trainer may be signing an older table, and each side writes before it looks, so one sees the
+/// other.
 pub async fn will_drop(store: &Store, kept: &[Contains]) -> Result<(), StoreError> {
     let (new, mut marks) = (Mark(kept.to_vec()), marks(store).await?);
     if new.position() == 0 {
@@ -72,7 +73,7 @@ fn is_sound(name: &str, bytes: &[u8]) -> bool {
     name.split_once('-').is_none_or(|(_, digest)| digest == Digest::of(bytes).to_string())
 }
 
-/// Each with its name, lowest first.
+/// Every mark with its name, the lowest first.
 async fn marks(store: &Store) -> Result<Vec<(String, Mark)>, StoreError> {
     let mut marks = Vec::new();
     for name in store.list(DROPPED).await? {

@@ -3,7 +3,7 @@ use data::DataError;
 
 use crate::Loss;
 
-/// These cross to the bank. The advice comes first, in case they are cut short on the way.
+/// Why a run cannot use a member's table. The messages go to the bank, so the advice comes first, in case they are cut.
 #[derive(Debug, thiserror::Error)]
 pub enum TableError {
     #[error(

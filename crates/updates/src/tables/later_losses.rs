@@ -14,13 +14,14 @@ use crate::{
     shelf::{self, Read},
 };
 
-/// A label is a few kilobytes.
+/// How many objects' labels are read at once. Each is a few kilobytes.
 const LABELS_AT_ONCE: usize = 64;
-/// An object may be packed between being listed and being read.
+/// How often the log is surveyed, since an object may be packed between being listed and being read.
 const ATTEMPTS: usize = 3;
 
-/// `false` only if the store has every batch above this position that an embedder with this `key` has missed, or that
-/// a batch of rows has seen. A repair has seen what it makes up for, so then none reaches beyond the position.
+/// Whether a batch above this position may be lost. It is `false` only if the store has every such batch that an
+/// embedder with this `key` has missed, or that a batch of rows has seen. A repair has seen the batches that it makes
+/// up for, so `false` also means that no repair reaches beyond the position.
 pub async fn may_have_lost_after(store: &dyn Objects, key: &PublicKey, position: u64) -> Result<bool> {
     let missed = shelf::missed(store, Digest::of_json(&Some(key))).await?;
     for _ in 0..ATTEMPTS {

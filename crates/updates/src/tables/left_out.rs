@@ -16,7 +16,8 @@ use crate::{
 };
 
 impl MembersLog {
-    /// `signed` is what the member's last signed table contains, and whom that left out.
+    /// The customers whom this table leaves out. `signed` is what the last signed table contains, and whom that left
+    /// out.
     pub async fn left_out(
         &self,
         table: &Arc<Table>,

@@ -60,9 +60,9 @@ pub struct Found {
 /// What the tables contained in the versions that the member has signed.
 #[derive(Default)]
 pub struct SignedTables {
-    /// That of the latest run.
+    /// What the latest run's table contained.
     pub last: Option<Contains>,
-    /// That of the latest run which read the same bytes as tonight's.
+    /// What the table contained in the latest run that read the same bytes as tonight's.
     pub same_bytes: Option<Contains>,
 }
 
@@ -80,8 +80,8 @@ pub async fn find(log: &MembersLog, table: Arc<Table>, signed: &SignedTables) ->
         (None, Some(claim)) => confirm(log, &table, claim).await.map(plainly),
         (None, None) => compare(log, &table).await.map(plainly),
     }?;
-    // One that is too old is remembered too, since the next export may be made from it.
-    // So is one that is already the last, or a put that failed in an earlier run could yet come after it.
+    // Remember even a table that is too old, since the next export may be made from it. Remember even the last one
+    // again, or a put that failed in an earlier run could still land and replace it.
     Reading::of(&table, &found, known)?.remember(store).await?;
     require_later_updates(store, &found.contains).await?;
     log.require_order_with_repairs(&found.contains)?;
@@ -159,8 +159,8 @@ async fn compare(log: &MembersLog, table: &Arc<Table>) -> Result<Contains, Table
     Err(TableError::InDoubt { head: log.position(), differing: differing.len() })
 }
 
-/// The table must have each latest update that the claim would discard. A proof must be made again in full, whereas the
-/// owner's word stands for the updates that can no longer be compared.
+/// Checks that the table has each latest update that `claim` would discard. A claim that came from a comparison needs
+/// every update again, whereas the owner's statement stands for those that can no longer be compared.
 async fn confirm(log: &MembersLog, table: &Arc<Table>, claim: Contains) -> Result<Contains, TableError> {
     if claim.highest_position() > claim.stated {
         require_every_update(log).await?;

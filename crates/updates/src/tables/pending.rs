@@ -35,8 +35,8 @@ pub struct MembersLog {
 }
 
 impl MembersLog {
-    /// `floor` is what has been served. Whatever the store lacks of it is a gap, and so is what the embedders
-    /// have found to be lost under the member's present `key`, which may never have been served.
+    /// Reads the log. `floor` is what has been served, so whatever the store lacks of it is a gap. So is what the
+    /// embedders have found to be lost under the member's present `key`, which may never have been served.
     pub async fn read(
         store: &Store,
         member: &str,
@@ -49,7 +49,7 @@ impl MembersLog {
         Ok(Self { store: store.clone(), member: member.into(), key: key.cloned(), floor, view })
     }
 
-    /// The same, but if there is a gap it waits a little. The store may have been put back a moment ago.
+    /// Reads the log like [`Self::read`], but if there is a gap, gives the embedders a few seconds to put it back.
     pub async fn once_refilled(
         store: &Store,
         member: &str,
@@ -89,7 +89,7 @@ impl MembersLog {
         Self { store, ..self }
     }
 
-    /// The highest that is known.
+    /// The highest position that is known.
     pub fn position(&self) -> u64 {
         self.view.index().cursor().position()
     }
@@ -124,7 +124,7 @@ impl MembersLog {
         Contains { stated: 0, compared: LogCursor::new(marks.into_iter().chain(earlier), 0) }
     }
 
-    /// Lost updates cannot be compared, and would outrank the table if a journal brought them back.
+    /// Fails if any update is lost. It could not be compared, and would outrank the table if a journal brought it back.
     pub(crate) fn require_no_loss(&self) -> Result<(), TableError> {
         let index = self.view.index();
         index.gap().map_or(Ok(()), |loss| Err(TableError::Lost(loss)))?;

@@ -30,7 +30,7 @@ pub struct Reading {
     /// See [`data::Source::description_digest`]. Earlier builds kept none, so theirs take that of the next run.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     description: Option<Digest>,
-    /// Its position was stated, and has drawn a warning, or these bytes have had another.
+    /// The position was stated and drew a warning, or these same bytes have been given another position.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_in_doubt: bool,
     /// A digest of the rest. Releases before 6.0.0 kept none.
@@ -69,7 +69,7 @@ impl Reading {
         Contains { stated: self.position, compared: self.compared.clone() }
     }
 
-    /// Oldest first.
+    /// Every reading that is remembered, the oldest first.
     pub async fn all(store: &Store) -> Result<Vec<Self>, StoreError> {
         Ok(Self::newest_list(store).await?.0)
     }
@@ -90,7 +90,8 @@ impl Reading {
         Ok((read, number))
     }
 
-    /// A put that failed earlier may have taken the next number after all. This then follows that one.
+    /// Adds this reading to the stored list. If a put that failed earlier has taken the next number after all, it tries
+    /// again.
     pub async fn remember(&self, store: &Store) -> Result<(), TableError> {
         for _ in 0..3 {
             let (mut read, number) = Self::newest_list(store).await?;

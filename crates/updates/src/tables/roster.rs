@@ -22,16 +22,16 @@ pub struct Erased {
 }
 
 impl Erased {
-    /// It has those who have left the roster since their return too, as the bank may add them once more. Every member
-    /// knows of their erasure and their addition already.
+    /// The lives of all who have returned, even if they have left the roster since, as the bank may add them once more.
+    /// That tells members nothing new, since each knows of their erasure and their addition.
     pub fn lives(&self) -> Lives {
         self.returned.iter().map(|(&customer, &life)| (customer, life)).collect()
     }
 }
 
-/// These block.
+/// Every method here blocks.
 impl MembersLog {
-    /// At the bank. It fails while the log has a gap, which may hide an erasure or a return.
+    /// At the bank: who is erased, and who has returned. It fails during a gap, which may hide an erasure or a return.
     pub fn erased(&self, table: &Contains) -> Result<Erased, Loss> {
         let index = self.view.index();
         index.gap().map_or(Ok(()), Err)?;
