@@ -5,9 +5,10 @@ use std::time::Duration;
 // Enlisting.
 
 pub const ENLIST_TIMEOUT: Duration = Duration::from_secs(2);
-/// For each kilobyte of the request, so that a member's embedders stay within its quota of bytes.
+/// The pause before enlisting again, for each kilobyte of the request, so that embedders stay within the member's
+/// quota.
 pub const ENLIST_RETRY: Duration = Duration::from_millis(100);
-/// Repeated so that a ledger that has lost the entry gets it back, and as a sign of life.
+/// Enlisting is repeated this often, as a sign of life and so that a ledger that has lost the entry gets it back.
 pub const ENLIST_EVERY: Duration = Duration::from_secs(2);
 
 // A trainer.
@@ -19,7 +20,7 @@ pub const LEVEL_IDLE_NOTES_EVERY: Duration = Duration::from_mins(2);
 pub const READ_COLUMNS_EVERY: Duration = Duration::from_secs(5);
 /// A run that has its table needs no file, so one that hangs holds it up for no longer than this.
 pub const COLUMNS_TIMEOUT: Duration = Duration::from_secs(10);
-/// For a shard to be loaded, or for half a step. A dead or paused worker is noticed far sooner, by its connection.
+/// How long a worker may take to load a shard or do half a step. A dead or paused one is noticed far sooner.
 pub const WORKER_SILENCE: Duration = Duration::from_mins(1);
 pub const REPEAT_AFTER: Duration = Duration::from_millis(500);
 
@@ -34,13 +35,13 @@ pub const START_RETRY: Duration = Duration::from_secs(1);
 pub const RECALL_EVERY: Duration = Duration::from_secs(3);
 /// An embedder that has had no word from its store for this long may lack what the others have taken.
 pub const FOLLOWED_WITHIN: Duration = Duration::from_secs(5);
-/// How often a folder is listed for the writer's batches, unless a ping names one first. A store wakes nobody, so it is asked
-/// more often for a while after it has had one.
+/// How often a folder is listed for the writer's batches, unless a ping names one first. A store wakes nobody, so for
+/// [`BUSY_FOR`] after a batch it is listed at [`BUSY_LOOK_EVERY`] instead.
 pub const LOOK_FOR_BATCHES_EVERY: Duration = Duration::from_millis(200);
 pub const BUSY_LOOK_EVERY: Duration = Duration::from_millis(20);
 pub const BUSY_FOR: Duration = Duration::from_secs(1);
-/// In a bucket, an embedder that has nothing to do gets its newest batch this often in place of that listing. It lists the
-/// packs, and the folders of its other chores, only this often.
+/// In a bucket, an idle embedder gets its newest batch this often in place of listing the log. It lists the packs at
+/// [`IDLE_CHECK_EVERY`], and the folders of its other chores at [`IDLE_CHORES_EVERY`].
 pub const IDLE_GET_EVERY: Duration = Duration::from_secs(1);
 pub const IDLE_CHECK_EVERY: Duration = Duration::from_mins(3);
 pub const IDLE_CHORES_EVERY: Duration = Duration::from_mins(2);
@@ -58,35 +59,35 @@ pub const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
 // What the bank asks of an embedder.
 
-/// However often the floor rises, the bank can make this node's disk take no more writes than this allows.
-/// The bank's updates are not reported as served until these writes have ended.
+/// The least time between two writes of the floor to this node's disk, however often the bank raises it. The bank's
+/// updates are not reported as served until these writes have ended.
 pub const FLOOR_WRITE_SPACING: Duration = Duration::from_millis(25);
-/// A gateway that has not fetched an entry by then reads it from the store.
+/// How long an entry stays in memory. A gateway that has not fetched it by then reads it from the store.
 pub const RECENT_ENTRY_KEPT_FOR: Duration = Duration::from_secs(5);
 /// How long the leader's call waits for a mirror's disk to take a gateway's dismissal, which the store has too.
 pub const DISMISSAL_WRITE_AWAITED_FOR: Duration = Duration::from_millis(500);
-/// The same for the member's store, and how long a write that it has refused is put off.
+/// The least time between two writes of the floor to the member's store, and how long a refused one is put off.
 pub const STORE_WRITE_SPACING: Duration = Duration::from_secs(1);
 /// How long a question waits for news, or for a look at the store.
 pub const NEWS_AWAITED_FOR: Duration = Duration::from_secs(1);
 /// How long a question waits for a version to load. The version that is served shares the reply, and must not wait.
 pub const LOAD_AWAITED_FOR: Duration = Duration::from_millis(300);
-/// A question about the backlog holds up no other. The coordinator waits 3 s for the reply.
+/// How long a question about a backlog waits for its version to load. It holds up no other, but is given up after 3 s.
 pub const BACKLOGS_LOAD_AWAITED_FOR: Duration = Duration::from_secs(2);
 /// An embedder that has had no question for this long is not the one that the coordinator asks, or has no gateway.
 pub const ASKED_WITHIN: Duration = Duration::from_secs(3);
 
 // The intake of updates.
 
-/// For so long after the file has shown a token to be good, it is not read again for that one.
+/// For this long after a token was found in the file, the file is not read again for that token.
 pub const TOKEN_TRUSTED_FOR: Duration = Duration::from_millis(250);
-/// A bucket's word that the table's TOML file is current stands for this long. It is renewed this often, until this long after
-/// the last submission.
+/// A bucket's word that the table's TOML file is current stands for this long. It is renewed at
+/// [`RENEW_APPROVAL_EVERY`], until [`APPROVAL_RENEWED_FOR`] after the last submission.
 pub const APPROVAL_STANDS_FOR: Duration = Duration::from_secs(3);
 pub const RENEW_APPROVAL_EVERY: Duration = Duration::from_secs(1);
 pub const APPROVAL_RENEWED_FOR: Duration = Duration::from_mins(1);
-/// While calls are forwarded to the writer, it is probed this often. It is passed over once it takes this long to answer,
-/// or once one of its commits has taken this long while the store answers promptly here.
+/// While calls are forwarded to the writer, it is probed this often. It is passed over once it is silent for
+/// [`WRITER_SILENCE`], or once a commit has taken [`LONGEST_COMMIT`] while the store answers promptly here.
 pub const PROBE_WRITER_EVERY: Duration = Duration::from_millis(500);
 pub const WRITER_SILENCE: Duration = Duration::from_secs(1);
 pub const LONGEST_COMMIT: Duration = Duration::from_secs(5);
@@ -110,5 +111,5 @@ pub const GATEWAYS_AWAITED_FOR: Duration = Duration::from_secs(2);
 
 /// How long an act waits for its note to reach the trainer's disk, before it goes on with the store's alone.
 pub const WAIT_FOR_DISKS_NOTE: Duration = Duration::from_secs(5);
-/// The same for an embedder's answer for added customers, which is due within a second.
+/// How long an embedder's answer for added customers waits for their note to reach its disk. It is due within a second.
 pub const WAIT_FOR_DISKS_ADDITIONS: Duration = Duration::from_millis(250);

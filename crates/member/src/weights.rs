@@ -18,7 +18,7 @@ const KEPT: &str = "sealed/weights";
 /// A member cannot tell which of the trainings that it has signed were never served, so it keeps a few more than the bank.
 const SPARE_TRAININGS: usize = 4;
 
-/// Both are exactly the bytes whose digests the member signed.
+/// A member's towers and preprocessing, as exactly the bytes whose digests it signed.
 pub struct Weights {
     pub version: Version,
     /// Safetensors.
@@ -28,7 +28,7 @@ pub struct Weights {
 }
 
 impl Weights {
-    /// Of this version, or else of the newest that the member has signed.
+    /// Loads the weights of this version, or else of the newest that the member has signed.
     pub async fn load(store: &Store, member: &str, version: Option<Version>) -> anyhow::Result<Self> {
         let version = version.unwrap_or(signed::highest(store).await?);
         let contents = signed::manifest(store, version).await?.contents;

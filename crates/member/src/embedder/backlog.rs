@@ -23,7 +23,7 @@ const SUBMISSIONS_PER_CALL: usize = 4096;
 /// One submission that a gateway lacks, or a piece of a large one.
 struct Waiting {
     customers: Vec<CustomerKey>,
-    /// For each of them, whether it makes them unknown, as the bank's erasure or withdrawal does.
+    /// For each customer, whether the submission makes them unknown, as the bank's erasure or withdrawal does.
     removes: Vec<bool>,
     through: LogCursor,
 }
@@ -45,7 +45,8 @@ impl Home {
         on_own_thread(list).await.map_err(|error| Status::unavailable(cluster::quote(format!("{error:#}"))))
     }
 
-    /// The bank must not hear of a customer whom it does not have, so the reply holds rows, and no keys.
+    /// Lists the customers with updates between two cursors. The reply has roster rows and no keys, since the bank must
+    /// not hear of a customer whom it does not have.
     async fn list(
         &self,
         signed: &SignedVersion,
@@ -56,7 +57,7 @@ impl Home {
         let [mut listed, through] = span.map(|it| self.log.index().expand(&it));
         let (waiting, has_more) = self.waiting(&listed, &through);
         let mut reply = BacklogReply { has_more, ..BacklogReply::default() };
-        // For each customer who has an update, whether one makes them unknown.
+        // For each row that has an update, whether some update makes its customer unknown.
         let mut sealed = BTreeMap::<u32, bool>::new();
         let mut added: HashMap<u64, Option<bool>> = request.added.iter().map(|&it| (it, None)).collect();
         for Waiting { customers, removes, through } in waiting {
@@ -78,7 +79,8 @@ impl Home {
             }
             listed = through;
         }
-        // Otherwise the bank could ask here about anyone, and uncounted. It is safe to say that a row may be waiting.
+        // An ID that has not been counted as new is always reported as changed, which is safe. A true answer would let
+        // the bank ask here about anyone, past the member's limit.
         let book = &self.admissions.book;
         if !self.is_bank && !added.is_empty() && book.read_limit().await?.is_some() {
             // A gateway keeps the answer, so it must not rest on notes that have yet to be read.
@@ -98,8 +100,8 @@ impl Home {
         Ok(reply)
     }
 
-    /// What `through` has and `since` lacks, and whether there is more of it. Nobody knows whose rows a gap held, so
-    /// this goes past none.
+    /// The submissions that `through` has and `since` lacks, and whether there are more than fit in one call. It stops
+    /// at a gap, since nobody knows whose rows that held.
     fn waiting(&self, since: &LogCursor, through: &LogCursor) -> (Vec<Waiting>, bool) {
         let index = self.log.index();
         let (mut waiting, mut reached, mut rows) = (Vec::new(), since.clone(), 0);

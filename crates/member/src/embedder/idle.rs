@@ -1,8 +1,8 @@
 //! Sparing a bucket the listings of an embedder that has nothing to do. Each costs twelve times as much as a get.
 //!
-//! Such an embedder keeps getting objects that it knows of, and lists their folder once one has gone, as after a restore.
-//! Pings tell it of a peer's batches. It also lists everything now and then, in case both have failed. A folder's listing
-//! costs nothing, so there none is spared.
+//! An idle embedder only gets objects that it knows of, and lists their folder once one has gone, as after a restore.
+//! Pings tell it of a peer's batches. It also lists everything now and then, in case both have failed. A store that is
+//! a folder costs nothing to list, so it is always listed.
 
 use std::time::Duration;
 
@@ -41,7 +41,7 @@ impl<T: PartialEq> Chore<T> {
 }
 
 impl Home {
-    /// Returns when the log should be listed again.
+    /// Waits until the log should be listed again.
     pub async fn until_a_look_is_due(&self) {
         let is_asked = self.questions.borrow().is_some_and(|at| at.elapsed() < timers::ASKED_WITHIN);
         // A store wakes nobody, and the coordinator is waiting for a peer's rows.
@@ -66,7 +66,7 @@ impl Home {
         self.store.is_bucket() && !self.lack.is_seen() && self.follows_log()
     }
 
-    /// A gateway has no doubt of an embedder that has read its store within half of the staleness.
+    /// The longest time between two listings. Gateways doubt an embedder only after half the charter's staleness.
     fn longest_rest(&self) -> Duration {
         self.node.charter.serving.staleness() / 4
     }

@@ -18,7 +18,7 @@ use crate::{
     waiting::Waiting,
 };
 
-/// For one version. It reads nothing until the bank adds someone whom the table may have.
+/// Looks up added customers in one version's table. It reads nothing until the bank adds one whom the table may have.
 pub struct Newcomers {
     store: Store,
     disk: Option<Store>,
@@ -26,7 +26,7 @@ pub struct Newcomers {
     preprocessing: Preprocessing,
     strangers: OnceCell<Strangers>,
     notebook: OnceCell<Mutex<Notebook>>,
-    /// By their folders.
+    /// The notebooks of additions, by their folders.
     additions: parking_lot::Mutex<HashMap<String, Arc<OnceCell<Mutex<Notebook>>>>>,
 }
 
@@ -43,12 +43,12 @@ impl Newcomers {
         }
     }
 
-    /// This version's folder among some notes of additions.
+    /// This version's folder within one kind of `notes` of additions.
     pub fn folder(&self, notes: &str) -> String {
         given::folder_in(notes, self.table)
     }
 
-    /// Call this before [`Self::note`], since a note on the bare mount point would be lost.
+    /// Fails unless the store has this version. Call it before [`Self::note`], or a note may go to a bare mount point.
     pub async fn require_store(&self) -> Result<()> {
         ensure!(
             !self.store.list(&folders::sealed(self.table.run, "towers")).await?.is_empty(),
@@ -57,7 +57,7 @@ impl Newcomers {
         Ok(())
     }
 
-    /// Notes some whom the bank has added, and gives the names that it has written.
+    /// Notes in `folder` that the bank has added these customers. Returns the names of the objects that it has written.
     pub fn note(
         &self,
         folder: String,
@@ -74,7 +74,7 @@ impl Newcomers {
         }
     }
 
-    /// The same as [`Self::find`], for rows that the bank is to hear of.
+    /// [Finds](Self::find) rows that the bank is to hear of, and notes in the store that they were given.
     pub async fn give(&self, customers: &[CustomerKey]) -> Result<Found> {
         let found = self.find(customers).await?;
         if !found.is_empty() {
@@ -85,7 +85,7 @@ impl Newcomers {
         Ok(found)
     }
 
-    /// The customers must be distinct. A damaged object costs only its own, and holds up nobody else's answer.
+    /// Reads the table's rows for these customers, who must be distinct. A damaged object leaves out only its own.
     pub async fn find(&self, customers: &[CustomerKey]) -> Result<Found> {
         if customers.is_empty() {
             return Ok(Found::new());

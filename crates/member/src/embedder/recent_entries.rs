@@ -32,13 +32,13 @@ pub struct RecentEntries {
     held: Arc<Mutex<Held>>,
 }
 
-/// By revision.
+/// The encoded entries, by revision.
 #[derive(Default)]
 struct Held(BTreeMap<u64, Bytes>);
 
 impl Held {
     fn keep(&mut self, revision: u64, entry: Bytes) {
-        // Later ones are a former leader's, and do not follow on from this.
+        // Any later entries are a former leader's, and do not follow on from this one.
         self.0.retain(|&it, _| it < revision);
         self.0.insert(revision, entry);
         while self.0.len() > MOST_ENTRIES || self.0.values().map(Bytes::len).sum::<usize>() > MOST_BYTES {
@@ -68,7 +68,7 @@ impl RecentEntries {
     }
 }
 
-/// An entry has customers' embeddings, which must not stay here for as long as nothing changes.
+/// Drops an entry after a while. It has customers' embeddings, which must not stay just because nothing changes.
 async fn forget_later(held: Weak<Mutex<Held>>, revision: u64) {
     sleep(timers::RECENT_ENTRY_KEPT_FOR).await;
     held.upgrade().inspect(|held| _ = held.lock().0.remove(&revision));

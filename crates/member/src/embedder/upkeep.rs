@@ -20,7 +20,7 @@ use crate::{strangers::given, timers, trainer::OWN_NOTES};
 /// How long the journal keeps a batch, unless the charter lets members keep old rows for fewer days.
 const JOURNAL_DAYS: u32 = 7;
 
-/// An embedder that had not read the log could not tell whether a gateway lacks an update.
+/// Opens the log, and retries until it has been read. Before that, nothing tells whether a gateway lacks an update.
 pub async fn open_log(node: &Node, config: &EmbedderConfig, store: &Store, secret: &Secret) -> UpdateLog {
     let days = node.charter.explain_days.clamp(1, JOURNAL_DAYS);
     let open = async || {
@@ -36,7 +36,8 @@ pub async fn open_log(node: &Node, config: &EmbedderConfig, store: &Store, secre
         let journal = node.data_dir.join("updates");
         crate::upgrade::convert_log(node, store, secret, Some(&journal)).await?;
         if updates::former::has_journal(&journal) {
-            // That journal is deleted below.
+            // The former journal is deleted below, so first make sure that the store has kept what was converted from
+            // it.
             let mend = async || {
                 let is_undone = !updates::former::is_converted(store).await?;
                 crate::upgrade::convert_log(node, store, secret, Some(&journal)).await.map(|()| is_undone)
@@ -177,7 +178,7 @@ impl Home {
         }
     }
 
-    /// If it is loaded.
+    /// The served version's table, if it is loaded.
     pub fn served_table(&self) -> Option<Arc<VersionTable>> {
         self.versions.table_in_use(&self.served_version()?)
     }

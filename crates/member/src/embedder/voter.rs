@@ -17,12 +17,12 @@ pub struct Voter {
     booth: Mutex<Booth>,
     /// The tags of the dismissed keys, oldest first.
     dismissed: watch::Sender<Vec<u64>>,
-    /// It outlasts a restore of the store, as the store's list outlasts this disk.
+    /// This disk's copy of `dismissed`. It outlasts a restore of the store, as the store's list outlasts this disk.
     file: Arc<tokio::sync::Mutex<FloorFile<Vec<u64>>>>,
 }
 
 impl Voter {
-    /// `None` at any member but the bank. It waits for the store, since this disk may be empty or old.
+    /// Reads the dismissals, and waits for the store, since this disk may be empty or old. `None` except at the bank.
     pub async fn open(node: &Node, store: &Store) -> Result<Option<Arc<Self>>> {
         if node.identity.peer().member != node.charter.bank() {
             return Ok(None);
@@ -46,7 +46,8 @@ impl Voter {
         Ok(wire::VoteReply { token: vote.token, begun_json })
     }
 
-    /// Once this returns, no gateway has a decision acknowledged without hearing of it. A disk that fails holds nothing up.
+    /// Records a gateway's dismissal. Once this returns, no gateway has a decision acknowledged here without hearing of
+    /// it. A disk that fails holds nothing up.
     pub async fn dismiss(&self, key: u64) {
         self.dismissed.send_modify(|dismissed| add(dismissed, key));
         let (file, dismissed) = (self.file.clone(), self.dismissed.subscribe());
@@ -64,7 +65,8 @@ impl Voter {
         self.dismissed.borrow().contains(&key)
     }
 
-    /// For one gateway's line: gives the dismissed keys the first time, and then whenever they have changed.
+    /// A function for one gateway's connection. It gives the dismissed keys at first, and then only when they have
+    /// changed.
     pub fn news(&self) -> impl Fn() -> Vec<u64> + Clone + use<> {
         let mut dismissed = self.dismissed.subscribe();
         dismissed.mark_changed();

@@ -15,9 +15,9 @@ use crate::strangers::given::added_in;
 #[derive(Serialize)]
 pub struct NewIds {
     pub this_month: u64,
-    /// There is none if the consent is `"unlimited"`.
+    /// The month's limit. `None` if the consent is `"unlimited"`.
     pub limit: Option<u64>,
-    /// The free ones, and those that had any new ID.
+    /// The lists of IDs that were let through free, and those that had any new ID.
     pub lists: Vec<List>,
     /// By the month, as `2026-01`.
     pub additions: BTreeMap<String, Additions>,
@@ -35,7 +35,7 @@ pub struct List {
     pub ids: u64,
     pub new_ids: u64,
     pub verdict: Verdict,
-    /// Of how many of a counted roster's new IDs the member holds a record, once they have been sealed.
+    /// For a counted roster, how many of its new IDs the member holds a record of. It is known once they are sealed.
     pub matches: Option<u64>,
 }
 
@@ -45,7 +45,7 @@ pub struct Additions {
     pub matches: usize,
 }
 
-/// Whether it is time to warn.
+/// Whether three quarters of the limit are spent, which calls for a warning.
 pub fn is_near(spent: u64, limit: u64) -> bool {
     spent > 0 && 4 * spent >= 3 * limit
 }

@@ -1,7 +1,7 @@
 //! The IDs that a member has been asked about, each as its key's [prefix](charter::CustomerKey::prefix).
 //!
-//! A member's row reaches a place on a roster only if that has its prefix, so the bank cannot ask about anyone under
-//! another.
+//! A prefix is enough: a member's row reaches only a roster place with its own prefix, so no ID can hide behind
+//! another's.
 
 use std::collections::HashSet;
 
@@ -10,7 +10,7 @@ use charter::Fingerprint;
 use data::Scratch;
 use rayon::prelude::*;
 
-/// More than this many are mapped from a nameless file.
+/// A page of more IDs than this is mapped from a nameless file.
 const HELD_IDS: usize = Scratch::SMALL_BYTES / size_of::<u64>();
 const PAGE_IDS: usize = 2 * HELD_IDS;
 const ROWS_PER_TASK: usize = 1 << 16;
@@ -45,7 +45,7 @@ impl Page {
         (ids.first()..=ids.last()).contains(&Some(&id)) && ids.binary_search(&id).is_ok()
     }
 
-    /// Takes this page's IDs out of some that are in rising order. It gallops, since either may be far the denser.
+    /// Removes this page's IDs from `wanted`, which is sorted. The search gallops, since either list may be far denser.
     fn strike_from(&self, wanted: &mut Vec<u64>) {
         let mut rest = self.ids();
         if wanted.last() < rest.first() || wanted.first() > rest.last() {
@@ -66,13 +66,13 @@ impl Page {
 
 #[derive(Default)]
 pub struct Known {
-    /// The first roster's come first, so that few IDs are left to look for in the others.
+    /// The first roster's pages come first, so that few IDs are left to look for in the others.
     pages: Vec<Page>,
     loose: HashSet<u64>,
 }
 
 impl Known {
-    /// It is asked about additions, which are in the latest pages if anywhere.
+    /// Whether an ID is known. Callers ask about additions, so the latest pages are searched first.
     pub fn has(&self, id: u64) -> bool {
         self.loose.contains(&id) || self.pages.iter().rev().any(|page| page.has(id))
     }
@@ -88,8 +88,8 @@ impl Known {
         if page.ids().len() > HELD_IDS { self.pages.push(page) } else { self.add(page.ids().iter().copied()) }
     }
 
-    /// How many IDs a roster has, and those that are neither here nor in `also`. A dated history's repeat. A roster that
-    /// is out of order can only have more counted.
+    /// Counts a roster's distinct IDs, which repeat in a dated history, and returns those that are neither known nor in
+    /// `also`. A roster that is out of order can only have more IDs counted, never fewer.
     pub fn compare(&self, roster: &[Fingerprint], also: &[Page]) -> (u64, Vec<Page>) {
         let sift = |task: usize| {
             let rows = task * ROWS_PER_TASK..roster.len().min((task + 1) * ROWS_PER_TASK);

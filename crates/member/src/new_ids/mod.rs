@@ -35,8 +35,8 @@ use crate::{
 const NOTES: &str = "sealed/new-ids/notes";
 /// [`Notes`], all numbered 0. Each is a [`Page`].
 const PAGES: &str = "sealed/new-ids/pages";
-/// These have [notes of additions](given). A folder for each day has the IDs that were new. One for each table has
-/// those that were beyond the limit, and another those of whom the member held a record.
+/// The folders of [notes of additions](given). `NEW` has the IDs that were new, by day. `REFUSED` has those that were
+/// beyond the limit, and `MATCHED` those of whom the member held a record, both by table.
 pub const NEW: &str = "sealed/added/new";
 pub const REFUSED: &str = "sealed/added/refused";
 pub const MATCHED: &str = "sealed/added/matched";
@@ -71,21 +71,21 @@ struct Seen {
     latest: Option<Option<Bytes>>,
     /// The name of the longest edition of each note of additions.
     editions: BTreeMap<String, String>,
-    /// Whose IDs have yet to be put in [`Book::known`].
+    /// The pieces whose IDs have yet to be put in [`Book::known`].
     unread: BTreeSet<Piece>,
-    /// The store may get these back.
+    /// The pages that the store has lost. They are tried again at each look, since it may get them back.
     lost: BTreeSet<Piece>,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Piece {
-    /// With its note's time.
+    /// A page's digest, after the time of the note that names it.
     Page(u64, Digest),
     Additions(String),
 }
 
 impl Seen {
-    /// Returns whether it is longer than any edition of its note so far.
+    /// Counts one edition of a note of additions. Returns whether it is longer than any before it.
     fn take_edition(&mut self, name: &str) -> bool {
         let Some((note, _)) = name.rsplit_once('/') else { return false };
         if self.editions.get(note).is_some_and(|held| held.as_str() >= name) {
@@ -102,7 +102,7 @@ impl Seen {
 }
 
 impl Book {
-    /// A trainer has a `disk`, which gets a copy of every note and page.
+    /// Opens the notes in a store. A trainer also passes its `disk`, which gets a copy of every note and page.
     pub fn new(store: &Store, disk: Option<&Store>) -> Self {
         let open = |folder| disk.map_or(Notes::in_store(store, folder), |it| Notes::open(store, it, folder));
         let (seen, known, learning) = Default::default();
@@ -113,13 +113,13 @@ impl Book {
         MutexGuard::map(self.seen.lock(), |seen| &mut seen.tally)
     }
 
-    /// What a trainer has last stated. `None` is no limit.
+    /// The monthly limit, as a trainer last stated it. `None` is no limit.
     pub fn limit(&self) -> Option<u64> {
         let tally = self.tally();
         tally.limit(tally.stated()?.1, now())
     }
 
-    /// The same, for a node that may have yet to read the notes, and must not take that for no limit.
+    /// The [limit](Self::limit), after reading the notes if none has been read yet. Unread must not pass for no limit.
     pub async fn read_limit(&self) -> Result<Option<u64>, StoreError> {
         if self.seen.lock().latest.is_none() {
             self.glance().await?;
@@ -179,7 +179,7 @@ impl Book {
         Ok(())
     }
 
-    /// Those in this folder will be known, but count only if it is below [`NEW`].
+    /// Lists a folder's notes of additions. Their IDs become known, but count as new only if it is below [`NEW`].
     pub async fn list_additions(&self, folder: &str) -> Result<(), StoreError> {
         let names = self.store.list(folder).await?;
         let mut seen = self.seen.lock();
@@ -191,7 +191,7 @@ impl Book {
         Ok(())
     }
 
-    /// For notes of additions that this node has written, and so need not read.
+    /// Counts notes of additions that this node has written itself, and so need not read.
     pub fn wrote(&self, editions: &[String]) {
         editions.iter().for_each(|name| _ = self.seen.lock().take_edition(name));
     }
@@ -231,13 +231,13 @@ impl Book {
         Ok(blocking(move || bytes.as_deref().map(Page::from_bytes)).await)
     }
 
-    /// Nobody knows their IDs until a note names them.
+    /// Stores pages, and returns their digests. Their IDs do not count as known until a note names them.
     pub async fn store_pages(&self, pages: Vec<Page>) -> Result<Vec<Digest>, StoreError> {
         let store = |page: Page| self.pages.keep_bytes(0, page.to_bytes());
         stream::iter(pages).map(store).buffered(PAGES_AT_ONCE).try_collect().await
     }
 
-    /// When this returns, the tally has it, and every note that another trainer had kept before.
+    /// Stores a note. The tally then has it, and every note that another trainer had stored before.
     pub async fn keep(&self, note: &Note) -> Result<(), StoreError> {
         self.notes.keep(now(), note).await?;
         self.read_notes(None).await

@@ -7,7 +7,7 @@ use cluster::config::Limit;
 use data::{Moment, Month};
 use serde::{Deserialize, Serialize};
 
-/// Unless the member states a limit, it is this part of the roster, and no less than the other.
+/// The default limit is the roster's size divided by this, or [`LEAST_DEFAULT`] if that is more.
 const DEFAULT_PART: u64 = 50;
 const LEAST_DEFAULT: u64 = 10_000;
 
@@ -36,7 +36,7 @@ pub struct Asked {
     pub ids: u64,
     pub new_ids: u64,
     pub verdict: Verdict,
-    /// They have the new IDs, once those are let through.
+    /// The pages that hold the new IDs, once those are let through.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub pages: Vec<Digest>,
 }
@@ -50,12 +50,12 @@ pub enum Kind {
     Additions,
 }
 
-/// The later says more.
+/// What became of a list. Of several notes on one list, the verdict that comes last here counts.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
     Refused,
-    /// A trainer was about to let them through. They count, but are still new.
+    /// A trainer was about to let the IDs through. They count against the limit, but are not yet known.
     Claimed,
     Counted,
     Free,
@@ -63,9 +63,9 @@ pub enum Verdict {
 
 #[derive(Default)]
 pub struct Tally {
-    /// By their Unix time. A damaged one is `None`.
+    /// The notes, by Unix time and digest. A damaged one is `None`.
     pub notes: BTreeMap<(u64, Digest), Option<Note>>,
-    /// By the Unix time at which it began, how many of each day's additions were new.
+    /// How many of each day's additions were new, by the Unix time at which the day began.
     pub added: BTreeMap<u64, u64>,
 }
 
@@ -73,13 +73,13 @@ pub fn month_of(unix_seconds: u64) -> Month {
     Month::of(Moment((unix_seconds as i64).saturating_mul(1_000_000)))
 }
 
-/// When the calendar month began, by UTC. A sliding one would often span two of a lender's monthly exports.
+/// When this calendar month began, by UTC. A sliding month would often span two of a lender's monthly exports.
 pub fn month_start(now: u64) -> u64 {
     (month_of(now).start().0 / 1_000_000) as u64
 }
 
 impl Tally {
-    /// With their times, oldest first.
+    /// The lists that the bank has asked about, each with its time, the oldest first.
     pub fn asked(&self) -> impl DoubleEndedIterator<Item = (u64, &Asked)> {
         self.notes.iter().filter_map(|(&(seconds, _), note)| match note {
             Some(Note::Asked(asked)) => Some((seconds, asked)),
@@ -98,7 +98,7 @@ impl Tally {
         })
     }
 
-    /// A damaged note may have been of the first.
+    /// Whether no list of this kind has been let through. A damaged note may have been of one, so that says no.
     pub fn is_first(&self, kind: Kind) -> bool {
         self.damaged() == 0 && self.asked().all(|(_, it)| it.kind != kind || it.verdict < Verdict::Counted)
     }
@@ -116,8 +116,8 @@ impl Tally {
         limits.max_by_key(|&(turn, _)| turn)
     }
 
-    /// `None` is no limit. The default goes by the largest roster that has been the last at any time in this month, so
-    /// that one broken export does not shut out the next.
+    /// The monthly limit, or `None` for no limit. The default goes by the largest roster that was current at any time
+    /// in this month, so that one broken export does not shut out the next.
     pub fn limit(&self, stated: Option<Limit>, now: u64) -> Option<u64> {
         match stated {
             Some(Limit::Unlimited) => None,

@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{error::TrainerError, listing::Part, tables::PARALLEL_SHARDS};
 
-/// Where the member's store has the latest [`CheckedDates`]. To lose it only costs time.
+/// Where the member's store has the latest [`CheckedDates`]. Losing it only costs time.
 const CHECKED_DATES: &str = "checked-dates";
 
 /// Where a worker finds a [`Join`].
@@ -82,7 +82,7 @@ impl Home {
 }
 
 impl Session {
-    /// Snapshots whose description lacks `as_of` would otherwise be refused for repeating their IDs.
+    /// Refuses a history with no `as_of` if the loans are dated. It would otherwise be refused for repeating its IDs.
     pub async fn refuse_undated_history(&self, order: &Order) -> Result<(), TrainerError> {
         let home = self.home.clone();
         let is_dated = move || {
@@ -95,8 +95,8 @@ impl Session {
         }
     }
 
-    /// Stores a row for each loan, and returns those with any doubts about the history. It is not read if the `served`
-    /// version was made from the same bytes, loans and bins.
+    /// Joins the history to the loans, stores a row for each, and returns those with any doubts about the history. The
+    /// `served` version's join is copied instead, if it was made from the same bytes, loans and bins.
     pub async fn join(
         &self,
         (mut table, dates, todays): (Unsorted, CheckedDates, &Profile),

@@ -59,7 +59,7 @@ fn asked(run: RunId, (kind, digest): (Kind, Digest), ids: u64, new: &[Page], ver
 }
 
 impl Home {
-    /// For a store that is known to be the member's. It also copies the notes to whichever of store and disk lacks them.
+    /// Reads the notes, and copies them to whichever of store and disk lacks them. The store must be the member's own.
     pub async fn follow_new_ids(&self) -> Result<(), TrainerError> {
         self.new_ids.book.look().await?;
         let mut has_stated = self.new_ids.has_stated.lock().await;
@@ -156,7 +156,8 @@ impl Session {
         Ok(())
     }
 
-    /// The bank could ask two trainers at once, so each writes before it looks, and at least one sees the other.
+    /// Claims room under the limit. The bank could ask two trainers at once, so each writes before it looks, and one
+    /// sees both.
     async fn claim(&self, mut lists: Vec<Asked>, limit: u64) -> Result<(), TrainerError> {
         lists.retain(|it| it.verdict == Verdict::Counted && it.new_ids > 0);
         let (book, new) = (&self.home.new_ids.book, lists.iter().map(|it| it.new_ids).sum());
@@ -172,7 +173,7 @@ impl Session {
         }
     }
 
-    /// Notes for the member how many new IDs it holds, of each of this month's rosters whose new ones are all on this.
+    /// For the member's audit, notes how many new IDs it holds, for each of this month's rosters that this one covers.
     pub async fn note_new_matches(&self, roster: &Roster, records: &Records) -> Result<(), TrainerError> {
         let book = &self.home.new_ids.book;
         let due = {

@@ -22,14 +22,14 @@ use crate::{
     strangers::given::ADDITIONS,
 };
 
-/// A reply lets through at most this part of the limit, or else this many. Two embedders that are asked at the same
-/// moment do not see each other's, and can pass the limit by no more.
+/// One reply admits at most the limit divided by this, or [`LEAST_PER_REPLY`] if that is more. Two embedders that are
+/// asked at the same moment do not see each other's admissions, and can pass the limit by no more than that.
 const PART_PER_REPLY: u64 = 50;
 const LEAST_PER_REPLY: u64 = 1024;
 
 pub struct Admissions {
     pub book: Book,
-    /// These have been let through, and no reply may leave until they are in the store.
+    /// The additions that have been admitted and not yet counted in the store. No reply may leave until they are.
     unwritten: Mutex<Vec<CustomerKey>>,
     turn: tokio::sync::Mutex<()>,
 }
@@ -41,7 +41,7 @@ impl Admissions {
 }
 
 impl Draft<'_> {
-    /// Lets through as many of the uncounted additions as the limit has room for, in the bank's order.
+    /// Admits as many of the uncounted additions as the limit has room for, in the bank's order.
     ///
     /// Some may have been answered already, if the member's store and disks have since lost its notes. They come first,
     /// since the gateways hold their rows, which would otherwise never change again.
@@ -93,7 +93,7 @@ impl Draft<'_> {
         self.followed.roster_changes.additions(places).filter(|it| !self.is_admitted(&it.key))
     }
 
-    /// Whether the member may say anything of someone whom the bank has added.
+    /// Whether the member may say anything about a customer whom the bank has added.
     pub fn is_admitted(&self, customer: &CustomerKey) -> bool {
         self.limited_to.is_none()
             || self.home.admissions.book.known.read().has(customer.prefix())
@@ -116,8 +116,8 @@ impl Draft<'_> {
         self.followed.roster_changes.additions(self.followed.since.roster_changes as usize..reach.answered)
     }
 
-    /// Notes whom the bank has added, before it hears the member's answer for them. Those who were refused are noted
-    /// apart, so that no reason code is released for them.
+    /// Notes in the store whom the bank has added, before it hears the member's answer for them. Those who were refused
+    /// are noted apart, so that no reason code is released for them.
     pub async fn note_additions(&self, reach: &Reach) -> Result<()> {
         let (Admissions { book, unwritten, turn }, newcomers) =
             (&self.home.admissions, &self.sealed.newcomers);
@@ -133,7 +133,7 @@ impl Draft<'_> {
         if admitted.is_empty() && refused.is_empty() && !must_count {
             return Ok(());
         }
-        // With no limit, looking for one takes no round trip of its own.
+        // A limit may have been set just now. Look for one alongside the check of the store, to save a round trip.
         let is_unchecked = self.limited_to.is_none() && !admitted.is_empty();
         let look_for_a_limit = async {
             if is_unchecked {
@@ -151,7 +151,7 @@ impl Draft<'_> {
         tokio::try_join!(count, note(ADDITIONS, admitted), note(REFUSED, refused)).map(drop)
     }
 
-    /// Only the member's audit reads these notes, so no answer waits for them.
+    /// Notes which additions the member holds a record of. Only its audit reads that, so no answer waits for it.
     pub fn note_matches(&self, reach: &Reach, decisions: &[Decision]) {
         if self.limited_to.is_none() {
             return;

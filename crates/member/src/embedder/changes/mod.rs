@@ -1,4 +1,4 @@
-//! The coordinator's one question: what has changed, under this version, since this cursor? A switch, a
+//! Answers the coordinator's one question: what has changed, under this version, since this cursor? A switch, a
 //! rollback, a failover and an empty disk are all that question asked again, so no answer is remembered.
 //!
 //! An answer is made in three stages. [`reach`] moves the cursor, and notes whom the batches on the way touch.
@@ -49,7 +49,7 @@ enum Barred {
         "its log has dropped updates that this version lacks, since its store had lost the version; train anew"
     )]
     Dropped,
-    /// Nothing stores a version again once it has been announced.
+    /// This is final, since nothing stores a version again once it has been announced.
     #[error("its store has lost this version ({0}); train anew")]
     Lost(String),
     /// The intake prevents this for the served version, but not for an older one.
@@ -70,9 +70,9 @@ struct Draft<'a> {
     since: LogCursor,
     /// How many rows make the reply full.
     limit: usize,
-    /// The version catches up [without the store](super::fallback).
+    /// Whether the version is catching up [without the store](super::fallback).
     is_storeless: bool,
-    /// If the member limits new IDs, how many of the roster changes have been [held to that](admission).
+    /// If the member limits new IDs, how many of the roster changes have been [held to that limit](admission).
     limited_to: Option<usize>,
 }
 
@@ -115,7 +115,8 @@ impl Home {
         Ok(reply)
     }
 
-    /// A peer may have signed these cursors. An embedder behind one could miss the row that waits for a new customer.
+    /// Whether the log has been read as far as the questions' cursors, after one look if need be. Another embedder may
+    /// have signed them, and one that is behind could miss the row that waits for a new customer.
     async fn reads_as_far_as(&self, questions: &[Question], register: &[u8]) -> bool {
         let is_level = {
             let index = self.log.index();
@@ -125,7 +126,7 @@ impl Home {
         is_level || matches!(timeout(timers::NEWS_AWAITED_FOR, self.log.look()).await, Ok(Ok(())))
     }
 
-    /// Also returns whether the reply says nothing new.
+    /// Answers for each version in the turn. Also returns whether the reply says nothing new.
     async fn answer(
         self: Arc<Self>,
         mut turn: Turn,
@@ -221,8 +222,9 @@ impl Home {
             true => self.log.read_ahead(&mut followed.ahead, &reach.until),
             false => followed.ahead = ReadAhead::default(),
         }
-        // Thinning spares only the versions that the store has, and this one may have outlived a restore in memory.
-        // The mark is written before any row goes, so it is read after the rows, unless none has gone since it was.
+        // Check that the log has not dropped rows which this version needs. Thinning spares only the versions in the
+        // store, and a restore may have removed this one. The mark of a drop is written before any row goes, so it is
+        // read after the rows.
         let is_whole = !lacks_cells && followed.whole_at == Some(self.log.index().sheddings());
         if is_behind && !is_whole && !(is_storeless && self.is_cleared(&sealed)) {
             match tables::require_later_updates(&self.store, &table.contains).await {

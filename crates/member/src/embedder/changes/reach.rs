@@ -17,9 +17,10 @@ use super::{Barred, Draft, MAX_ROSTER_CHANGES, values::Place};
 
 /// A reply takes at most this many batches, since each may need a read from the store.
 const REPLY_BATCHES: usize = 512;
-/// Likewise for added customers who are looked up in the table.
+/// A reply looks up at most this many added customers in the table, since each may need a read from the store.
 const REPLY_STRANGERS: usize = 1024;
-/// Rows leave the rest of a version's room to erasures, even if two embedders have each let in all that fits.
+/// Additions stop at this many roster changes, so that erasures have room even if two embedders both filled the
+/// intake's.
 const MAX_WITH_ADDITIONS: usize = MAX_ROSTER_CHANGES / 16 * 15;
 
 pub struct Reach {
@@ -30,9 +31,9 @@ pub struct Reach {
     /// Each customer once, in the order of their keys.
     pub touched: Vec<(CustomerKey, Touch)>,
     pub has_more: bool,
-    /// It has stopped at a row that [must wait](Draft::must_wait), which is no backlog.
+    /// The reply has stopped at a row that [must wait](Draft::must_wait). That does not count as a backlog.
     pub awaits_a_question: bool,
-    /// What it has stopped at, if another question will not get past that.
+    /// What the reply has stopped at, if asking again will not get past it.
     pub obstacle: Option<anyhow::Error>,
 }
 
@@ -46,7 +47,7 @@ impl Reach {
     }
 }
 
-/// Why a customer's value may have changed. The later includes the earlier.
+/// Why a customer's value may have changed. If there are several reasons, the one listed last here stands for all.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Touch {
     Erasure,
@@ -59,7 +60,7 @@ struct Stride {
     touch: Touch,
     customers: Vec<CustomerKey>,
     until: LogCursor,
-    /// The log had it before this question was sent.
+    /// The log had this step before the coordinator sent its present question.
     was_offered: bool,
     is_put_back_note: bool,
 }
@@ -104,7 +105,7 @@ impl Draft<'_> {
         })
     }
 
-    /// The bank's table may make up for lost rows, but never for lost erasures.
+    /// Whether this version's table contains all that the gap lost. The bank's never does, since it has no erasures.
     fn table_contains(&self, gap: Loss) -> bool {
         !self.home.is_bank && gap.last <= self.table.contains.stated
     }
@@ -118,7 +119,7 @@ impl Draft<'_> {
         Ok(())
     }
 
-    /// Finds the erased customers who still have a place, wherever in the log their erasures are.
+    /// At the bank: touches the erased customers who still have a place, wherever in the log their erasures are.
     fn touch_ended_places(&mut self, reach: &mut Reach) -> Result<()> {
         let digest = self.home.log.index().register().digest();
         if self.followed.vetted == Some(digest) {
@@ -168,7 +169,7 @@ impl Draft<'_> {
         }
     }
 
-    /// As many as fit, and whether that is all of them.
+    /// The next steps beyond the cursor, as many as fit in a reply, and whether that is all of them.
     fn strides(&self) -> (Vec<Stride>, bool) {
         let index = self.home.log.index();
         let (mut strides, mut until, mut rows) = (Vec::new(), self.since.clone(), 0);
@@ -180,7 +181,8 @@ impl Draft<'_> {
             }
             rows += step.len();
             step.advance(&mut until);
-            // The bank will end no place for an erasure that it has lost together with its key.
+            // If the bank has lost an erasure together with its key, it will never end that place, so treat it as a
+            // row.
             let is_lost =
                 step.erasure().is_some_and(|it| !self.home.is_bank && it.signer != self.home.bank_key);
             strides.push(Stride {
@@ -194,8 +196,8 @@ impl Draft<'_> {
         (strides, true)
     }
 
-    /// An unknown customer may have been added by the bank since this question was sent. Passing their row would tell
-    /// its sender too soon that it is served, so it waits for the next question.
+    /// Whether a step has a row for an unknown customer, whom the bank may have added since it sent this question.
+    /// Passing that row would tell its sender too soon that it is served, so it waits for the next question.
     fn must_wait(&self, stride: &Stride) -> bool {
         let changes = &self.followed.roster_changes;
         let is_unknown = |customer| {
@@ -222,7 +224,7 @@ impl Draft<'_> {
         uncertain.next().map(Into::into)
     }
 
-    /// The most roster changes that the bank could make of it.
+    /// The most roster changes that the bank could make of this step, or 0 while there is ample room.
     fn roster_changes_in(&self, stride: &Stride, reach: &Reach) -> usize {
         let is_ample = self.room(MAX_WITH_ADDITIONS) > bundle::changes::MAX_ROWS;
         if is_ample || !self.home.is_bank {
@@ -244,7 +246,7 @@ impl Draft<'_> {
 
     fn take_roster_changes(&self, reach: &mut Reach) {
         let changes = &self.followed.roster_changes;
-        // An added customer is noted in the store before the bank hears of them.
+        // An addition must be noted in the store before it is answered, so without the store none is.
         let most = if self.is_storeless { 0 } else { self.limit / 2 };
         let mut places = reach.answered..self.limited_to.unwrap_or(changes.len().min(reach.answered + most));
         let admitted = |places| changes.additions(places).filter(|it| self.is_admitted(&it.key));

@@ -11,11 +11,11 @@ pub const MAX_ROSTER_CHANGES: usize = 4 << 20;
 #[derive(Default)]
 pub struct RosterChanges {
     changes: Vec<Held>,
-    /// For each addition, its place among the changes.
+    /// For each addition, its index in `changes`.
     additions: Vec<u32>,
-    /// For each customer who is in a change, the place of their latest.
+    /// For each customer who has a change, the index of their latest.
     latest: HashMap<CustomerKey, u32>,
-    /// Of so many changes, this embedder knows for which additions the member has answered.
+    /// For this many of the changes, this embedder has checked which additions the member has already answered.
     pub checked: usize,
 }
 

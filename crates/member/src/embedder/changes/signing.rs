@@ -19,7 +19,7 @@ use super::{
 use crate::{consent_note::WITHDRAWN, embedder::sealed::Cells};
 
 pub struct Signed {
-    /// There are none if the cursor has not moved.
+    /// `None` if the cursor has not moved.
     pub changes: Option<wire::Changes>,
     /// The store no longer had some row's cells.
     pub lacks_cells: bool,
@@ -28,7 +28,7 @@ pub struct Signed {
 /// The rows that were fetched for some decisions.
 struct Found {
     blocks: Vec<(Rows, Cells)>,
-    /// For each decision that has one, its block and its line there.
+    /// For each decision whose row was fetched, the index of its block and of its line in that.
     places: Vec<Option<(usize, usize)>>,
     lacks_cells: bool,
 }
@@ -39,7 +39,7 @@ struct Line<'a> {
     position: Option<u64>,
 }
 
-/// In the order of their rows.
+/// A reply's changed rows, sorted by row.
 type Lines<'a> = Vec<(Row, Line<'a>)>;
 
 impl Decision {
@@ -52,7 +52,7 @@ impl Decision {
 }
 
 impl<'a> Line<'a> {
-    /// `fetched` has the cells of a logged row, if the version can read them.
+    /// The line for a contribution. `fetched` has the cells of a logged row, if the version can read them.
     fn of(contribution: &'a Contribution, fetched: Option<&'a [u8]>, nulls: &'a [u8]) -> Self {
         match contribution {
             Contribution::Logged(row) => Self { cells: fetched, position: fetched.map(|_| row.position) },
@@ -64,7 +64,8 @@ impl<'a> Line<'a> {
     }
 }
 
-/// A row of nulls shows no column, so the member can still say that it has no record. Returns whether any was withheld.
+/// Withholds every row that has values, for a member that has withdrawn its consent. A row of nulls shows no column, so
+/// it can still say that it has no record. Returns whether any was withheld.
 fn withhold_values(lines: &mut Lines) -> bool {
     let mut withheld = 0;
     for (_, line) in lines.iter_mut().filter(|(_, line)| line.cells.is_some_and(data::has_record)) {
@@ -154,7 +155,7 @@ impl Draft<'_> {
         })
     }
 
-    /// Returns the roster changes that it has made, and the changed rows.
+    /// Carries out the decisions. Returns the roster changes that they make, and the changed rows.
     fn apply<'a>(
         &mut self,
         decisions: &'a [Decision],

@@ -30,10 +30,11 @@ pub struct Question {
     roster_changes: Bytes,
 }
 
-/// The lock on it is held while a question about the active version is answered.
+/// The versions that the coordinator asks about. Its lock is held while a question on the active one is answered.
 #[derive(Default)]
 pub struct Told {
-    /// The first version of the latest question, but for those about the backlog. It is the active one, if that is asked about.
+    /// The first version in the latest question that was not about a backlog. That is the active one, if it was asked
+    /// about.
     first: Option<Followed>,
     /// The next version. It has a lock of its own, which is taken after the other, so that its backlog holds up no fresh row.
     next: Arc<Mutex<Option<Followed>>>,
@@ -45,10 +46,10 @@ pub struct Told {
 /// Which versions a call is about.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Scope {
-    /// The only one that is wanted.
+    /// The only version that is wanted.
     One,
     Both,
-    /// The active one, while the next has a backlog.
+    /// The active version alone, while the next one's backlog has calls of its own.
     Active,
     Backlog,
 }
@@ -65,13 +66,14 @@ pub struct Followed {
     pub(super) since: Cursor,
     asked_at: Instant,
     pub roster_changes: RosterChanges,
-    /// All of the log that any active version has had.
+    /// How much of the log has been served, under any version.
     pub(super) floor: CursorSet,
-    /// The whole log when the previous question was answered.
+    /// How far the log had come when the previous question was answered.
     pub(super) offered: LogCursor,
-    /// At the bank, the digest of a register whose erasures have all ended their customers' places in this version.
+    /// At the bank, the register's digest when all its erasures were last seen to have ended their places in this
+    /// version.
     pub(super) vetted: Option<Digest>,
-    /// The load carries on between questions, but only while they name this version, so that loads cannot pile up.
+    /// The version's load, which goes on between questions only while they name it, so that loads cannot pile up.
     pub(super) loading: Option<Loading>,
     pub(super) ahead: ReadAhead,
     /// The index's [sheddings](updates::Index::sheddings) when the log was last seen to have all that this version needs.
@@ -130,7 +132,7 @@ impl Scope {
 }
 
 impl Turn {
-    /// A call about the backlog first lets the reply for the active version end.
+    /// Takes the locks for a call of this scope. A call about the backlog first lets the active version's reply end.
     pub async fn wait(told: &Arc<Mutex<Told>>, scope: Scope) -> Self {
         let told = told.clone().lock_owned().await;
         let next = told.next.clone();
@@ -139,12 +141,12 @@ impl Turn {
         Self { told, next }
     }
 
-    /// The active one first.
+    /// The versions of this turn, the active one first.
     pub fn versions(&mut self) -> impl Iterator<Item = &mut Followed> {
         self.told.iter_mut().flat_map(|it| &mut it.first).chain(self.next.iter_mut().flat_map(|it| &mut **it))
     }
 
-    /// Whether no other question has taken the place of those that came at this moment.
+    /// Whether the questions that came at `asked_at` are still the latest.
     pub fn is_for(&mut self, asked_at: Instant) -> bool {
         self.told.as_ref().is_none_or(|it| it.asked_at == Some(asked_at))
             && self.versions().all(|it| it.asked_at == asked_at)
@@ -189,7 +191,7 @@ impl Turn {
                     .take(MAX_ROSTER_CHANGES - first)
                     .for_each(|it| followed.roster_changes.push(it));
             }
-            // The version's updates are being collected anew.
+            // A cursor that has gone back means that the version's updates are being collected anew.
             followed.vetted.take_if(|_| !since.covers(&followed.since));
             *slot = Some(Followed { since, floor, asked_at, ..followed });
         }

@@ -34,7 +34,7 @@ pub enum Decision {
     Give(Row, Contribution),
     /// The bank ends the customer's place.
     Remove(CustomerKey),
-    /// The bank gives the customer a new place. It finds their ID in the row that `named_in` stands for.
+    /// The bank gives the customer a new place. Their ID is read from the cells of the row `named_in`.
     Add {
         named_in: LoggedRow,
         life: Life,
@@ -45,7 +45,7 @@ pub enum Decision {
 #[derive(Clone, Copy)]
 pub struct Place {
     row: Row,
-    /// It is for another of the customer's lives than the one in this member's register.
+    /// The place on the roster is for another of the customer's lives than the one in this member's register.
     pub has_ended: bool,
 }
 
@@ -59,7 +59,7 @@ impl Home {
         History::new(customer, rows, index, index.register(), self.node.identity.name())
     }
 
-    /// The customer's value over these of their rows.
+    /// What to embed for a customer who has these `rows` in the log.
     pub fn contribution(
         &self,
         index: &Index,
@@ -68,7 +68,7 @@ impl Home {
         rows: &[LoggedRow],
     ) -> Contribution {
         let history = self.history(index, customer, rows);
-        // Their row may be among those that a repair has left to the table, and nulls would pass for it.
+        // The customer's row may be among those that a repair has left to the table, and nulls would pass for it.
         let may_be_lost = || {
             !self.is_bank
                 && history.winner(&table.contains).is_none_or(|it| history.judge(it) == Verdict::Ended)
@@ -76,7 +76,7 @@ impl Home {
                 && index.write_offs().iter().any(|it| it.in_table)
                 && table.may_have(customer)
         };
-        // A later table has the lost rows, and so may have a newer one than this.
+        // A later table has the lost rows, and so may have a newer row for a stranger than this version's table has.
         let may_be_outdated = || index.write_offs().iter().any(|it| it.in_table && !table.makes_up_for(it));
         match table.value(customer, &history, index.register()) {
             Given::Row(row) => Contribution::Logged(*row),
@@ -90,7 +90,8 @@ impl Home {
 }
 
 impl Draft<'_> {
-    /// The customer's place after the first `changes` of the version's roster changes, unless they are beyond the limit.
+    /// The customer's place after the version's first `changes` roster changes. `None` if the limit on new IDs refused
+    /// them.
     pub fn place(&self, index: &Index, customer: &CustomerKey, changes: usize) -> Option<Place> {
         let row = self.followed.roster_changes.row(&self.table.roster, customer, changes);
         let row = row.filter(|&row| !self.is_refused(customer, row))?;
@@ -196,7 +197,7 @@ impl Draft<'_> {
             _ if !place.has_ended => self.give(place, contribution, rows),
             // The bank is about to end this place.
             _ if touch == Touch::Erasure => None,
-            // It never will, so a row from after the erasure has no other.
+            // The bank has lost the erasure, and will never end this place. A row from after the erasure has no other.
             Contribution::Logged(_) if is_lost_at_bank() => Some(Decision::Give(place.row, contribution)),
             _ => Some(Decision::Give(place.row, Contribution::Withheld)),
         }

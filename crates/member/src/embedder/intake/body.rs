@@ -20,11 +20,11 @@ use super::request::{Refusal, malformed, unavailable};
 use crate::timers;
 
 const MAX_BODY_BYTES: usize = 256 << 20;
-/// Erasures share a room of their own, so that no uploads of rows hold them up. It fits a million IDs.
+/// The room that erasures share, apart from rows so that no upload holds them up. It fits a million IDs.
 const ERASURES_BYTES: usize = 32 << 20;
 /// A small body may grow as it is read, so it counts as this much while it is being taken.
 const LEAST_BODY_BYTES: usize = 2 << 20;
-/// If it is plain text, it need count only as so many times its length.
+/// A small body that is plain text need count only as this many times its length.
 const TEXT_GROWTH: usize = 16;
 
 pub struct Buffers {
@@ -57,7 +57,7 @@ impl Buffers {
         }
     }
 
-    /// `note_read` is told of each piece.
+    /// Reads a request's body, and takes room for it as it comes. `note_read` is told the size of each piece.
     pub async fn read(
         &self,
         request: Request<Body>,
@@ -67,7 +67,7 @@ impl Buffers {
             request.headers().get(header::CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
         self.require_to_fit(announced.unwrap_or(0))?;
         let shared = if request.uri().path() == "/v1/erasures" { &self.erasures } else { &self.shared };
-        // A stream that is left unread fills its connection's window, and so stalls the bodies that it waits for.
+        // An HTTP/2 stream must not wait for room. Left unread, it would stall the other bodies on its connection.
         let may_wait = request.version() < Version::HTTP_2;
         let (mut room, mut has_overflowed) = (shared.acquire_many(0).await.map_err(unavailable)?, false);
         let mut body = Vec::with_capacity(announced.unwrap_or(0).min(LEAST_BODY_BYTES));
@@ -86,7 +86,7 @@ impl Buffers {
                         all = self.overflow.acquire() => all.map(|it| (room, has_overflowed) = (it, true)),
                     }
                 };
-                // The runtime must not make room that is there look as if it were not.
+                // `unconstrained` keeps Tokio's budget from making free room look taken.
                 let taken = if may_wait { Some(taking.await) } else { unconstrained(taking).now_or_never() };
                 let no_room =
                     || unavailable("other submissions fill this embedder's memory; send this again");
@@ -97,8 +97,8 @@ impl Buffers {
         Ok((body.into(), room))
     }
 
-    /// Only the embedder that parses a body holds this. If one that forwards it did too, two that forward to each other at
-    /// a takeover could each wait for the other's room.
+    /// Takes room for a small body to grow as it is parsed. An embedder that only forwards a body takes none, or two
+    /// that forward to each other at a takeover could each wait for the other's room.
     pub async fn room_to_grow(&self, body: &[u8]) -> Result<Room<'_>, Refusal> {
         let counted = match body.len() < LEAST_BODY_BYTES && str::from_utf8(body).is_ok() {
             true => LEAST_BODY_BYTES.min(body.len() * TEXT_GROWTH),

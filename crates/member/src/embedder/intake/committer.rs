@@ -22,7 +22,7 @@ type Waiting = (Vec<Admitted>, Tenure, oneshot::Sender<Result<Vec<Appended>, Ref
 #[derive(Clone, Default)]
 pub struct Committer {
     line: Arc<Line<Waiting>>,
-    /// When the commit began that is under way.
+    /// When the commit that is under way began.
     began: Arc<Mutex<Option<Instant>>>,
 }
 
@@ -43,7 +43,7 @@ impl Committer {
             let (group, tenure) = (self.line.take(usize::MAX).await, home.log.tenure());
             let (mut admitted, mut replies) = (Vec::new(), Vec::new());
             for (some, admitted_in, reply) in group {
-                // Another writer may have taken its room since.
+                // This was admitted in an earlier tenure, and another writer may have taken its room since.
                 if Some(admitted_in) != tenure {
                     reply.send(Err(deposed())).ok();
                     continue;
@@ -57,7 +57,7 @@ impl Committer {
             let appended = home.log.append_in(tenure, &submissions).await.map_err(|error| refusal_of(&error));
             *self.began.lock() = None;
             drop(reservations);
-            // The bank may already have been told how far this embedder came.
+            // A stopping embedder acknowledges nothing more, since it may already have told the bank how far it came.
             let appended = if home.closed.is_cancelled() {
                 Err(unavailable("this embedder is stopping"))
             } else {
@@ -73,7 +73,7 @@ impl Committer {
 }
 
 impl Intake {
-    /// Returns the submission's position, once it may be acknowledged.
+    /// Commits one submission, and returns its position once it may be acknowledged.
     pub async fn commit(
         &self,
         posted: &Posted<'_>,
@@ -85,13 +85,14 @@ impl Intake {
         self.require_record_of(posted).await.map(|()| position)
     }
 
-    /// A repair needs no gateway. If it is lost, the loss that it made up for is open again.
+    /// Waits until a gateway has recorded the submission. A repair needs none: if it is lost, its gap simply reopens.
     pub(super) async fn require_record_of(&self, posted: &Posted<'_>) -> Result<(), Refusal> {
         let unless_repair = posted.repair_after.is_none().then_some(posted.id);
         self.home.until_recorded(unless_repair).await.map_err(unavailable)
     }
 
-    /// Holds the submission's room. That is counted from the writer's memory, so this must follow the takeover.
+    /// Reserves the submission's room on the roster. The writer counts that in memory, so this must follow the
+    /// takeover.
     pub(super) async fn admit(&self, submission: Submission) -> Result<Admitted, Refusal> {
         match self.headroom.reserve(&self.home, &submission).await {
             Ok(reservation) => Ok((reservation.noted_in(submission), Some(reservation))),
@@ -106,7 +107,7 @@ impl Intake {
         }
     }
 
-    /// They go into one batch, side by side.
+    /// Commits the submissions side by side in one batch, and returns each one's position.
     pub(super) async fn append(
         &self,
         submissions: Vec<Admitted>,
@@ -133,7 +134,7 @@ impl Intake {
         rows.into_iter().enumerate().map(outcome).collect()
     }
 
-    /// While the loss is open a journal may yet bring the ID back, so the caller should try again.
+    /// The refusal of a submission whose ID may be lost. It is a 503 while a journal may yet bring the ID back.
     fn may_be_lost(&self, through: u64) -> Refusal {
         let (status, if_sent) = match self.home.log.index().gap() {
             Some(_) => (

@@ -15,8 +15,8 @@ use crate::timers;
 
 /// The store's word that a TOML file, or the lack of one, is not out of date.
 ///
-/// Submissions to a bucket go by a recent one, and so save a call. Whatever a run has noted since, a submission that had come
-/// a moment earlier would have been read in the same way. The word ends once another version is served.
+/// Submissions to a bucket rely on a recent approval, and so save a call. That is safe, since one that had come a
+/// moment earlier would have been read in the same way. An approval ends once another version is served.
 pub struct Approval {
     of: (Option<Digest>, Option<SignedVersion>),
     asked_at: Instant,
@@ -24,7 +24,7 @@ pub struct Approval {
 }
 
 impl Intake {
-    /// An embedder's machine need not have the table, only its TOML file if it has one.
+    /// How to read an update's rows. An embedder's machine need not have the table, only its TOML file if it has one.
     pub async fn description(&self) -> Result<Description, Refusal> {
         let found = self.read_description().await?;
         let wanted = (found.as_ref().map(Description::shape), self.home.served_version());
@@ -38,7 +38,7 @@ impl Intake {
         Ok(if has_other_customer_id { found.beside_other_customer_id() } else { found })
     }
 
-    /// While submissions keep coming, none of them need ask the store.
+    /// Renews the [`Approval`] while submissions keep coming, so that none of them need ask the store.
     pub(super) async fn keep_description_approved(self: Arc<Self>) {
         loop {
             sleep(timers::RENEW_APPROVAL_EVERY).await;
@@ -57,7 +57,7 @@ impl Intake {
         found.transpose().map_err(|error| unavailable(error.to_string()))
     }
 
-    /// Returns whether the table has had a `customer_id` beside its column of IDs.
+    /// Asks the store for an [`Approval`]. Returns whether the table has had a `customer_id` beside its column of IDs.
     async fn seek_approval(&self, found: Option<&Description>) -> Result<bool, Refusal> {
         let (of, asked_at) = ((found.map(Description::shape), self.home.served_version()), Instant::now());
         let verdict = self.ask_the_store_about(found).await;

@@ -70,7 +70,7 @@ impl Intake {
                 self.commit(posted, self.erasure([posted.id, digest], keys, bounds, None), tenure).await?;
             return Ok(json!({ "rows": rows, "position": position, "unknown": self.unknown(ids).await }));
         };
-        // It was first made long ago, so the rows that have been served since may be later.
+        // A repaired erasure was first made long ago, so it ends no member's row. Those served since may be later.
         bounds.values_mut().for_each(|it| it.ends = 0);
         let (ToErase { standing, returned }, made_by) = match posted.first_at {
             Some(FirstAt::Position(position)) => (self.date_erasures(position, keys).await?, position),
@@ -92,8 +92,9 @@ impl Intake {
         Ok(json!({ "rows": rows, "position": position, "unknown": self.unknown(ids).await }))
     }
 
-    /// A row of the bank's adds a customer again only if it knew of the erasure, whatever its position. The exception is
-    /// a row above `made_by`, which is where a lost erasure was first made, or else the end of its loss.
+    /// Makes the submission of an erasure. A row of the bank's adds a customer again only if it knew of the erasure,
+    /// whatever its position. The exception is a row above `made_by`: where a lost erasure was first made, or else the
+    /// end of its loss.
     fn erasure(
         &self,
         [id, body]: [Digest; 2],
@@ -113,7 +114,7 @@ impl Intake {
     /// How far each member of the served version has been served. The pings may be old, or may not reach this embedder, so
     /// the newest entry in the bank's store counts too.
     ///
-    /// No member's row passes by its position. That comes from the member's clock, and says nothing of which came first.
+    /// No bound has an `after`, since a member's positions come from its own clock and cannot show which came first.
     async fn bounds_of_members(&self) -> BTreeMap<String, ErasureBounds> {
         let mut furthest = self.home.gateways().furthest.subscribe();
         let is_pinged = timeout(timers::PING_AWAITED_FOR, furthest.changed()).await.is_ok();
@@ -136,13 +137,14 @@ impl Intake {
             && pinged.contents.is_some()
             && stored.cursors.keys().all(|&version| version <= pinged.version);
         let others = stored.floors.keys().filter(|_| !is_current);
-        // So may a gateway that has yet to read of the switch's end.
+        // During a switch the pings may name one too, from a gateway that has yet to read of the switch's end.
         let is_switching = is_pinged && (pinged.decided.is_some() || pinged.contents.is_none());
         let stays = |member: &&String| !is_switching || self.home.node.charter.member(member).is_some();
         pinged.cursors.keys().chain(others).filter(stays).map(bounds).collect()
     }
 
-    /// An erasure stands even for these, since an older version or a later file may have the customer.
+    /// The IDs that the served version and the log do not know. They are erased anyway, since another version may have
+    /// them.
     async fn unknown(&self, ids: Vec<Named>) -> Vec<CustomerId> {
         let (home, Some(version)) = (self.home.clone(), self.home.served_version()) else {
             return Vec::new();

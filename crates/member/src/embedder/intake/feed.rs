@@ -30,7 +30,7 @@ pub struct Waiting {
     id: Digest,
     body: Digest,
     made_after: Option<u64>,
-    /// For its position and its warnings. Dropping it hands the submission back.
+    /// Takes the submission's position and warnings. Dropping it hands the submission back, to be taken by itself.
     reply: oneshot::Sender<(Result<u64, Refusal>, Read)>,
 }
 
@@ -42,7 +42,7 @@ struct Read {
 }
 
 impl Intake {
-    /// `None` if the submission must be taken by itself.
+    /// Takes a submission of one CSV row as part of a group. `None` if it must be taken by itself.
     pub async fn take_lone_row(&self, posted: &Posted<'_>) -> Option<Result<Value, Refusal>> {
         let row = LoneRow::of(&posted.body).filter(|_| posted.repair_after.is_none())?;
         let (body, (reply, replied)) = (Digest::of(&posted.body), oneshot::channel());
@@ -122,7 +122,7 @@ impl Intake {
     }
 }
 
-/// Leaves out those that must be read by themselves.
+/// Reads a group's rows, those with the same header together. It leaves out any that must be read by themselves.
 fn read_together(
     group: Vec<Waiting>,
     read: impl Fn(&[&LoneRow]) -> Option<(Rows, Vec<Vec<Doubt>>)>,

@@ -34,15 +34,15 @@ use crate::timers;
 const PIECE_BYTES: usize = 1 << 20;
 /// How often one call may find that the writer has changed.
 const TURNS: usize = 6;
-/// It is forwarded only in the first of those. After a change of settings, the last claim's address may lead to an embedder
-/// that does not know it for its own, and so denies for ever that it is the writer.
+/// A call is forwarded only in this many of its [`TURNS`]. After a change of settings, the last claim's address may
+/// lead to an embedder that does not know it for its own, and so denies for ever that it is the writer.
 const FORWARDED_TURNS: usize = 3;
-/// A commit on a sound writer takes less time than so many listings.
+/// A commit on a sound writer takes less time than this many listings.
 const LISTINGS_PER_COMMIT: u32 = 10;
 
 #[derive(Default)]
 pub struct Forwarding {
-    /// Held while the way is sought, so that all the calls that wait share one search.
+    /// Held while the writer is sought, so that all the calls that wait share one search.
     way: tokio::sync::Mutex<Way>,
     deposed_at: Mutex<Option<Instant>>,
     /// The latest writer that this embedder may take over from.
@@ -107,8 +107,8 @@ impl OtherWriter {
     }
 }
 
-/// Whether this embedder would do better than a writer whose commit has taken so long. If the store is as slow here, it
-/// would only add a takeover to the wait, and then be deposed in its turn.
+/// Whether the writer's `commit` has taken too long, while the store answers promptly here. If the store is as slow
+/// here, this embedder would only add a takeover to the wait, and then be deposed in its turn.
 async fn is_stuck(commit: Duration, log: &UpdateLog) -> bool {
     commit > timers::LONGEST_COMMIT
         && matches!(timeout(commit / LISTINGS_PER_COMMIT, log.find_writer()).await, Ok(Ok(())))
@@ -117,7 +117,7 @@ async fn is_stuck(commit: Duration, log: &UpdateLog) -> bool {
 impl Intake {
     /// Has a submission taken by the writer, which this embedder may have to become.
     pub async fn submit(&self, posted: &Posted<'_>) -> Result<Value, Refusal> {
-        // A repair is the operator's word on this embedder's store.
+        // A repair is never forwarded, since the operator has vouched only for this embedder's store.
         let may_forward = posted.repair_after.is_none() && posted.call != Call::EndRepair;
         let mut may_be_applied = None;
         for turn in 0..TURNS {
@@ -149,7 +149,8 @@ impl Intake {
         ))
     }
 
-    /// The writer knows of a submission without asking the store. But it may be the one that no gateway reaches.
+    /// Answers `/v1/served`. The writer can without the store, so it is asked first. If no gateway reaches it, this one
+    /// answers.
     pub async fn served_anywhere(&self, posted: &Posted<'_>, position: u64) -> Result<Value, Refusal> {
         let until = Instant::now() + timers::GATEWAYS_AWAITED_FOR;
         if let Some(writer) = self.other_writer().await
@@ -166,7 +167,7 @@ impl Intake {
         if log.tenure().is_some() { Ok(()) } else { log.find_writer().await.map_err(unavailable) }
     }
 
-    /// `None` if this embedder is the writer, or had better become it.
+    /// The writer to forward to. `None` if this embedder is the writer, or had better become it.
     async fn other_writer(&self) -> Option<Arc<OtherWriter>> {
         if self.home.log.tenure().is_some() {
             return None;
@@ -193,7 +194,8 @@ impl Intake {
         writer.is_well(&self.home.log).await.then_some(writer)
     }
 
-    /// Two embedders that cannot reach each other take turns, each long enough to commit something.
+    /// Becomes the writer. If just deposed, it waits first, so that two that cannot reach each other each get to
+    /// commit.
     pub(super) async fn take_over(&self) -> Result<Tenure, Refusal> {
         let (log, deposed_at) = (&self.home.log, *self.forwarding.deposed_at.lock());
         if let Some(tenure) = log.tenure() {
@@ -210,7 +212,7 @@ impl Intake {
         log.take_over_if(may_end).await.map_err(|error| refusal_of(&error))
     }
 
-    /// Takes a submission here.
+    /// Takes a submission at this embedder, which becomes the writer if it is not.
     async fn take(&self, posted: &Posted<'_>) -> Result<Value, Refusal> {
         let _growth = self.buffers.room_to_grow(&posted.body).await?;
         let taken = match posted.call {
@@ -237,8 +239,9 @@ impl Intake {
         self.take(posted).await
     }
 
-    /// The embedder that the coordinator turns to takes over, so that rows reach the bank without being read from the store.
-    /// It waits until it has the served version's table. Until then it cannot answer, and the coordinator may turn away again.
+    /// Takes over the log when the coordinator begins to ask this embedder, so that rows reach the bank without a read
+    /// of the store. It first waits for the served version's table, since until then it cannot answer and may be
+    /// dropped again.
     pub(super) async fn write_while_asked(self: Arc<Self>) {
         let (mut questions, mut is_due) = (self.home.questions.subscribe(), true);
         loop {
@@ -259,7 +262,8 @@ impl Intake {
     }
 }
 
-/// A 4xx says that nothing was applied, which is not known once the writer has failed with the submission in its hands.
+/// Replaces a 4xx by the earlier `doubt`, if any. A 4xx says that nothing was applied, but a writer that failed may
+/// have.
 fn unless_in_doubt(answer: Result<Value, Refusal>, doubt: Option<Refusal>) -> Result<Value, Refusal> {
     answer.map_err(|refusal| doubt.filter(|_| refusal.0.is_client_error()).unwrap_or(refusal))
 }

@@ -4,8 +4,8 @@
 //! The intake therefore refuses it. Additions and withdrawals may use only three quarters of the room, which keeps the rest
 //! for erasures.
 //!
-//! The writer counts the room in its memory. An earlier writer's submission may still be on its way to the store. That
-//! reserve absorbs a small one, and a large one has noted its room in [its intent](commit::writer).
+//! The writer counts the room in its memory. An earlier writer's submission may still be on its way to the store. The
+//! last quarter absorbs a small one, and a large one has noted its room in [its intent](commit::writer).
 
 use std::sync::{
     Arc,
@@ -22,7 +22,7 @@ use updates::{Index, Made, Submission, Tally};
 use crate::embedder::{Home, changes::MAX_ROSTER_CHANGES};
 
 const MAX_WITH_ADDITIONS: usize = MAX_ROSTER_CHANGES / 4 * 3;
-/// The most room that is held without being counted.
+/// Up to this many rows may be on their way to the log before each submission's changes are counted exactly.
 const MAX_UNCOUNTED: usize = 1 << 16;
 
 #[derive(Debug, thiserror::Error)]
@@ -37,7 +37,7 @@ pub struct NoRoom {
 
 #[derive(Default)]
 pub struct Headroom {
-    /// With the manifest of its version.
+    /// The count of roster changes, and the digest of the manifest of the version that it is for.
     tally: Arc<Mutex<(Digest, Tally)>>,
     reading: Mutex<Option<Arc<Reading>>>,
     /// The room that is held for submissions on their way to the log.
@@ -62,7 +62,7 @@ struct Reading {
 }
 
 impl Headroom {
-    /// It fails with [`NoRoom`], or because the changes so far cannot be counted.
+    /// Reserves room for a submission. It fails with [`NoRoom`], or because the changes so far cannot be counted.
     pub async fn reserve(&self, home: &Arc<Home>, submission: &Submission) -> Result<Reservation> {
         let Some(version) = home.served_version().filter(|_| home.is_bank) else {
             return Ok(Reservation::new(&self.reserved, 0));
@@ -106,14 +106,14 @@ impl Headroom {
         .await
     }
 
-    /// So that a version's first submission need not wait for the store.
+    /// Reads the served version's changes so far, so that its first submission need not wait for the store.
     pub async fn read_ahead(&self, home: &Home) {
         if let Some(version) = home.served_version().filter(|_| home.is_bank) {
             self.reading(home, &version, usize::MAX).await.ok();
         }
     }
 
-    /// It may be behind by so many rows.
+    /// The version's changes so far. They are read anew once the index has taken in over `rows_behind` rows since.
     async fn reading(
         &self,
         home: &Home,
@@ -121,7 +121,7 @@ impl Headroom {
         rows_behind: usize,
     ) -> Result<Arc<Reading>> {
         let mut last = self.reading.lock().await;
-        // Before the store, since a row leaves the index only once its change has been made.
+        // The index is read before the store, since a row leaves the index only once its change has been made.
         let (rows, taken_in) = {
             let index = home.log.index();
             (index.len(), index.taken_in())
@@ -155,7 +155,7 @@ impl Drop for Reservation {
     }
 }
 
-/// By the newest entry in the bank's store.
+/// What the version has made of the log, by the newest entry in the bank's store.
 async fn made_in(home: &Home, version: Version) -> Result<Made> {
     let summary = Shelf(home.store.clone()).newest().await?.summary;
     let changes = summary.cursors.get(&version).into_iter().flatten().map(|it| it.roster_changes).max();

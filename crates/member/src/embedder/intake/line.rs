@@ -13,7 +13,7 @@ pub struct Line<T> {
     joined: Notify,
 }
 
-/// Dropping it drops its item, unless that has been taken.
+/// An item's place in the queue. Dropping it drops the item, unless that has been taken.
 #[must_use]
 pub struct Place<'a, T>(&'a Line<T>, u64);
 
@@ -32,7 +32,7 @@ impl<T> Line<T> {
         Place(self, *count)
     }
 
-    /// Waits for at least one, and returns the first to have come.
+    /// Waits for an item, and takes up to `most` of them, the oldest first.
     pub async fn take(&self, most: usize) -> Vec<T> {
         loop {
             let taken = {
@@ -49,7 +49,7 @@ impl<T> Line<T> {
 
 impl<T> Drop for Place<'_, T> {
     fn drop(&mut self) {
-        // It is freed once the lock is.
+        // The item is dropped only after the lock is released.
         let _item = self.0.waiting.lock().1.remove(&self.1);
     }
 }

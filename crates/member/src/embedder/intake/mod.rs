@@ -57,7 +57,7 @@ pub struct Intake {
     owner: Arc<Owner>,
     buffers: body::Buffers,
     parsers: Arc<Semaphore>,
-    /// The last token that the file had, and when that reading began.
+    /// The digest of the last token that was found in the file, and when that reading began.
     good_token: Mutex<Option<(Digest, Instant)>>,
     approval: Mutex<Option<description::Approval>>,
     feed: line::Line<feed::Waiting>,
@@ -157,8 +157,9 @@ impl Intake {
         Ok(self.home.log.index().submission(id))
     }
 
-    /// Makes this embedder the writer, if it is fit to be. A repair is the operator's word that this is the member's store,
-    /// even if it lacks the served version. A writer need not ask, since its commit fails in any store but its own.
+    /// Makes this embedder the writer, if its store has the served version. A repair skips that check, since the
+    /// operator vouches for the store. So does one that is the writer already, since its commit fails in any store but
+    /// its own.
     async fn prepare_to_write(&self, is_repair: bool) -> Result<Tenure, Refusal> {
         self.require_contact()?;
         let tenure = self.home.log.tenure().filter(|_| !self.home.lack.is_seen());

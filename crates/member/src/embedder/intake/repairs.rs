@@ -29,7 +29,7 @@ struct Repair {
     in_table: bool,
 }
 
-/// How the log knows a file again.
+/// What the log recognises a file by.
 #[derive(Clone, Copy)]
 struct File {
     body: Digest,
@@ -40,7 +40,7 @@ struct File {
 #[derive(Clone, Copy, PartialEq)]
 pub enum FirstAt {
     Position(u64),
-    /// Than whatever has survived from inside the loss.
+    /// The rows are older, or newer, than whatever has survived from inside the loss.
     Older,
     Newer,
     /// The repair began when the journals had put back all that is known to be lost. The rows go below that.
@@ -68,7 +68,8 @@ impl FirstAt {
 #[derive(Default)]
 pub struct ToErase {
     pub standing: Vec<CustomerKey>,
-    /// The bank may have sent a row for these since they were erased. That stays, but the members' earlier rows must not.
+    /// Those for whom the bank may have sent a row since their erasure. That row stays, but members' earlier rows must
+    /// not.
     pub returned: Vec<CustomerKey>,
 }
 
@@ -79,7 +80,7 @@ impl Intake {
         Ok(json!({ "lost": index.gap(), "recovered": index.recovered(), "has_erasures": self.home.is_bank }))
     }
 
-    /// Only the bank can say whether more is lost than the log shows.
+    /// Says what a repair must make up for. Only the bank's nodes can tell whether more is lost than the log shows.
     pub async fn begin_repair(&self) -> Result<Value, Refusal> {
         let has_word = self.home.gateways().has_word;
         let mut reply = self.lost().await?;
@@ -123,8 +124,8 @@ impl Intake {
         let (likeness, pieces) = blocking(move || (Likeness::of(&pieces), pieces)).await;
         let position = self.place(first_at, gap, after, File { body: digest, likeness }, &pieces).await?;
         let submission = blocking(move || {
-            // The files of one repair share a position, and the newest comes first. But rows that came with no `First-At`
-            // keep out none that have one.
+            // The files of one repair share a position and come newest first, so a customer who has a row there keeps
+            // it. The exception is a row that came with no `First-At`, which gives way to one that has it.
             let is_placed = matches!(first_at, Some(FirstAt::Position(_) | FirstAt::Newer));
             let gives_way = |it: &LoggedRow| is_placed && it.undated_from.is_some() && !it.is_estimated;
             // A file that is called `newer` lies at the end of the loss, and is still newer than one from beyond that.
@@ -211,8 +212,9 @@ impl Intake {
         }
     }
 
-    /// A revision, or a number with a digit missing, would put a change below all that the log has. One with a digit too
-    /// many would put it above what is acknowledged from now on.
+    /// Refuses a position that the log cannot have given out. A revision, or a number with a digit missing, would put a
+    /// change below all that the log has. One with a digit too many would put it above what is acknowledged from now
+    /// on.
     ///
     /// A loss ends where the last survivor's knowledge does, so any position from there to the present may be true.
     fn require_given_out(&self, position: u64) -> Result<(), Refusal> {
@@ -228,8 +230,9 @@ impl Intake {
         })
     }
 
-    /// From where a file must be ordered against what has survived, and the kept tables between there and `after`.
-    /// That is the gap's start, unless the log has the same rows below a table that is older than the gap.
+    /// The position from which a file must be ordered against what has survived, and the kept tables' positions from
+    /// there to `after`. It is the gap's start, unless the log has the same rows below a table that is older than the
+    /// gap.
     async fn span_of(&self, file: File, gap: u64, after: u64) -> Result<(u64, Vec<u64>), Refusal> {
         let home = self.home.clone();
         let mut tables = BTreeSet::from_iter(home.positions_of_kept_tables().await.map_err(unavailable)?);
@@ -241,8 +244,9 @@ impl Intake {
         Ok((first, tables.range(first..after).copied().collect()))
     }
 
-    /// A file that the log still has, and whose rows have since been replaced, was either never lost or was sent again.
-    /// So may any file be, if the log has had one that it would not know again.
+    /// Refuses a file that the log still has, if a later row has replaced one of its rows. It was either never lost or
+    /// sent again, and nothing tells which. Any file may be such a one, if the log has had one that it would not
+    /// recognise.
     async fn require_not_replaced(
         &self,
         file: File,
@@ -278,7 +282,8 @@ impl Intake {
         })
     }
 
-    /// Rows that come without their old position would outrank whatever has survived from inside their span.
+    /// Refuses rows with no old position if a row or a table has survived from inside their span, which they would
+    /// outrank.
     async fn require_nothing_inside(
         &self,
         span: Loss,
@@ -307,9 +312,9 @@ impl Intake {
         })
     }
 
-    /// For an erasure that was first acknowledged at this position. Those of the customers' erasures up to there that the log
-    /// has are signed again, so that the bank's later rows follow them although they are handed in anew. That begins no new
-    /// life, so the members' rows stay. It returns those for whom neither this erasure nor a later one has come back.
+    /// Repairs an erasure that was first acknowledged at this position. The customers' erasures up to there that the
+    /// log has are signed again, so that the bank's later rows follow them even when handed in anew. That begins no new
+    /// life, so the members' rows stay. Returns those for whom neither this erasure nor a later one has come back.
     pub async fn date_erasures(
         &self,
         position: u64,
@@ -338,8 +343,8 @@ impl Intake {
         Ok(ToErase { returned, standing: Vec::new() })
     }
 
-    /// It leaves out those who have been erased since the loss. An erasure that has come back from within the loss does not
-    /// do, since a later one of the same customer may not have.
+    /// Those of the customers who have not been erased since the loss. An erasure that has come back from within the
+    /// loss is not enough, since a later one of the same customer may still be lost.
     pub async fn left_to_erase(&self, after: u64, customers: Vec<CustomerKey>) -> Result<ToErase, Refusal> {
         let home = self.home.clone();
         home.log.look().await.map_err(unavailable)?;

@@ -17,7 +17,7 @@ use updates::Deposed;
 use super::{Intake, body::Room, repairs::FirstAt};
 use crate::timers;
 
-/// No client is told this. The embedder is not the writer, and has applied nothing.
+/// This embedder is not the writer, and has applied nothing. Only other embedders get this status, and no client.
 pub const DEPOSED: StatusCode = StatusCode::MISDIRECTED_REQUEST;
 const FORWARDED_HEADERS: [&str; 4] = ["idempotency-key", "made-after", "repair-after", "first-at"];
 
@@ -52,15 +52,15 @@ impl Call {
 /// A call as it was sent.
 pub struct Posted<'a> {
     pub call: Call,
-    /// All of it but the body, for the writer.
+    /// The call without its body, ready to be forwarded to the writer.
     pub head: Piece,
     /// The submission's ID, if its sender gave it one.
     pub named: Option<Digest>,
     pub id: Digest,
-    /// The sender vouches that it first sent this ID after the log had reached this position. Nothing but a named
-    /// submission outside a repair has one, since no other can be the retry of one whose ID is lost.
+    /// The sender vouches that it first sent this ID after the log had reached this position. It is set only for a
+    /// named submission outside a repair, since no other can be the retry of one whose ID is lost.
     pub made_after: Option<u64>,
-    /// It is part of a repair, and older than all that the log has above this position.
+    /// Set if the call is part of a repair. Its rows are older than all that the log has above this position.
     pub repair_after: Option<u64>,
     /// In a repair, what the operator knows of when these rows were first acknowledged.
     pub first_at: Option<FirstAt>,
@@ -69,7 +69,7 @@ pub struct Posted<'a> {
 }
 
 impl Intake {
-    /// The file is read again and again, so tokens rotate without a restart.
+    /// Checks the call's token. The file is read again and again, so tokens rotate without a restart.
     pub async fn authorize(&self, shown: Option<header::HeaderValue>) -> Result<(), Refusal> {
         let refusal = || {
             Refusal(
@@ -99,7 +99,7 @@ impl Intake {
         Ok(())
     }
 
-    /// `note_read` is told of each piece of the body.
+    /// Reads a call's headers and body. `note_read` is told the size of each piece of the body.
     pub async fn receive(
         &self,
         request: Request<Body>,
@@ -148,7 +148,7 @@ pub fn deposed() -> Refusal {
     Refusal(DEPOSED, Deposed.to_string())
 }
 
-/// For an error of the log's.
+/// The refusal for an error from the log.
 pub fn refusal_of(error: &anyhow::Error) -> Refusal {
     if error.is::<Deposed>() { deposed() } else { unavailable(error) }
 }

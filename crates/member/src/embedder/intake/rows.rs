@@ -25,12 +25,12 @@ const EXPORT_AFRESH: &str =
 /// A body that has been decoded, which may take a hundred times its length.
 struct Parsed {
     digest: Digest,
-    /// Each fits one reply to the coordinator.
+    /// The rows, in pieces that each fit one reply to the coordinator.
     pieces: Vec<Rows>,
     /// Each row's customer.
     sent: Arc<CustomerList>,
     warnings: Vec<String>,
-    /// Holding it for as long as the pieces bounds their memory.
+    /// The parser's permit. It is held for as long as the pieces are, which bounds their memory.
     parser: OwnedSemaphorePermit,
 }
 
@@ -105,7 +105,7 @@ impl Intake {
             // No column is left out, since a version that was made under another charter may read it.
             let pieces = source.and_then(|it| it.whole_rows(is_bank, &sealed.binner, PART_ROWS));
             let pieces = match pieces {
-                // A feed may have had nothing to say.
+                // An empty submission is no error, since a feed may have had nothing to say.
                 Err(error) if error.is_empty() && !is_repair => {
                     let (pieces, sent, warnings) =
                         (Vec::new(), Arc::new(CustomerList::from_iter([])), Vec::new());
@@ -123,7 +123,8 @@ impl Intake {
         .await
     }
 
-    /// Rows that were taken once are acknowledged again, although the version that is served now would refuse them.
+    /// Returns the refusal, unless the log already has these rows. A retry is acknowledged even if today's version
+    /// refuses it.
     async fn refuse(
         &self,
         posted: &Posted<'_>,
@@ -151,7 +152,8 @@ impl Intake {
         )
     }
 
-    /// `train` can return before a ping has named its version here. So if a later one is signed, this waits for that.
+    /// Whether another version is served now. `train` can return before a ping says so, so if one is signed, this
+    /// waits.
     async fn is_replaced(&self, version: &SignedVersion) -> bool {
         let highest = signed::highest(&self.home.store).await.ok();
         let replaced = async {

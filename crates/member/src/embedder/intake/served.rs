@@ -36,8 +36,8 @@ pub struct Outcome {
     /// How many rows crossed an erasure, so that nobody can tell which came first.
     withheld: usize,
     withheld_ids: Vec<CustomerId>,
-    /// How many rows were for no known customer. The bank's add theirs, and another member's wait for theirs. Of that
-    /// member's embedders, only the one that the coordinator asks knows whom the bank has added.
+    /// How many rows were for no known customer. The bank's rows add such customers, and another member's wait for
+    /// them. Of that member's embedders, only the one that the coordinator asks knows whom the bank has added.
     unmatched: Option<usize>,
 }
 
@@ -65,7 +65,8 @@ enum Fate {
 }
 
 impl Intake {
-    /// With an ID, it also checks that the log still has that submission.
+    /// Waits `until` then for the gateways to serve this position. Given an ID, it checks that the log has that
+    /// submission.
     pub async fn served(
         &self,
         mut position: u64,
@@ -122,14 +123,14 @@ impl Intake {
         (reaches(&served) && (!self.home.is_bank || reaches(&kept_by_others))).then_some(revision)
     }
 
-    /// Of a submission for this one customer, if that takes no look at their rows.
+    /// The outcome of a submission for this one customer, if it is known without a look at their rows.
     pub fn plain_outcome(&self, customer: &CustomerKey) -> Option<Outcome> {
         let table = self.home.served_table()?;
         is_plain(&self.home.log.index(), &table, customer)
             .then(|| Outcome { unmatched: Some(0), ..Outcome::default() })
     }
 
-    /// Of the submission at this position. Its rows are fetched if they are needed, unless their customers were just `sent`.
+    /// The outcome of the submission at this position. Any IDs to report come from `sent`, or else from the store.
     pub async fn outcome(&self, position: u64, sent: Option<Arc<CustomerList>>) -> Result<Outcome> {
         let home = self.home.clone();
         let customers = blocking(move || home.log.index().customers_at(position)).await;
@@ -240,7 +241,7 @@ impl Intake {
         Ok(json!({ "customer_ids": lacking }))
     }
 
-    /// Each sealed customer's ID comes from the table, or else from a row that is withheld.
+    /// The sealed customers for whom the member is missing. Each ID comes from the table, or else from a withheld row.
     async fn withheld_on_the_roster(&self, table: Arc<VersionTable>) -> Result<Vec<CustomerId>> {
         let home = self.home.clone();
         let (mut ids, logged) = blocking(move || {
@@ -267,7 +268,7 @@ impl Intake {
 }
 
 impl Home {
-    /// It is `None` for an ordinary row of a known customer.
+    /// What has become of a customer's row at this position. `None` for an ordinary row of a known customer.
     fn fate(
         &self,
         index: &Index,
@@ -325,7 +326,7 @@ impl Home {
     }
 }
 
-/// Whether they are on the roster, and were never erased.
+/// Whether the customer is on the sealed roster, and was never erased.
 fn is_plain(index: &Index, table: &VersionTable, customer: &CustomerKey) -> bool {
     index.register().of(customer).is_empty() && table.sealed_row(customer, index.register()).is_some()
 }
