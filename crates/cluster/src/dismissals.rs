@@ -1,19 +1,19 @@
-//! The gateways' keys that have met their [`commit::rollout::dismissal`], as the bank's store lists them.
+//! The list in the bank's store of the gateways' keys that have been [dismissed](commit::rollout::dismissal).
 
 use charter::Digest;
 
 use crate::store::{Store, StoreError};
 
 const FOLDER: &str = "dismissed";
-/// A leader dismisses at most one key a second, so an older one's lease has run out.
+/// How many keys are listed. A leader dismisses at most one a second, so any older key's lease has run out.
 pub const KEPT: usize = 1000;
 
-/// What stands for a gateway's key in the ledger.
+/// The number that stands for a gateway's ledger key in the list of dismissals.
 pub fn tag(key: &str) -> u64 {
     tag_of(Digest::of(key.as_bytes()))
 }
 
-/// The tags, oldest first.
+/// The tags of the dismissed keys, the oldest first.
 pub async fn read(store: &Store) -> Result<Vec<u64>, StoreError> {
     Ok(store.series(FOLDER).list().await?.into_iter().map(|(_, digest)| tag_of(digest)).collect())
 }

@@ -25,13 +25,13 @@ use std::{fmt, str::FromStr, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-/// A writer that takes over waits this long, and a busy one lists the claims twice as often.
+/// How long a listing of the claims holds. A writer that takes over waits this long, and a busy one lists twice in it.
 pub const LEASE: Duration = Duration::from_millis(600);
 
 const ROUNDS_PER_NUMBER: u64 = 1000;
 const MAX_RANKED_NUMBER: u64 = 1 << 48;
 
-/// The default is below every claim that is made.
+/// A writer's bid for the right to write. The highest wins, and the default is below every one that is made.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Claim {
     round: u64,
@@ -53,7 +53,8 @@ pub enum Call {
     Look,
     ListClaims,
     Claim(Claim),
-    /// If the sequence has leases, wait until all from before the claim have run out. Then give up unless still in the seat.
+    /// If the sequence has leases, wait until all from before the claim have run out. Then give up unless still
+    /// leading.
     Outwait,
     Vote(Claim),
     /// Wait for a random time, to let another writer finish.
@@ -64,7 +65,7 @@ pub enum Call {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Stage {
-    /// A writer that has been passed finds that out before it disturbs its successor.
+    /// The first look, so that a writer that has been passed finds that out before it disturbs its successor.
     Starting,
     Ranking,
     Claiming,
@@ -85,14 +86,14 @@ pub struct Put {
 }
 
 impl Put {
-    /// A claim ranks by the number for which it was made, too. So it is above one that a restore has taken away, whose
-    /// writer may yet put one more vote.
+    /// Begins a put. Its claim also ranks by `number`, so it is above one that a restore has removed, whose writer may
+    /// yet put one more vote.
     pub fn new(number: u64, random: u64) -> Self {
         let least = Claim { round: number.min(MAX_RANKED_NUMBER) * ROUNDS_PER_NUMBER, writer: random };
         Self { least, claim: least, stage: Stage::Starting }
     }
 
-    /// The claim is the one under which this writer's last object was chosen, or that of a vote for these very bytes.
+    /// Skips to the vote, under the claim that got this writer's last object chosen, or that of a vote for these bytes.
     #[must_use]
     pub fn under(self, claim: Claim) -> Self {
         Self { claim, stage: Stage::Voting, ..self }
@@ -110,13 +111,13 @@ impl Put {
         }
     }
 
-    /// In place of [`Self::done`], for a vote that had both a lease and the seat.
+    /// Call this in place of [`Self::done`] for a vote that had both a lease and the seat, and so needs no listing.
     pub fn voted_under_lease(&mut self) {
         assert_eq!(self.stage, Stage::Voting);
         self.stage = Stage::Chosen;
     }
 
-    /// The call has been made. `highest` is the highest claim that it showed, if any.
+    /// Moves on once the [call](Self::call) has been made. `highest` is the highest claim that it showed, if any.
     pub fn done(&mut self, highest: Option<Claim>) {
         let highest = highest.unwrap_or_default();
         self.stage = match self.stage {
@@ -133,7 +134,7 @@ impl Put {
             Stage::Outwaiting => Stage::Claimed,
             Stage::Claimed => Stage::Voting,
             Stage::Voting => Stage::Voted,
-            // A claim that a restore has taken away would not be outranked by the next.
+            // A lower claim fails too. A restore has then removed this one, and the next writer need not rank above it.
             Stage::Voted if highest != self.claim => Stage::Outranked,
             Stage::Voted | Stage::Chosen => Stage::Chosen,
             Stage::Outranked => Stage::Starting,

@@ -25,14 +25,14 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::ledger::{directory::Directory, keys};
 
-/// It is three pay runs' worth, and well within the quotas that these calls share with the questions and the pings.
+/// The most that is sent or fetched this way. It is well within the quotas that these calls share with pings.
 const BYTES: Rate = Rate::per_second(12 << 20);
 /// An embedder that is this many entries behind the leader misses the oldest.
 const QUEUED_ENTRIES: usize = 4;
 const SEND_TIMEOUT: Duration = Duration::from_secs(2);
 const SEND_RETRY: Duration = Duration::from_millis(200);
 const DIRECTORY_REREAD: Duration = Duration::from_secs(5);
-/// The store would hardly take longer.
+/// How long a fetch may take. The store would hardly take longer.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(200);
 
 type Connection = RecentEntriesClient<Channel>;
@@ -56,7 +56,7 @@ impl Sender {
         Self { entries, pace: TokenBucket::new(BYTES), _task }
     }
 
-    /// It waits for nothing.
+    /// Queues an entry for the embedders, unless it is too large or over the rate. It waits for nothing.
     pub fn send(&mut self, entry: &Stored) {
         if self.pace.charge(0).is_none()
             && let bytes = entry.to_bytes()
@@ -117,7 +117,7 @@ impl Fetcher {
         Self { node, turn: 0, connection: None, pace: TokenBucket::new(BYTES) }
     }
 
-    /// What one of the embedders at these addresses says that these entries are, or nothing.
+    /// Fetches these entries from one of the embedders at these addresses, or nothing. The caller must verify them.
     pub async fn fetch(&mut self, addresses: &[String], revisions: RangeInclusive<u64>) -> Vec<Bytes> {
         if self.pace.charge(0).is_some() {
             return Vec::new();

@@ -33,13 +33,13 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub type Connection = EmbedderClient<Channel>;
 
-/// It keeps its connections, so that the two votes of a switch close at about the same moment.
+/// Calls the mirrors. It keeps its connections, so that the two votes of a switch close at about the same moment.
 pub struct Voters {
     node: Arc<Node>,
     connections: Mutex<BTreeMap<String, Connection>>,
 }
 
-/// Asks about the vote under this token, and closes it if given the word.
+/// Asks a mirror about the vote under this token, and closes that vote if given `begun`.
 pub async fn ask(mut connection: Connection, token: u64, begun: Option<&Begun>) -> Result<Vote> {
     let request = wire::VoteRequest { token, begun_json: begun.map(wire::json).unwrap_or_default() };
     let reply = timeout(CALL_TIMEOUT, connection.vote(request)).await??.into_inner();
@@ -68,7 +68,7 @@ impl Voters {
         chosen.try_into().ok()
     }
 
-    /// Returns once a decided switch may be activated. The bank's store must have its copy of the record already.
+    /// Closes the votes, and returns once the switch may be activated. The bank's store must already have the record.
     pub async fn close(&self, ledger: &Ledger, decided: &Record) -> Result<()> {
         if decided.serving.next.as_ref().is_none_or(|next| next.voters.is_none()) {
             return Ok(());
@@ -86,7 +86,7 @@ impl Voters {
                 retry::until_ok(RETRY, || ask(connection.clone(), token, Some(&begun))).await;
             })));
         }
-        // If neither answers for a lease, no gateway goes by their votes alone any longer.
+        // One closed vote is enough. If neither mirror answers for a whole lease, no gateway goes by their votes alone.
         select_all(closing).await.0?.ok();
         Ok(())
     }
@@ -107,7 +107,8 @@ impl Voters {
     }
 
     async fn poll(&self, address: &str) -> Result<Voter> {
-        // Dropped while connecting, a call would leave a dead connection for the next.
+        // The call has its own task. If it were dropped while connecting, it would leave a dead connection for the
+        // next.
         let vote = tokio::spawn(ask(self.connect(address).await?, 0, None)).await??;
         Ok(Voter { address: address.to_owned(), token: vote.token })
     }

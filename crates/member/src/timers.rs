@@ -66,7 +66,7 @@ pub const FLOOR_WRITE_SPACING: Duration = Duration::from_millis(25);
 pub const RECENT_ENTRY_KEPT_FOR: Duration = Duration::from_secs(5);
 /// How long the leader's call waits for a mirror's disk to take a gateway's dismissal, which the store has too.
 pub const DISMISSAL_WRITE_AWAITED_FOR: Duration = Duration::from_millis(500);
-/// The least time between two writes of the floor to the member's store, and how long a refused one is put off.
+/// The least time between two writes of the floor to the member's store, whether or not the first succeeded.
 pub const STORE_WRITE_SPACING: Duration = Duration::from_secs(1);
 /// How long a question waits for news, or for a look at the store.
 pub const NEWS_AWAITED_FOR: Duration = Duration::from_secs(1);

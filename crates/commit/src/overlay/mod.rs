@@ -34,12 +34,12 @@ pub struct Origin {
     pub members: Vec<String>,
     pub bank: MemberId,
     pub cursors: Vec<Cursor>,
-    /// The bank's log had updates when the version was made, so it may have had erasures.
+    /// Whether the bank's log had updates when the version was made, and so may have had erasures.
     pub follows_updates: bool,
 }
 
 impl Origin {
-    /// `bank` is the name of the label holder, which no amendment changes.
+    /// The origin of a version's overlay. `bank` is the name of the label holder, which no amendment changes.
     pub fn of(publication: &Publication, bank: &str) -> Self {
         let contents = &publication.manifest.contents;
         let members = MemberSet::all(contents.members.len()).iter();
@@ -86,7 +86,7 @@ impl Head {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Summary {
-    /// The sequence number of the ledger's record that it was made under.
+    /// The sequence number of the ledger's record under which the entry was made.
     pub record: u64,
     /// A member's *floor* is all of its log that any version has had while it was active. It covers every update that has
     /// been reported as served.
@@ -130,7 +130,7 @@ impl Summary {
         self.below_floors(origin, self.cursors(origin))
     }
 
-    /// The same, if the version's members stood at these cursors.
+    /// The members that would be [behind](Self::behind) in this version, if they stood at these cursors.
     pub fn below_floors(&self, origin: &Origin, cursors: &[Cursor]) -> MemberSet {
         let members = (0..).map(MemberId).zip(origin.members.iter().zip(cursors));
         let below = members.filter(|(_, (name, cursor))| !self.floor(name).is_covered_by(&cursor.log));
@@ -157,7 +157,8 @@ impl Summary {
         }
     }
 
-    /// A member that is behind counts as missing, so nothing of its log is served, and its floor need not rise.
+    /// Raises the floors to this version's cursors, except for a member that is behind. That one counts as missing, so
+    /// nothing of its log is served.
     fn raise_floors_to(&mut self, origin: &Origin, keys: &PresentKeys) {
         for (member, Cursor { log, .. }) in origin.members.iter().zip(self.cursors(origin).to_vec()) {
             if !log.is_empty() && keys.counts(member, &log) && self.floor(member).is_covered_by(&log) {

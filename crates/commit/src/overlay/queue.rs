@@ -12,16 +12,16 @@ use super::Offer;
 /// A member is not asked about a version while so many of its offers wait, or so many rows.
 const MOST_OFFERS: usize = 8;
 const MOST_ROWS: usize = 8 * SHARE;
-/// An entry takes no further offer for the active version once it has so many of that member's rows. All members' backlogs
-/// in the next version together get at least as many. The time to judge an entry is time that every fresh row waits.
+/// The most rows of one member's that an entry takes for the active version, give or take an offer. All backlogs
+/// together get at least as many. Every fresh row waits while an entry is judged, so entries must be small.
 pub const SHARE: usize = 32_768;
-/// Entries that are far apart, as on a slow store, give the backlogs so many rows for each second since the last. That
-/// lengthens a fresh row's wait by a part of what it is anyway.
+/// The backlogs' share grows by this many rows for each second since the last entry. On a slow store, that lengthens a
+/// fresh row's wait only in proportion to what it is anyway.
 pub const BACKLOG_ROWS_A_SECOND: f32 = 200_000.0;
 pub const LARGEST_SHARE: usize = 4 * SHARE;
-/// What the backlogs get while there are no fresh rows.
+/// How many rows an entry takes from the backlogs while there are no fresh rows.
 pub const IDLE_SHARE: usize = 8 * SHARE;
-/// So many of a member's rows for the next version, beyond those for the active one, are no backlog.
+/// A member may have this many more rows waiting for the next version than for the active one, and have no backlog.
 pub const NO_BACKLOG: usize = 4096;
 
 /// One member's offers for one version. Each begins where the one before it ends.
@@ -55,7 +55,7 @@ impl<C> Queue<C> {
         self.0.push_back(offer);
     }
 
-    /// Takes offers until it has so many `rows`. If they do not follow on from this cursor, they are all dropped.
+    /// Takes offers until it has this many `rows`. If the queue does not follow on from `since`, it is emptied instead.
     pub fn take(&mut self, since: &Cursor, rows: usize) -> Vec<Offer<C>> {
         if self.0.front().is_some_and(|first| first.since != *since) {
             self.0.clear();

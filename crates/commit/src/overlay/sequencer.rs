@@ -17,9 +17,9 @@ const ROWS_FOR_A_SECOND: u32 = 20_000;
 const PATIENCE_WITH_ROWS: Duration = Duration::from_secs(12);
 const CUSTOMERS_FOR_A_SECOND: u32 = 200_000;
 const LONGEST_PATIENCE: Duration = Duration::from_secs(60);
-/// [`PATIENCE`] for one that a rollback has already waited for in vain, and that has yet to send anything for it.
+/// Replaces [`PATIENCE`] for a member that a rollback has already waited for in vain, and that has sent nothing since.
 const PATIENCE_AFTER_EXCUSAL: Duration = Duration::from_secs(1);
-/// A switch keeps the gap between entries that it began in for this long. With a slow store it would not find another.
+/// How long no entry is drafted after a switch's first step. With a slow store, the second would find no other gap.
 const GAP_KEPT_FOR: Duration = Duration::from_secs(3);
 /// Backlogs give way for this long after an entry has had rows for the active version.
 const FRESH_FOR: Duration = Duration::from_secs(2);
@@ -30,10 +30,10 @@ pub struct Wanted {
     pub record: u64,
     pub active: Option<Origin>,
     pub next: Option<Origin>,
-    /// Oldest first.
+    /// The kept versions, the oldest first.
     pub kept: Vec<Version>,
     pub is_rollback: bool,
-    /// On the next version's roster.
+    /// How many customers are on the next version's roster.
     pub customers: u32,
     /// The member that the next version was signed without, by its place there.
     pub excused: Option<MemberId>,
@@ -119,7 +119,7 @@ pub struct Judging {
     pub lacks_the_next: bool,
 }
 
-/// An entry that is to be written. A member's offers for one version are in order.
+/// An entry that is to be written. A member's offers for one version come in the order of their cursors.
 #[derive(Clone, Debug)]
 pub struct Draft<C> {
     pub revision: Revision,
@@ -135,7 +135,7 @@ pub struct Sequencer<C> {
     head: Head,
     announced: Head,
     wanted: Wanted,
-    /// By the member's name. None is empty.
+    /// The offers that wait for an entry, by member's name and version. No queue is empty.
     queues: BTreeMap<(String, Version), Queue<C>>,
     /// When an entry with rows for the active version was last drafted.
     fresh_at: Option<Moment>,
@@ -166,8 +166,8 @@ pub struct Sequencer<C> {
 }
 
 impl<C> Sequencer<C> {
-    /// `head` is the later of the ledger's and the store's. Pass `lost` if the entries up to it cannot be read, and
-    /// every member will be asked for all of its changes again.
+    /// Starts from `head`, the later of the ledger's and the store's. Pass `lost` if the entries up to it cannot be
+    /// read, and every member will be asked for all of its changes again.
     pub fn new(head: Head, announced: Head, lost: bool) -> Self {
         Self {
             head,
@@ -217,7 +217,8 @@ impl<C> Sequencer<C> {
         self.questions_about(member, |_| true)
     }
 
-    /// What to ask this member now about the `chosen` versions. It is nothing while too many of its changes to one of them wait.
+    /// What to ask this member now about the `chosen` versions. That is nothing while its queue for one of them is
+    /// full.
     pub fn questions_about(&self, member: &str, chosen: impl Fn(Version) -> bool) -> Vec<Question> {
         let summary = &self.head.summary;
         let question = |(origin, place): (&Origin, MemberId)| {
@@ -259,7 +260,7 @@ impl<C> Sequencer<C> {
         self.on_backlog(member, offers)
     }
 
-    /// Takes in a reply that says nothing of whether the active version is moving. If one offer is a lie, none is taken.
+    /// Takes in a reply about the next version's backlog alone. If one of its offers is a lie, none is taken.
     pub fn on_backlog(&mut self, member: &str, mut offers: Vec<Offer<C>>) -> Result<(), Misconduct> {
         let (summary, wanted) = (&self.head.summary, &self.wanted);
         let has_old_floor = !summary.floor(member).iter().all(|it| wanted.keys.counts(member, it));
@@ -285,7 +286,8 @@ impl<C> Sequencer<C> {
         }
         for offer in offers {
             let Question { version, member: place, .. } = offer.question;
-            // An offer that it was to follow may have been dropped since the member was asked.
+            // Keep it only if it still follows on. The offer before it may have been dropped since the member was
+            // asked.
             if self.wanted.origin(version).is_some_and(|it| *self.end(member, it, place) == offer.since) {
                 if Some(version) == self.next_version() {
                     self.rows_for_next.retain(|&(of, _), _| of == version);
@@ -299,7 +301,7 @@ impl<C> Sequencer<C> {
     }
 
     /// The next entry, if there is anything to write. It must go to the store only if its revision is free. Then call
-    /// [`Self::on_written`], or if that was taken, start afresh with a new sequencer.
+    /// [`Self::on_written`]. If the revision was taken, start afresh with a new sequencer.
     pub fn draft(&mut self, now: Moment) -> Option<Draft<C>> {
         self.draft_for(&Judging::default(), now)
     }
@@ -337,8 +339,8 @@ impl<C> Sequencer<C> {
                 summary.vetted.retain(|&it| it != origin.version);
             }
         }
-        // A new leader's first entry has no rows. It claims the sequence, so that no earlier leader can take the
-        // revision of an entry with rows. That would cost this leader the state of its alerts.
+        // A new leader's first entry has no rows, and only claims the sequence. If an earlier leader took the revision
+        // of an entry with rows, this one would have judged them in vain, and would have to load its alerts again.
         self.queues.retain(|(_, version), _| self.wanted.origin(*version).is_some());
         let is_claim = !self.has_written && self.head.revision > Revision(0) && self.has_replies();
         let offers = if is_claim { Vec::new() } else { self.take_offers(&mut summary, revision, now) };
@@ -383,7 +385,7 @@ impl<C> Sequencer<C> {
         offers
     }
 
-    /// Those of a member's offers that go into the entry. The backlogs have `room` for so many more rows.
+    /// Takes those of a member's offers that go into the entry. `room` is how many more rows the backlogs may have.
     fn choose(&mut self, member: &str, summary: &Summary, room: &mut usize) -> Vec<Offer<C>> {
         let is_imminent = self.imminent().is_some();
         let (Wanted { active, next, .. }, queues) = (&self.wanted, &mut self.queues);
@@ -466,21 +468,21 @@ impl<C> Sequencer<C> {
         self.wanted.active.iter().for_each(|active| summary.raise_floors_to(active, &self.wanted.keys));
     }
 
-    /// The entry that was last drafted is in the store, with this digest.
+    /// Notes that the entry which was last drafted is in the store, with this digest.
     pub fn on_written(&mut self, digest: Digest) {
         let summary = self.writing.take().expect("an entry was drafted");
         self.head = Head { revision: self.head.revision.next(), digest, summary };
         (self.has_written, self.restarting) = (true, false);
     }
 
-    /// The ledger was found to hold this head, or has just taken it.
+    /// Notes that the ledger was found to hold this head, or has just taken it.
     pub fn on_announced(&mut self, head: Head) {
         self.announced = head;
     }
 
     /// The head to write to the ledger, if any. One that would put a member behind, as when lost entries are being made
-    /// again, is held back: for [`PATIENCE`], and if that member is the bank, until it has caught up in
-    /// the active version or the next. So is one that would take back a member's answers for added customers.
+    /// again, is held back for [`PATIENCE`]. So is one that would take back a member's answers for added customers. If
+    /// the member is the bank, it is held back until that has caught up in the active version or the next.
     pub fn announcement(&mut self, now: Moment) -> Option<Head> {
         if self.restarting || self.head.revision <= self.announced.revision {
             return None;
@@ -491,8 +493,9 @@ impl<C> Sequencer<C> {
             loses_one |= after.iter().any(|member| !before.contains(member));
             loses_the_bank |= after.contains(origin.bank) && !before.contains(origin.bank);
         }
-        // A bank whose store has lost the active version never catches up in it, and no switch is allowed until the
-        // next version is announced. Gateways then refuse until the switch. One that was only interrupted is waited for.
+        // A bank whose store has lost the active version never catches up in it, and no switch is allowed until a head
+        // with the next version is announced. So announce it once the bank has stopped moving. Gateways refuse until
+        // the switch.
         let next = self.wanted.next.as_ref().filter(|_| self.is_bank_at_a_stand);
         loses_the_bank &= next.is_none_or(|next| self.head.summary.behind(next).contains(next.bank));
         let waited = self.awaited_for_announcement.observe((self.announced.revision, loses_the_bank), now);
@@ -565,7 +568,8 @@ impl<C> Sequencer<C> {
         Err(late.iter().map(|member| next.members[member.index()].clone()).collect())
     }
 
-    /// The same, for one of a switch's two steps. Each needs a gap between entries, so none is begun from one to the next.
+    /// [Allows](Self::allow_switch) one of a switch's two steps. Both need a gap between entries, so after the first no
+    /// entry is drafted until the second, or for [`GAP_KEPT_FOR`].
     pub fn allow_phase(&mut self, version: Version, phase: Phase, now: Moment) -> Result<(), Vec<String>> {
         let allowed = self.allow_switch(version, now);
         self.gap_kept_since = (allowed.is_ok() && phase == Phase::Switching).then_some(now);

@@ -16,11 +16,11 @@ use fixedbitset::FixedBitSet;
 /// What a gateway has applied of one version, as far as one member's backlog depends on it.
 #[derive(Clone, Copy, Debug)]
 pub struct Applied<'a> {
-    /// In the member's log.
+    /// How far the member's log has been applied.
     pub cursor: &'a LogCursor,
     /// How many rows there are, with those of the customers whom the bank has added.
     pub rows: u32,
-    /// Added customers have the same rows wherever this is the same.
+    /// Identifies how added customers' rows are numbered. Snapshots that agree in this give each the same row.
     pub numbering: u64,
 }
 
@@ -30,15 +30,16 @@ pub struct Listing {
     pub through: LogCursor,
     pub changed: Vec<u32>,
     pub erased: Vec<u32>,
-    /// If some are for customers off the sealed roster, the first added row that the member was not asked about.
+    /// If some updates are for customers off the sealed roster, the first added row that the member was not asked
+    /// about.
     pub unasked_from: Option<u32>,
-    /// Some erase or withdraw a customer off the sealed roster.
+    /// Some update erases or withdraws a customer off the sealed roster.
     pub removes_others: bool,
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct Backlog {
-    /// It lists the batches that `through` has and `since` lacks.
+    /// The backlog lists the batches that `through` has and `since` lacks.
     since: LogCursor,
     through: LogCursor,
     numbering: u64,
@@ -61,7 +62,7 @@ impl Backlog {
         self.listed(applied).unwrap_or(applied.cursor)
     }
 
-    /// Takes in what follows [`Self::reach`].
+    /// Adds a listing of the updates that follow [`Self::reach`].
     pub fn extend(&mut self, applied: Applied, listing: &Listing) {
         if self.listed(applied).is_none() {
             let (since, through) = (applied.cursor.clone(), applied.cursor.clone());
@@ -82,7 +83,7 @@ impl Backlog {
         self.changed.contains(row.0 as usize) || self.erased.contains(row.0 as usize) || self.is_unasked(row)
     }
 
-    /// This has a meaning only in the bank's backlog.
+    /// Whether an update may have erased this row's customer. Only the bank's backlog can have erasures.
     pub fn may_erase(&self, row: Row) -> bool {
         self.erased.contains(row.0 as usize) || self.removes_others && self.is_unasked(row)
     }

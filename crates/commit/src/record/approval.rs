@@ -71,7 +71,7 @@ impl Record {
         }
     }
 
-    /// Prepares for a run that an operator has ordered. Any but the candidate's adoption takes its place.
+    /// Prepares for a run that an operator has ordered. Unless it adopts the waiting candidate, that is turned down.
     pub(super) fn make_way_for(&mut self, run: &mut Run) {
         let waiting = self.set_aside.as_ref().map(|it| it.id);
         run.approval.take_if(|approval| run.job != Job::Refresh || Some(approval.run) != waiting);

@@ -44,17 +44,18 @@ pub struct Record {
     pub draw: Option<Draw>,
     /// What the members are asked to remember about the draws.
     pub draw_note: Option<DrawNote>,
-    /// It is there if some members were away when the notes were last heard.
+    /// What the members' notes on the draws have shown so far. It is kept only while some member's note is unheard.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub absences: Option<Absences>,
     /// The digests of the towers of every version that was kept when a draw was last found to say the opposite of
     /// the true labels.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub suspect_towers: Vec<Digest>,
-    /// The version that was served then. Towers that a refresh brings back from it, or from before it, are suspect too.
+    /// The version that was served when that was found. Towers that a refresh brings back from it or before are suspect
+    /// too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub suspect_through: Option<Version>,
-    /// The highest number ever offered for signing. None is offered twice.
+    /// The highest version number ever offered for signing. None is offered twice.
     pub numbered: Version,
     pub serving: Serving,
     pub nights: Nights,
@@ -63,7 +64,7 @@ pub struct Record {
     /// The charter under which towers were last trained and not served.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub towers_failed_under: Option<Digest>,
-    /// The one under which new ones were last served. A refresh puts a later charter on the same towers.
+    /// The charter under which new towers were last served. A refresh puts a later charter on the same towers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub towers_served_under: Option<Digest>,
     /// When the served version was published, by the wall clock.
@@ -75,10 +76,10 @@ pub struct Record {
     pub auc_verdicts: u64,
     /// The reports that stand, oldest first.
     pub reports: Vec<ReportEntry>,
-    /// Whether it has ever been put back from the bank's copy. See [`Self::restored`].
+    /// Whether the record has ever been put back from the bank's copy. See [`Self::restored`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_restored: bool,
-    /// The release of the leader that wrote it. Programs that meet only in the ledger are held to the rule by this.
+    /// The release of the leader that wrote the record, so that programs which meet only here can tell if they may.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub release: Option<String>,
 }
@@ -126,10 +127,11 @@ pub enum Phase {
     Announced,
     /// Gateways are giving up their leases.
     Switching,
-    /// All have, and there is no way back. Once the bank's store has a copy of this, no restored ledger can give a lease.
+    /// Every gateway has given up its lease, for good. Once the bank's store has a copy of this, no restored ledger can
+    /// give one.
     Yielded,
-    /// That copy was made, so whoever finds this may finish the switch. The store has a copy of this too before any client
-    /// can see the version.
+    /// The bank's store has its copy of `Yielded`, so whoever finds this may finish the switch. The store gets a copy
+    /// of this phase too before any client can see the version.
     Decided,
 }
 
@@ -204,7 +206,7 @@ impl Record {
         self.runs.last_mut().filter(|run| run.outcome.is_none()).expect("a run is active")
     }
 
-    /// The number of the run that was ordered under this one. It differs only after a restore.
+    /// The present number of the run that was `ordered` under this number. The two differ only after a restore.
     pub fn number_of(&self, ordered: RunId) -> RunId {
         self.runs.iter().find(|run| run.ordered_as == Some(ordered)).map_or(ordered, |run| run.id)
     }
@@ -250,15 +252,15 @@ impl Record {
         }
     }
 
-    /// Starts a night's run. Each training shows the bank more of the members' columns, and spends their consent. So one
-    /// that fails begins the interval again too, and the nights after it bring the served model up to date.
+    /// Starts a night's run. Each training shows the bank more of the members' columns, and spends their consent. So
+    /// even one that fails begins the interval between trainings again, and the nights after it refit the served model.
     pub fn start_night(&mut self, run: Run, night: Night) {
         self.refit_nights = if matches!(run.job, Job::Train { .. }) { 0 } else { self.refit_nights + 1 };
         self.nights.mark(night);
         self.push_run(Run { is_exempt: run.job == Job::Refresh, ..run });
     }
 
-    /// Counts the active run once, since all of its terms reach the same verdict.
+    /// Counts the active run's verdict on the AUC. It does so only once, since all of a run's terms reach the same one.
     pub fn count_auc_verdict(&mut self) {
         self.auc_verdicts += u64::from(!std::mem::replace(&mut self.run_mut().is_judged_on_auc, true));
     }
@@ -348,7 +350,7 @@ impl Record {
         // An adoption that halts or fails a gate leaves the candidate waiting, since today's data may be at fault.
         let is_adoption = self.adopted().is_some();
         let run = self.run_mut();
-        // One that halted before its first step has cost the members nothing.
+        // A training that halted before its first step has cost the members nothing, and so does not count as failed.
         if run.committed_step() > Step(0) && !matches!(outcome, Outcome::Served | Outcome::Cancelled) {
             self.towers_failed_under = Some(run.charter);
         }
@@ -370,9 +372,9 @@ impl Record {
             || self.chain.extends(other.chain.head()).is_err()
     }
 
-    /// Turns the bank's copy of a lost record into one that gateways will go on from. The copy may
-    /// lack the last write, which they may have seen. The mark keeps a coordinator that has seen the ledger empty
-    /// from taking the consortium for a new one.
+    /// Turns the bank's copy of a lost record into one that gateways will go on from. Its sequence skips the last
+    /// write, which the copy may lack and they may have seen. It is marked, so that nobody takes the consortium for a
+    /// new one.
     #[must_use]
     pub fn restored(self) -> Self {
         Self { sequence: self.sequence + 2, was_restored: true, ..self }

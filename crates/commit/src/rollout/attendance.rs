@@ -31,8 +31,8 @@ impl Attendance {
         self.counted_until < Some(unbroken_since)
     }
 
-    /// Call this once the floor has been raised to whatever was needed. If the store was, pass when it was `asked`.
-    /// A gateway that yields in a switch is still listed, so the `term` runs on.
+    /// Notes a read of the record, once the floor has been raised as far as needed. If that took the store, pass when
+    /// it was `asked`. A gateway that yields in a switch is still listed, so the `term` runs on.
     pub fn on_read(&mut self, read: Reading, asked: Option<Moment>, term: Duration) {
         self.counted_until = Some(read.began).max(asked).max(read.renewed_at.map(|at| at + term));
     }

@@ -27,17 +27,18 @@ pub struct Sighting {
 pub enum Decision {
     Wait(Delay),
     Enter(Phase),
-    /// Once one of the [`super::votes`] has closed, if the switch has voters.
+    /// Activate the version. If the switch has voters, first close one of their [`super::votes`].
     Activate,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Delay {
-    /// For these gateways, or for there to be any.
+    /// Waiting for these gateways, or for there to be any.
     Gateways(Vec<String>),
-    /// For this long, until any lease that the ledger may have forgotten has run out.
+    /// Waiting this long, until any lease that the ledger may have forgotten has run out.
     ForgottenLeases(Duration),
-    /// For these members to catch up in the next version, as [`crate::overlay::Sequencer::allow_switch`] reports.
+    /// Waiting for these members to catch up in the next version, as [`crate::overlay::Sequencer::allow_switch`]
+    /// reports.
     Updates(Vec<String>),
 }
 
@@ -55,17 +56,17 @@ pub struct Rollout {
     pub vouched_since: Option<Moment>,
     /// How long the ledger has lately taken over a write. That much of a gateway's silence is not its own.
     pub write_time: Duration,
-    /// Only rollbacks are timed.
+    /// For how long the version has been announced. Only rollbacks are timed.
     announced: UnchangedTimer<Option<Version>>,
     first_ready: UnchangedTimer<Option<Version>>,
-    /// A switch is postponed only once, or a gateway that comes and goes could put it off for ever.
+    /// The last version whose switch was postponed. That happens once, or a flapping gateway could put it off for ever.
     postponed: Option<Version>,
     /// The sequence number of the record under which every gateway was last seen to have yielded, and the connection
     /// over which they were.
     yields: Option<(u64, Moment)>,
-    /// The sequence number of a [`Phase::Yielded`] that this leader wrote itself, to the very ledger that showed those yields.
-    /// No lease is left that could have been forgotten. One that it only finds there proves no such thing,
-    /// since it may come from a backup, after which the switch was put off and leases were given again.
+    /// The sequence number of a [`Phase::Yielded`] that this leader wrote itself, over the connection that showed the
+    /// yields. That proves that no forgotten lease is left. One that it only finds in the ledger does not: it may come
+    /// from a backup, after which the switch was put off and leases were given again.
     yielded: Option<u64>,
 }
 
@@ -104,7 +105,7 @@ impl Rollout {
         sightings.into_iter().filter(expired).collect()
     }
 
-    /// `None` if no version is announced. The last listing must have begun after `record` was written.
+    /// The roll-out's next step, or `None` if no version is announced. The last listing must be later than `record`.
     pub fn decide(&mut self, record: &Record, now: Moment) -> Option<Decision> {
         let next = record.serving.next.as_ref()?;
         let version = Some(next.publication.version);
@@ -119,8 +120,8 @@ impl Rollout {
         })
     }
 
-    /// The ledger has taken this record from this leader, and so has the bank's store. `unbroken_since` must have been
-    /// read after the ledger's reply.
+    /// Notes that the ledger and the bank's store have taken this leader's record. `unbroken_since` must have been read
+    /// after the ledger's reply.
     pub fn on_written(&mut self, record: &Record, unbroken_since: Moment) {
         let yields = self.yields.take().map(|(sequence, connection)| (sequence + 1, connection));
         let is_own =
@@ -137,7 +138,8 @@ impl Rollout {
         began: Moment,
         now: Moment,
     ) -> Vec<String> {
-        // After a restore, its entry may be an old one that lacks some of its mirrors, or the only trace of a later revision.
+        // After a restore, a gateway's entry may be an old one that lacks some mirrors, or the only trace of a later
+        // revision.
         let is_current = self.lists_every_lease(record, began);
         let patience = super::dismissal::DISMISSED_AFTER.max(2 * self.longest_silence());
         let is_overdue = |(name, watched): (&String, &mut Watched)| {

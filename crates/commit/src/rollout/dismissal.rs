@@ -11,7 +11,7 @@
 //! | the gateway finds later | the gateway first registers its address, and then reads the store too |
 //! | starts later, with its disk and the store both put back | the gateway's [`Suspicion`] has it hear the members' floors first |
 //!
-//! A reply that names the version and logs nothing has no acknowledgement to wait for. So it waits for a mirror's answer to a
+//! A reply that names the version and logs nothing gets no acknowledgement. It waits instead for a mirror's answer to a
 //! ping, or for a read of the ledger.
 
 use std::{
@@ -24,15 +24,16 @@ use std::{
 
 use crate::Moment;
 
-/// A dismissal costs a gateway that was only slow a read of the store, in which it answers nothing.
+/// The silence after which a gateway may be dismissed. One that was only slow then answers nothing for one store read.
 pub(super) const DISMISSED_AFTER: Duration = Duration::from_millis(1500);
 
-/// Shared by all the views that a gateway makes under one key.
+/// Whether a gateway's key has been dismissed. All the views that it makes under one key share this.
 #[derive(Clone, Debug, Default)]
 pub struct Dismissal(Arc<AtomicBool>);
 
 impl Dismissal {
-    /// Ask once the log has taken an answer's decision. If so, the answer must not leave.
+    /// Whether the key is dismissed. Ask once the log has taken an answer's decision. If it is, the answer must not
+    /// leave.
     pub fn has_come(&self) -> bool {
         self.0.load(SeqCst)
     }
@@ -45,16 +46,17 @@ impl Dismissal {
 /// What a gateway can tell of a dismissal that it has not heard of.
 #[derive(Debug, Default)]
 pub(crate) struct Suspicion {
-    /// When the ledger last took its registration after a silence that was long enough for one.
+    /// When the ledger last took the gateway's registration after a silence that was long enough for a dismissal.
     returned: Moment,
-    /// When the latest ping was sent to which a mirror answered that there is none.
+    /// When the latest ping was sent to which a mirror answered that it knew of no dismissal.
     pub denied: Moment,
-    /// When it last found a new mirror before any had spoken for such a silence. That mirror may have forgotten.
+    /// When the gateway last found a new mirror before an old one had vouched for such a silence. The new one may not
+    /// know.
     pub met_a_stranger: Option<Moment>,
 }
 
 impl Suspicion {
-    /// `written` is when the last write of the registration began, before this one.
+    /// Notes a write of the registration. `written` is when the write before it began.
     pub fn on_registered(&mut self, written: Option<Moment>, now: Moment) {
         if is_silent(written, now) {
             self.returned = now;

@@ -19,7 +19,7 @@ pub struct Lease {
     until: Option<Moment>,
     yielded_at: Option<u64>,
     is_yielded: bool,
-    /// It is there in a switch that has voters, whose next version may be served before the ledger has it.
+    /// The count of votes, in a switch that has voters. Its next version may be served before the ledger has it.
     ballot: Option<Ballot>,
     /// The last version that the votes began, and when they were counted.
     begun: Option<(Begun, Moment)>,
@@ -75,7 +75,7 @@ impl Lease {
         arrived < self.until()
     }
 
-    /// The first moment that it does not cover.
+    /// The first moment that the lease does not cover.
     pub fn until(&self) -> Moment {
         self.ballot.as_ref().map_or(self.until.unwrap_or_default(), Ballot::until)
     }
@@ -113,8 +113,8 @@ impl Lease {
         Some((begun, record, Reading { unbroken_since: Moment::default(), ..read }))
     }
 
-    /// What to [observe](Self::observe) of a record, since the votes may be ahead of the ledger. `None` if they have overtaken
-    /// the read, which `began` then.
+    /// The record to [observe](Self::observe), with the activation added if the votes are ahead of the ledger. `None`
+    /// if the read `began` before the votes were counted, and has been overtaken by them.
     pub fn in_light_of_the_votes<'a>(&self, record: &'a Record, began: Moment) -> Option<Cow<'a, Record>> {
         match self.begun.as_ref().filter(|(begun, _)| begun.is_of(record)) {
             Some((begun, _)) if record.phase() == Some(Phase::Decided) => {

@@ -42,10 +42,10 @@ pub struct Registration {
     pub lease: Duration,
     /// The newest version that it could give full answers from.
     pub ready: Option<Version>,
-    /// The sequence number of the last switching record that it read. Only a later one can give it a lease again.
+    /// The sequence number of the last switching record that it read. Only a later record can give it a lease again.
     pub yielded_at: Option<u64>,
-    /// When it was sent, by the gateway's own clock. This only makes each renewal's bytes differ. A restored ledger gives
-    /// revisions out again, so nothing else keeps the deletion of an expired entry from striking a renewed one.
+    /// When it was sent, by the gateway's own clock. This only makes each renewal's bytes differ. A restored ledger
+    /// gives revisions out again, so the deletion of an expired entry could otherwise remove a renewed one.
     #[serde(default)]
     pub sent: Duration,
 }

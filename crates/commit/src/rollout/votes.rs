@@ -8,8 +8,9 @@
 //! | each of two mirrors | the leader, or a gateway that passes its word on, closes its vote |
 //! | the ledger | the version is activated, which is done only after one mirror's vote has closed |
 //!
-//! The old version needs two that say "not yet", and the new one needs two that never will again. Any two pairs share a
-//! voter. The votes decide nothing: none is closed before [`Phase::Decided`], so until then the ledger's word alone does too.
+//! Serving the old version needs two voters that say "not yet", and serving the new one needs two that never will
+//! again. Any two pairs share a voter, so the two cannot overlap. No vote is closed before [`Phase::Decided`], so until
+//! then the ledger's word alone is enough.
 //!
 //! A mirror votes under a token that lives in its memory alone, and "not yet" is the token that the record names. So a mirror
 //! that restarts, on whatever disk, has closed its vote.
@@ -33,7 +34,8 @@ pub struct Voter {
     pub token: u64,
 }
 
-/// The word that closes a vote: all that a gateway needs, besides the record of the switch, to serve the next version.
+/// The message that closes a vote. With the record of the switch, it is all that a gateway needs to serve the next
+/// version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Begun {
     pub version: Version,
@@ -49,11 +51,11 @@ pub struct Begun {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Vote {
     pub token: u64,
-    /// The word that closed the vote which was asked about, if this process heard it.
+    /// The message that closed the vote which was asked about, if this process heard it.
     pub begun: Option<Begun>,
 }
 
-/// A mirror's side.
+/// A mirror's side of the vote: its present token, and the last vote that it closed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Booth {
     token: u64,
@@ -68,9 +70,10 @@ pub struct Ballot {
     last: (Arc<Record>, Reading),
     /// When the latest read began that found the switch undecided.
     undecided: Moment,
-    /// The same for one that found it not yet activated.
+    /// When the latest read began that found the next version not yet activated.
     inactive: Moment,
-    /// The mirrors do without the ledger for one lease from before the decision. A leader that reaches neither waits that out.
+    /// Until this moment the two mirrors' votes count without the ledger. It is the end of the last lease from before
+    /// the decision, which a leader that reaches neither mirror waits out.
     alone_until: Moment,
     /// For each mirror, when the latest question was sent that it answered with "not yet".
     open: [Moment; 2],
@@ -79,8 +82,8 @@ pub struct Ballot {
 }
 
 impl Begun {
-    /// `None` unless the record has a decided switch with voters. The ledger must still have had that record, and this head,
-    /// after the bank's store took its copy: a gateway that meets a restored ledger goes by the store.
+    /// `None` unless the record has a decided switch with voters. The record and the head must have been read from the
+    /// ledger after the bank's store took its copy, since a gateway that meets a restored ledger goes by the store.
     pub fn of(record: &Record, head: Head, longest_lease: Duration) -> Option<Self> {
         let next = record.serving.next.as_ref().filter(|next| next.phase == Phase::Decided)?;
         let (version, contents) = (next.publication.version, next.publication.manifest.contents.digest());
@@ -107,12 +110,12 @@ impl Hash for Begun {
 }
 
 impl Booth {
-    /// `token` must be random, so that no other process has had it or those that follow it.
+    /// A mirror's booth. `token` must be random, so that no other process has had it or those that follow it.
     pub fn new(token: u64) -> Self {
         Self { token, last_closed: None }
     }
 
-    /// Answers a question about the vote under this token, which the word of its end first closes.
+    /// Answers a question about the vote under the token `asked`. If `begun` is given, that vote is closed first.
     pub fn vote(&mut self, asked: u64, begun: Option<Begun>) -> Vote {
         if let Some(begun) = begun.filter(|_| asked == self.token) {
             self.last_closed = Some((asked, begun));
@@ -160,7 +163,7 @@ impl Ballot {
         Some(ballot)
     }
 
-    /// The first or second voter, unless its vote is known to have closed, and the word to pass on to it.
+    /// The first or second voter, and the message to pass on to it. `None` if it has nothing more to tell.
     pub fn question(&self, nth: usize) -> Option<(Voter, Option<Begun>)> {
         let is_needed = !self.is_closed[nth] || self.begun.is_none();
         is_needed.then(|| (self.voters[nth].clone(), self.begun.clone()))
@@ -186,7 +189,7 @@ impl Ballot {
         }
     }
 
-    /// Once both votes have closed: the word that closed them, and the last read as if it had found the activation.
+    /// Once both votes have closed: the message that closed them, and the last read as if it had found the activation.
     pub(super) fn outcome(&self) -> Option<(Begun, Record, Reading)> {
         let begun = self.begun.clone().filter(|_| self.is_closed == [true; 2])?;
         let record = begun.activate(&self.last.0);

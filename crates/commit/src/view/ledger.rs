@@ -18,18 +18,18 @@ use crate::{
 pub struct Read {
     began: Moment,
     renewed_at: Option<Moment>,
-    /// A ledger can go back with no connection breaking, as when one of etcd's servers starts from an old copy. So a
-    /// gateway that has been away without a lease trusts its connection no more than one made at this moment.
+    /// Set if the gateway has been away without a lease, and so treats its connection as made at this moment. A ledger
+    /// can go back with no connection breaking, as when one of etcd's servers starts from an old copy.
     returned: Option<Moment>,
     floor: Floor,
     pub copy: Option<StoredCopy>,
     /// The ledger's head of updates, read with the record or after it.
     pub head: Option<Head>,
-    /// The later of that and the newest entry in the bank's store, and when the store was asked.
+    /// The later of `head` and the newest entry in the bank's store, and when the store was asked.
     pub stored_head: Option<(Head, Moment)>,
 }
 
-/// What a record cannot be taken in without.
+/// What the driver must do or fetch before the viewer can take in a record.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Need {
     /// [`Read::copy`], and then the record once more, after [`Viewer::read_again`].
@@ -38,9 +38,10 @@ pub enum Need {
     Head,
     /// [`Read::stored_head`].
     StoredHead,
-    /// The ledger and the bank's store have both gone back to before the version that this gateway served. The viewer
-    /// has gone on as if it had restarted, so that it can register its floor, and load the version that is numbered above it.
-    /// Or the gateway has been dismissed. Either takes [`Viewer::on_new_key`], and [`Viewer::read_again`].
+    /// The gateway must take a new key: call [`Viewer::on_new_key`] and [`Viewer::read_again`]. Either it has been
+    /// dismissed, or the ledger and the bank's store have both gone back to before the version that it served. It then
+    /// goes on as if it had restarted, so that it can register its floor and load the version that is numbered above
+    /// it.
     NewKey,
     /// Another record, since this one is not believed.
     Belief(Disbelief),
@@ -71,7 +72,7 @@ impl<S: Loaded> Viewer<S> {
         Read { began: now, renewed_at: self.tenure.written, head: None, stored_head: None, ..read }
     }
 
-    /// The ledger was not restored between `unbroken_since` and the last of its answers in this read.
+    /// Takes in the record. The ledger was not restored between `unbroken_since` and its last answer in this read.
     pub fn on_record(
         &mut self,
         read: &Read,
@@ -153,7 +154,7 @@ impl<S: Loaded> Viewer<S> {
         is_news
     }
 
-    /// A mirror that would have been told of a dismissal knew of none, after this moment.
+    /// Notes that a mirror which would have been told of a dismissal knew of none, in reply to a ping `sent` then.
     pub fn on_not_dismissed(&mut self, sent: Moment) {
         self.suspicion.denied = self.suspicion.denied.max(sent);
     }
@@ -172,12 +173,12 @@ impl<S: Loaded> Viewer<S> {
         self.tenure.read.max(Some(self.suspicion.denied))
     }
 
-    /// No write under an earlier key is still awaited.
+    /// Notes that the gateway has taken a new key. No write under an earlier key may still be under way.
     pub fn on_new_key(&mut self) {
         (self.tenure.written, self.dismissal) = (None, Dismissal::default());
     }
 
-    /// The gateway will call no other mirrors than these, and none until [`Self::has_registered_since`] now.
+    /// Notes the only mirrors that the gateway will call. It calls no new one until it has registered it in the ledger.
     pub fn on_mirrors(&mut self, addresses: Vec<String>) {
         self.mirrors = addresses;
     }

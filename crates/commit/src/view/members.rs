@@ -13,7 +13,7 @@ use crate::{
 
 /// An embedder that has left the directory is still pinged, since it may return while no coordinator can enlist it.
 const EMBEDDER_REMEMBERED_FOR: Duration = Duration::from_hours(2);
-/// One of the bank's that is silent too stops being a mirror sooner, since no gateway can be dismissed while it is one.
+/// A silent one of the bank's stops being a mirror sooner, since no gateway can be dismissed while it is one.
 const MIRROR_REMEMBERED_FOR: Duration = Duration::from_mins(5);
 /// If more of a member's embedders than this have answered, those that have left the directory are forgotten at once.
 const MAX_EMBEDDERS: usize = 16;
@@ -26,12 +26,12 @@ pub(super) struct Member {
     /// Whether the ledger's copy of its stays has been taken in, and the one in the bank's store.
     has_listed_stays: bool,
     has_stored_stays: bool,
-    /// What its embedders have signed of its log of updates. A lie here harms only that member.
+    /// How far its embedders have said, with their signature, that its log has come. A lie here harms only that member.
     heard: CursorSet,
-    /// Versions go beyond a loss once it is repaired, so nothing need be taken out. `heard` covers it, and pings show that,
-    /// so a false claim becomes a loss that can be repaired.
+    /// The batches that it says its log has lost. Nothing is ever taken out, since versions pass a loss once it is
+    /// repaired. `heard` covers them and pings show that, so even a false claim becomes a loss that can be repaired.
     pub lost: CursorSet,
-    /// The highest revision whose declaration one of them has had on its disk.
+    /// The highest revision whose declaration one of its embedders has had on its disk.
     kept: u64,
 }
 
@@ -53,7 +53,7 @@ pub struct Ping {
     /// Each with the member's own signature, which is for an earlier number if a rollback did without this member, and
     /// with how far the member's log has been applied to it.
     pub versions: Vec<(Version, SignedVersion, LogCursor)>,
-    /// The first version's.
+    /// The revision that the first of the versions has reached.
     pub revision: Revision,
     /// How far the first version's backlog reaches.
     pub listed: LogCursor,
@@ -76,7 +76,8 @@ pub struct Told {
 }
 
 impl Member {
-    /// A cursor that the member's embedders would not believe could never be repaired, so it is ignored.
+    /// Takes in the member's cursors. One that its embedders would not believe is ignored, as no repair could end that
+    /// loss.
     fn hear(&mut self, told: &Told, key: &PublicKey) {
         let note = |set: &mut CursorSet, cursor: &SignedCursor| {
             if !set.covers(cursor) && cursor.is_by(key) {
@@ -160,7 +161,7 @@ impl<S: Loaded> Viewer<S> {
         }
     }
 
-    /// Takes in the copy in the bank's store.
+    /// Takes in the copy of a member's stays that is in the bank's store.
     pub fn on_stored_stays(&mut self, member: MemberId, copy: &Stays, now: Moment) {
         self.members[member.index()].has_stored_stays = true;
         self.on_stays(member, copy, now);
@@ -171,7 +172,7 @@ impl<S: Loaded> Viewer<S> {
         let seated = self.versions.values().next().map_or(self.charter.everyone(), |it| it.needed);
         // A member with a new key is asked only about the next version.
         let is_serving = seated.contains(member)
-            // Other gateways may have stopped wanting the word of one that is not listed.
+            // Other gateways may have stopped asking an embedder that the directory does not list.
             && listed.iter().any(|it| it == address)
             // The gateway may have missed a switch.
             && !self.tenure.has_lapsed(now)
@@ -186,7 +187,8 @@ impl<S: Loaded> Viewer<S> {
             (self.floors.own().clone(), self.floors.declared_by(revision, name).clone())
         });
         let mut ping = Ping { is_serving, for_the_bank, ..Ping::default() };
-        // Only the record can say that these are not of a former log, which the member would take for a loss.
+        // Only a recent record shows that these cursors are not of a former log, which the member would take for a
+        // loss.
         if self.floors.has_read() && !self.tenure.has_been_away(now) {
             ping.shown = [served, heard.clone()];
         }
@@ -205,7 +207,7 @@ impl<S: Loaded> Viewer<S> {
         ping
     }
 
-    /// A reply makes its member present in the same step in which it raises the floors.
+    /// Takes in the reply to a ping. It makes its member present in the same step in which it raises the floors.
     pub fn on_reply(&mut self, member: MemberId, address: &str, told: Told, reply: &Reply, now: Moment) {
         self.members[member.index()].hear(&told, &self.charter.members[member.index()].public_key);
         let floor = told.floor.map(|floor| self.checked(floor));
@@ -241,7 +243,7 @@ impl<S: Loaded> Viewer<S> {
         })
     }
 
-    /// `place` is the member's in the version.
+    /// Takes in more of a member's backlog. `place` is the member's place in the version.
     pub fn on_backlog(&mut self, load: LoadId, place: MemberId, backlog: Backlog) {
         if let Some(version) = self.versions.values_mut().find(|it| it.load == load) {
             version.seats[place.index()].backlog = Arc::new(backlog);

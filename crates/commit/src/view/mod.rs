@@ -69,7 +69,7 @@ pub struct Viewer<S> {
     announced_cursors: BTreeMap<String, CursorSet>,
     first_ready: Option<Moment>,
     is_stopping: bool,
-    /// It has come if the gateway has yet to take a new key.
+    /// Once this has come, the gateway must take a new key.
     dismissal: Dismissal,
     suspicion: Suspicion,
     /// See [`GatewayStatus::mirrors`].
@@ -82,9 +82,9 @@ struct Tenure {
     attendance: Attendance,
     /// When the last read of the record that the lease accepted began.
     read: Option<Moment>,
-    /// The sequence number of that record, and when it was first accepted.
+    /// The sequence number of the last record that the lease accepted, and when it was first accepted.
     newest: (u64, Moment),
-    /// That read found an earlier version than the floor had by then, so another is unlikely to help.
+    /// The last read found an earlier version than the floor had by then, so another read is unlikely to help.
     is_below_floor: bool,
     /// When the last successful write of the registration began.
     written: Option<Moment>,
@@ -100,7 +100,7 @@ struct Tenure {
     overdue: Revision,
 }
 
-/// A gateway's registration and its floor, with its mirrors, and what operators want to know of it. No promise rests on the last.
+/// What a gateway writes to the ledger: its registration, floor and mirrors, and figures on which no promise rests.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct GatewayStatus {
@@ -108,7 +108,7 @@ pub struct GatewayStatus {
     pub registration: Registration,
     /// Names a lock that its process holds for life.
     pub lock: Option<Digest>,
-    /// It will answer from nothing below this.
+    /// The gateway will answer from nothing below this floor.
     pub floor: Floor,
     /// The version that it last saw active.
     pub serving: Option<Version>,
@@ -176,7 +176,7 @@ impl Tenure {
 }
 
 impl<S: Loaded> Viewer<S> {
-    /// `floor` is the one on the gateway's disk.
+    /// A viewer for a gateway that is starting. `floor` is the one on its disk.
     pub fn new(charter: Arc<Charter>, timers: Timers, floor: Floor, now: Moment) -> Self {
         Self {
             charter_digest: charter.digest(),
@@ -204,7 +204,7 @@ impl<S: Loaded> Viewer<S> {
         &self.floors
     }
 
-    /// For whatever may raise their version without a record.
+    /// The floors, for any change that may raise their version without a record. It first tells them of an absence.
     fn floors_at(&mut self, now: Moment) -> &mut Floors {
         if self.tenure.has_been_away(now) {
             self.floors.on_away();
@@ -220,7 +220,7 @@ impl<S: Loaded> Viewer<S> {
         &self.tenure.lease
     }
 
-    /// The gateway is running. It says so every [`Timers::ping`].
+    /// Notes that the gateway is running. Call it every [`Timers::ping`].
     pub fn tick(&mut self, now: Moment) {
         self.presence.tick(now);
         self.advance(now);

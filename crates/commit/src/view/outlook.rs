@@ -15,8 +15,8 @@ pub struct View<S> {
     pub partly: Vec<PartialPresence>,
     /// Whether every missing member was present within the charter's grace.
     pub recently_present: bool,
-    /// No answer may name the version. Anyone's erasure may be overdue, or none of the bank's embedders, which keep the
-    /// copies of each decision, has answered a ping in time, or the missing members may know of a later version.
+    /// No answer may name the version. Either an erasure may be overdue, or none of the bank's embedders (which keep
+    /// the copies of each decision) has answered a ping in time, or the missing members may know of a later version.
     pub is_withheld: bool,
     pub dismissal: Dismissal,
 }
@@ -37,7 +37,7 @@ pub enum Hold {
     Unconfirmed,
     /// No client may see a version that a restart would make this gateway forget, and the disk has yet to take it.
     Unremembered,
-    /// The same, but the disk has refused it.
+    /// The disk has refused the version, and no client may see one that a restart would make this gateway forget.
     DiskFailing,
     /// A member seems absent, and the fault may be the gateway's own.
     InDoubt,
@@ -50,8 +50,8 @@ pub struct Outlook<S, V = View<S>> {
     /// The outlook must be made anew by then, even if nothing happens. So a gateway that was frozen finds nobody present
     /// when it wakes, with no timer needing to fire first.
     pub valid_until: Moment,
-    /// When the last read of the record that was believed began. The registration is written at most once for each. A
-    /// gateway that could write and not read would never yield its lease, nor be seen to let it run out.
+    /// When the last believed read of the record began. The registration is written at most once for each such read, or
+    /// a gateway that could write and not read would never yield its lease, nor be seen to let it run out.
     pub read: Option<Moment>,
     /// Requests are refused until the leader's pulse is seen to change.
     pub awaits_the_leader: bool,
@@ -90,7 +90,7 @@ impl<S: Loaded> Viewer<S> {
         }
     }
 
-    /// In a switch the gateway has yielded its lease, so it counts as ready if it has lately read the ledger.
+    /// Whether the gateway can serve. In a switch it has yielded its lease, so a recent read of the ledger is enough.
     pub fn is_ready(&self, now: Moment) -> bool {
         let moment = if self.has_news(now) { Moment(now.0.saturating_sub(READ_FRESH_FOR)) } else { now };
         let is_serving = matches!(self.served(), Ok(_) | Err(Hold::NoVersion | Hold::Unremembered));

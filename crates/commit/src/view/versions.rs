@@ -28,7 +28,7 @@ pub struct Progress {
     pub entry: Digest,
     /// The members that have acknowledged updates which it lacks.
     pub behind: MemberSet,
-    /// It has changes of an earlier release, which a coordinator must collect anew.
+    /// The overlay has changes from an earlier release, which a coordinator must collect anew.
     pub lacks_positions: bool,
 }
 
@@ -36,8 +36,8 @@ pub struct Progress {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LoadId(u64);
 
-/// An amendment may have moved the members since a version was made. They are pinged by their places in the gateway's
-/// charter, and answers name them by their places in the version's.
+/// One version that the ledger names. An amendment may have moved the members since it was made. So they are pinged by
+/// their places in the gateway's charter, and answers name them by their places in the version's.
 pub(super) struct Tracked<S> {
     pub load: LoadId,
     pub publication: Publication,
@@ -47,7 +47,7 @@ pub(super) struct Tracked<S> {
     pub seats: Vec<Seat>,
     /// Its members that have not been expelled, by place in the gateway's charter.
     pub needed: MemberSet,
-    /// The newest. Pings leave the version out until there is one.
+    /// The newest snapshot. Pings leave the version out until there is one.
     pub snapshot: Option<Arc<S>>,
     /// Its first try at loading is under way.
     pub is_first_try: bool,
@@ -70,7 +70,7 @@ enum Stage {
     AwaitingPings {
         since: Moment,
     },
-    /// Loading takes a while, and a gateway that was far behind would be no use to requests.
+    /// Applying what was announced while it loaded, since a version that was far behind would be no use to requests.
     CatchingUp {
         to: Revision,
     },
@@ -108,7 +108,7 @@ impl<S> Tracked<S> {
         self.places().find(|(_, seat)| seat.own == Some(own))
     }
 
-    /// By place in the gateway's charter.
+    /// Who is absent for this version, by place in the gateway's charter.
     pub fn absence(&self, presence: &Presence, now: Moment) -> Absence {
         presence.absence(self.publication.version, self.needed, now)
     }

@@ -27,7 +27,7 @@ use crate::{
     timers,
 };
 
-/// By the member's name.
+/// Each member's floor, by the member's name.
 type Floors = BTreeMap<String, CursorSet>;
 
 #[derive(Default)]
@@ -44,7 +44,7 @@ impl Clearance {
         self.0.subscribe()
     }
 
-    /// The head as it may be declared, given the one that was `declared` before. The bank knows its own erasures.
+    /// The head with each floor held to what is cleared or was `declared` before. The bank's needs no clearing.
     pub fn limit(&self, mut head: Head, declared: &Head, bank: &str) -> Head {
         let cleared = self.0.borrow();
         for (member, floor) in head.summary.floors.iter_mut().filter(|(member, _)| *member != bank) {
@@ -90,8 +90,8 @@ impl Clearance {
     }
 }
 
-/// Any of them will do. But only the one that writes the log knows every erasure without asking the store, so the quickest
-/// is kept.
+/// Asks the bank's embedders for erasures. Any will do, but only the log's writer knows them all without asking the
+/// store, so the quickest is kept.
 struct BanksEmbedders<'a> {
     hub: &'a Hub,
     quickest: Option<Embedder>,
@@ -119,7 +119,7 @@ impl BanksEmbedders<'_> {
         }
     }
 
-    /// Returns the first to answer.
+    /// Asks the `quickest` embedder, and soon afterwards the others. Returns the first to answer.
     async fn ask_any(&self, quickest: Option<Embedder>, patience: Duration) -> Option<Embedder> {
         let (Hub { directory, node, .. }, known) = (self.hub, quickest.as_ref().map(|it| it.address.clone()));
         let connect = |address: String| {

@@ -46,7 +46,7 @@ impl Gateways {
         let (hub, name) = (&leader.hub, entry.key.trim_start_matches(GATEWAYS));
         let named =
             keys::gateway_status(entry).mirrors.context("a silent gateway has not named its mirrors")?;
-        // A write that names another may have been overtaken by an earlier one, which the gateway had given up.
+        // Tell every listed mirror too. An old write of the registration may have landed over one that named more.
         let mirrors = async || {
             let mut all =
                 hub.directory.addresses(Role::Embedder).await?.swap_remove(hub.charter().bank().index());
@@ -66,7 +66,7 @@ impl Gateways {
     }
 }
 
-/// Whether the one gateway has an update or a version that cannot count as served on account of the other.
+/// Whether `other` keeps an update or a version that `one` has from counting as served.
 fn waits_for(one: &GatewayStatus, other: &GatewayStatus, record: &Record) -> bool {
     let next = record.serving.next.as_ref().map(|next| next.publication.version);
     one.floor.revision > other.floor.revision || next.is_some() && one.registration.ready == next

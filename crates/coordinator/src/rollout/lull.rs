@@ -11,11 +11,11 @@ use tokio::{
 
 use crate::{leader::Leader, timers};
 
-/// It ends when it is dropped, or by itself if the switch stalls.
+/// A pause in writing entries. It ends when it is dropped, or by itself if the switch stalls.
 pub struct Lull(oneshot::Sender<()>);
 
 impl Lull {
-    /// `None` if the entry that is being written takes too long.
+    /// Waits for the entry that is being written, and then begins the pause. `None` if that entry takes too long.
     pub async fn begin(leader: &Leader) -> Option<Self> {
         let turn =
             timeout(timers::LULL_AWAITED_FOR, leader.sequencing.turn.clone().lock_owned()).await.ok()?;
@@ -33,7 +33,7 @@ impl Lull {
         !self.0.is_closed()
     }
 
-    /// The gateways are about to hear of the new version.
+    /// Ends the pause once the gateways have had a moment to hear of the new version.
     pub fn end_soon(self) {
         self.0.send(()).ok();
     }

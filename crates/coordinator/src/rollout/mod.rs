@@ -94,7 +94,8 @@ impl Gateways {
         }
     }
 
-    /// Returns whether there was a head to declare.
+    /// Declares the `awaited` head or the newest, if the gateways have reached it. Returns whether there was one to
+    /// declare.
     async fn declare(
         &self,
         leader: &Leader,
@@ -112,7 +113,8 @@ impl Gateways {
             // A declaration holds for one version, and under one key.
             let (version, charter) = (leader.record().serving.version(), leader.hub.charter());
             let is_old = |it: Declaration| Some(it.version) < version || !it.is_by_the_bank(charter);
-            // A head that was declared while no version was active has none, and the bank's reports wait for one.
+            // A head that was declared while no version was active has no signed declaration, and the bank's reports
+            // need one.
             let is_lacking = version.is_some() && served.revision.0 > 0;
             let is_same_entry = (head.revision, head.digest) == (served.revision, served.digest);
             // A member whose floor was held back may have been cleared since.
@@ -254,7 +256,8 @@ impl Gateways {
         closing.await
     }
 
-    /// Waits a little for every gateway that is answering to have come so far. Only the speed of answers rests on it.
+    /// Waits a little until `has_come` holds for every gateway that is answering. Only the speed of answers rests on
+    /// it.
     async fn give_a_moment(&self, leader: &Leader, has_come: impl Fn(&GatewayStatus) -> bool) {
         let wait = async {
             let mut registrations = leader.hub.ledger.changes(&[GATEWAYS]);

@@ -43,14 +43,14 @@ use crate::{
     timers,
 };
 
-/// So many roster changes for each of two versions fit one message, however long the IDs are.
+/// How many roster changes one call relays for each of two versions. That fits one message, however long the IDs.
 const RELAYED_AT_ONCE: usize = MAX_ROWS / 2;
 
 type Asked = Vec<(Question, Arc<Track>)>;
 
 pub(super) struct Asker<'a> {
     session: &'a Session<'a>,
-    /// In this node's charter.
+    /// The member's place in this node's charter.
     member: MemberId,
     name: &'a str,
     /// Counts the embedders that were tried, so that each is tried in turn.
@@ -70,7 +70,7 @@ enum Lane {
 
 /// What is known of the member, whichever embedder is asked.
 struct Notes {
-    /// By [`Lane`].
+    /// How long a call may take, for each [`Lane`].
     patience: [Backoff; 2],
     rows: TokenBucket,
     relays: TokenBucket,
@@ -90,7 +90,7 @@ struct Embedder {
     /// How many of each version's roster changes it last said that it holds.
     held: Mutex<BTreeMap<Version, u64>>,
     erasures: Given,
-    /// Why its last call about the backlog failed. That is a reason to try another only when no fresh rows are coming.
+    /// Why its last call about the backlog failed. Another embedder is tried for that only if no fresh rows are coming.
     backlogs_trouble: Mutex<Option<Arc<Trouble>>>,
 }
 
@@ -149,7 +149,7 @@ impl<'a> Asker<'a> {
         }
     }
 
-    /// Returns when the member's next embedder should be tried.
+    /// Keeps asking one embedder, and returns when the member's next should be tried.
     async fn ask_for_fresh_rows(&self, embedder: &Embedder) {
         let mut peer_fed_since = None;
         loop {
@@ -165,7 +165,8 @@ impl<'a> Asker<'a> {
                 Err(trouble) => return self.on_trouble(&trouble, began).await,
             };
             outcome.problem = outcome.problem.or_else(|| embedder.backlogs_trouble.lock().clone());
-            // Another embedder may do better, but must be sent every roster change from the first.
+            // Give up only once nothing is moving, since the next embedder must be sent every roster change from the
+            // first.
             if let Some(problem) =
                 outcome.problem.as_ref().filter(|_| !outcome.has_changes && !outcome.is_relaying)
             {
@@ -217,7 +218,7 @@ impl<'a> Asker<'a> {
         }
     }
 
-    /// One embedder's failure, in a call that `began` then, is no lag if the member's next one answers.
+    /// Notes the failure of a call that `began` then. It is not reported as lag if the next embedder soon answers.
     async fn on_trouble(&self, trouble: &Trouble, began: Instant) {
         let failing_for = self.notes.lock().failing_since.get_or_insert(began).elapsed();
         if trouble.is_lie() || failing_for > timers::ASK_TIMEOUT.wait() {
@@ -257,7 +258,7 @@ impl<'a> Asker<'a> {
         turns_away
     }
 
-    /// Erasures cross whichever version is served. `None` if that fails, which is no lag, since there are no updates to wait for.
+    /// Exchanges erasures until there is a version to ask about. `None` if an exchange fails, which delays no update.
     async fn exchange_until_there_are_questions(&self, embedder: &Embedder) -> Option<Asked> {
         let erasures = self.exchanger.erasures;
         let keep_exchanging = async {
@@ -275,7 +276,8 @@ impl<'a> Asker<'a> {
         }
     }
 
-    /// A higher floor alone makes no other question. It rises with each entry, while the member is at work on the next reply.
+    /// Waits for questions that differ from the `earlier` ones. A higher floor does not count, as it rises with each
+    /// entry.
     async fn questions_other_than(&self, lane: Lane, earlier: &[(Question, Arc<Track>)]) -> Asked {
         let mut state = self.session.state.subscribe();
         let gist = |(it, _): &(Question, _)| (it.version, it.since.clone(), it.roster_changes);
@@ -332,7 +334,8 @@ impl<'a> Asker<'a> {
         })
     }
 
-    /// The coordinator had `known` erasures before the call.
+    /// Verifies a reply, and gives it to the sequencer. `known` is how many erasures the coordinator had before the
+    /// call.
     async fn take_in(
         &self,
         lane: Lane,
@@ -356,7 +359,8 @@ impl<'a> Asker<'a> {
             |found: &wire::ChangesFound| found.problem.is_empty() && (!found.has_more || found.has_kept_up);
         let are_level = Vec::from_iter(reply.versions.iter().map(is_level));
         let offers = blocking(move || verify(asked, reply, &key, had_every_erasure)).await?;
-        // An erasure that changes a roster is declared served once the members have answered that. This is for the others.
+        // Give the members a moment to store an erasure that changes no roster. For one that does, their answers are
+        // awaited.
         let mut changes = offers.iter().flat_map(|offer| &offer.changes);
         if self.member == charter.bank() && changes.all(|it| it.roster_changes.is_empty()) {
             erasures.until_spread(known).await;
@@ -417,7 +421,8 @@ impl<'a> Asker<'a> {
         })
     }
 
-    /// No reply is returned before the coordinator has every erasure that the embedder had by then.
+    /// Makes a call, with erasures exchanged on both sides of it. So no reply is used before the coordinator has them
+    /// all.
     async fn call_between_exchanges(
         &self,
         lane: Lane,
@@ -434,8 +439,9 @@ impl<'a> Asker<'a> {
         Ok((asked, reply))
     }
 
-    /// If the questions or the erasures change meanwhile, they are put again at once, so that the member hears of a new
-    /// customer before any gateway does. The first call goes on, or a distant member might never finish one.
+    /// Makes one call. If the questions or the erasures change meanwhile, it asks again at once, so that the member
+    /// hears of a new customer before any gateway does. The first call goes on, or a distant member might never finish
+    /// one.
     async fn call(
         &self,
         lane: Lane,
@@ -451,8 +457,8 @@ impl<'a> Asker<'a> {
                 biased;
                 answered = &mut latest => return answered?,
                 answered = &mut first => {
-                    // Its wait for news can run out while the member is looking up new customers for the latest.
-                    // Dropping that call would make the member begin again.
+                    // The first call may come back empty while the member is looking up new customers for the latest.
+                    // Dropping the latest would then make the member begin again.
                     let (earlier, reply) = answered??;
                     let is_idle = reply.versions.iter().all(|found| found.changes.is_none());
                     let is_overtaken = asked.iter().zip(&earlier).any(|((now, _), (before, _))| {
@@ -568,7 +574,8 @@ impl Embedder {
     }
 }
 
-/// `key` is the member's. An embedder that lacked an erasure when it replied has more to say.
+/// Checks a reply against the member's `key`. Unless its embedder `had_every_erasure`, no offer counts as its last
+/// word.
 fn verify(
     asked: Asked,
     reply: wire::ChangesReply,

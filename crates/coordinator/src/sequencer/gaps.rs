@@ -1,4 +1,4 @@
-//! A run waits for the rows whose facts are lost.
+//! Holds a run back until the members have sent again the rows whose facts about alerts are lost.
 //!
 //! Only those rows say which customers are in doubt, and the next version is never sent them if its table contains them.
 
@@ -10,7 +10,8 @@ use crate::{
     timers,
 };
 
-/// No switch would do without a member that is silent. But one that answers may be unable to catch up in this version.
+/// Waits until the members have sent the served version those rows. It waits for ever for a silent member, as the
+/// switch would anyway. For one that answers it gives up in time, since that may be unable to catch up.
 pub async fn until_gaps_are_known(leader: &Leader, served: &Publication) {
     let names = &served.manifest.contents.members;
     let mut answering_since = Instant::now();
@@ -20,7 +21,7 @@ pub async fn until_gaps_are_known(leader: &Leader, served: &Publication) {
         if behind.is_empty() {
             return;
         }
-        // Between two entries, the watch has examined just what the head has.
+        // Take the turn, so that no entry is being written and the watch has examined just what the head has.
         let turn = leader.sequencing.turn.lock().await;
         let summary = state.borrow().sequencer.head().summary.clone();
         let track = state.borrow().tracks.iter().find(|it| it.base.origin.version == served.version).cloned();

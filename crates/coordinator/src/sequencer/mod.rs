@@ -41,7 +41,7 @@ use crate::{
 /// There may be later ones, which it missed as a standby, or which had yet to be declared served.
 const LEAP: u64 = 1000;
 
-/// See [`Sequencer::allow_phase`]. With no names, it is the coordinator that is not ready.
+/// See [`Sequencer::allow_phase`]. An error that names no member means that the coordinator itself is not ready.
 ///
 /// A member that the version admits must first have every erasure. Those from its absence have no position in its log,
 /// so a row that it took in ignorance of one would be withheld.
@@ -84,7 +84,7 @@ pub async fn until_another_version_is_allowed(leader: &Leader) {
     }
 }
 
-/// What an entry that is due waits for.
+/// What an entry that is due waits for, in words for the operator.
 pub fn awaited(leader: &Leader) -> &'static str {
     match leader.sequencing.state().map(|state| state.borrow().may_write) {
         None => "the coordinator to read the updates in the bank's store",

@@ -45,7 +45,7 @@ async fn ask_everyone(hub: &Hub, patience: Duration) -> Vec<Vec<Floor>> {
     join_all((0..).map(MemberId).zip(addresses).map(ask_member)).await
 }
 
-/// What the bank has signed is believed from one member, and anything else from two.
+/// The highest revision that the bank has signed or that two members state. `None` unless all but one have answered.
 fn believed(charter: &Charter, floors: &[Vec<Floor>]) -> Option<Revision> {
     let mut stated = Vec::from_iter(floors.iter().filter_map(|it| it.iter().map(|it| it.revision).max()));
     if stated.len() + 1 < charter.members.len() {

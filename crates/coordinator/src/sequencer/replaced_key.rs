@@ -85,7 +85,7 @@ pub(super) async fn take_erasures_back(leader: &Leader) -> Infallible {
     std::future::pending().await
 }
 
-/// Takes one page. The members' [`Asker`](super::asker::Asker)s hand on whatever is signed again.
+/// Reads one page of a member's records. The [`Asker`](super::asker::Asker)s hand on whatever is signed again.
 async fn ask(
     leader: &Leader,
     member: MemberId,
@@ -130,7 +130,7 @@ async fn ask(
     Ok(())
 }
 
-/// Signs as much of a record again as counts, unless that is still in doubt.
+/// Signs as much of a record again as counts. Returns `false` if it is still in doubt.
 fn settle(hub: &Hub, member: MemberId, mut erasure: Erasure, named: Option<&BTreeSet<CustomerKey>>) -> bool {
     let (erasures, digest, whole) =
         (&hub.overlay.erasures, erasure.digest(), erasure.signed_again(&hub.secret));

@@ -38,14 +38,14 @@ use crate::{
     timers,
 };
 
-/// A lone update is written at once. A steady stream shares entries, since a gateway that starts must check each.
-/// This is in milliseconds of [`spacing_ms`].
+/// Paces entries, in the milliseconds of [`spacing_ms`]. A lone update is written at once, and a steady stream shares
+/// entries, since a gateway that starts must check each.
 const ENTRIES: Rate = Rate::per_second(1000).with_burst(12_000);
 
 /// A leader's work on the overlay, until something makes it read the store afresh.
 pub struct Session<'a> {
     pub leader: &'a Leader,
-    /// Whoever changes it in a way that matters to others wakes them.
+    /// Whoever changes the state in a way that matters to other tasks must wake them.
     pub state: Arc<watch::Sender<State>>,
 }
 
@@ -100,7 +100,7 @@ pub enum Setback {
     Outdated,
 }
 
-/// The newest entry may still be under the bank's former key, if the served version is.
+/// The bank's keys that may have signed an entry. A former key counts if the served version is under it.
 pub async fn signers(leader: &Leader) -> Vec<PublicKey> {
     let (record, present) = (leader.record(), leader.hub.charter());
     let mut former = None;
@@ -113,7 +113,7 @@ pub async fn signers(leader: &Leader) -> Vec<PublicKey> {
     bank_keys(former.as_ref().unwrap_or(present), present)
 }
 
-/// An entry costs its readers as much as about a hundred rows. So a trickle gets 5 a second, and a busy feed 20.
+/// The time from an entry to the next. One costs its readers about a hundred rows, so a trickle gets 5 a second.
 fn spacing_ms(rows: usize) -> usize {
     200_usize.saturating_sub(rows).max(50)
 }
@@ -123,7 +123,7 @@ pub fn shelf(hub: &Hub) -> Shelf {
 }
 
 impl<'a> Session<'a> {
-    /// The one that is going on, if any.
+    /// The leader's present session, if any.
     pub fn of(leader: &'a Leader) -> Option<Self> {
         Some(Self { leader, state: leader.sequencing.state()? })
     }
@@ -175,7 +175,7 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Returns whether the replica is at the head, and so fit to examine more changes.
+    /// Brings the replica up to the head. Returns whether it got there, and so is fit to judge more changes.
     async fn follow(&self, replica: &mut Replica) -> Result<bool, Setback> {
         if self.state.borrow().sequencer.is_restarting() {
             return Ok(true);
@@ -262,7 +262,7 @@ impl<'a> Session<'a> {
         work.into_iter().filter(|it| it.1).map(|it| it.0).collect()
     }
 
-    /// Rows that are being sent again are judged with all that other coordinators have put back by now.
+    /// While rows are being sent again, takes in the facts that other coordinators have put back, to judge them with.
     async fn take_handed_facts(&self) {
         let (hub, record) = (&self.leader.hub, self.leader.record());
         if let Some(active) = &record.serving.active
@@ -296,7 +296,7 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    /// Returns if others remember a revision beyond the head, and otherwise lets entries be written.
+    /// Returns if others remember a revision beyond the head. Otherwise it lets entries be written, and never returns.
     pub async fn recall(&self, has_recalled: &mut bool) {
         if !*has_recalled {
             let remembered = recall::highest_revision(&self.leader.hub).await;
@@ -310,8 +310,8 @@ impl<'a> Session<'a> {
         std::future::pending().await
     }
 
-    /// The leader never needs an old entry itself. So it reads them all whenever another node has reported a loss,
-    /// and returns if the report is true.
+    /// Reads all the entries whenever another node reports that some are lost, and returns if that is true. The leader
+    /// never needs an old entry itself, and so would not notice.
     pub async fn find_a_loss(&self) {
         let hub = &self.leader.hub;
         loop {

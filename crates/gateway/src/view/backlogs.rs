@@ -36,16 +36,16 @@ pub struct Waiting {
     pub version: Version,
     /// How far the backlog reached when it was asked, or nothing if there was none.
     pub listed: LogCursor,
-    /// All of the log that it knew.
+    /// How far the embedder knew the log to have come.
     pub head: LogCursor,
-    /// How long the next update had waited.
+    /// How long the oldest update beyond `listed` had waited.
     pub unlisted: Duration,
 }
 
 /// Puts the questions to one member. If an embedder fails, another goes on with the draft.
 pub struct Lister {
     turns: Interval,
-    /// With the version and the snapshot that it was begun for.
+    /// The backlog being fetched, after the load and the snapshot for which it was begun.
     draft: Option<(LoadId, Arc<Snapshot>, Draft)>,
 }
 
@@ -56,9 +56,9 @@ struct Draft {
     rows: u32,
     numbering: u64,
     backlog: Backlog,
-    /// The updates outside this cursor are new in it.
+    /// The updates outside this cursor are those that the draft adds to the backlog.
     since: LogCursor,
-    /// Where the log ended, unless the list of the sealed rows has come that far.
+    /// How far the sealed rows are to be listed. `None` once they have been.
     goal: Option<LogCursor>,
     /// Some of the new updates are for customers off the sealed roster.
     has_others: bool,
@@ -67,12 +67,12 @@ struct Draft {
     first_page: Range<u32>,
     /// The other added rows that may be asked about.
     added: Range<u32>,
-    /// The first of them that is not yet known in full, and the cursor up to which its page is known.
+    /// The first of the `added` rows that is not yet known in full, and the cursor up to which its page is known.
     next: (u32, LogCursor),
 }
 
 struct Question {
-    /// With none, it is about the sealed roster and the first page.
+    /// The page of added rows to ask about. With `None`, it is about the sealed roster and the first page.
     added: Option<Range<u32>>,
     since: LogCursor,
     through: LogCursor,
@@ -261,7 +261,7 @@ impl Draft {
         Ok(has_advanced)
     }
 
-    /// Any of the updates may be for an added customer who has not been asked about.
+    /// The backlog as far as it is known. Added customers who have not been asked about count as having updates.
     fn so_far(&self) -> Backlog {
         let unasked = Listing { unasked_from: Some(self.next.0), ..Listing::default() };
         if self.has_others { self.extended(self.backlog.clone(), &unasked) } else { self.backlog.clone() }

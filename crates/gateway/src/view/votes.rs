@@ -21,7 +21,8 @@ impl Views {
         self.votes_wanted.iter().for_each(|it| it.notify_one());
     }
 
-    /// Questions overlap, so that no request waits for an earlier one's answer from a distant mirror.
+    /// Asks one voter whenever votes are wanted. Questions overlap, so that no request waits for an earlier one's
+    /// answer.
     async fn keep_asking(&self, nth: usize) -> Infallible {
         let (mut questions, mut due) = (FuturesUnordered::new(), Instant::now());
         loop {
@@ -52,7 +53,7 @@ impl Views {
         is_news.then(|| self.want_votes())
     }
 
-    /// Takes in the tags of dismissed keys. A mirror's must be passed on before the acknowledgement that they came with.
+    /// Takes in the tags of dismissed keys. Call it before passing on the acknowledgement that they came with.
     pub fn heed_dismissals(&self, dismissed: &[u64]) {
         if dismissed.is_empty() {
             return;
@@ -71,7 +72,7 @@ impl Views {
         self.viewer.lock().mirrors(clock::now())
     }
 
-    /// From now on the gateway calls no other mirrors than these.
+    /// Registers the only mirrors that the gateway will call from now on.
     pub fn name_mirrors(&self, addresses: Vec<String>) {
         self.cleared.lock().retain(|it| addresses.contains(it));
         if self.status.borrow().mirrors.as_ref() != Some(&addresses) {
