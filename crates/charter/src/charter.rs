@@ -246,7 +246,7 @@ impl Charter {
         }
     }
 
-    /// The same with the safeguards that a real consortium should have, unless its members waive them.
+    /// A new charter with the safeguards that a real consortium should have, unless its members waive them.
     pub fn draft(members: Vec<Member>, label_holder: &str, seed: u64) -> Self {
         Self {
             risk_may_fall_with: Some(Vec::new()),

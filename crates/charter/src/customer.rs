@@ -160,12 +160,12 @@ impl JsonSchema for CustomerId {
 pub struct CustomerKey(#[serde(with = "hex")] pub [u8; 32]);
 
 impl CustomerKey {
-    /// The same as [`CustomerId::key`], for text that is known to be an ID.
+    /// The [key](CustomerId::key) of text that is known to be an ID.
     pub fn of(id: &str) -> Self {
         Self::of_bytes(id.as_bytes())
     }
 
-    /// The same, for that text's bytes.
+    /// The [key](CustomerId::key) of bytes that are known to be an ID.
     pub fn of_bytes(id: &[u8]) -> Self {
         Self(blake3::hash(id).into())
     }

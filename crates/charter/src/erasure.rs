@@ -129,7 +129,7 @@ impl Erasure {
         Self { signature: Signature::on(unsigned.digest(), secret), ..unsigned }
     }
 
-    /// The same record under the bank's new key.
+    /// A copy of this record, signed with the bank's new key.
     #[must_use]
     pub fn signed_again(&self, secret: &Secret) -> Self {
         Self::sign_at(self.origin.clone(), self.name, self.customers.clone(), self.bounds.clone(), secret)

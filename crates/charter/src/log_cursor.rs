@@ -154,7 +154,7 @@ impl LogCursor {
         self.mark(batch.stream).is_some_and(|mark| mark.covers(StreamMark::whole(batch.number, 0)))
     }
 
-    /// Likewise for one of a batch's rows, which count from 0.
+    /// Whether a listed stream has come past this row of a batch. Rows count from 0.
     pub fn contains_row(&self, batch: BatchId, row: u32) -> bool {
         let wanted = StreamMark { number: batch.number, position: 0, rows: Some(row.saturating_add(1)) };
         self.mark(batch.stream).is_some_and(|mark| mark.covers(wanted))

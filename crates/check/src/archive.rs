@@ -44,7 +44,7 @@ impl<'a> Reference<'a> {
         &self.snapshot.bundle.charter
     }
 
-    /// The same, judged at the cut-off that this answer states, if it states one.
+    /// A copy that judges at the cut-off which this answer states, if it states one.
     #[must_use]
     pub fn at_cutoff_of(self, answer: &Answer) -> Self {
         Self { cutoff: answer.cutoff.unwrap_or(self.cutoff), ..self }

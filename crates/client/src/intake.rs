@@ -167,8 +167,8 @@ impl Intake {
         self.call("/v1/updates", Call::submit(id, rows, Some(after))).await
     }
 
-    /// The same for rows that were first acknowledged at this position, which a table from there on outranks.
-    /// It may also be one of the words that the header `First-At` takes.
+    /// Hands in lost rows that were first acknowledged at `first_at`, which a table from there on outranks. That may
+    /// also be one of the words that the header `First-At` takes.
     pub async fn update_again_as_of(
         &self,
         id: &str,
@@ -186,7 +186,7 @@ impl Intake {
         self.call("/v1/erasures", Call::submit(id, erasures(customers), Some(after))).await
     }
 
-    /// The same for erasures that were first acknowledged at this position. The bank's rows above it add those customers again.
+    /// Hands in lost erasures that were first acknowledged at `first_at`. The bank's rows above it add them again.
     pub async fn erase_again_as_of(
         &self,
         id: &str,
@@ -207,7 +207,7 @@ impl Intake {
         self.call("/v1/lost", Call::default()).await
     }
 
-    /// The same, as the first step of a repair. Unless a loss is open, it waits for a gateway or a coordinator.
+    /// The losses, as the first step of a repair. Unless one is open, it waits for a gateway or a coordinator.
     pub async fn losses_to_repair(&self) -> Result<Losses> {
         let ask = || self.call::<Losses>("/v1/lost", Call { body: Some(Bytes::new()), ..Call::default() });
         let mut losses = ask().await?;
@@ -237,7 +237,7 @@ impl Intake {
         Ok(self.wait_for(position, None).await?.revision)
     }
 
-    /// The same for the submission with this ID, which was accepted there. It fails if the store has lost it.
+    /// Waits until the gateways serve the submission with this ID and position. It fails if the store has lost that.
     pub async fn served_as(&self, id: &str, position: u64) -> Result<Served> {
         let mut served = self.wait_for(position, Some(id)).await?;
         if served.unmatched.is_none() {

@@ -70,14 +70,14 @@ impl Cache {
         &self.store
     }
 
-    /// The same cache, which joins shards in memory however large they are, so that no read waits for the disk.
+    /// A handle on this cache that joins shards in memory however large they are, so that no read waits for the disk.
     /// It fetches large objects at low priority, and its store's connections should serve nothing else.
     #[must_use]
     pub fn resident(&self) -> Self {
         Self { is_resident: true, ..self.clone() }
     }
 
-    /// The same cache, for a disk whose syncs others wait for. All that it writes is [paced](crate::pacing).
+    /// A handle on this cache whose writes are all [paced](crate::pacing), for a disk whose syncs others wait for.
     #[must_use]
     pub fn paced(&self) -> Self {
         Self { disk: self.disk.paced(), is_paced: true, ..self.clone() }

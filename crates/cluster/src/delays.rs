@@ -192,8 +192,8 @@ pub fn watch_disk(folder: PathBuf) {
     });
 }
 
-/// The same for a trainer, whose own work may keep its disk busy for hours, and which is therefore not called slow.
-/// It holds how long the last probe took, and when the one under way began.
+/// Times a trainer's disk, without calling it slow, since the trainer's own work may keep it busy for hours. It holds
+/// how long the last probe took, and when the one under way began.
 pub struct DiskProbe(Arc<Mutex<(Duration, Option<Instant>)>>);
 
 impl DiskProbe {

@@ -25,7 +25,7 @@ pub fn sync_name(file: &Path) -> io::Result<()> {
     sync_names(&absolute(file)?.with_file_name(""))
 }
 
-/// The same for every file in a folder.
+/// Makes the creation, renaming or deletion of every file in this folder last.
 pub fn sync_names(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
 }

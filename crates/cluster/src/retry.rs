@@ -18,7 +18,7 @@ pub async fn until_ok<T, E, F: Future<Output = Result<T, E>>>(
     }
 }
 
-/// The same, with this warning in the log.
+/// Tries until an attempt succeeds, and puts this warning in the log if one fails.
 pub async fn until_ok_warning<T, E: Display, F: Future<Output = Result<T, E>>>(
     warning: &str,
     pause: Duration,
@@ -47,7 +47,7 @@ pub async fn within<T, E, F: Future<Output = Result<T, E>>>(
     }
 }
 
-/// The same for a thread that may block.
+/// Tries until an attempt succeeds or `patience` runs out, on a thread that may block.
 pub fn blocking_within<T, E>(
     patience: Duration,
     pause: Duration,

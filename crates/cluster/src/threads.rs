@@ -44,7 +44,7 @@ pub async fn in_background<T: Send + 'static>(work: impl FnOnce() -> T + Send + 
     blocking(|| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))).await
 }
 
-/// The same for a task, with the connections that it opens and the work that it hands to [`blocking`].
+/// Runs a task at low priority, with the connections that it opens and the work that it hands to [`blocking`].
 pub(crate) async fn giving_way<T: Send + 'static>(task: impl Future<Output = T> + Send + 'static) -> T {
     /// They mostly move bytes off sockets.
     const MAX_THREADS: usize = 4;

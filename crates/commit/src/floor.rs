@@ -171,7 +171,7 @@ impl Floor {
             || self.admits_contents(publication.version, publication.manifest.contents.digest())
     }
 
-    /// The same, for a caller that already has the digest.
+    /// Like [`Self::admits`], for a caller that already has the digest of the contents.
     pub fn admits_contents(&self, version: Version, contents: Digest) -> bool {
         version > self.version || version == self.version && self.contents.is_none_or(|it| it == contents)
     }
@@ -494,7 +494,7 @@ pub struct LeaderWait {
     first: Option<FirstLook>,
     /// How long the earlier connections were watched, from the first look over each to the last.
     watched_before: Duration,
-    /// The same for this connection.
+    /// How long this connection has been watched.
     watched: Duration,
     is_over: bool,
 }

@@ -153,7 +153,7 @@ pub struct Inputs {
     pub labels: Digest,
     /// The customers that the candidate is measured on, with their labels.
     pub held_out: Digest,
-    /// The same for some training customers.
+    /// Some of the customers that it is trained on, with their labels.
     pub trained: Digest,
     /// Every customer's recorded application fields, if the charter names any. Members may not know them.
     pub loan_terms: Option<Digest>,

@@ -204,7 +204,7 @@ impl RunError {
         }
     }
 
-    /// The same, of this coordinator's.
+    /// Whether this error may be that of this coordinator's own machine.
     pub fn is_of_own_machine(&self) -> bool {
         matches!(self, Self::Data(error) if error.is_of_this_machine())
     }

@@ -71,7 +71,7 @@ impl Source {
         Ok(binner.doubts(&pieces))
     }
 
-    /// The same for a file that is known to be a whole table, however few its rows.
+    /// Bins a file that is known to be a whole table, however few its rows, and shows `visit` each piece.
     pub fn for_each_of_table(
         &self,
         preprocessing: &Preprocessing,

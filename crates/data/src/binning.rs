@@ -242,7 +242,7 @@ impl SortedFile {
         Ok(Self::read_with_digest(source, preprocessing, scratch, cancelled)?.0)
     }
 
-    /// The same, with [`Source::digest`].
+    /// Like [`Self::read`], but also returns [`Source::digest`].
     pub fn read_with_digest(
         source: &Source,
         preprocessing: &Preprocessing,

@@ -176,7 +176,7 @@ impl Effects {
         principal(&Vec::from_iter(clear.map(|(_, it)| it.clone())), |it| it.log_odds)
     }
 
-    /// The same, for a model whose real verdict on the row is known better than from these unrounded scores.
+    /// Overrides whether the verdict is adverse, for a model whose real one is known better than from these scores.
     #[must_use]
     pub fn counting_against(self, is_adverse: bool) -> Self {
         Self { is_adverse, ..self }

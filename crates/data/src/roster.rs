@@ -50,8 +50,8 @@ impl Roster {
             .roster)
     }
 
-    /// The same for a list that is stored under this digest, with all else that a run needs of its keys, so that each is worked
-    /// out once. `pick` is shown those of some consecutive rows, with the first of the rows.
+    /// Makes the roster of a list that is stored under this digest, with all else that a run needs of its keys, so that
+    /// each is worked out once. `pick` is shown the keys of some consecutive rows, with the first of the rows.
     ///
     /// A dated history's roster `is_of_loans`, and has a row for each. So its list may name a customer in several
     /// consecutive rows, of which a look-up gives the first. [`Months`](crate::Months) tell them apart.
@@ -172,7 +172,7 @@ impl Roster {
         self.list_digest
     }
 
-    /// The same, from the part of a file that comes before its rows.
+    /// Reads [`Self::list_digest`] from the part of a roster's file that comes before its rows.
     pub fn list_digest_in(header: &[u8]) -> Result<Digest, DataError> {
         let before_salt = header.split_last_chunk::<{ size_of::<RosterSalt>() }>().map(|it| it.0);
         before_salt

@@ -65,7 +65,7 @@ impl Table {
         Self::of(&preprocessing, shards.iter().map(Shard::in_memory).collect::<Result<_, _>>()?)
     }
 
-    /// The same, for shards that may lie on a disk. See [`Self::is_intact`].
+    /// A table of shards that may lie on a disk. See [`Self::is_intact`].
     pub fn of(preprocessing: &Preprocessing, shards: Vec<Shard>) -> Result<Self, DataError> {
         let columns = preprocessing.columns().len();
         let mut rows = 0;

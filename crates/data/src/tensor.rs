@@ -27,7 +27,7 @@ impl Tensor {
         self.zeros_after(&[], shape)
     }
 
-    /// The same, after some short tensors of bytes.
+    /// Like [`Self::zeros`], with some short tensors of bytes before it in the file.
     pub(crate) fn zeros_after(
         &self,
         before: &[(&Self, &[u8])],

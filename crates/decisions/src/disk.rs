@@ -26,7 +26,7 @@ const ROOM_POLL: Duration = Duration::from_millis(50);
 /// A file of random bytes beside the log's folders.
 const NAME_FILE: &str = "disk-name";
 
-/// The same for every line that leads to one node's folders, under whichever address and in whichever process.
+/// Names one node's disk, under whichever address and in whichever process it is reached.
 pub type DiskName = u64;
 
 /// Where a node keeps all its segments.

@@ -203,7 +203,7 @@ pub fn numbers(name: &str) -> Option<Range<u64>> {
     }
 }
 
-/// The same for a joined file.
+/// The sequence numbers in the file of this name, if it is a joined file.
 pub fn joined_numbers(name: &str) -> Option<Range<u64>> {
     match Name::parse(name)?.kind {
         Kind::Joined { first, end } => Some(first..end),
@@ -211,7 +211,7 @@ pub fn joined_numbers(name: &str) -> Option<Range<u64>> {
     }
 }
 
-/// The same for a spare.
+/// The sequence numbers in the file of this name, if it is a spare.
 pub fn spare_numbers(name: &str) -> Option<Range<u64>> {
     match Name::parse(name)?.kind {
         Kind::Spare { first, rows } => Some(first..first + u64::from(rows)),
@@ -219,12 +219,12 @@ pub fn spare_numbers(name: &str) -> Option<Range<u64>> {
     }
 }
 
-/// The same for a file of any of those three kinds.
+/// The sequence numbers in the file of this name, if it is a converter's, a joined file or a spare.
 pub fn held_numbers(name: &str) -> Option<Range<u64>> {
     numbers(name).or_else(|| joined_numbers(name)).or_else(|| spare_numbers(name))
 }
 
-/// The same for an index.
+/// The sequence numbers that the file of this name covers, if it is an index.
 pub fn indexed_numbers(name: &str) -> Option<Range<u64>> {
     match Name::parse(name)?.kind {
         Kind::Index { first, end } => Some(first..end),

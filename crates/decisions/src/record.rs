@@ -154,7 +154,7 @@ impl<'a> Decision<'a> {
         decoded.context("a decision's record is malformed")
     }
 
-    /// The same, but only for its `customer_id` and `application_id`.
+    /// Takes one record from the front, and decodes only its `customer_id` and `application_id`.
     pub(crate) fn decode_ids(records: &mut &'a [u8]) -> Result<(&'a [u8], Option<&'a [u8]>)> {
         let decoded = match Reader::of_next(records) {
             Some(reader) => reader.ids(),

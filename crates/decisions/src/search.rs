@@ -175,8 +175,8 @@ impl Search {
         self.each(store, |_, _| Ok(()), Ok).await
     }
 
-    /// The same, for a log that is being written. A stream may begin between the witness's word and the listing of the
-    /// store. So if one that it did not know has a gap, it is asked again, and that stream is checked again.
+    /// Checks a log that is being written. A stream may begin between the witness's word and the listing of the store.
+    /// So if one that it did not know has a gap, it is asked again, and that stream is checked again.
     pub async fn check_live(
         &self,
         store: &Store,

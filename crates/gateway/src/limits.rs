@@ -31,7 +31,7 @@ pub const BODY_TIMEOUT: Duration = Duration::from_secs(5);
 /// What one token's batch calls may hold: their bodies as they come, and their answers until they are sent.
 /// Its receipts and reports count too.
 pub const BUFFER_BYTES_PER_TOKEN: usize = 256 << 20;
-/// The same for all tokens together.
+/// What the batch calls of all tokens together may hold.
 pub const BUFFER_BYTES: usize = 2 * BUFFER_BYTES_PER_TOKEN;
 
 // Workers. A token has one for each of the gateway's threads.

@@ -33,7 +33,7 @@ pub struct Settings<'a> {
 pub struct Findings {
     /// Of the grades alone, by cross-validation. From noisy labels, it is an estimate for the true ones.
     pub auc: f64,
-    /// The same if there had been no limit on exposure.
+    /// What `auc` would be with no limit on exposure.
     pub auc_without_limit: f64,
     /// By column, read or not, for this grader together with the earlier ones. See [`Gauges::exposure`].
     pub exposure: BTreeMap<String, f64>,
@@ -45,7 +45,7 @@ pub struct Findings {
     pub warnings: Vec<String>,
 }
 
-/// The same rows and labels give the same grader, in whatever order their files hold them.
+/// Fits a grader. Equal rows and labels give equal graders, in whatever order their files hold them.
 pub fn fit(table: Source, labels: &Source, settings: &Settings) -> Result<(Grader, Findings)> {
     // The exposures are measured on rows that whoever made the labels has no say in.
     let customers = table.sample(sample::most_rows(table.features(true).len()))?;

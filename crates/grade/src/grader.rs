@@ -113,7 +113,7 @@ impl Grader {
         &self.shape
     }
 
-    /// The same grader, which will grade a table however broken it looks.
+    /// Lets this grader grade a table however broken it looks.
     #[must_use]
     pub fn accepting_change(self) -> Self {
         Self { accepts_change: true, ..self }

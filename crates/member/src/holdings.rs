@@ -51,8 +51,8 @@ pub async fn is_belied_by(store: &Store, data_dir: &Path, charter: &Charter) -> 
     Ok(remembers && signed::highest(store).await? == Version(0))
 }
 
-/// The same by the word of the trainer at this address, for a worker, whose disk remembers nothing. A folder that is
-/// yet to be made is `None`.
+/// Whether the store has no version, though the trainer at this address says that there has been one. It is for a
+/// worker, whose disk remembers nothing. A folder that is yet to be made is `None`.
 pub async fn is_belied_by_trainer(
     store: Option<&Store>,
     address: &str,

@@ -23,7 +23,7 @@ pub struct TableRef {
 }
 
 impl TableRef {
-    /// The same table, with only these of its shards.
+    /// This table with only these of its shards.
     pub fn part(&self, shards: Range<usize>) -> Self {
         Self {
             folder: self.folder.clone(),

@@ -72,7 +72,7 @@ pub struct Heads {
     networks: Vec<Network>,
     /// What every refit over these towers starts from, so that the same data always gives the same heads.
     starts: Vec<Network>,
-    /// The same weights, arranged for scoring one applicant, and many.
+    /// The heads' weights again, arranged for scoring one applicant, and many.
     lanes: HeadLanes,
     applicant_lanes: ApplicantLanes,
     /// For each member that has a [term](terms), what that is for a customer of whom it holds no record.

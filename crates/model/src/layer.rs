@@ -56,7 +56,7 @@ impl Layer {
         Self { rules, hands, suspects: if trusts_bank { everyone.without(bank) } else { everyone } }
     }
 
-    /// The same layer, judging at another cut-off.
+    /// This layer, judging at another cut-off.
     pub(crate) fn at(&self, cutoff: f64) -> Self {
         let rules = match &self.rules {
             Rules::Panels(verdict, offer) => Rules::Panels(verdict.at(cutoff), offer.at(cutoff)),
@@ -89,7 +89,7 @@ impl Layer {
         }
     }
 
-    /// The same for one customer. It allocates nothing.
+    /// Writes one customer's [outputs](Self::outputs). It allocates nothing.
     pub fn write_outputs(
         &self,
         heads: &Heads,
@@ -103,7 +103,8 @@ impl Layer {
         }
     }
 
-    /// The same bits for many customers, row by row. A row of `contributions` is the members' embeddings side by side.
+    /// Writes many customers' outputs, equal to the bit. A row of `contributions` has the members' embeddings side by
+    /// side.
     pub fn write_all_outputs(
         &self,
         heads: &Heads,

@@ -64,8 +64,8 @@ impl Learner {
         );
     }
 
-    /// The same, if `add(first, zeros)` writes the gradient from that weight on. In the first layer, it is asked for
-    /// whole inputs.
+    /// Takes one step down the gradient that `add(first, zeros)` writes from that weight on. In the first layer, it is
+    /// asked for whole inputs.
     pub fn descend(&mut self, rows: usize, add: impl Fn(usize, &mut [f32]) + Sync) {
         let (rates, rate) = (self.rates, self.rates.rate_at(self.step));
         self.step += 1;

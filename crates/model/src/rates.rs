@@ -49,7 +49,7 @@ pub struct LearningRates {
     steps: u64,
     /// The share of each first-layer weight that a step takes away.
     pub input_decay: f32,
-    /// The same for the other weights.
+    /// The share of each other weight that a step takes away.
     pub decay: f32,
     /// What a step takes from the size of one input's weights into one tower (a group lasso), so
     /// that an input which tells nothing ends with none.

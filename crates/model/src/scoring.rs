@@ -15,7 +15,7 @@ pub struct Recipe {
     layer: Layer,
     policy: Policy,
     cutoff: f64,
-    /// The same at each product's cut-off.
+    /// This recipe at each product's cut-off.
     by_product: Vec<Self>,
 }
 
@@ -105,7 +105,7 @@ impl Recipe {
         self.conclude(&self.layer.weigh(outputs), alerts, missing, recently_present)
     }
 
-    /// The same, once this recipe's own layer has weighed the outputs.
+    /// The rest of the recipe, once its own layer has weighed the heads' outputs.
     #[inline]
     pub fn conclude(
         &self,

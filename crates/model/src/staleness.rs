@@ -73,8 +73,9 @@ impl Agreement {
         self.shortfall(level) > 0.0
     }
 
-    /// The same, with noise, so that members may learn of it. `threshold` must be the same for as long as the draw
-    /// lasts, and `coins` must be new in each run. Once this has said yes, it must not be asked about that draw again.
+    /// Like [`Self::is_below`], but with noise, so that members may learn of it. `threshold` must not change while the
+    /// draw lasts, and `coins` must be new in each run. Once this has said yes, it must not be asked about that draw
+    /// again.
     pub fn is_judged_below(&self, level: f64, threshold: &Secret, coins: &Secret) -> bool {
         let Epsilon::Of(epsilon) = self.epsilon else { return self.is_below(level) };
         let budget = VERDICT_SHARE * epsilon;

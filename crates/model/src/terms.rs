@@ -22,7 +22,7 @@ use crate::{
 
 /// The standard deviation of the prior on `absent` and `held`, in log-odds.
 const RECORD_PRIOR: f64 = 0.1;
-/// The same for `lean`, which is small: once a member's news is known, the bank's own counts for a little more.
+/// The standard deviation of the prior on `lean`. Once a member's news is known, the bank's counts a little more.
 const LONE_PRIOR: f64 = 0.15;
 /// The share of the fitted slope that is used. Members' surprises overlap, and no panel may measure by how much.
 const SLOPE_SHARE: f32 = 0.9;

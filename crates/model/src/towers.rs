@@ -70,7 +70,7 @@ impl Towers {
         embeddings
     }
 
-    /// The same towers, which know a customer with no record by the inputs that `fill` writes.
+    /// Has these towers recognise a customer with no record by the inputs that `fill` writes.
     #[must_use]
     pub fn with_blank(self, fill: impl FnOnce(&mut [Input])) -> Self {
         let mut inputs = vec![Input::ZERO; self.inputs()];
@@ -78,13 +78,13 @@ impl Towers {
         Self { blank: self.sealed_levels.marks_no_record().then_some(inputs), ..self }
     }
 
-    /// The same towers with as many levels as a byte can hold, for values that never leave their member.
+    /// These towers with as many levels as a byte can hold, for values that never leave their member.
     #[must_use]
     pub fn unrounded(self) -> Self {
         Self { sealed_levels: Levels::new(Levels::FINEST), blank: None, ..self }
     }
 
-    /// The same weights under a digest that is new for each nonce, and so does not show whether they have changed.
+    /// These towers under a digest that is new for each nonce, and so does not show whether they have changed.
     #[must_use]
     pub fn blinded(self, nonce: Digest) -> Self {
         Self { salt: nonce.then(Digest(self.salt)).0, ..self }
@@ -245,7 +245,7 @@ impl TowerTraining {
         self.forward_loaded(customers.to_vec(), self.loader().load(customers, fill))
     }
 
-    /// The same, for rows that its [`Self::loader`] has already loaded.
+    /// Begins a step with rows that its [`Self::loader`] has already loaded.
     pub fn forward_loaded(&mut self, customers: Vec<u64>, rows: Loaded) -> Vec<u8> {
         let towers = self.begin_step(customers);
         self.whole.forward(towers, rows)

@@ -69,7 +69,7 @@ pub fn check(gates: &Gates, figures: Option<&Figures>, standard: Option<Standard
     let blur = |[repaid, defaulted]: [usize; 2]| noise * (1.0 / repaid as f64 + 1.0 / defaulted as f64);
     let auc = figures.and_then(|it| it.served.as_ref()).map(|it| it.auc + blur(it.outcomes));
     let needed = figures.map_or(MIN_COMPARED, |it| MIN_COMPARED.min(it.labelled / 2));
-    // The same risks show no fall whatever the labels are, so noise would hide nothing, and halt some honest refreshes.
+    // Equal risks show no fall whatever the labels are, so noise would hide nothing, and halt some honest refreshes.
     let blur_of_drop = |it: &Comparison| if it.has_same_risks { 0.0 } else { blur(it.outcomes) };
     let auc_drop = comparison
         .filter(|it| it.outcomes.iter().sum::<usize>() >= needed)

@@ -102,7 +102,7 @@ impl ProductReport {
 }
 
 impl Report {
-    /// The same report, as if the bank had no other loans. It is `None` if the version has no such product.
+    /// This report, as if the bank had no other loans than this product's. `None` if the version has no such product.
     pub fn of_product(mut self, name: &str) -> Option<Self> {
         let ProductReport { figures, comparison, out_of_time, checks } = self.products.remove(name)?;
         let swap_set = self.swap_set.take().and_then(|mut set| set.products.remove(name));

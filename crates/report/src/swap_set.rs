@@ -37,7 +37,7 @@ pub struct SwapSet {
     /// One for each way in which some action would change.
     pub swaps: Vec<Swap>,
     pub tokens: Vec<TokenChanges>,
-    /// The same for each product's applications alone.
+    /// The swap set of each product's applications alone.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub products: BTreeMap<String, Self>,
 }
@@ -134,7 +134,8 @@ impl SwapSet {
             .then(|| shares.fold(share(self.better + self.worse, self.applications), f64::max))
     }
 
-    /// The same, unless it is within the limit only if some of the untried applications keep their actions.
+    /// The share that changes, or `None` if it is within `limit` only should some untried applications keep their
+    /// actions.
     pub fn changed_against(&self, limit: f64) -> Option<f64> {
         let of_token = |(token, untried): (&String, &usize)| {
             let (changed, among) = self.of_token(token);

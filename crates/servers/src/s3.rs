@@ -51,7 +51,7 @@ impl S3 {
         Self::with_room_for_names(buckets, crate::etcd::QUOTA_BYTES)
     }
 
-    /// The same, with an etcd that holds only so many bytes.
+    /// Like [`Self::start`], with an etcd that holds only so many bytes.
     pub fn with_room_for_names(buckets: &[&str], bytes: u64) -> Result<Self> {
         let (weed, names) = (fetch::weed()?, Etcd::with_quota(bytes)?);
         let dir = TempDir::with_prefix("tribunal-s3-")?;

@@ -18,7 +18,7 @@ pub(crate) enum Dating {
     Estimated,
     /// It is the latest that the file can have had.
     Undated,
-    /// Likewise, and the operator has said that the file is newer than what had survived.
+    /// Undated too, but the operator has said that the file is newer than what had survived.
     Newer,
 }
 

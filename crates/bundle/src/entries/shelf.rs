@@ -241,7 +241,7 @@ impl Shelf {
         Ok(announced.or_later(entry.ok_or(ReadError::Lost(revision))?.head))
     }
 
-    /// The same, once the newest entry is durable and has its revision for good.
+    /// The head that [`Self::later_than`] gives, once the newest entry is durable and has its revision for good.
     pub async fn settled(&self, announced: Head, bank: &[PublicKey]) -> Result<Head, ReadError> {
         loop {
             let head = self.later_than(announced.clone(), bank).await?;

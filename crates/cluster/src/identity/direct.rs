@@ -12,7 +12,7 @@ use rustls::{
     server::danger::{ClientCertVerified, ClientCertVerifier},
 };
 
-/// The same verifier, which is shown no intermediates.
+/// Wraps a verifier, and shows it no intermediates.
 #[derive(Debug)]
 pub(super) struct Direct<V: ?Sized>(pub Arc<V>);
 

@@ -35,7 +35,7 @@ impl Identity {
     }
 }
 
-/// The same key signs handshakes. Whatever TLS signs is longer than this.
+/// What is signed. Handshakes use the same key, but all that TLS signs is longer, so neither passes for the other.
 fn message(statement: Digest) -> Vec<u8> {
     [&b"tribunal endorsement"[..], &statement.0].concat()
 }

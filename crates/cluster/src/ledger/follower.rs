@@ -54,7 +54,8 @@ impl Changes {
         self.prefixes.iter_mut().for_each(watch::Receiver::mark_unchanged);
     }
 
-    /// The same after a read that has succeeded. One that has failed is tried again soon, since it may have missed a change.
+    /// [Waits](Self::wait) for a change after a read that succeeded. A failed one may have missed a change, so it waits
+    /// briefly.
     pub async fn wait_or_retry(&mut self, has_succeeded: bool, at_most: Duration) {
         if has_succeeded { self.wait(at_most).await } else { sleep(RETRY).await }
     }

@@ -56,7 +56,7 @@ use crate::{
 
 /// How long one server gets to answer one call, unless the caller is [more patient](Ledger::patient).
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
-/// The same while the ledger is slow, and for every write to a lone server.
+/// How long one server gets to answer while the ledger is slow, and for every write to a lone server.
 const SLOW_CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// How soon a call that has failed is tried again.
 pub const RETRY: Duration = Duration::from_millis(100);
@@ -148,7 +148,7 @@ impl Ledger {
         })
     }
 
-    /// The same ledger, for a caller that would rather have a slow answer than try again.
+    /// A handle on this ledger for a caller that would rather have a slow answer than try again.
     pub fn patient(self, patience: Duration) -> Self {
         Self { patience, ..self }
     }
@@ -210,7 +210,7 @@ impl Ledger {
         self.put_while(key, value, unchanged, None).await
     }
 
-    /// The same, but `exact` must also have its revision and its very bytes. A restored ledger gives revisions out again.
+    /// Like [`Self::put`], but `exact` must also keep its very bytes, since a restored ledger reuses revisions.
     pub async fn put_while(
         &self,
         key: &str,

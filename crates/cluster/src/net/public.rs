@@ -35,7 +35,7 @@ use crate::quota::meter::MeteredSocket;
 /// come. A saturated one takes only this many each time its queue comes round, and the rest stay in the
 /// kernel's backlog, where they cost nothing.
 const ARRIVALS_AT_ONCE: usize = 16;
-/// The same for the runtime that takes floods. Nobody may wait behind those, so any more are closed.
+/// How many new connections may wait for the runtime that takes floods. Any more are closed, to hold nobody up.
 const FLOODS_ARRIVALS_AT_ONCE: usize = 256;
 /// Callers cannot take these, so that the node's own sockets and files always find a descriptor.
 const OWN_DESCRIPTORS: usize = 2048;

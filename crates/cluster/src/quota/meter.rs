@@ -125,8 +125,8 @@ pub(crate) async fn call(
     Ok(response.map(|body| Body::new(body.map_frame(holding_the_permit))))
 }
 
-/// The same bytes, which keep `permit` for as long as any of them is kept. HTTP/2 drops a body once it has queued the
-/// body's data, whether or not the peer ever lets that be sent.
+/// Wraps bytes so that they keep `permit` for as long as any of them is kept. HTTP/2 drops a body once it has queued
+/// the body's data, whether or not the peer ever lets that be sent.
 pub(crate) fn holding(data: Bytes, permit: impl Send + 'static) -> Bytes {
     struct Held<P>(Bytes, P);
     impl<P> AsRef<[u8]> for Held<P> {

@@ -42,7 +42,7 @@ pub(crate) struct Quota {
     pub window_bytes: u32,
     /// Everything that arrives on the member's connections, including frames that belong to no call.
     pub bytes: Rate,
-    /// The same, on the connections that this node opens to the member, other than to its trainers.
+    /// Everything that arrives on the connections that this node opens to the member, other than to its trainers.
     pub reply_bytes: Rate,
 }
 

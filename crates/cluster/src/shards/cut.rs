@@ -42,7 +42,7 @@ impl Cut {
         Self { digest, file: mapped::offer(digest, file), index: Some(index) }
     }
 
-    /// The same, for rows of `width` bytes.
+    /// Cuts a file whose rows all have `width` bytes.
     pub fn even(file: Bytes, shards: &[Range<usize>], width: usize) -> Self {
         Self::new(file, shards, |rows| rows.len() * width)
     }

@@ -190,7 +190,7 @@ impl Store {
         })
     }
 
-    /// The same store, which refuses to let runs keep more than this in it, and then names `account`'s member.
+    /// Limits what runs may keep in this store to so many `bytes`. A refusal names `account`'s member.
     pub fn with_quota(self, bytes: u64, account: Arc<Account>) -> Self {
         Self { quota: Some(Arc::new(SpaceQuota::new(bytes, account))), ..self }
     }
@@ -204,7 +204,7 @@ impl Store {
         self.quota.iter().for_each(|quota| quota.set(bytes));
     }
 
-    /// The same store, for a table's shards. They are packed as they are saved, and unpacked as they are loaded.
+    /// A handle on this store for a table's shards. It packs them as they are saved, and unpacks them as they load.
     pub fn for_shards(&self, preprocessing: &Preprocessing) -> Self {
         Self { packing: Some(Packing::of(preprocessing).into()), ..self.clone() }
     }
@@ -310,8 +310,8 @@ impl Store {
         self.get(name).await?.map(parse).transpose()
     }
 
-    /// The same, for callers that can do without a damaged one, or that are about to replace it. A guard must not use
-    /// it, unless it also refuses or warns when the object is absent.
+    /// An object in JSON, or `None` if it is absent or damaged. It is for callers that can do without it, or are about
+    /// to replace it. A guard must not use it, unless it also refuses or warns when the object is absent.
     pub async fn get_json<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, StoreError> {
         Ok(unless_lost(self.read_json(name).await)?.flatten())
     }

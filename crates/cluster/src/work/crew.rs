@@ -183,19 +183,19 @@ impl Crew {
         Self { shared, is_alone: false, left_out: [].into(), preferred: None }
     }
 
-    /// The same crew without the workers at these addresses.
+    /// This crew without the workers at these addresses.
     #[must_use]
     pub fn without(&self, addresses: impl Iterator<Item = String>) -> Self {
         Self { left_out: addresses.collect(), ..self.clone() }
     }
 
-    /// The same crew, whose tasks wait for the worker at this address while it takes tasks and no other is idle.
+    /// This crew, with tasks waiting for the worker at this address while it takes tasks and no other is idle.
     #[must_use]
     pub fn preferring(&self, address: Option<String>) -> Self {
         Self { preferred: address, ..self.clone() }
     }
 
-    /// The same for the worker that gets an item, when so many are dealt out in stretches, by the workers' threads.
+    /// This crew, [preferring](Self::preferring) the worker that gets `item` when `items` are dealt out by threads.
     #[must_use]
     pub fn near(&self, item: usize, items: usize) -> Self {
         let workers = self.workers();
@@ -206,7 +206,7 @@ impl Crew {
         )
     }
 
-    /// The same crew without its workers, for tasks that need what only the employer has.
+    /// This crew without its workers, for tasks that need what only the employer has.
     #[must_use]
     pub fn alone(&self) -> Self {
         Self { is_alone: true, ..self.clone() }
@@ -233,12 +233,12 @@ impl Crew {
         &self.shared.shop
     }
 
-    /// Those that take tasks just now, by name.
+    /// The workers that take tasks just now, by name.
     pub fn workers(&self) -> Vec<Worker> {
         self.workers_that(Hand::takes_tasks)
     }
 
-    /// The same, with those that rest.
+    /// The workers that are heard from, including those that rest.
     pub fn present(&self) -> Vec<Worker> {
         self.workers_that(Hand::is_heard)
     }

@@ -257,7 +257,7 @@ mod tests {
         begin(record, labels, redraw, held, true)
     }
 
-    /// The same, while some members are away.
+    /// Like `train`, while some members are away.
     fn export(record: &mut Record, labels: u8, redraw: Option<f64>, held: &[DrawNote]) -> Vec<DrawNote> {
         begin(record, labels, redraw, held, false)
     }

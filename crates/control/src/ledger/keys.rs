@@ -128,7 +128,7 @@ pub fn gateway_status(entry: &Entry) -> GatewayStatus {
 pub struct Served {
     /// The newest that no gateway will answer without. A member that may lack an earlier erasure has an earlier floor here.
     pub head: commit::overlay::Head,
-    /// The same, in the form in which members keep it.
+    /// That head, in the signed form in which members keep it.
     pub declaration: Option<Declaration>,
 }
 

@@ -65,7 +65,7 @@ impl Seniority {
         known.map_or(Unbroken { since: connection, is_since_founding: false }, |(_, known)| known)
     }
 
-    /// The same, for a roll-out that must wait out the leases from before then.
+    /// Passes [what is known](Self::over) to a roll-out, which must wait out the leases from before then.
     pub fn tell(&self, rollout: &mut Rollout, connection: Moment) {
         let known = self.over(connection);
         rollout.founded = known.is_since_founding.then_some(connection);

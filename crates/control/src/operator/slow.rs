@@ -19,7 +19,7 @@ pub struct SlowNode {
     pub node: String,
     pub cause: Cause,
     pub ms: u64,
-    /// The same in words.
+    /// The cause and the delay in words.
     pub detail: String,
 }
 

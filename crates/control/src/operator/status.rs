@@ -115,7 +115,7 @@ pub enum State {
 }
 
 impl Status {
-    /// The same without the version, since the ledger may have forgotten a later one.
+    /// This status without its version, since the ledger may have forgotten a later one.
     #[must_use]
     pub fn unconfirmed(self) -> Self {
         let (version, revision, model_digest, version_age_seconds) = Default::default();

@@ -22,7 +22,7 @@ pub async fn file_charter(hub: &Hub) -> Infallible {
     }
 }
 
-/// The same goes for what it takes to explain a decision.
+/// Keeps what it takes to explain a decision on this node's disk too, and puts it back in a restored store.
 pub async fn copy_models(hub: &Hub) -> Infallible {
     let mut read: Option<std::time::Instant> = None;
     loop {

@@ -83,7 +83,7 @@ impl Attempt<'_> {
         embed.await
     }
 
-    /// The same of one member, with nothing pinned.
+    /// One member's embeddings of `count` rows, as in [`Self::embeddings`], but with nothing pinned.
     pub async fn embed(
         &self,
         member: MemberId,

@@ -221,7 +221,7 @@ impl<'a> Trainers<'a> {
         self.ask_all(None, ask).await
     }
 
-    /// The same, for work that takes as long as a member's table is large.
+    /// Like [`Self::each`], for work that takes as long as a member's table is large.
     pub async fn each_at_length<T>(
         &self,
         ask: impl AsyncFn(MemberId, Client) -> Result<T, RunError>,

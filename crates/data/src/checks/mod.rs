@@ -116,7 +116,7 @@ impl<'a> Succession<'a> {
         findings
     }
 
-    /// The same without the tests of whole rows, for a table that may be a selection of its customers.
+    /// The findings without the tests of whole rows, for a table that may be a selection of its customers.
     pub fn findings_in_columns(&self) -> Vec<Finding> {
         self.findings_in(&self.columns())
     }

@@ -288,7 +288,7 @@ impl RowBinner {
         doubts_from(&ids, self.preprocessing.columns.iter().zip(tallies))
     }
 
-    /// The same, if each row had been sent alone.
+    /// Each row's [doubts](Self::doubts), as if it had been sent alone.
     pub(crate) fn doubts_of_each(&self, rows: &Rows) -> Vec<Vec<Doubt>> {
         let tally_of = |column, index, cells: &Cells| {
             let mut tally = Tally::default();

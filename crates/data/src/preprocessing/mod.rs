@@ -151,7 +151,7 @@ impl Preprocessing {
         (fitted, cells)
     }
 
-    /// The same, with a digest that cannot be found by guessing at the bins.
+    /// These bins with a salt, so that their digest cannot be found by guessing at them.
     #[must_use]
     pub fn salted(self, secret: &Secret) -> Self {
         Self { salt: Some(Digest(*secret.derive("preprocessing's salt").expose())), ..self }
@@ -193,7 +193,7 @@ impl Preprocessing {
         self.id_decimals.unwrap_or(if self.has_dotted_ids.is_some() { 1 << 3 } else { 0 })
     }
 
-    /// The same bins, which also take the table's declared codes for nulls in updates that were logged before that.
+    /// These bins, also taking the table's declared codes for nulls in updates that were logged before that.
     pub(crate) fn with_null_codes_of(mut self, table: &Source) -> Self {
         self.columns.iter_mut().for_each(|it| it.null_codes = table.null_codes(&it.name).to_vec());
         self
@@ -253,7 +253,7 @@ impl Preprocessing {
         }
     }
 
-    /// The same, beside a value from a later file that gives the same cell. The value that was scored may be another.
+    /// Describes a cell beside a value from a later file that gives the same cell. The scored value may be another.
     pub(crate) fn describe_beside(&self, column: usize, cell: u8, today: &str) -> String {
         match &self.columns[column].bins {
             Bins::Numbers(bins) => format!("({}; today's file has {today})", bins.describe(cell)),

@@ -66,7 +66,7 @@ pub(crate) struct ColumnSample {
     distinct_times: Vec<f64>,
     /// The distinct sampled numbers that are no times, up to one more than can be strays.
     plain_numbers: Vec<f64>,
-    /// The same for all the [bare](crate::source::Numbers::bare) numbers that were read.
+    /// The distinct [bare](crate::source::Numbers::bare) numbers of all that were read, up to the same count.
     bare_numbers: Vec<f64>,
     /// The least and the greatest of the sampled numbers that are no times.
     pub(super) range: [f64; 2],

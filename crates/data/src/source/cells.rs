@@ -169,7 +169,7 @@ impl Cells {
         }
     }
 
-    /// The same cells, with what their description states, if their own reader could not know that.
+    /// These cells with the notation that their description states, if their own reader could not know that.
     #[must_use]
     pub(super) fn written_in(self, stated: Notation) -> Self {
         match self {

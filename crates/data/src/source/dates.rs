@@ -43,7 +43,7 @@ pub(super) fn is_likely_year(year: i32) -> bool {
     matches!(year, 1 | 1753 | 1800..2200 | 2999 | 9999)
 }
 
-/// The same for the other spellings. A month stands for its first day.
+/// Reads a date that is not spelt as in ISO 8601. A month stands for its first day.
 pub(super) fn parse_in(text: &str, order: DateOrder) -> Option<f64> {
     let is_year = |digits: &&str| digits.len() == 4 && digits.parse().is_ok_and(is_likely_year);
     let year = text.split(|letter: char| !letter.is_ascii_digit()).find(is_year)?;

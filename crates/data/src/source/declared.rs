@@ -81,7 +81,7 @@ impl DatePattern {
         self.example().filter(|it| it.bytes().all(|byte| byte.is_ascii_digit())).map(|it| it.len())
     }
 
-    /// The same time in ISO 8601.
+    /// Rewrites a time of this pattern in ISO 8601.
     fn read(&self, items: &[Item], text: &str) -> Option<String> {
         let mut parsed = Parsed::new();
         parse(&mut parsed, text.trim(), items.iter()).ok()?;
@@ -96,7 +96,7 @@ impl DatePattern {
 }
 
 impl Cells {
-    /// The same cells with nulls for these codes, if any cell has one. A number or a date matches however it is
+    /// These cells with nulls for these codes, or `None` if no cell has one. A number or a date matches however it is
     /// written, and a word whatever its capitals. `known` is as for [`Self::parse`].
     pub fn without_codes(&self, codes: &[NullCode], known: Notation) -> Option<Self> {
         if codes.is_empty() {
@@ -133,7 +133,7 @@ impl Cells {
         })
     }
 
-    /// The same cells with the dates of this pattern in ISO 8601, if any cell is one.
+    /// These cells with the dates of this pattern in ISO 8601, or `None` if no cell is one.
     pub(super) fn with_dates_of(&self, pattern: &DatePattern) -> Option<Self> {
         let (items, digits) = (pattern.items(), pattern.digits());
         let text = match self {

@@ -111,7 +111,7 @@ impl Source {
         self.storage.is_remote()
     }
 
-    /// The same table, which if it is remote may use this machine's [`Scratch`].
+    /// Lets a remote table keep what it fetches in this machine's [`Scratch`].
     #[must_use]
     pub fn fetched_once(self) -> Self {
         if !self.storage.is_remote() {

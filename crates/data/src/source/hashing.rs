@@ -34,7 +34,7 @@ impl Source {
         self.digest_from(&[])
     }
 
-    /// The same, reading only what these leaves do not cover.
+    /// The table's [digest](Self::digest), reading only what these leaves do not cover.
     pub(crate) fn digest_from(&self, known: &[Leaves]) -> Result<Digest, DataError> {
         let mut leaves = Vec::from_iter(self.files.iter().map(|it| vec![None; leaves_of(&(0..it.len)).end]));
         for Leaves { file, first, hashes } in known {

@@ -80,7 +80,7 @@ impl IdForm {
         without_fraction(number).is_some_and(|whole| self.remove.contains(&number[whole.len()..][..1]))
     }
 
-    /// The same for a number in JSON, whose writer may have added zeros to any fraction, or dropped them.
+    /// Like [`Self::confuses`] for a number in JSON, whose writer may have added zeros to a fraction, or dropped them.
     pub(super) fn confuses_bare(&self, number: &str) -> bool {
         self.remove.contains('.') && number.contains('.')
     }

@@ -98,7 +98,7 @@ impl Source {
         Ok(self.lowest(&[], most)?.kept.into_iter().map(|(key, ..)| key).collect())
     }
 
-    /// The same customers in the file's order, each with its row there, counted from 0, and what all its IDs are like.
+    /// The [sample](Self::sample) in the file's order, each with its row counted from 0, and what all its IDs are like.
     pub(crate) fn sample_rows(&self, most: usize) -> Result<(Vec<(CustomerKey, u64)>, OddIds), DataError> {
         let Lowest { mut kept, ids, .. } = self.lowest(&[], most)?;
         kept.sort_unstable_by_key(|&(_, row, _)| row);

@@ -221,7 +221,7 @@ impl Source {
         Description::find(folder, member)?.open()
     }
 
-    /// The same, by the path of a file, a folder or a description.
+    /// Opens a table on this machine by the path of a file, a folder or a description.
     pub fn at(path: &Path) -> Result<Self, DataError> {
         Description::at(path)?.open()
     }
@@ -417,7 +417,7 @@ impl Source {
         lacking.map_or(Ok(()), |at| Err(self.error(Problem::NoField(fields[at].clone()))))
     }
 
-    /// The same file, as if it did not have some of its columns.
+    /// This table, as if it did not have some of its columns.
     #[must_use]
     pub fn without(mut self, is_left_out: impl Fn(&str) -> bool) -> Self {
         self.columns.retain(|name, _| !is_left_out(name));
@@ -438,7 +438,7 @@ impl Source {
         ignored.chain(left_out).map(|name| (name, alone(name))).collect()
     }
 
-    /// The same file, in which the ID `42.0` is `42`.
+    /// This table, read so that the ID `42.0` is `42`.
     pub(crate) fn with_whole_ids(&self) -> Self {
         let mut source = self.clone();
         source.description.id_form.drops_fraction = true;
@@ -585,7 +585,7 @@ impl Source {
         )
     }
 
-    /// The same for one file, or for some of its text. Returns the number of the row after its last.
+    /// Visits the rows of one file, or of some of its text. Returns the number of the row after its last.
     fn scan_file(
         &self,
         (file, text): (usize, Option<Range<u64>>),

@@ -260,7 +260,7 @@ impl Part {
         names.iter().filter_map(|name| self.position(name)).collect()
     }
 
-    /// The same, but at least one, since something has to count the rows.
+    /// The [stored](Self::stored) columns' positions, but at least one, since something has to count the rows.
     pub fn counted(&self, names: &[&str]) -> Vec<usize> {
         Some(self.stored(names)).filter(|columns| !columns.is_empty()).unwrap_or_else(|| vec![0])
     }

@@ -16,7 +16,7 @@ pub(crate) struct Points {
     has_bare_number: bool,
     /// The row of the first cell like `1.250`.
     first_doubtful: Option<u64>,
-    /// The same, of the cells with two meanings whose presumed one is unlike the column's known numbers.
+    /// The row of the first cell with two meanings whose presumed one is unlike the column's known numbers.
     first_unlikely: Option<u64>,
 }
 

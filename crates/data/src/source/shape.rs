@@ -142,7 +142,7 @@ impl Description {
         open(plain.clone()).ok().or_else(by_default_id)
     }
 
-    /// The same, for a table that is known to have [another `customer_id`](Source::has_other_customer_id).
+    /// This description, for a table that is known to have [another `customer_id`](Source::has_other_customer_id).
     #[must_use]
     pub fn beside_other_customer_id(mut self) -> Self {
         self.ignore.extend(self.names_other_id().then(|| ID_COLUMN.into()));

@@ -39,7 +39,7 @@ pub trait Storage: Send + Sync {
     fn is_remote(&self) -> bool {
         false
     }
-    /// The same for one place in a file.
+    /// Whether a read at this place in a file takes a round trip over a network.
     fn is_remote_at(&self, _file: &Entry, _offset: u64) -> bool {
         self.is_remote()
     }

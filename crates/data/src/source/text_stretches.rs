@@ -21,7 +21,7 @@ const WANTED_STRETCHES: u64 = 64;
 const PIECE_BYTES: [u64; 2] = [4 << 20, 64 << 20];
 
 impl Source {
-    /// The same table in stretches, if it is CSV that allows it. This takes a pass, so it pays only with helpers.
+    /// Cuts the table into stretches, if it is CSV that allows it. This takes a pass, so it pays only with helpers.
     #[must_use]
     pub fn cut_text(mut self) -> Self {
         if self.groups.iter().any(Option::is_some) {

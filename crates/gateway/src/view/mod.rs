@@ -148,7 +148,7 @@ impl Views {
         outlook.view(now).ok().filter(|_| now < outlook.valid_until)
     }
 
-    /// The same, but it may wait for the ledger, the members or the disk.
+    /// The [current](Self::current) view, after any wait for the ledger, the members or the disk.
     pub async fn settled(&self) -> Result<Arc<View>, Refusal> {
         match self.current() {
             Some(view) => Ok(view),
@@ -161,7 +161,7 @@ impl Views {
         self.wait_for(Outlook::served).await
     }
 
-    /// The same for any reply to name, which takes about one ping.
+    /// The served version, confirmed so that any reply may name it. That takes about one ping.
     pub async fn served(&self) -> Result<Arc<Snapshot>, Refusal> {
         let arrived = clock::now();
         self.presumed().await?;
@@ -193,7 +193,7 @@ impl Views {
         self.node.register("lease_remaining_seconds", "How long it could serve without the ledger", lease);
         // A task of its own, so that no tick has the rest polled.
         let ticking = AbortOnDropHandle::new(tokio::spawn(cluster::vital(self.clone().tick())));
-        // The same, since in a switch every request waits for it.
+        // The votes get a task of their own too, since in a switch every request waits for them.
         let views = self.clone();
         let voting =
             AbortOnDropHandle::new(tokio::spawn(cluster::vital(

@@ -102,8 +102,8 @@ impl Snapshot {
         Ok((rows, finder.sample.peers()))
     }
 
-    /// The same for the bank's own questions, each of which fails alone. It is told nothing of anyone who is neither on
-    /// the version's roster nor was added to it.
+    /// The scored rows for the bank's own questions, each of which fails alone. It is told nothing of anyone who is
+    /// neither on the version's roster nor was added to it.
     pub async fn rows_at(
         &self,
         asked: &[Asked],

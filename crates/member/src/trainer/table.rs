@@ -36,7 +36,7 @@ fn open(node: &Node, data: &Path, is_history: bool) -> Result<Source, DataError>
     Ok(source.without(is_left_out).fetched_once())
 }
 
-/// The same, with any workers as its helpers.
+/// Opens the member's table or history, with any workers as its helpers.
 pub fn open_with(crew: &Crew, run: RunId, is_history: bool) -> Result<(Source, Sought), DataError> {
     let source = open(&crew.shop().node, &crew.shop().data, is_history)?;
     let table =
@@ -66,7 +66,7 @@ pub struct Found {
 }
 
 impl Sought {
-    /// The same crew, preferring the worker that has a stretch's bytes.
+    /// This crew, preferring the worker that has a stretch's bytes.
     pub fn near(&self, crew: &Crew, stretch: &Stretch) -> Crew {
         crew.preferring(self.readers.lock().get(&stretch.number).cloned())
     }

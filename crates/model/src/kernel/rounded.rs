@@ -29,7 +29,7 @@ pub struct Rounded {
     pub(super) lines: Vec<Line>,
     /// What one count is worth, in each column of a product with inputs.
     pub(super) steps: Vec<[f32; STRIP_COLUMNS]>,
-    /// The same numbers as the matrix unit reads them, once it has needed them.
+    /// The rounded numbers as the matrix unit reads them, once it has needed them.
     #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
     pub(super) tiles: std::sync::OnceLock<Vec<[super::tiles::Tile; 2]>>,
 }

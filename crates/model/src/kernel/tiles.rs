@@ -111,7 +111,7 @@ fn gather_rows(inputs: &[u8], depth: usize, rows: Range<usize>, band: &mut [[Til
     }
 }
 
-/// The same for the columns from `first` on, of a matrix that is `width` wide.
+/// Gathers into the band the columns from `first` on, of a matrix that is `width` wide.
 #[target_feature(enable = "avx512f")]
 fn gather_columns(inputs: &[u8], width: usize, first: usize, band: &mut [[Tile; 2]]) {
     let zip = |from: u32| cast(from_fn::<u32, 16, _>(|lane| from + lane as u32 / 2 + lane as u32 % 2 * 16));

@@ -130,7 +130,7 @@ pub async fn witnessed(cluster: &Target) -> Witnessed {
         .map_or_else(|error| without_the_ledger(cluster, error), |(witnessed, _)| witnessed)
 }
 
-/// The same, once the store has what the gateways had answered before this call. What does not come is a gap.
+/// The ledger's streams, once the store has what the gateways had answered before this call. The rest is a gap.
 pub async fn witnessed_up_to_now(cluster: &Target) -> Witnessed {
     wait_for_the_store(cluster, LATELY).await.unwrap_or_else(|error| without_the_ledger(cluster, error))
 }

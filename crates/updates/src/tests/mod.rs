@@ -201,7 +201,7 @@ impl Member {
         self.store.objects.0.lock().clone()
     }
 
-    /// The same without the claims and intents.
+    /// A backup without the claims and intents.
     fn contents(&self) -> Backup {
         self.backup().into_iter().filter(|(name, _)| !name.starts_with(shelf::WRITER)).collect()
     }

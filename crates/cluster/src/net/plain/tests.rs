@@ -1,4 +1,4 @@
-//! The same bytes, cut in the same places, go to a listener with the plain path and to one without.
+//! Each test sends equal bytes, cut in equal places, to a listener with the plain path and to one without.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 

@@ -132,19 +132,19 @@ impl Backup {
         })
     }
 
-    /// The same backup, which also checks objects of a format that this crate does not know.
+    /// Has the backup also check objects of a format that this crate does not know.
     #[must_use]
     pub fn checking(self, own_check: OwnCheck) -> Self {
         Self { own_check, ..self }
     }
 
-    /// The same backup, which also records the batches in each pack of updates.
+    /// Has the backup also record the batches in each pack of updates.
     #[must_use]
     pub fn reading_packs(self, read_pack: ReadPack) -> Self {
         Self { read_pack, ..self }
     }
 
-    /// The same backup, which notes these for [`Restore::disowned`]. Their objects are saved like any other.
+    /// Has the backup note these for [`Restore::disowned`]. Their objects are saved like any other.
     #[must_use]
     pub fn disowning(self, disowned: Vec<String>) -> Self {
         Self { disowned, ..self }

@@ -84,13 +84,13 @@ impl Restore {
         })
     }
 
-    /// The same restore, which also checks objects of a format that this crate does not know.
+    /// Has the restore also check objects of a format that this crate does not know.
     #[must_use]
     pub fn checking(self, own_check: OwnCheck) -> Self {
         Self { own_check, ..self }
     }
 
-    /// The same restore, which can also tell the batches in packs that a snapshot has not recorded.
+    /// Lets the restore tell the batches in packs that a snapshot has not recorded.
     #[must_use]
     pub fn reading_packs(self, read_pack: ReadPack) -> Self {
         Self { read_pack, ..self }

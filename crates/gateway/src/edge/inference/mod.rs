@@ -88,7 +88,7 @@ impl Model {
         self.accept(bundle.version()).map(|_| bundle)
     }
 
-    /// The same with no wait, for a call with answers to log.
+    /// Like [`Self::resolve`], but a call with answers to log need not wait for the version to be confirmed.
     async fn presume(&self, edge: &Edge, answers: usize) -> Result<Arc<Bundle>, Failure> {
         match edge.views.presumed().await.map_err(Failure::Refused) {
             Ok(it) if answers > 0 && self.name == NAME && self.accept(it.bundle.version()).is_ok() => {

@@ -1,4 +1,4 @@
-//! The same bytes under another description.
+//! Tests of a table whose bytes stay as they are while its description changes.
 
 use super::*;
 
