@@ -18,10 +18,11 @@ pub struct Census {
     /// How many values each cell of a column has, from the lowest number's.
     #[serde(default)]
     spreads: Vec<Vec<u64>>,
-    /// The values but for rare and unseen categories.
+    /// How many values each column has, without those in rare and unseen categories.
     #[serde(default)]
     recognised: Vec<u64>,
-    /// It is not stored, since bins find next to nothing far out in the table that they were fitted to.
+    /// Each column's far-out numbers. They are not stored, since bins find next to none in the table they were fitted
+    /// to.
     #[serde(skip)]
     far: Vec<Far>,
 }
@@ -31,7 +32,7 @@ impl Census {
         self.records
     }
 
-    /// Takes row after row of cells.
+    /// Counts some rows, whose cells come row after row.
     pub fn add(&mut self, cells: &[u8], bins: &Preprocessing) {
         if self.values.is_empty() {
             self.spreads = vec![vec![0; 256]; bins.columns().len()];
@@ -54,7 +55,7 @@ impl Census {
         self.far = so_far.into();
     }
 
-    /// What was not counted is given as a zero, from which nothing can be lost.
+    /// The counts as a profile. What was not counted is given as zero, so that no test finds it lost.
     pub fn profile(&self, bins: &Preprocessing, tolerance: Tolerance) -> Profile {
         let column = |(at, (name, kind)): (usize, (&str, Kind))| {
             let count = |counts: &[u64], at: usize| counts.get(at).copied().unwrap_or_default();
@@ -85,7 +86,7 @@ impl Census {
     }
 }
 
-/// A number's cell is signed.
+/// A cell's place in a spread, which begins at the lowest number. A number's cell is signed.
 fn place_of(cell: u8) -> usize {
     (cell ^ 0x80).into()
 }

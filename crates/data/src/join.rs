@@ -15,15 +15,15 @@ use crate::{
     spill::Entry,
 };
 
-/// The join remembers so many customers' keys for each loan, in 16 bytes each, and works out any others' each time.
+/// How many customers' keys the join remembers for each loan, at 16 bytes each. Any others are worked out each time.
 const KNOWN_PER_LOAN: usize = 2;
 /// How many rows before its turn a customer's key is fetched from memory.
 const AHEAD: usize = 16;
 
-/// What only the whole of a dated table shows of how long each row held.
+/// How long each row of a dated table held, which only the whole table shows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Calendar {
-    /// Their days, in order. Each holds until the next, whether or not that has the same customers.
+    /// The snapshots' days, in order. Each holds until the next, whether or not that has the same customers.
     Snapshots(Vec<Moment>),
     /// A period ends so many microseconds after its `to`: none if that is the next one's `from`, and a day if it is the
     /// period's own last day.
@@ -52,12 +52,12 @@ pub struct Join {
     calendar: Calendar,
     roster: Roster,
     months: Months,
-    /// For each month in which any loan began, in order. Few rows pass these, and the roster is too long for a cache.
+    /// A filter of the borrowers of each month, in order. Few rows pass, so few need the roster, which fits no cache.
     sieves: Vec<(Month, Sieve)>,
     known: KnownKeys,
 }
 
-/// A word for each range of keys, in which each borrower's sets three bits.
+/// A Bloom filter of customers' keys. It has a word for each range of keys, in which each borrower sets three bits.
 struct Sieve(Vec<u64>);
 
 impl Sieve {
@@ -66,7 +66,7 @@ impl Sieve {
         Self(vec![0; count.div_ceil(2)])
     }
 
-    /// The word and the bits.
+    /// The index of a key's word, and its bits in that.
     #[inline]
     fn place(&self, prefix: u64) -> (usize, u64) {
         let bits = 1 << (prefix % 64) | 1 << ((prefix >> 6) % 64) | 1 << ((prefix >> 12) % 64);
@@ -86,7 +86,7 @@ impl Sieve {
 }
 
 impl Join {
-    /// `calendar` is the history's, and the rest is the bank's.
+    /// Prepares to join a history that has this `calendar` to the bank's `roster` of loans and their `months`.
     pub fn new(calendar: Calendar, roster: Roster, months: Months) -> Result<Self, DataError> {
         roster.check_order()?;
         let (loans, mut counts) = ((0..roster.len() as u32).map(Row), BTreeMap::new());
@@ -101,8 +101,8 @@ impl Join {
         Ok(Self { calendar, roster, months, sieves, known })
     }
 
-    /// Each position in the batch, with its customer and a loan that learns from it. A table that has passed its
-    /// [check](crate::Source::check_dates) gives no loan twice.
+    /// The batch's rows that loans learn from, each as its position, its customer and the loan. A table that has passed
+    /// its [check](crate::Source::check_dates) gives no loan twice.
     pub(crate) fn matches(&self, batch: &Batch) -> Vec<(usize, CustomerKey, Row)> {
         if batch.periods.shared().is_some_and(|period| self.sieves_of(period).is_empty()) {
             return Vec::new();
@@ -119,7 +119,7 @@ impl Join {
                 passed.push((at, prefix, *first..=*latest));
             }
         }
-        // With nothing else between them, the processor waits for several of these at once.
+        // The roster is searched in a loop of its own, so that the processor waits for several cache misses at once.
         let mut loans = Vec::with_capacity(passed.len());
         for (at, prefix, months) in passed {
             let own = self.roster.rows_with(prefix).filter(|&row| months.contains(&self.months.of(row)));
@@ -133,8 +133,8 @@ impl Join {
         loans.into_iter().filter_map(confirm).collect()
     }
 
-    /// Those of some binned rows whose customers' hashes are no higher than this, each with that hash and the months that
-    /// would learn from it. The loans play no part.
+    /// The binned rows whose customers' hashes are at most `highest`, each with that hash and the months that would
+    /// learn from it. The loans play no part.
     pub(crate) fn rows_up_to<'a>(
         &self,
         highest: u64,
@@ -146,7 +146,7 @@ impl Join {
             .map(|(it, cells)| (customers_part(&it.key()), self.calendar.months(period_in(&it.key())), cells))
     }
 
-    /// Those of the months that learn from a row.
+    /// The sieves of the months that learn from a row with this period.
     fn sieves_of(&self, period: Period) -> &[(Month, Sieve)] {
         let months = self.calendar.months(period);
         let onwards = &self.sieves[self.sieves.partition_point(|it| it.0 < *months.start())..];

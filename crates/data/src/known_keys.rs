@@ -5,17 +5,17 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use rayon::prelude::*;
 
-/// A gigabyte.
+/// The most cache lines that are used, which come to a gigabyte.
 const MAX_LINES: usize = 1 << 24;
 
-/// It takes customers until their line is full, and forgets none, since every snapshot asks for them all in turn.
+/// A cache of key prefixes. It fills up and then evicts nobody, since every snapshot asks for all customers in turn.
 pub(crate) struct KnownKeys(Vec<Line>);
 
 #[derive(Default)]
 #[repr(align(64))]
 struct Line([Slot; 4]);
 
-/// Each half is 0 until it is written, and is written once.
+/// One customer's entry. Each half is 0 until it is written, and is written once.
 #[derive(Default)]
 struct Slot {
     tag: AtomicU64,

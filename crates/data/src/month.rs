@@ -16,7 +16,7 @@ const MONTHS: Tensor = Tensor { name: "loans' months", dtype: Dtype::U16 };
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Moment(pub i64);
 
-/// Counted from January of the year 0. Later months than these can hold count as the last.
+/// A calendar month, counted from January of the year 0. Any later than 16 bits can hold counts as the last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Month(u16);
 

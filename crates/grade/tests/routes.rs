@@ -1,4 +1,4 @@
-//! The same row, by any route and under any version, gets the same bins or a refusal that names the cause.
+//! A row gets equal bins by any route and under any version, or a refusal that names the cause.
 //!
 //! Bins go by rank, so every table of the same values must give each customer the same byte, however it writes them.
 

@@ -134,8 +134,7 @@ impl SwapSet {
             .then(|| shares.fold(share(self.better + self.worse, self.applications), f64::max))
     }
 
-    /// The share that changes, or `None` if it is within `limit` only should some untried applications keep their
-    /// actions.
+    /// Like [`Self::changed`], but `None` if the untried applications could take a share within `limit` beyond it.
     pub fn changed_against(&self, limit: f64) -> Option<f64> {
         let of_token = |(token, untried): (&String, &usize)| {
             let (changed, among) = self.of_token(token);

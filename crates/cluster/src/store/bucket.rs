@@ -29,18 +29,19 @@ use crate::{explain, failover::FailoverList, net};
 
 /// How long a server may stay silent before the next is tried.
 const SILENCE: Duration = Duration::from_secs(10);
-/// Each time that a call has lasted this much longer, its server is raced against the others.
+/// Each time that a call has lasted this much longer, its server *races* the others at reading an absent object.
 const RACE_EVERY: Duration = Duration::from_millis(250);
-/// It loses if it takes this long more than the winner, and also [`LOSING_FACTOR`] times as long.
+/// A server loses a race if it takes this much longer than the winner, and also [`LOSING_FACTOR`] times as long.
 const LOSING_MARGIN: Duration = Duration::from_millis(250);
 const LOSING_FACTOR: u32 = 5;
 /// A longer race is begun again, since the others may have been waiting for the same frozen server.
 const LONGEST_RACE: Duration = Duration::from_secs(1);
-/// A call leaves its server after one lost race, and after one more in a row for each so many bytes that it would move again.
-/// A server that is busy with large calls loses a race now and then, and sending those again only makes the next one as busy.
+/// A call leaves its server after one lost race, and one more in a row for each this many bytes that it would move
+/// again. A server that is busy with large calls loses now and then, and sending those again only makes the next one as
+/// busy.
 const BYTES_PER_LOSS: usize = 4 << 20;
 const MOST_LOSSES: usize = 5;
-/// No object has this name.
+/// A name that no object has, for probes.
 const ABSENT: &str = "no-such-object";
 /// An upload shows no progress, so it is allowed the time that it would take at this rate.
 const SLOWEST_UPLOAD_BYTES_PER_S: u64 = 2 << 20;
@@ -69,7 +70,7 @@ pub type Failure = Box<dyn Error + Send + Sync>;
 #[error("{0}")]
 pub struct Refusal(String);
 
-/// Garage has an object's name, and could get its bytes from none of the servers that it reaches.
+/// Garage has an object's name, and could not get its bytes from any server that it reaches.
 #[derive(Debug, thiserror::Error)]
 #[error("{UNREADABLE}")]
 struct Unreadable;
@@ -92,17 +93,18 @@ pub struct Bucket {
 pub enum Haste {
     Patient,
     Prompt,
-    /// The first attempt need only end this upload.
+    /// The parts have been sent already, so the first attempt need only complete this upload.
     SentAhead(Upload),
 }
 
-/// A multipart upload that has all its parts. No read or listing shows it until it is ended. One that never is, is left to
-/// the bucket's rule for unfinished uploads.
+/// A multipart upload that has all its parts. No read or listing shows it until it is completed. If it never is, the
+/// bucket's rule for unfinished uploads removes it.
 pub struct Upload(MultipartId, Vec<PartId>);
 
 struct Server {
     endpoint: Endpoint,
-    /// When its last race ended, and whether it lost. Calls share a race, so that a busy store gets no more work.
+    /// When the server's last race ended, and whether it lost. Calls share a race, so that a busy store gets no more
+    /// work.
     raced: tokio::sync::Mutex<Option<(Instant, bool)>>,
 }
 
@@ -120,7 +122,7 @@ impl Bucket {
         Ok(Self { servers, prefix: Key::parse(prefix)?, persistence, make, garage, reads, listings, puts })
     }
 
-    /// A put that is dropped sends nothing more, though what it has sent may still land.
+    /// Stores an object. If the call is dropped it sends nothing more, though what it has sent may still land.
     pub async fn put(&self, name: &str, bytes: Bytes, haste: Haste) -> Result<(), Failure> {
         let (key, bytes) = (&self.key(name), &bytes);
         let (at_stake, is_prompt) = (&AtomicUsize::new(bytes.len()), matches!(haste, Haste::Prompt));
@@ -134,7 +136,8 @@ impl Bucket {
                     None => self.upload_to_garage(server, key, bytes).await?,
                 };
                 upload.end(&server.client, key, bytes).await?;
-                // Another put or a deletion may have followed, so any outcome will do but for an unreadable object.
+                // Read it back. Another put or a deletion may have followed, so any outcome will do but an unreadable
+                // object.
                 self.read(server, key, None, at_stake).await?;
             } else if bytes.len() > PART_BYTES {
                 Upload::of(&server.client, key, bytes).await?.end(&server.client, key, bytes).await?;
@@ -146,7 +149,7 @@ impl Bucket {
             }
             Ok(make)
         });
-        // The others have no folders to lose, and the listing would walk every deleted name that they keep.
+        // Only SeaweedFS can lose a folder. On other servers the listing would walk every deleted name that they keep.
         let folder = name.rsplit_once('/').map_or("", |(folder, _)| folder);
         if make.await? == Make::Unknown { self.have_listed(folder).await } else { Ok(()) }
     }
@@ -166,7 +169,7 @@ impl Bucket {
         Upload::of(&server.client, key, bytes).await
     }
 
-    /// Calls do not wait for each other's answer, since one may have gone to a silent server.
+    /// Which program serves the bucket. Calls do not share one question, since it may have gone to a silent server.
     async fn make(&self, server: &Endpoint) -> Result<Make, Failure> {
         if let Some(&make) = self.make.get() {
             return Ok(make);
@@ -175,10 +178,11 @@ impl Bucket {
         Ok(make.map_or(Make::Unknown, |make| *self.make.get_or_init(|| make)))
     }
 
-    /// SeaweedFS stores an object's name before its folder, and makes a folder only for a new name. So after a put that
-    /// died between the two, the next is acknowledged and is in no listing, until some new name is put beside it.
-    /// No earlier sight of the folder will do, since one that is emptied may be removed at any time. Nor will a listing
-    /// that begins at the object's name, which finds that without its folder.
+    /// Makes sure that a folder shows in listings. SeaweedFS stores an object's name before its folder, and makes a
+    /// folder only for a new name. So after a put that died between the two, its repeat is acknowledged and is in no
+    /// listing, until a new name is put beside it. This must be checked after each put, since an emptied folder may be
+    /// removed at any time. A listing that begins at the object's name would prove nothing, as it finds that without
+    /// its folder.
     async fn have_listed(&self, folder: &str) -> Result<(), Failure> {
         let prefix = &format!("{}/", self.key(folder));
         self.ask(folder, |server| async move {
@@ -206,8 +210,8 @@ impl Bucket {
         self.read_anywhere(name, Some(range)).await
     }
 
-    /// An object whose bytes are lost reads like a file that was cut to nothing, which every reader knows for damage.
-    /// While any server is away, that one may have the bytes, so the read fails.
+    /// Reads an object from whichever server can give it. One whose bytes are lost everywhere reads as empty, which
+    /// every reader knows for damage. While any server is away, that one may have the bytes, so the read fails.
     async fn read_anywhere(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Bytes>, Failure> {
         let (key, range, servers) = (&self.key(name), &range, self.servers.all());
         let at_stake = &AtomicUsize::new(0);
@@ -226,8 +230,9 @@ impl Bucket {
 
     /// One read at one server, which notes its length in `at_stake` once that is known.
     ///
-    /// Garage finds a name only through a majority of its copies, and one of any majority was given the bytes. So there, and
-    /// there only, a name without bytes is [`Unreadable`] and no mere outage. SeaweedFS keeps the two apart.
+    /// Garage finds a name only through a majority of its copies, and one of any majority was given the bytes. So only
+    /// on Garage is a name without bytes [`Unreadable`]. SeaweedFS keeps names and bytes apart, so there it may be an
+    /// outage.
     async fn read(
         &self,
         server: &Endpoint,
@@ -382,8 +387,8 @@ impl Bucket {
         self.ask_endpoints(name, &AtomicUsize::new(0), |server| call(&server.client)).await
     }
 
-    /// Every call may be repeated safely, so each server is tried in turn. The object's name picks
-    /// the first, which spreads a table's shards over all of them. `at_stake` is how many bytes a repeat would move.
+    /// Makes a call at each server in turn, since every call may be repeated safely. The object's name picks the first,
+    /// which spreads a table's shards over all of them. `at_stake` is how many bytes a repeat would move.
     async fn ask_endpoints<'a, T, F>(
         &'a self,
         name: &str,
@@ -429,8 +434,9 @@ impl Bucket {
         }
     }
 
-    /// A long call may only be a large one, or the whole store may be busy. A read of nothing tells those from a server
-    /// that is frozen, or that waits for a frozen peer, long before [`SILENCE`] would.
+    /// Returns once this server has lost enough races. A long call may only be a large one, or the whole store may be
+    /// busy. A race tells those from a server that is frozen, or that waits for a frozen peer, long before [`SILENCE`]
+    /// would.
     async fn until_outrun(&self, server: &Server, at_stake: &AtomicUsize) {
         let mut losses = 0;
         loop {
@@ -448,7 +454,7 @@ impl Bucket {
         }
     }
 
-    /// The winner gets its lane back. Otherwise every lane would end up at the few servers that have not yet lost.
+    /// Races one server against the others. The winner gets its lane back, or all calls would end up at a few servers.
     async fn loses_a_race(&self, server: &Server) -> bool {
         let began = Instant::now();
         let others = self.servers.all().iter().enumerate().filter(|&(_, it)| !std::ptr::eq(it, server));
@@ -473,8 +479,8 @@ impl Bucket {
     }
 }
 
-/// Hadoop and pyarrow leave an empty object, such as `year=2026/`, for each folder. The client drops that last slash, so a
-/// marker is known by the objects below it. Any other empty object may be a part that was cut short.
+/// Drops the empty objects, such as `year=2026/`, that Hadoop and pyarrow leave for folders. The client drops that last
+/// slash, so a marker is known by the objects below it. Any other empty object may be a part that was cut short.
 fn without_folder_markers(mut objects: Vec<(String, ObjectMeta)>) -> Vec<(String, ObjectMeta)> {
     let above = |name: &String| Vec::from_iter(name.match_indices('/').map(|(at, _)| name[..at].to_owned()));
     let folders: HashSet<String> = objects.iter().flat_map(|(name, _)| above(name)).collect();
@@ -522,8 +528,8 @@ fn is_broken_off(failure: &Failure) -> bool {
     is_of_the_client && (!words.contains("status code: ") || words.contains("status code: 502"))
 }
 
-/// Only S3's own word counts. A missing bucket, or a proxy with no server behind it, also gives a 404, and must not pass
-/// for lost objects.
+/// Turns S3's own `NoSuchKey` into `None`. A missing bucket, or a proxy with no server behind it, also gives a 404, and
+/// must not pass for lost objects.
 fn unless_absent<T>(result: object_store::Result<T>) -> Result<Option<T>, Failure> {
     match result {
         Err(object_store::Error::NotFound { source, .. }) if explain(&*source).contains("NoSuchKey") => {

@@ -15,7 +15,7 @@ use serde::Deserialize;
 use super::{StoreConfig, bucket::Failure, replies};
 use crate::{files, identity::tls};
 
-/// As long as S3 lets a clock be out by.
+/// How long a signed URL is valid: as long as S3 lets a clock be out by.
 const SIGNATURE_LASTS: Duration = Duration::from_mins(15);
 
 pub struct Endpoint {
@@ -33,7 +33,7 @@ struct AccessKey {
 }
 
 impl Endpoint {
-    /// One for each of the configuration's `endpoints`, or else the environment's, or else Amazon's.
+    /// An endpoint for each of the configuration's `endpoints`, or else the environment's, or else Amazon's.
     pub fn all(bucket: &str, config: &StoreConfig, connect_timeout: Duration) -> Result<Vec<Self>, Failure> {
         // The HTTP client takes its cryptography from this global. It is fine if it is already set.
         let _ = tls::provider().install_default();
@@ -60,7 +60,7 @@ impl Endpoint {
         addresses.into_iter().map(open).collect()
     }
 
-    /// A call about an object, or with the empty key about the bucket's `setting`. Any status is a reply.
+    /// Makes a raw call about an object, or with the empty key about the bucket's `setting`. No status is an error.
     pub async fn call(
         &self,
         method: Method,

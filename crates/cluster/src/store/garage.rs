@@ -45,7 +45,7 @@ pub struct Garage {
 }
 
 impl Garage {
-    /// `version` is what the operator has stated, since no reply shows it.
+    /// `version` is the release of Garage that the operator has stated, since no reply shows it.
     pub fn new(version: Option<&str>) -> Result<Self, String> {
         let is_stated_to_be_sound = version.map(str::parse).transpose()? >= Some(FIRST_SOUND);
         Ok(Self { is_stated_to_be_sound, has_rule: OnceCell::new() })

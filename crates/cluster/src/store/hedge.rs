@@ -11,12 +11,12 @@ use tokio::time::{Instant, sleep, timeout};
 const FIRST_DELAY: Duration = Duration::from_millis(150);
 const LEAST_DELAY: Duration = Duration::from_millis(100);
 const LONGEST_DELAY: Duration = Duration::from_secs(10);
-/// The delay settles where these two balance, which is where one call in 15 is repeated. So a store that is slow because it
-/// is busy gets little more work.
+/// The factors by which the delay changes after a slow call and a prompt one. They balance where one call in 15 is
+/// repeated, so a store that is slow because it is busy gets little more work.
 const AFTER_A_SLOW_CALL: f64 = 1.15;
 const AFTER_A_PROMPT_CALL: f64 = 0.99;
-/// The repeats begin so many delays after the first of them. One would not do, since it may be slow too: at 15 calls a second,
-/// that would hold up a member's rows every few minutes.
+/// When each repeat begins, in delays after the first repeat. A single one may be slow too, which at 15 calls a second
+/// would hold up a member's rows every few minutes.
 const REPEATS: [u32; 3] = [0, 1, 3];
 
 /// How long one kind of call may take before it is repeated.
@@ -29,7 +29,8 @@ impl Default for Hedge {
 }
 
 impl Hedge {
-    /// A call that sends many bytes is allowed `more` time. The losers are dropped, though what they have sent may still land.
+    /// Makes a call, and repeats it if it is slow. One that sends many bytes is allowed `more` time. The losers are
+    /// dropped, though what they have sent may still land.
     pub async fn call<T, E, F>(&self, more: Duration, call: impl Fn() -> F) -> Result<T, E>
     where
         F: Future<Output = Result<T, E>>,

@@ -8,15 +8,15 @@ use super::{bucket::Failure, endpoint::Endpoint};
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Make {
     Garage,
-    /// Amazon's, Ceph's, MinIO's, or any other that is neither Garage nor SeaweedFS. They need none.
+    /// Amazon's, Ceph's, MinIO's, or any other that is neither Garage nor SeaweedFS. These need no precautions.
     Plain,
     /// It may be SeaweedFS, whose name a proxy need not pass on.
     Unknown,
 }
 
 impl Make {
-    /// Reads `absent`, which no object is called. With `None` the server has not said that it is absent, as for a wrong key
-    /// or bucket, and the call that follows will say why.
+    /// Tells the program by its reply to a read of `absent`, a name that no object has. `None` if the reply is some
+    /// other error, as for a wrong key or bucket. The call that follows will then say why.
     pub async fn of(server: &Endpoint, absent: &Key) -> Result<Option<Self>, Failure> {
         let reply = server.call(Method::GET, absent, None, String::new()).await?;
         let status = reply.status();
@@ -31,7 +31,7 @@ impl Make {
         // A proxy may hide SeaweedFS's name, but passes on its words.
         let may_be_seaweedfs = header(SERVER.as_str()).starts_with("SeaweedFS")
             || reply.body().contains("The specified key does not exist");
-        // Garage gives no name, but no other server uses these words. Nor does Ceph 16, whose requests' IDs begin so.
+        // Garage does not name itself, but no other server uses these words. Ceph 16 is known by its requests' IDs.
         if reply.body().contains("<Message>Key not found</Message>") {
             Self::Garage
         } else if ["AmazonS3", "MinIO"].contains(&header(SERVER.as_str()))

@@ -132,7 +132,7 @@ pub struct Store {
     url: Arc<str>,
     place: Place,
     decision_log: Option<Place>,
-    /// What [`LOG_POINTER`] should hold, and whether it has been seen to.
+    /// What [`LOG_POINTER`] should hold, and whether this process has made sure that it does.
     log_pointer: Option<Arc<(String, tokio::sync::OnceCell<()>)>>,
     quota: Option<Arc<SpaceQuota>>,
     packing: Option<Arc<Packing>>,
@@ -144,12 +144,12 @@ pub(crate) struct Listed {
     pub bytes: u64,
     /// By the store's own clock.
     written: SystemTime,
-    /// Differs whenever the contents may.
+    /// Changes whenever the object's contents may have.
     stamp: String,
 }
 
 impl Store {
-    /// Makes a folder that is absent. A bucket must exist, but is not contacted yet.
+    /// Opens a store. A folder is made if it is absent. A bucket must exist, but is not contacted yet.
     pub fn open(config: &StoreConfig) -> Result<Self, StoreError> {
         Self::open_with(config, bucket::PERSISTENCE, Folder::open)
     }
@@ -250,7 +250,7 @@ impl Store {
         place.put(name, bytes, haste).await.map_err(|failure| self.unwritten(name, &failure))
     }
 
-    /// It reads first, so that a full store does not hold up a log that has room.
+    /// Writes [`LOG_POINTER`] unless it is right already, so that a full store does not hold up a log that has room.
     async fn point_to_log(&self, url: &str) -> Result<(), StoreError> {
         if self.get(LOG_POINTER).await?.is_some_and(|it| it == url) {
             return Ok(());
@@ -276,7 +276,7 @@ impl Store {
         done.map(|()| Some(bytes)).map_err(|failure| self.unwritten(name, &failure))
     }
 
-    /// A damaged object may have any bytes. One whose bytes the store has lost has none.
+    /// Reads an object, unchecked. A damaged one may have any bytes, and one whose bytes the store has lost has none.
     pub async fn get(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
         Ok(self.find(name, None).await?.map(|(_, bytes)| bytes))
     }
@@ -322,7 +322,8 @@ impl Store {
         self.list_after(prefix, None).await
     }
 
-    /// Those of [`Self::list`] that sort after a full name. A bucket then walks none of the deleted names before that.
+    /// The names in [`Self::list`] that sort after a full name. A bucket then walks none of the deleted names before
+    /// that.
     pub async fn list_after(&self, prefix: &str, after: Option<&str>) -> Result<Vec<String>, StoreError> {
         let prefix = prefix.strip_suffix('/').unwrap_or(prefix);
         if !prefix.is_empty() {
@@ -352,7 +353,8 @@ impl Store {
         Ok(all)
     }
 
-    /// The log's bucket may once have been the whole store, and still have what else that held.
+    /// Whether a name in this place counts. The log's bucket may once have been the whole store, and still hold the
+    /// rest.
     fn may_lie_in(&self, place: &Place, name: &str) -> bool {
         std::ptr::eq(place, &self.place) || is_of_the_decision_log(name)
     }
@@ -376,12 +378,12 @@ impl Store {
         place.get(&name).await.map(drop).map_err(|reason| self.unreachable("read", &name, &reason))
     }
 
-    /// It is fine if the object is absent. During a [`Hold`] the object stays, as if a restore had brought it back.
+    /// Deletes an object, if it exists. During a [`Hold`] the object stays, as if a restore had brought it back.
     pub async fn delete(&self, name: &str) -> Result<(), StoreError> {
         if self.is_held(name).await? { check(name) } else { self.delete_even_if_held(name).await }
     }
 
-    /// For an object that no backup needs, and that no later tidying would delete.
+    /// Deletes an object even during a [`Hold`]. It is for one that no backup needs, and no later tidying would delete.
     pub async fn delete_even_if_held(&self, name: &str) -> Result<(), StoreError> {
         check(name)?;
         for place in self.places(name) {
@@ -487,18 +489,18 @@ fn top_folder(name: &str) -> &str {
     name.split_once('/').map_or(name, |(top, _)| top)
 }
 
-/// Names may come from the network, so none may lead out of a folder or need escaping in a URL.
+/// Refuses a name that could lead out of a folder or need escaping in a URL, since names may come from the network.
 fn check(name: &str) -> Result<(), StoreError> {
     if is_name(name) { Ok(()) } else { Err(StoreError::Name(name.to_owned())) }
 }
 
-/// A listing passes over anything else, such as `lost+found`, since no node can have put it there.
+/// Whether a node can have put an object of this name. A listing passes over any other, such as `lost+found`.
 fn is_name(name: &str) -> bool {
     let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.=".contains(&byte);
     name.split('/').all(|part| !part.is_empty() && !part.starts_with('.') && part.bytes().all(plain))
 }
 
-/// S3 has no one way to say so. These are HTTP's status, MinIO's codes and Ceph's. Garage does not say so.
+/// Whether a write failed for lack of room. These are HTTP's words, MinIO's and Ceph's. Garage says nothing.
 fn lacks_room(failure: &Failure) -> bool {
     use std::io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
     match failure.downcast_ref::<std::io::Error>() {

@@ -21,13 +21,15 @@ use crate::clock;
 /// A put fails once it has given way to others this often.
 const PAUSES: u32 = 12;
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
-/// A listing would miss every claim above its writer's only if this many were made while it lasted.
+/// How many claims stay. A listing would miss every claim above its writer's only if this many were made while it
+/// lasted.
 const CLAIMS_KEPT: usize = 32;
-/// A listing would miss every mark only if this many in a row were cut short, or were left while it lasted.
+/// How many marks stay. A listing would miss them all only if this many in a row were cut short, or came while it
+/// lasted.
 const MARKS_KEPT: usize = 32;
 /// One at a time, deletes would barely keep up with a writer that makes one call for each object.
 const DELETES_AT_ONCE: usize = 4;
-/// A listing would hardly take longer.
+/// How long a vote waits for the ledger's word on the [`Seat`]. A listing of the claims would hardly take longer.
 const SEAT_AWAITED_FOR: Duration = Duration::from_millis(50);
 
 /// Asks the ledger, until it answers, whether this writer still leads. If so, it gives the moment since which the ledger
@@ -52,7 +54,7 @@ pub struct Sequence {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct HeldClaim {
     claim: Claim,
-    /// When the latest listing began that showed it to be the highest, once an object has been chosen under it.
+    /// When the latest listing began that showed the claim to be the highest, once an object has been chosen under it.
     confirmed_at: Option<Moment>,
 }
 
@@ -78,24 +80,23 @@ impl Store {
 }
 
 impl SequenceFolders {
-    /// The votes in this folder, and the others beside it.
+    /// A sequence with its votes in this folder, and its claims and marks in folders beside it.
     pub fn at(folder: &str) -> Self {
         Self { votes: folder.into(), claims: format!("{folder}-claims"), marks: format!("{folder}-marks") }
     }
 }
 
 impl Sequence {
-    /// Gives its writers a [`LEASE`], if it is in a bucket, where a listing is slow. All of them must ask for that,
-    /// and only one that finishes another's vote may have no seat.
+    /// Gives the sequence's writers a [`LEASE`] if it is in a bucket, where a listing is slow. Every writer must ask
+    /// for that, and only one that finishes another's vote may have no seat.
     #[must_use]
     pub fn with_leases(self, seat: Option<Seat>) -> Self {
         let has_leases = self.store.is_bucket();
         Self { has_leases, seat: seat.filter(|_| has_leases), ..self }
     }
 
-    /// If the number now has these bytes for good, returns the claim to pass with a higher number. That put then waits for
-    /// two calls, or one with leases. With `None`, another writer has come as far or has the seat. After an error, the call
-    /// may be repeated as it was.
+    /// Gives a number these bytes for good, and returns the claim to pass with the next put, which is then quicker.
+    /// With `None`, another writer has come as far or has the seat. After an error, the call may be repeated as it was.
     pub async fn put(
         &self,
         held: Option<HeldClaim>,
@@ -110,7 +111,7 @@ impl Sequence {
         self.advance(None, number, None).await
     }
 
-    /// With no bytes, it stops short of the vote.
+    /// Drives a [`Put`] against the store. With no bytes, it stops short of the vote.
     async fn advance(
         &self,
         held: Option<HeldClaim>,
@@ -205,7 +206,7 @@ impl Sequence {
             Some(vote) => vote.number == number && self.get(vote).await?.is_none_or(|it| Some(&it) == bytes),
             None => true,
         };
-        // It is read last, since it is left before a vote is deleted.
+        // The mark is read last, since it is left before a vote is deleted.
         Ok(is_open && self.mark().await? < number)
     }
 
@@ -249,7 +250,7 @@ impl Sequence {
         Ok(self.get_with_claim(vote).await?.map(|(bytes, _)| bytes))
     }
 
-    /// A vote whose put was cut short may be listed and yet not found. It must not hide a chosen one below it.
+    /// Reads a vote, or the next lower one if it is not found. A put that was cut short must not hide a chosen vote.
     pub async fn get_with_claim(&self, vote: &Vote) -> Result<Option<(Bytes, Claim)>, StoreError> {
         let mut next = Some(vote);
         while let Some(vote) = next {
@@ -274,7 +275,7 @@ impl Sequence {
         Ok(bytes.filter(|_| mark < number))
     }
 
-    /// Lowest first.
+    /// All the claims, the lowest first.
     async fn claims(&self) -> Result<Vec<Claim>, StoreError> {
         let names = self.store.list(&self.folders.claims).await?;
         let mut claims = Vec::from_iter(names.iter().filter_map(|it| it.rsplit('/').next()?.parse().ok()));
@@ -291,7 +292,7 @@ impl Sequence {
         Ok(self.store.series(&self.folders.marks).list().await?.last().map_or(0, |&(mark, _)| mark))
     }
 
-    /// A higher number must have been chosen.
+    /// Deletes the votes up to this number, after leaving a mark. A higher number must have been chosen.
     pub async fn delete_through(&self, number: u64) -> Result<(), StoreError> {
         let (marks, mark) = (self.store.series(&self.folders.marks), self.mark().await?);
         let mut votes = self.every_vote(0).await?;

@@ -30,7 +30,7 @@ impl Series {
         self.store.put(&self.name(number, digest), bytes).await.map(|()| digest)
     }
 
-    /// For an object that may safely [come back](Store::put_promptly) after it has been deleted.
+    /// Like [`Self::save`], for an object that may safely [come back](Store::put_promptly) after it has been deleted.
     pub async fn save_promptly(&self, number: u64, bytes: Bytes) -> Result<(), StoreError> {
         self.store.put_promptly(&self.name(number, digest(bytes.clone()).await), bytes).await
     }
@@ -48,7 +48,7 @@ impl Series {
         Ok(self.store.get(&self.name(number, digest)).await?.is_some())
     }
 
-    /// Lowest first. A number may have more than one object.
+    /// Each object's number and digest, the lowest first. A number may have more than one object.
     pub async fn list(&self) -> Result<Vec<(u64, Digest)>, StoreError> {
         let parse = |name: &String| {
             let (number, digest) = name.rsplit('/').next()?.split_once('-')?;
@@ -106,9 +106,9 @@ pub struct SeriesReader {
 }
 
 impl SeriesReader {
-    /// In case a writer has died before its deletion.
+    /// How often the series is listed anyway, in case a writer has died before deleting what it replaced.
     const LIST_EVERY: Duration = Duration::from_mins(1);
-    /// The first object replaces none.
+    /// How often an empty series is listed. Its first object replaces none, so no get can show that it has come.
     const LIST_EMPTY_EVERY: Duration = Duration::from_secs(20);
 
     pub fn new(series: Series) -> Self {

@@ -10,7 +10,8 @@ use tokio::time::sleep;
 
 use super::Store;
 
-/// In our trials Garage lost most of the puts that a power cut followed at once, and none that it followed by a second.
+/// How long a bucket may take to make a put durable. Garage has lost puts to a power cut at once, and none after a
+/// second.
 pub const SETTLING: Duration = Duration::from_secs(5);
 
 impl Store {

@@ -62,8 +62,8 @@ pub struct Finding {
 }
 
 impl Finding {
-    /// The words of a halt, unless none of these calls for one. Each comes with the words that say where it is. The first
-    /// one's remedy follows it at once, since a long text is cut short on its way to the operator.
+    /// The message of a halt, or `None` if no finding calls for one. Each finding comes with the words that say where
+    /// it is. Its remedy follows it at once, since a long text is cut short on its way to the operator.
     pub fn halt(findings: &[(&str, Self)]) -> Option<String> {
         let (mut words, mut remedies) = (Vec::new(), Vec::new());
         let halting = Vec::from_iter(findings.iter().filter(|(_, it)| it.halts));
@@ -167,13 +167,14 @@ impl Fall {
         }
     }
 
-    /// For a part of a whole, each given as `(part, whole)`.
+    /// The fall in a part of a whole, such as a column's values among a table's rows. Each is given as `(part, whole)`.
     pub fn of_part(before: (u64, u64), (now, whole_now): (u64, u64)) -> Option<Self> {
         Self::of(expected_part(before, whole_now), now)
     }
 }
 
-/// A part may shrink in step with its whole, and need not grow with it: new customers may have no values yet.
+/// How large a part should be now. It may shrink with its whole, and need not grow, as new customers may have no
+/// values.
 pub(super) fn expected_part((part, whole): (u64, u64), whole_now: u64) -> u64 {
     part * whole_now.min(whole) / whole.max(1)
 }

@@ -1,8 +1,8 @@
 //! The tests as a run applies them. Today's table and the history are each held to their own predecessor, and then to
 //! each other, since towers that learn from the one must score the other.
 //!
-//! A year moves honest columns, so less is asked of that pair. Whatever was true of the served version's pair has been
-//! accepted, and halts no later night.
+//! A history is older, and a year moves honest columns, so the test between the two is more lenient. Whatever was true
+//! of the served version's pair has been accepted, and halts no later night.
 
 use std::collections::BTreeSet;
 
@@ -16,7 +16,7 @@ use crate::{Kind, MISSING, Preprocessing, Profile, preprocessing::Spread};
 const APART_PERCENT: u64 = 10;
 /// Fewer values than this could lie apart from another sample's by chance.
 const MIN_SAMPLE: u64 = 200;
-/// So could the rarer values among fewer distinct rows than this.
+/// In a sample with fewer distinct rows than this, the rarer values could lie apart by chance.
 const FEW_ROWS: usize = 32;
 /// Two tables are alike if so many sampled customers are in both, and none of them differs.
 const MIN_ALIKE: usize = 100;
@@ -27,13 +27,13 @@ pub struct Tables {
     pub preprocessing: Preprocessing,
     pub current: Profile,
     pub history: Option<Profile>,
-    /// `current` as it was when the bins were fitted, or a change was last accepted, unless that is in this run.
+    /// What [drift](Self::drift) is measured from: `current` when the bins were fitted or a change was last accepted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     origin: Option<Profile>,
 }
 
 impl Tables {
-    /// A column that is volatile in either table is so in both.
+    /// One run's tables. A column that is volatile in either table is made so in both.
     pub fn new(preprocessing: Preprocessing, mut current: Profile, mut history: Option<Profile>) -> Self {
         if let Some(history) = &mut history {
             history.tolerance.extend(&current.tolerance);
@@ -98,7 +98,7 @@ impl Tables {
         findings
     }
 
-    /// Whether the history is no real one, unless the served version has had the same.
+    /// Finds a history that is far too short or is a copy of today's table, unless the served version had the same one.
     pub fn doubt_of_history(&self, earlier: Option<&Self>) -> Option<Finding> {
         let history = self.history.as_ref()?;
         let is_known = earlier.and_then(|it| self.successions(it, false).1).is_some_and(|it| {
@@ -117,8 +117,8 @@ impl Tables {
         change.map(Change::halting)
     }
 
-    /// The amounts that have come, by small steps, as far as would halt a run in one. A sum for the year to date does
-    /// that too, so it is only a warning.
+    /// Warns of amounts that have moved, by small steps, as far as would halt a run in one night. A sum for the year to
+    /// date does that too, so it is only a warning.
     fn drift(&self, tonight: &Succession) -> Vec<Finding> {
         let Some(origin) = &self.origin else { return Vec::new() };
         let in_all = Succession::under(&self.preprocessing, origin, &self.current).shifted_amounts();
@@ -128,8 +128,8 @@ impl Tables {
             .collect()
     }
 
-    /// A column is compared only the first time that it is in both tables, since each is held to its own predecessor
-    /// from then on. Only lost values and far ones halt the run.
+    /// Compares today's table with the history. A column is compared only the first time that it is in both, since each
+    /// is held to its own predecessor from then on. Only lost values and far ones halt the run.
     fn findings_beside_history(&self, earlier: Option<&Self>) -> Vec<Finding> {
         let Some(history) = &self.history else { return Vec::new() };
         let was_compared = |column: &str| {
@@ -154,7 +154,7 @@ impl Tables {
         findings
     }
 
-    /// The columns in which the history and today's table have parted in this run.
+    /// The columns in which the history and today's table have come apart since the `earlier` run.
     fn parted_columns(&self, earlier: Option<&Self>) -> BTreeSet<String> {
         let Some(history) = &self.history else { return BTreeSet::new() };
         let mut columns = columns_apart(&self.current, history, APART_PERCENT);
@@ -162,13 +162,14 @@ impl Tables {
         let accepted =
             earlier.and_then(|it| Some(columns_apart(&it.current, it.history.as_ref()?, 2 * APART_PERCENT)));
         let mut accepted = accepted.unwrap_or_default();
-        // A year may move a column, but not so that a history which has moved is still far from today's table.
+        // A column is also apart if its history has just shifted, and is still far from today's table.
         if let Some(histories) = earlier.and_then(|it| self.successions(it, false).1) {
             let pair = Succession::under(&self.preprocessing, history, &self.current);
             let [moved, far] =
                 [histories, pair].map(|it| BTreeSet::from_iter(it.shifted().iter().map(|it| it.name())));
             columns.extend(moved.intersection(&far).cloned());
-            // What was accepted was the former history's difference. Dates move with every new one.
+            // What was accepted of the former history's amounts does not cover this one. Dates move with every new
+            // history.
             let amounts = pair.shifted_amounts();
             accepted.retain(|it| !(moved.contains(it) && amounts.contains(it)));
         }
@@ -209,7 +210,8 @@ fn columns_apart(ours: &Profile, theirs: &Profile, percent: u64) -> BTreeSet<Str
     };
     // A change of unit leaves zeros alone, so it may show only in the other values.
     let columns = apart(true);
-    // In copies of a few rows, those may be just one or two. But rows also fall together if most units change.
+    // If the sample has only a few distinct rows, those other values may be just one or two, so count all values. But
+    // not if most columns are apart, since changing most units also makes rows fall together.
     let rows = BTreeSet::from_iter(ours.cohort.rows().map(|(_, row)| row));
     if rows.len() < FEW_ROWS && 2 * columns.len() < numbers().count() { apart(false) } else { columns }
 }

@@ -15,7 +15,7 @@ const MIN_UNUSUAL: u64 = 30;
 struct Resemblance<'a> {
     column: &'a Column<'a>,
     found: f64,
-    /// Among strangers.
+    /// The standard error of `found`, if the rows were strangers'.
     standard_error: f64,
 }
 
@@ -37,8 +37,8 @@ pub(super) fn of_rows(it: &Succession, columns: &[Column]) -> Option<Finding> {
     change.map(Change::halting)
 }
 
-/// By their place in the newer table: the least resemblance that each column has had on a night when it changed.
-/// A shuffle that was accepted must not set that, or no later one would halt.
+/// The least resemblance that each column has had on a night when it changed, with its place in the newer table. A
+/// shuffle that was accepted must not lower that, or no later one would halt.
 pub(super) fn usual_after(it: &Succession, columns: &[Column]) -> Vec<(usize, Option<u8>)> {
     let mut usual = Vec::from_iter(columns.iter().map(|it| (it.at, it.earlier.usual_resemblance)));
     let all = resemblances(it, columns);
@@ -51,7 +51,7 @@ pub(super) fn usual_after(it: &Succession, columns: &[Column]) -> Vec<(usize, Op
     usual
 }
 
-/// That of the column whose values resemble their last ones most.
+/// The highest resemblance that any column has to its last values.
 pub(super) fn best(it: &Succession) -> f64 {
     resemblances(it, &it.columns()).iter().map(|it| it.found).fold(0.0, f64::max)
 }
@@ -78,7 +78,8 @@ fn are_far_less_alike(all: &[Resemblance]) -> bool {
     !halved.is_empty() && !all.iter().any(vouches)
 }
 
-/// A column that has shifted is left out, since that hides whose values it has.
+/// The resemblance of each column that can be judged. One that has shifted cannot, since that hides whose values it
+/// has.
 fn resemblances<'a>(it: &Succession, columns: &'a [Column]) -> Vec<Resemblance<'a>> {
     let of = |column: &'a Column| {
         let ([before, _], rows) = (column.pairs.spreads(), column.pairs.cells.len());
@@ -106,12 +107,13 @@ fn resemblance(pairs: &Pairs, distance: impl Fn(u8, u8) -> u64) -> Option<f64> {
 }
 
 impl Resemblance<'_> {
-    /// A small table must show less, since it is halted only where it is clearly like strangers.
+    /// Whether strangers' rows would hardly show this much. The bar is capped, so a small table is not halted by
+    /// chance.
     fn is_beyond_chance(&self, resemblance: f64) -> bool {
         resemblance > (3.5 * self.standard_error).min(0.25)
     }
 
-    /// A night on which a column hardly changes says nothing of what it will do at the month's end.
+    /// Whether the column has really changed. A night on which it hardly does says nothing of the month's end.
     fn has_changed(&self) -> bool {
         let pairs = &self.column.pairs.cells;
         self.found < 0.98 || 2 * pairs.iter().filter(|[before, now]| before != now).count() > pairs.len()
@@ -121,8 +123,9 @@ impl Resemblance<'_> {
         self.column.earlier.usual_resemblance.map(|percent| f64::from(percent) / 100.0)
     }
 
-    /// Until a column has been seen to change, it is taken for steady if it owes its resemblance to customers who have
-    /// kept their very number. Usage that is new each month moves everybody somewhat, and a shuffle moves only some.
+    /// The column's usual resemblance. Until it has been seen to change, that is 1 if its resemblance comes from
+    /// customers who have kept their very number. Usage that is new each month moves everybody somewhat, and a shuffle
+    /// moves only some.
     fn usual(&self) -> Option<f64> {
         let is_steady = || {
             let commonest = self.column.pairs.spreads()[0].commonest() as u8;

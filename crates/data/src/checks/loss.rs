@@ -5,10 +5,10 @@ use std::collections::HashSet;
 use super::{Change, Column, Finding, Succession, change::expected_part};
 use crate::Kind;
 
-/// So many may go from any table, however small.
+/// This many rows or values may go from any table, however small.
 const FEW: u64 = 16;
 
-/// New customers make up for those who have left, so churn is no loss.
+/// Finds that the table has shrunk. New customers make up for those who have left, so churn is no loss.
 pub(super) fn of_rows(it: &Succession) -> Option<Finding> {
     let (earlier, now) = (it.earlier.profile, it.now.profile);
     // The log may hold withdrawals that the earlier table had already, or of customers whom it never had. Its sample shows
@@ -27,7 +27,7 @@ pub(super) fn of_values(it: &Succession, column: &Column) -> Option<Finding> {
         .then(|| Change::FewerValues(column.name()).halting())
 }
 
-/// A column of numbers that has turned into categories, or the reverse, has lost them all.
+/// Finds a column of numbers that has turned into categories, or the reverse.
 pub(super) fn of_kind(it: &Succession, column: &Column) -> Option<Finding> {
     let (before, now) = (column.earlier.kind, column.now.kind);
     // Bins from before release 5.0.0 took many dates and amounts for categories, so the file need not have changed.
@@ -36,7 +36,7 @@ pub(super) fn of_kind(it: &Succession, column: &Column) -> Option<Finding> {
         .then(|| Change::OtherKind { column: column.name(), before, now }.halting())
 }
 
-/// For a part of a whole, each given as `(part, whole)`.
+/// Whether a part of a whole has lost more than `max_loss` and chance allow. Each is given as `(part, whole)`.
 pub(super) fn has_fallen(it: &Succession, before: (u64, u64), (now, whole_now): (u64, u64)) -> bool {
     let expected = expected_part(before, whole_now);
     let lost = expected.saturating_sub(now);

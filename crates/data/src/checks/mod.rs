@@ -100,7 +100,7 @@ struct Column<'a> {
 }
 
 impl<'a> Succession<'a> {
-    /// For tables that the same bins have read, and from which nobody was withdrawn.
+    /// A pair of tables that the same bins have read, and from which nobody was withdrawn.
     pub fn under(bins: &'a Preprocessing, earlier: &'a Profile, now: &'a Profile) -> Self {
         let [earlier, now] = [earlier, now].map(|profile| Snapshot { profile, bins });
         Self { earlier, now, is_refitted: false, withdrawn: &[] }
@@ -126,7 +126,7 @@ impl<'a> Succession<'a> {
         Fall::of(self.earlier.profile.customers, self.now.profile.customers).is_some()
     }
 
-    /// Whether [`Self::withdrawn`] can matter.
+    /// Whether the test for lost rows fails, which is the only case in which [`Self::withdrawn`] matters.
     pub fn has_lost_rows(&self) -> bool {
         loss::of_rows(self).is_some()
     }

@@ -15,13 +15,13 @@ use serde::{Deserialize, Serialize};
 use super::{Change, Finding, Succession, Tolerance, identity};
 use crate::{Month, Preprocessing, Profile, profile::Counts, spill::Entry, transpose::transpose};
 
-/// Twice a night's sample, since those who have left or are yet to come take places too.
+/// How many customers are followed. It is twice a night's sample, since some have left or are yet to come.
 const CUSTOMERS: usize = 2048;
-/// Only so many of the latest are compared.
+/// Only this many of the latest months are compared.
 const MAX_MONTHS: usize = 240;
-/// A broken month differs from the one before and from the next, so this allows for two.
+/// A column that changes in more months than this does so by nature. A broken month counts twice, coming and going.
 const MAX_BREAKS: usize = 4;
-/// A season's first month may be a month early or late.
+/// How many months apart two changes are seasonal. A season may begin a month early or late.
 const A_YEAR: RangeInclusive<i32> = 11..=13;
 /// Months are compared if they are no further apart than this many of the history's usual gaps.
 const MAX_GAPS: f64 = 3.0;
@@ -30,13 +30,13 @@ const YOUNG: i32 = 3;
 /// Rows that usually resemble their last ones less than this may seem shuffled by chance.
 const STEADY: f64 = 0.5;
 
-/// The rows of those customers whose IDs hash lowest.
+/// A sample of a dated history: all the rows of the customers whose IDs hash lowest, by that hash.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Followed(BTreeMap<u64, Vec<HeldRow>>);
 
 #[derive(Serialize, Deserialize)]
 struct HeldRow {
-    /// Those whose loans learn from it.
+    /// The months whose loans learn from this row.
     months: RangeInclusive<Month>,
     #[serde(with = "hex")]
     cells: Vec<u8>,
@@ -47,18 +47,18 @@ struct HeldRow {
 pub(crate) struct Break {
     month: Month,
     finding: Finding,
-    /// Whether it comes neither in season nor often.
+    /// Whether the change comes neither every year nor in many months.
     is_unusual: bool,
-    /// Whether it only draws a warning, even so.
+    /// Whether it has an ordinary explanation, so that even an unusual one only draws a warning.
     #[serde(default)]
     may_be_honest: bool,
 }
 
-/// From one month's end to the next.
+/// What the tests find from one month's end to the next.
 struct Step {
     month: Month,
     findings: Vec<Finding>,
-    /// That of the column whose values resemble their last ones most.
+    /// The highest resemblance that any column has to its last values.
     resemblance: f64,
     /// For each column afterwards: the share of the rows that have a value, and whether those differ.
     filled: Vec<f64>,
@@ -66,7 +66,7 @@ struct Step {
 }
 
 impl Step {
-    /// Whether all the `steps` leave an ordinary reason for a change in this one.
+    /// Whether the history's `steps` suggest an ordinary reason for a change in this one.
     fn may_be_honest(
         &self,
         change: &Change,
@@ -93,7 +93,7 @@ impl Step {
     }
 }
 
-/// The higher of two, and 0 of none.
+/// The median: the higher of two middle numbers, and 0 if there are none.
 fn median(numbers: impl Iterator<Item = f64>) -> f64 {
     let mut numbers = Vec::from_iter(numbers);
     numbers.sort_by(f64::total_cmp);
@@ -105,7 +105,7 @@ fn place_of(change: &Change, bins: &Preprocessing) -> Option<usize> {
 }
 
 impl Followed {
-    /// The highest hash that it would still take.
+    /// The highest hash of a customer that the sample would still take.
     pub fn highest(&self) -> u64 {
         self.0.keys().next_back().filter(|_| self.0.len() >= CUSTOMERS).copied().unwrap_or(u64::MAX)
     }
@@ -184,7 +184,7 @@ impl Followed {
         breaks
     }
 
-    /// Of the rows that a loan of this month would learn from.
+    /// The profile of the sampled rows that a loan of this month would learn from.
     fn profile(&self, month: Month, bins: &Preprocessing, tolerance: &Tolerance) -> Profile {
         let (mut entries, mut rows, width) = (Vec::new(), Vec::new(), bins.columns().len());
         for (customer, own) in &self.0 {
@@ -201,13 +201,13 @@ impl Followed {
     }
 }
 
-/// Findings with the same subject are about one column, or about the number of rows, or about whose they are.
+/// What a finding is about: one column, or the number of rows, or whose rows they are.
 fn subject(change: &Change) -> (Option<&str>, bool) {
     (change.column(), *change == Change::FewerCustomers)
 }
 
-/// A figure that is the same for everyone, such as a rate of interest, can only move all at once. Categories that the bins
-/// lack are found in the history as a whole.
+/// Whether a change counts between two months. It does not for a figure that is the same for everyone, such as a rate
+/// of interest, which can only move all at once. New categories are sought in the history as a whole.
 fn can_break_a_month(change: &Change, bins: &Preprocessing, months: [&Profile; 2]) -> bool {
     match (change, place_of(change, bins)) {
         (Change::NewCategories(_), _) => false,
@@ -217,7 +217,7 @@ fn can_break_a_month(change: &Change, bins: &Preprocessing, months: [&Profile; 2
 }
 
 impl Break {
-    /// Whether a version that had this one has accepted the other.
+    /// Whether a version that had this break has thereby accepted the other.
     fn covers(&self, other: &Self) -> bool {
         let (old, new) = (&self.finding, &other.finding);
         self.month == other.month
@@ -237,7 +237,7 @@ impl Profile {
         self.breaks.iter().filter(|it| it.is_unusual && !is_known(it)).map(finding).collect()
     }
 
-    /// Other bins or another sample may miss an accepted month in one run, and find it again in the next.
+    /// Keeps the accepted months that this run has not found. Other bins or another sample may find them again.
     pub(super) fn keep_accepted_months(&mut self, earlier: &Self) {
         let is_missed = |old: &&Break| {
             old.finding.halts && !self.breaks.iter().any(|new| new.covers(old) && new.finding.halts)

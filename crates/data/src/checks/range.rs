@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 use super::{Change, Column, Finding, Succession, loss};
 use crate::source::Numbers;
 
-/// So many may be far out in any column, however short.
+/// This many numbers may be far out in any column, however short.
 const FEW: u64 = 10;
-/// A sum for the month to date can be 31 times as large as on the day of the training.
+/// A number this many times the largest is remote. A sum for the month to date can grow 31 times.
 const REMOTE_FACTOR: f64 = 32.0;
 
 /// Where a column's numbers are likely to mean something else: -1 for true, a year for a date, or cents for euros.
@@ -29,12 +29,12 @@ pub(crate) struct Limits<'a> {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Far {
     all: u64,
-    /// Those that no season or month's end explains.
+    /// How many of those are so [remote](REMOTE_FACTOR) that no season or month's end explains them.
     remote: u64,
 }
 
 impl<'a> Limits<'a> {
-    /// Takes the least and the greatest number that the bins were fitted to, apart from `codes`, which are never far out.
+    /// The limits around the least and the greatest number that the bins were fitted to. The `codes` are never far out.
     pub fn around([low, high]: [f64; 2], codes: &'a [f64]) -> Self {
         let span = high - low;
         // Bins that were fitted to an infinity have it as the greatest finite number.
@@ -59,7 +59,8 @@ impl<'a> Limits<'a> {
         (number <= self.below) | (number >= self.above) | (0.0 < number) & (number < self.tiny)
     }
 
-    /// For each number, 0 unless it is far out. It gives `None` if none is far out or a code, which is usual and quick to see.
+    /// Marks each number: 1 if far out, 2 if remote, and else 0. `None` if all are within the limits, which is quick to
+    /// see.
     pub fn marks(&self, numbers: &Numbers) -> Option<Vec<u8>> {
         let mark = |(at, &number): (usize, &f64)| match self.is_far(number) && !numbers.is_time(at) {
             true => 1 + u8::from(number.abs() > self.remote),
@@ -93,7 +94,7 @@ impl AddAssign for Far {
     }
 }
 
-/// Only a rise counts, so that values which were accepted once, or which time adds slowly, halt no later night.
+/// Finds a rise in far-out numbers. Those that were accepted once, or that time adds slowly, halt no later night.
 pub(super) fn of_numbers(_: &Succession, column: &Column) -> Option<Finding> {
     let (earlier, now) = (column.earlier, column.now);
     let has_risen = |before: u64, found: u64, one_in: u64| {
@@ -105,7 +106,7 @@ pub(super) fn of_numbers(_: &Succession, column: &Column) -> Option<Finding> {
     is_far_out.then(|| Change::FarOut(column.name()).halting())
 }
 
-/// Names that the bins do not know are all scored alike, so they are held to the same share as lost values.
+/// Finds a rise in categories that the bins do not know. Those are all scored alike, so they count like lost values.
 pub(super) fn of_categories(it: &Succession, column: &Column) -> Option<Finding> {
     let [before, now] = [column.earlier, column.now].map(|it| (it.recognised, it.present));
     let matters = !it.is_refitted && !column.is_volatile && it.now.bins.tells_apart(column.at);

@@ -116,8 +116,8 @@ fn is_stuck(it: &Succession, column: &Column) -> bool {
     has_gone && Fall::of_part((others_before, all_before), (others_now, all_now)).is_some()
 }
 
-/// A grader counts all its table's cells. A trainer has a sample, in which it follows the customers who are in both
-/// tables, so that newcomers move nothing.
+/// The column's distribution before and now. A grader counts all its table's cells. A trainer has a sample, in which it
+/// follows the customers who are in both tables, so that newcomers move nothing.
 fn spreads(column: &Column) -> [Spread; 2] {
     match (&column.earlier.spread, &column.now.spread) {
         (Some(before), Some(now)) => [before.clone(), now.clone()],

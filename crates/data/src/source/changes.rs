@@ -17,21 +17,21 @@ use crate::{DataError, Preprocessing, Problem};
 /// What one column says of its row.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Mark {
-    /// True, or a time, if it is deleted.
+    /// True, or a time, if the row is deleted.
     Deleted,
     /// One of the [`WORDS`].
     Kind,
-    /// SQL Server's number for its kind.
+    /// SQL Server's number for the kind of change.
     Operation,
     /// Snowflake's word. Its streams are net changes in no order, so an insertion outranks a deletion.
     Action,
     /// Whether Snowflake's deletion is the first half of an update.
     IsUpdate,
-    /// Where it stands among its customer's changes.
+    /// Where the row stands among its customer's changes.
     Order,
 }
 
-/// A row is the greatest that any of its marks says.
+/// What has happened to a row. If its marks disagree, the one that comes last here wins.
 #[derive(Clone, Copy, PartialEq, PartialOrd, Eq, Ord)]
 pub(crate) enum Change {
     Live,
@@ -70,7 +70,8 @@ const MARKS: &[(&str, Mark)] = &[
     ("__$command_id", Mark::Order),
     ("__$seqval", Mark::Order),
 ];
-/// In lower case. A truncation has no meaning here, since it says nothing of any one customer.
+/// The words that feeds use for each kind of change. A truncation means none, since it says nothing of any one
+/// customer.
 pub(super) const WORDS: [(&str, Option<Change>); 4] = [
     (
         "i c r u +i +u insert create read update upsert modify load refresh snapshot after update_postimage \
@@ -85,9 +86,9 @@ pub(super) const WORDS: [(&str, Option<Change>); 4] = [
 /// Whether a deleted row is one of its customer's rows.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Deletions {
-    /// As in an update, where it withdraws a record.
+    /// It is, as in an update, where it withdraws a record.
     Count,
-    /// As in a table.
+    /// It is not, as in a table.
     AreLeftOut,
 }
 
@@ -101,7 +102,7 @@ pub(crate) fn is_first_mark(column: &str) -> bool {
     FIRST_MARKS.iter().any(|mark| mark.eq_ignore_ascii_case(column))
 }
 
-/// The place among the [`MARKS`]. Formats that allow no `$` in a name put `_` there.
+/// A column's index in [`MARKS`], if any. Formats that allow no `$` in a name put `_` there.
 fn tools_mark(column: &str) -> Option<usize> {
     let is_alike = |(ours, theirs): (u8, u8)| ours == theirs.to_ascii_lowercase() || [ours, theirs] == *b"$_";
     MARKS
@@ -114,7 +115,7 @@ pub(crate) fn is_tools_mark(column: &str) -> bool {
     tools_mark(column).is_some()
 }
 
-/// The outer `None` is for a word that no feed uses.
+/// The change that a feed's word stands for. The outer `None` is for a word that no feed uses.
 pub(super) fn meaning_of(word: &str) -> Option<Option<Change>> {
     let has_it = |words: &str| words.split(' ').any(|it| it.eq_ignore_ascii_case(word));
     WORDS.iter().find(|(words, _)| has_it(words)).map(|&(_, change)| change)
@@ -129,13 +130,13 @@ impl Mark {
         }
     }
 
-    /// For a column that no tool has named.
+    /// The kind of mark that a column's name suggests, for one that is not in [`MARKS`].
     pub(super) fn suggested_by(column: &str) -> Self {
         let key = column_key(column);
         if key.contains("delet") || key.contains("remov") { Self::Deleted } else { Self::Kind }
     }
 
-    /// The outer `None` is for a cell that no such mark has.
+    /// The change that a cell of this mark stands for. The outer `None` is for a cell that no such mark has.
     pub(super) fn read(self, cells: &Cells, at: usize) -> Option<Option<Change>> {
         if cells.is_null(at) {
             return Some(Some(Change::Live));
@@ -166,7 +167,8 @@ impl Description {
         self.change_marks.iter().find(|it| column_key(it.0) == column_key(column)).map(|it| *it.1)
     }
 
-    /// Those of a file's columns that are obeyed. To ignore one would take deleted rows for live ones, so that does not count.
+    /// The marks among a file's columns. One that is listed under `ignore` is still obeyed, or deleted rows would be
+    /// served.
     pub(super) fn marks_among<'a>(&self, columns: impl Iterator<Item = &'a String>) -> Vec<(String, Mark)> {
         let mark = |column: &String| {
             let known = tools_mark(column);
@@ -185,7 +187,7 @@ impl Description {
 }
 
 impl Changes {
-    /// `columns` has the cells of each of the `marks`, of which there is at least one.
+    /// Reads some rows' marks. `columns` has the cells of each of the `marks`, of which there is at least one.
     pub(super) fn read(
         marks: &[(String, Mark)],
         columns: Vec<Cells>,
@@ -215,7 +217,7 @@ impl Changes {
         self.kinds.iter().map(|&kind| kind != Change::Live).collect()
     }
 
-    /// Whole numbers, and SQL Server's bytes, sort as their lengths and then their bytes do.
+    /// A row's sort key in the feed's order. Whole numbers, and SQL Server's bytes, sort by length and then by bytes.
     fn order_of(&self, at: usize) -> Vec<(usize, Vec<u8>)> {
         let bytes = |cells: &Cells| match cells.text() {
             Some(text) => text.value(at).to_vec(),
@@ -285,7 +287,7 @@ impl Source {
         if let Some((row, first)) = ties.min() {
             return Err(self.error(Problem::DuplicateRow { column: self.id_column(), row, first }));
         }
-        // The customer has changed, and the file does not say to what. SQL Server gives both images the same place.
+        // Refuse an old image that no new row follows. SQL Server gives both images the same place in the order.
         let is_last =
             |(customer, order, _): &&(_, _, _)| latest.get(customer).is_none_or(|it| it.0.0 < *order);
         if let Some(&(.., row)) = old_images.iter().find(is_last) {

@@ -22,7 +22,7 @@ pub(super) struct Valid {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Loans {
-    /// As a description's `source`.
+    /// The table of loans, named in the same way as a description's `source`.
     pub source: PathBuf,
     /// The column of the loans' own IDs.
     pub id: String,
@@ -75,7 +75,7 @@ impl Description {
         self.as_of.is_some() || self.valid.is_some()
     }
 
-    /// None, that of snapshots, or the two of periods.
+    /// The columns of dates: none, the one of snapshots, or the two of periods.
     pub(super) fn date_columns(&self) -> impl Iterator<Item = &str> {
         self.as_of.iter().chain(self.valid.iter().flat_map(|it| [&it.from, &it.to])).map(String::as_str)
     }
@@ -113,7 +113,7 @@ impl Source {
         self.description.date_columns()
     }
 
-    /// Takes the cells of the [`Self::date_columns`]. The dates of a `deleted` row are not read.
+    /// Reads each row's period from the cells of the [`Self::date_columns`]. The dates of a `deleted` row are not read.
     pub(super) fn periods(
         &self,
         part: &Part,
@@ -157,9 +157,9 @@ fn are_all_alike(cells: &Cells) -> bool {
     }
 }
 
-/// What stands for a dated row among [its batch's keys](super::Ids::keys), and tells it from the table's other rows.
-/// Samples go by its start, and so take in other customers at each date. A customer's own key would cost far more to
-/// work out, and most rows never need it.
+/// The key of one dated row among [its batch's keys](super::Ids::keys): a cheap hash of the ID, with the period.
+/// Samples go by the key's start, and so take other customers at each date. The customer's own key would cost far more
+/// to work out, and most rows never need it.
 #[inline]
 pub(super) fn row_key(id: &[u8], period: Period) -> CustomerKey {
     key_of_hashes(xxh3_128(id), (period, hash_of(period)))
@@ -172,7 +172,7 @@ pub(super) fn row_keys<T: itoa::Integer>(ids: &[T], periods: &Periods) -> Vec<Cu
     let with_hash = |period| (period, hash_of(period));
     let shared = periods.shared().map(with_hash);
     for ids in ids.chunks(AT_ONCE) {
-        // The processor stalls if it reads as one word the digits that it has only just written in pairs.
+        // Format all the IDs before hashing any. The processor stalls if it reads digits that it has only just written.
         let mut texts = [""; AT_ONCE];
         texts
             .iter_mut()
@@ -222,7 +222,7 @@ pub(crate) fn moments(cells: &Cells, column: &str, first_row: u64) -> Result<Vec
     read_moments(cells, (column, false), first_row)
 }
 
-/// The ends of periods may also be `infinity`, as PostgreSQL and DuckDB write an open one.
+/// Reads a column of dates. If they `are_ends` of periods, `infinity` is an open one, as in PostgreSQL and DuckDB.
 fn read_moments(
     cells: &Cells,
     (column, are_ends): (&str, bool),

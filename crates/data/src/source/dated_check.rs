@@ -17,20 +17,20 @@ use super::{
 };
 use crate::{Calendar, DataError, Doubt, Moment, Problem, doubt::Concern, preprocessing::SAMPLE_ROWS};
 
-/// How far the next period's `from` may lie after a `to` that names its own period's last microsecond, millisecond,
-/// second or day. The first is for a `to` that is the next `from`.
+/// The gaps, in microseconds, that a table may leave between a `to` and the next `from`: none, or one unit if `to`
+/// names the period's last microsecond, millisecond, second or day.
 const LAST_STEPS: [i64; 5] = [0, 1, 1_000, 1_000_000, Moment::MICROS_PER_DAY];
-/// In each pile. Chance gives hardly one in a whole table, so if there are more, some of these are real.
+/// The most clashing hashes that are kept from each pile. Chance gives hardly one, so among this many some are real.
 const MAX_SUSPECTS: usize = 64;
 
 /// The files that have passed together, which spares the next check those that have not changed. It names no customer.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CheckedDates {
-    /// By a digest of each file's [contents](Source::contents).
+    /// Each file's days, by a digest of its [contents](Source::contents).
     files: BTreeMap<Digest, Days>,
     #[serde(default)]
     stamps: Stamps,
-    /// For periods. See [`Calendar::Periods`].
+    /// The table's gap between periods, or `None` for snapshots. See [`Calendar::Periods`].
     last_step: Option<i64>,
 }
 
@@ -41,7 +41,7 @@ type Days = BTreeMap<Moment, u64>;
 type CarryOn<'a> = &'a (dyn Fn() -> Result<(), DataError> + Sync);
 
 impl CheckedDates {
-    /// Of all the files' bytes and names, and of how they are read.
+    /// A digest of all the files' bytes and names, and of how they are read.
     pub fn digest(&self) -> Digest {
         Digest::of_json(&Vec::from_iter(self.files.keys()))
     }
@@ -60,7 +60,8 @@ impl CheckedDates {
         }
     }
 
-    /// About a snapshot that seems not to be whole, whose absent customers would be taken to have no record.
+    /// Doubts a snapshot with under half the rows of the one before, whose absent customers would seem to have no
+    /// record.
     pub(crate) fn doubt(&self, column: &str) -> Option<Doubt> {
         let rows = Vec::from_iter(self.days().into_values());
         let before =
@@ -87,7 +88,7 @@ impl Source {
         self.unless_changed(check())
     }
 
-    /// What a member should hear of a table that has passed that check.
+    /// Any warning for the member about a table that has passed [`Self::check_dates`].
     pub fn doubt_of_dates(&self, checked: &CheckedDates) -> Option<Doubt> {
         checked.doubt(self.date_columns().next()?)
     }
@@ -129,7 +130,7 @@ impl Source {
             LAST_STEPS
                 .map(|step| pairs.clone().filter(|it| it[0][2].saturating_add(step) == it[1][1]).count())
         })?;
-        // The way in which most of its periods meet is the table's. Of equals, this takes the first.
+        // The table's gap is the one by which most of its periods meet. In a tie it is the smallest.
         let commonest =
             (0..LAST_STEPS.len()).rev().max_by_key(|&at| counts.iter().map(|it| it[at]).sum::<usize>());
         let last_step = LAST_STEPS[commonest.unwrap_or_default()];
@@ -187,7 +188,8 @@ impl Source {
         Ok(days.into_inner())
     }
 
-    /// Reads the rows in whose keys that `part` is any of the `suspects`, and refuses the first that held together with another.
+    /// Reads again the rows whose `part` of the key is among the `suspects`, and refuses the first that overlaps
+    /// another.
     fn refuse_clashes(
         &self,
         calendar: &Calendar,

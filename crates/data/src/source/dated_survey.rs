@@ -10,7 +10,7 @@ use charter::CustomerKey;
 use super::{CheckedDates, Source, dated::moments, find_columns};
 use crate::{Calendar, DataError, Doubt, MONTH_COLUMN, Moment, Month, Problem};
 
-/// So many loans are sought. A share of them is right to a few thousandths.
+/// The most loans that are sought. That gives the share which find a row to a few thousandths.
 const MAX_SOUGHT: usize = 1 << 18;
 
 pub struct DateSurvey {
@@ -62,7 +62,7 @@ impl Source {
         }))
     }
 
-    /// For a file of labels, the month of each of these customers' loan. Their keys must rise.
+    /// For a file of labels, the month of each of these customers' loan. The customers must be sorted.
     pub fn months_of(&self, customers: &[CustomerKey]) -> Result<Vec<Option<Month>>, DataError> {
         let names = Vec::from_iter(self.columns.keys().map(String::as_str));
         find_columns(&[MONTH_COLUMN], &names)[0].ok_or_else(|| self.error(Problem::NoMonths))?;

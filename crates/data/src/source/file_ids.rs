@@ -19,14 +19,14 @@ use super::{Batch, Source};
 use crate::{CustomerList, DataError, Problem, Roster, Scratch, preprocessing::SAMPLE_ROWS};
 
 const BUCKETS: usize = 1 << u8::BITS;
-/// So much stays in memory, so that a small table needs no disk.
+/// How much stays in memory before the rest goes to a file, so that a small table needs no disk.
 const IN_MEMORY_BYTES: usize = 2 * Scratch::SMALL_BYTES;
 
 pub(crate) struct FileIds<'a> {
     source: &'a Source,
-    /// In any order, and with the bytes that they take.
+    /// The runs so far, in any order, and the bytes that they take.
     runs: Mutex<(Vec<Run>, usize)>,
-    /// It has no name, so not even a crash leaves it behind.
+    /// Holds the runs that do not fit in memory. It has no name, so not even a crash leaves it behind.
     file: OnceLock<Option<Mutex<File>>>,
 }
 
@@ -48,9 +48,9 @@ enum Place {
 struct Head {
     /// The key's second byte to its fifth.
     rank: [u8; 4],
-    /// Its row in the file, counted from 0.
+    /// The ID's row in the file, counted from 0.
     position: [u8; 4],
-    /// 2 if it has none.
+    /// 0 or 1, or 2 if the row has no label.
     label: u8,
     length: u8,
 }
@@ -109,7 +109,8 @@ impl<'a> FileIds<'a> {
         Ok(())
     }
 
-    /// It falls back on memory if the disk fails, or has no room.
+    /// Keeps a run's bytes, in the file once memory has had its share. If the disk fails or is full, they stay in
+    /// memory.
     fn keep(&self, bytes: Vec<u8>) -> Place {
         let end = {
             let end = &mut self.runs.lock().1;
@@ -127,7 +128,7 @@ impl<'a> FileIds<'a> {
         write().map_or(Place::Memory(bytes), Place::Disk)
     }
 
-    /// Refuses an ID that comes twice.
+    /// Sorts all the IDs, and refuses one that comes twice.
     pub fn into_sorted(self) -> Result<SortedIds, DataError> {
         let (runs, file) =
             (self.runs.into_inner().0, self.file.into_inner().flatten().map(Mutex::into_inner));
@@ -194,7 +195,7 @@ type Record<'a> = (Head, &'a [u8]);
 
 /// A bucket's records by key. If an ID comes twice, the error is its later record.
 fn sort(bucket: &[u8], rows: usize) -> Result<impl Iterator<Item = Record<'_>>, Record<'_>> {
-    // Each number has as much of a record's rank as leaves room for where the record begins.
+    // Sort plain numbers: a record's rank in the high bits, and its offset in the bucket in the low ones.
     let (start_bits, mut start) = (u64::from(u32::MAX) | ((bucket.len() as u64).next_power_of_two() - 1), 0);
     let record = move |number: u64| {
         let (head, rest) = bucket[(number & start_bits) as usize..].split_at(HEAD_BYTES);

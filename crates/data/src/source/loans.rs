@@ -18,14 +18,14 @@ use crate::{
 
 /// A month's loans count as all made by this day, since a month may end in days on which nobody lends.
 const LAST_LENDING_DAY: u32 = 28;
-/// A month with less than this part of the usual loans does not move the bank's latest date.
+/// A month with fewer than the usual loans divided by this does not count for the table's latest date.
 const STRAY_MONTH: usize = 10;
 
 /// The loans that have a label and have matured, in a roster's order, and each customer's from the first on.
 pub struct LoanBook {
     source: Source,
     loans: Vec<Loan>,
-    /// By the row of the table, whether its loan counts or not.
+    /// The customer in each row of the table, whether its loan counts or not.
     borrowers: CustomerList,
     /// The latest date of the table, by which the loans' ages go.
     pub latest: Moment,
@@ -110,7 +110,8 @@ impl LoanBook {
 }
 
 impl Description {
-    /// For a table of loans with no description of its own: as much of the history's as holds for any of the bank's tables.
+    /// The description of a table of loans that has none: as much of the history's as holds for any of the bank's
+    /// tables.
     fn lent_to(&self, loans: &Loans) -> Self {
         let mut csv = self.csv.clone();
         csv.dates.take_if(|dates| matches!(dates, Dates::Patterns(it) if it.named().next().is_some()));
@@ -120,7 +121,7 @@ impl Description {
     }
 }
 
-/// Also returns the customer of each of the table's rows. Every loan is checked, however young.
+/// Reads and checks every loan, however young. Also returns the customer of each of the table's rows.
 fn every_loan(source: &Source, terms: &Loans) -> Result<(Vec<Loan>, CustomerList), DataError> {
     source.require_labels()?;
     let (ours, theirs): (Vec<_>, Vec<_>) =
@@ -142,7 +143,7 @@ fn every_loan(source: &Source, terms: &Loans) -> Result<(Vec<Loan>, CustomerList
     Ok((loans, borrowers.finish()))
 }
 
-/// The batch has the loans' IDs, their dates and their labels.
+/// Adds the loans of a batch whose columns are their IDs, their dates and their labels.
 fn take_loans(batch: &Batch, terms: &Loans, loans: &mut Vec<Loan>) -> Result<(), Problem> {
     let (ids, dates) = (&batch.columns[0], moments(&batch.columns[1], &terms.date, batch.first_row)?);
     let (texts, labels) = (ids.text(), batch.labels(2)?);
@@ -167,7 +168,7 @@ fn take_loans(batch: &Batch, terms: &Loans, loans: &mut Vec<Loan>) -> Result<(),
     Ok(())
 }
 
-/// A few loans in a month of their own are passed over, or one mistyped year would make every young loan count.
+/// The table's latest date. A few loans in a month of their own do not count, or one mistyped year would age them all.
 fn latest_date(loans: &[Loan]) -> Option<Moment> {
     let mut months = BTreeMap::new();
     for loan in loans {
@@ -180,7 +181,7 @@ fn latest_date(loans: &[Loan]) -> Option<Moment> {
     months.into_values().rfind(|&(count, _)| count * STRAY_MONTH >= usual).map(|(_, latest)| latest)
 }
 
-/// A month's loans mature together. If each did on its own day, members would learn that day.
+/// The last month whose loans have matured. They do so together, or members would learn the day of each.
 fn last_matured(latest: Moment, months: u16) -> Month {
     let is_running = latest.date().day() < LAST_LENDING_DAY && months > 0;
     Month::of(latest).plus(-i32::from(months) - i32::from(is_running))

@@ -15,13 +15,13 @@ use super::{
 };
 use crate::{DataError, Preprocessing, Problem};
 
-/// The keys of names that feeds use, and features might.
+/// The column names, as keys, that feeds use for marks and that features might have too.
 const PLAIN_NAMES: &str = "op optype opcode operation operationtype changetype changeop changeoperation cdcop \
     cdcoperation cdcflag cdctype dmlaction dmltype rowkind beforeafter beforeafterindicator deleted isdeleted deletedat \
     deletedon deleteddate deletedflag deleteflag softdeleted rowdeleted";
-/// These keys are doubted too in an update, if the model does not read the column.
+/// These names are doubted too in an update, if the model does not read the column.
 const VAGUE_NAMES: &str = "type kind mode action actiontype event eventtype eventname change changed changeflag changekind image metadataaction metadata$action";
-/// So is any key with one of these in it.
+/// A name with one of these in it is doubted like the [`VAGUE_NAMES`].
 const HINTS: [&str; 5] = ["delet", "remov", "cdc", "dml", "operation"];
 
 impl Source {
@@ -58,8 +58,8 @@ impl Source {
         Ok(())
     }
 
-    /// The first row that is still live, and would not be if this column were a mark. There is none if a cell shows
-    /// that it is no mark.
+    /// The first live row that this column would take away if it were a mark. `None` if a cell shows that it is no
+    /// mark.
     fn first_row_taken_by(
         &self,
         (column, mark): (&str, Mark),

@@ -17,7 +17,7 @@ pub const QUAD: usize = 4;
 /// So many depths make two chains.
 pub const CHAINED_DEPTHS: usize = 32;
 pub const CHAIN_ROOM: u8 = 255;
-/// The same for an even depth and the next.
+/// The most that the sizes at an even depth and the next may add up to.
 pub const PAIR_ROOM: u8 = 128;
 
 const CHAINED_QUADS: usize = CHAINED_DEPTHS / QUAD;

@@ -98,7 +98,7 @@ fn nothing_that_the_bank_can_vary_draws_another_dither() {
             assert_eq!(again, &first[customer as usize * width..][..width]);
         }
 
-        // The same weights under another secret round otherwise, so there is a dither, and it is the secret's.
+        // Under another secret these weights round otherwise, so there is a dither, and it is the secret's.
         let stranger = resumed(&charter, &plan(&charter), &secret(2), &everyone);
         assert!(stranger.iter().zip(&first).filter(|(a, b)| a != b).count() > first.len() / 10);
     }

@@ -55,7 +55,7 @@ async fn monitor_does_not_put_its_page_in_the_place_of_the_outcomes() {
     let monitor = tribunal(&["monitor", "--dir", dir, "--outcomes", file, "--out", file]).await;
     assert_fails_naming(monitor, &["outcomes.csv", "inputs"]);
 
-    // The same file by another name, which is the one that the page has unless --out is given.
+    // Another name for the outcomes' file: the one that the page has unless --out is given.
     fs::hard_link(&outcomes, folder.path().join("monitor.html")).unwrap();
     let mut monitor = tokio::process::Command::new(PROGRAM);
     monitor.args(["monitor", "--dir", dir, "--outcomes", file]).current_dir(dir);

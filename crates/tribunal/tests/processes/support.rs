@@ -87,7 +87,7 @@ impl Consortium {
         Self::under(small_world(), &[]).await
     }
 
-    /// The same, on any world, and with these terms in the charter.
+    /// One node of each role, on any world, and with these terms in the charter.
     pub async fn under(world: synth::Settings, terms: &[&str]) -> Self {
         Self::up_with(world, |settings| {
             settings.replicas = 1;

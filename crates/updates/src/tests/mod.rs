@@ -267,7 +267,7 @@ fn read(csv: String) -> Vec<Rows> {
     source.whole_rows(false, &BINNER, PART_ROWS).unwrap()
 }
 
-/// The same rows have the same ID.
+/// A submission of these rows, whose ID is their digest.
 fn rows(rows: &str) -> Submission {
     Submission::of_rows(Digest::of(rows.as_bytes()), Digest::of(rows.as_bytes()), &pieces(rows))
 }

@@ -82,7 +82,7 @@ fn post(path: &str, token: &str, body: &[u8]) -> Vec<u8> {
     [head.as_bytes(), body].concat()
 }
 
-/// The same as HTTP/2 frames, with no compression.
+/// A request as HTTP/2 frames, with no compression.
 fn h2_post(stream: u32, path: &str, token: &str, body: &[u8]) -> Vec<u8> {
     let frame = |kind: u8, flags: u8, payload: &[u8]| {
         [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()

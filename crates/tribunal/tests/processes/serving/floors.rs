@@ -518,7 +518,7 @@ enum Survivor {
     InsurersDisks,
     InsurersStore,
     CoordinatorsDisks,
-    /// The same, but they stop again before the ledger is repaired.
+    /// The coordinators' disks, though the coordinators stop again before the ledger is repaired.
     StoppedCoordinators,
     StandbysDisk,
 }

@@ -67,7 +67,7 @@ async fn receipts_the_log_the_checker_and_reasons_all_follow_an_answers_revision
     let before = apply(&scene, changed, "before").await;
     assert_eq!(before.revision, Some(0));
 
-    // The same entries change other customers too, whose data no receipt may show.
+    // These entries change other customers too, whose data no receipt may show.
     let watch =
         Patrol::start(scene.gateways(), vec![changed, erased, added], Duration::from_millis(10)).unwrap();
     let others = customers[2..200].iter().copied().zip(customers.iter().rev().copied());

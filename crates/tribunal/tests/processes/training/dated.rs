@@ -128,7 +128,7 @@ async fn a_refresh_keeps_the_last_join_until_the_files_or_the_loans_change_and_e
     success(consortium.command(&["refresh"]).await);
     assert!(dated_rows(&consortium, member).await > joined);
 
-    // The same bytes, exported again, are not joined again.
+    // A history that is exported again with the same bytes is not joined again.
     let times = consortium.times_joined();
     consortium.world.write(&consortium.settings.data, drop).unwrap();
     success(consortium.command(&["refresh"]).await);

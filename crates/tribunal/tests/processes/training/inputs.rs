@@ -10,7 +10,7 @@ use local::Lifetime;
 use super::{damage::empty, trial::*};
 use crate::support::{Consortium, assert_fails_naming, edit_config};
 
-/// The same customers, with other columns, and more defaults, though too few to make the noisy labels stale.
+/// Gives the customers other columns and more defaults, though too few to make the noisy labels stale.
 fn change_files(trial: &Trial) {
     let other = data::synth::Settings { default_rate: 0.11, missing: 0.3, ..Shape::default().world };
     World::new(other).unwrap().write(&trial.settings.data, |_| ()).unwrap();
@@ -77,7 +77,7 @@ async fn lost_noisy_labels_are_never_drawn_again_unnoticed() {
     trial.finish(trial.order()).await;
     assert_eq!(trial.status().await.label_privacy.unwrap().draws, 1);
 
-    // The same coins on changed labels would show which had changed.
+    // Reusing the coins on changed labels would show which had changed.
     fs::rename(&draws, draws.with_extension("lost")).unwrap();
     let findings = String::from_utf8(trial.command(&["doctor"]).await.stdout).unwrap();
     assert!(findings.contains("noisy labels cannot be loaded"), "{findings}");

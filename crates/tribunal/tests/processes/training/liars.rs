@@ -32,7 +32,7 @@ fn lie(trial: &Trial, lie: impl Fn(u64, Body) -> Vec<(u64, Body)> + Clone + Send
     });
 }
 
-/// The same, for its embeddings at one step.
+/// Has the telecom forge its embeddings at one step.
 fn lie_at(trial: &Trial, at: u64, forge: Forgery) {
     lie(trial, move |step, body| match body {
         Body::Embeddings(batch) if step == at => {
