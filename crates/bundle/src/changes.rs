@@ -206,7 +206,7 @@ impl Changes {
     }
 }
 
-/// To hash one `buffer` is quicker than to feed a hasher five small parts.
+/// One change's leaf in the Merkle tree. Hashing one `buffer` is quicker than feeding a hasher five small parts.
 fn leaf(customer: Fingerprint, salt: &Salt, change: Change, buffer: &mut Vec<u8>) -> [u8; 32] {
     buffer.clear();
     let parts =

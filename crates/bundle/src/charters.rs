@@ -9,7 +9,7 @@ pub fn name(charter: Digest) -> String {
     format!("charters/{charter}")
 }
 
-/// `None` if it is not filed, or is damaged.
+/// The filed charter with this digest. `None` if it is not filed, or is damaged.
 pub async fn intact(store: &Store, charter: Digest) -> Result<Option<SignedCharter>, StoreError> {
     let filed: Option<SignedCharter> = store.get_json(&name(charter)).await?;
     Ok(filed.filter(|it| Digest::of(it.text.as_bytes()) == charter))

@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 /// So many codes lie within any eight bytes, wherever in the first they begin.
 const CODES_PER_WORD: usize = 8;
-/// More than this are worth making a table for.
+/// With more values than this, a look-up table is worth making.
 const MANY_VALUES: usize = 1024;
 /// Lets the last code be read as part of a whole word.
 const PADDING: usize = size_of::<u64>();

@@ -4,7 +4,7 @@ use serde::{Serialize, Serializer};
 
 use crate::{Charter, MAX_FIELDS};
 
-/// What one application says, in the order of [`Charter::loan_terms`]. NaN stands for one that it leaves out.
+/// One application's values, in the order of [`Charter::loan_terms`]. NaN stands for one that it leaves out.
 #[derive(Clone, Copy, Debug)]
 pub struct FieldValues([f64; MAX_FIELDS + 1]);
 

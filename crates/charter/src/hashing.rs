@@ -1,6 +1,7 @@
 //! BLAKE3 for millions of short inputs, such as IDs and a seal's leaves.
 
-/// Shows [`blake3::hash`] of each input in turn or, with a key, [`blake3::keyed_hash`]. An input is its parts, end to end.
+/// Calls `show` with the [`blake3::hash`] of each input or, with a key, its [`blake3::keyed_hash`]. An input is its
+/// parts, end to end.
 #[inline]
 pub fn hash_each<'a, const PARTS: usize>(
     key: Option<&[u8; 32]>,

@@ -10,7 +10,7 @@ use crate::{
 pub const MAX_PRODUCTS: usize = 16;
 /// What a loan's product is called in the bank's table, and in a request.
 pub const PRODUCT: &str = "product";
-/// Among a loan's terms, it stands for a product that the charter does not list, such as one that is no longer sold.
+/// The place, among a loan's terms, of a product that the charter does not list, such as one that is no longer sold.
 pub const OTHER_PRODUCT: f64 = -1.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,7 +21,7 @@ pub struct Product {
 }
 
 impl Charter {
-    /// In the order of their places, which is the alphabet's.
+    /// The products' names in alphabetical order, which is that of their places.
     pub fn product_names(&self) -> Vec<String> {
         self.products.keys().cloned().collect()
     }

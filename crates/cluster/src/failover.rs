@@ -37,7 +37,7 @@ impl<T> FailoverList<T> {
         &self.servers[self.lanes[lane % self.lanes.len()].load(Relaxed)]
     }
 
-    /// Gives a server that has been seen to be well its own lane again.
+    /// Sends a server's own lane of calls back to it, once it has been seen to be well.
     pub fn restore(&self, index: usize) {
         self.lanes[index].store(index, Relaxed);
     }

@@ -28,7 +28,7 @@ pub const UPDATE_LOG: &str = "updates/log";
 /// Which embedder writes that log, and what it is about to put. No backup has this. Garage's listings walk the deleted
 /// names after their folder, so it sorts after the rest of the log.
 pub const WRITER: &str = "updates/writer";
-/// Begins the names of the claims that release 6.0.0 made before a commit. No backup has those either.
+/// The prefix of the claims that release 6.0.0 made before a commit. No backup has them.
 pub const CLAIMS: &str = "updates/claims";
 
 /// What a run needs only until it ends.

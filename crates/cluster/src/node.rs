@@ -199,7 +199,7 @@ impl Node {
     }
 }
 
-/// Of the authority that vouches for a store's servers, if the store names one.
+/// When the authority that vouches for a store's servers expires, if the store names one.
 pub fn authority_expiry(store: &StoreConfig) -> Option<anyhow::Result<Expiry>> {
     let file = store.authority.as_ref()?;
     Some((|| Ok(Expiry::of_authorities(&crate::files::read(file)?)?))())

@@ -6,13 +6,13 @@
 
 use std::{fs::File, io, os::unix::fs::FileExt};
 
-/// An answer waits for about five turns at the disk, each behind a piece from every writer. At 1 MB, a night's writers
-/// made that 15 ms. A smaller piece would cost more on a disk that is far away.
+/// How much a bulk writer sends at once. An answer waits for about five turns at the disk, each behind a piece from
+/// every writer, which at 1 MB would be 15 ms. A smaller piece would cost more on a disk that is far away.
 pub const PIECE_BYTES: usize = 256 << 10;
 /// Less than this delays nobody, and is not worth a wait.
 const LEAST_BYTES: usize = PIECE_BYTES / 2;
 
-/// It promises nothing about a loss of power, which still takes a sync.
+/// Writes the bytes a piece at a time. That promises nothing about a loss of power, which still takes a sync.
 pub fn write_at(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
     for (piece, at) in bytes.chunks(PIECE_BYTES).zip((offset..).step_by(PIECE_BYTES)) {
         file.write_all_at(piece, at)?;
@@ -23,13 +23,14 @@ pub fn write_at(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
     Ok(())
 }
 
-/// For a file that nobody will sync. It may be gone before the system would write it, so it is paced only on a disk
-/// whose syncs others wait for.
+/// Writes to a file that nobody will sync, paced only if it `is_paced`. Such a file may be gone before the system would
+/// write it, so pacing pays only on a disk whose syncs others wait for.
 pub(crate) fn write_at_if(is_paced: bool, file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
     if is_paced { write_at(file, bytes, offset) } else { file.write_all_at(bytes, offset) }
 }
 
-/// Unlike a sync, this neither commits the file system's journal nor empties the disk's own cache.
+/// Waits for these bytes to reach the disk. Unlike a sync, it leaves the file system's journal and the disk's cache
+/// alone.
 #[cfg(target_os = "linux")]
 #[expect(unsafe_code, reason = "no library that we use wraps this call")]
 fn write_out(file: &File, offset: u64, bytes: usize) -> io::Result<()> {
@@ -41,7 +42,7 @@ fn write_out(file: &File, offset: u64, bytes: usize) -> io::Result<()> {
     if unsafe { libc::sync_file_range(file.as_raw_fd(), offset as _, bytes as _, flags) } == 0 {
         return Ok(());
     }
-    // A failure of the disk is reported only once, so a later sync would succeed.
+    // Sync only if the call is not supported. A disk's failure is reported only once, so a sync would hide it.
     let error = io::Error::last_os_error();
     match error.raw_os_error() {
         Some(libc::ENOSYS | libc::EINVAL | libc::EOPNOTSUPP | libc::EPERM) => file.sync_data(),

@@ -1,12 +1,12 @@
-//! Keeps the night's threads to the time that nothing else wants, for as long as there is some.
+//! Keeps the threads of a night's run to the cores that nothing else wants, for as long as there are any.
 //!
 //! A low priority is not enough. Linux takes a core with such a thread for busy, so it wakes the threads that answer
 //! clients on each other's cores, where they queue. A core that runs only *idle* threads counts as free, and is given up
 //! at once. But on a full machine an idle thread would get almost nothing, and a night would never end. So a thread of
 //! ordinary priority watches them, and gives them their ordinary share back when one starves.
 //!
-//! Threads that only sleep get it back too, since nothing would show that the machine has filled. The watcher dies with
-//! its process, whose last thread must free all of its memory before its ports and locks are let go.
+//! Threads that only sleep get their share back too, since nothing would show that the machine has filled. That matters
+//! when the process dies: the watcher dies too, and the last thread must free all memory before ports are let go.
 
 use std::{
     collections::BTreeMap,
@@ -19,7 +19,7 @@ use libc::{SCHED_IDLE, SCHED_OTHER};
 use crate::core_time;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// They keep their ordinary share until none has starved for this long.
+/// The threads keep their ordinary share until none has starved for this long.
 const RESPITE: Duration = Duration::from_secs(5);
 /// A thread starves if it waits this many times as long as it runs.
 const STARVING_RATIO: u32 = 4;
@@ -39,7 +39,7 @@ struct Sample {
     nice: i32,
     is_runnable: bool,
     ran: Duration,
-    /// A wait is counted only once it has ended.
+    /// How long it has waited for a core. A wait is counted only once it has ended.
     waited: Duration,
 }
 
@@ -50,8 +50,8 @@ struct Watch {
     last_ran: Instant,
 }
 
-/// It does nothing unless the process may make an idle thread ordinary again, which takes `CAP_SYS_NICE` or an
-/// `RLIMIT_NICE` of 20. Nor does it overrule a policy that the process was started with.
+/// Starts the thread that watches these threads. It does nothing unless the process may make an idle thread ordinary
+/// again, which takes `CAP_SYS_NICE` or an `RLIMIT_NICE` of 20. Nor does it overrule a policy that it was started with.
 pub fn keep_to_spare_cores(which: Threads) {
     let keep = move || {
         let own_id = rustix::thread::gettid().as_raw_nonzero().get();
@@ -75,13 +75,13 @@ pub fn keep_to_spare_cores(which: Threads) {
     thread::Builder::new().name("spare-cores".into()).spawn::<_, Option<()>>(keep).ok();
 }
 
-/// Tried on a thread that nobody will miss.
+/// Whether an idle thread may be made ordinary again. It is tried on a thread that nobody will miss.
 fn can_come_back() -> bool {
     let attempt = || set_policy(0, SCHED_IDLE) && set_policy(0, SCHED_OTHER);
     thread::Builder::new().spawn(attempt).is_ok_and(|attempt| attempt.join().unwrap_or(false))
 }
 
-/// The ID 0 means the calling thread. Its niceness stays as it is.
+/// Sets a thread's scheduling policy, and leaves its niceness. The ID 0 means the calling thread.
 #[expect(unsafe_code, reason = "no library that we use wraps this call, and musl's own refuses it")]
 fn set_policy(thread: i32, policy: i32) -> bool {
     let priority: libc::c_int = 0;

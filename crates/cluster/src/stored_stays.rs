@@ -80,7 +80,7 @@ impl<'a> StoredStays<'a> {
 pub struct StaysReader(Option<(String, Instant)>);
 
 impl StaysReader {
-    /// In case that writer has died first.
+    /// How often the folder is listed anyway, in case a writer has died before deleting what it replaced.
     const LIST_EVERY: Duration = Duration::from_mins(1);
 
     pub async fn read<'a>(&mut self, store: &'a Store, member: &str) -> Result<StoredStays<'a>, StoreError> {
@@ -98,7 +98,7 @@ impl StaysReader {
 
     /// [Merges](StoredStays::merge) into what it has just read.
     pub async fn merge(&mut self, stored: StoredStays<'_>, copy: &Stays) -> Result<Stays, StoreError> {
-        // A put leaves two objects, even if it fails.
+        // List again if this will put a copy, since even a put that fails may leave a second object.
         self.0.take_if(|_| stored.stays.clone().merge(copy));
         stored.merge(copy).await
     }

@@ -39,7 +39,7 @@ pub struct Clearance {
     pub customers: Vec<CustomerId>,
     /// Whether it covers the member's withdrawn records, in place of its replays and anomalies.
     pub withdrawals: bool,
-    /// In place of all that, the alerts forget what the member's table showed in this run.
+    /// If set, no single alert is cleared. The alerts instead forget what the member's table showed in this run.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub voided_run: Option<RunId>,
 }

@@ -16,13 +16,13 @@ use serde::{Deserialize, Serialize};
 /// A lookalike is listed by so many bytes of their key.
 const KEY_BYTES: usize = 8;
 
-/// The bank's store keeps them beside each version's [model](crate::models), and for as long.
+/// A version's blanks. The bank's store keeps them beside its [model](crate::models), and for as long.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(from = "Stored")]
 pub struct Blanks {
-    /// By member.
+    /// Each member's blank.
     pub values: Vec<Vec<u8>>,
-    /// The run that sealed the version, and by member the digest of its list, unless that was too long to keep.
+    /// The run that sealed the version, and the digest of each member's list of lookalikes, unless that was too long.
     pub lookalikes: Option<(RunId, Vec<Option<Digest>>)>,
 }
 
@@ -89,7 +89,7 @@ impl Blanks {
 }
 
 impl Lookalikes {
-    /// A member whose towers say the same of nearly everyone would have more.
+    /// The longest list that is kept. A member whose towers say the same of nearly everyone would have more.
     pub const MOST: usize = 1 << 24;
 
     pub fn of(customers: impl Iterator<Item = CustomerKey>) -> Self {

@@ -81,7 +81,7 @@ impl Reports {
         Ok(self.read(entry).await?.map(|report| Report { approval, ..report }))
     }
 
-    /// Of every version that held customers out, for the whole book or for one product.
+    /// The baseline of every version that held customers out, for the whole book or for one product.
     pub async fn baselines(&self, product: Option<&str>) -> anyhow::Result<BTreeMap<Version, Baseline>> {
         let mut baselines = BTreeMap::new();
         for name in self.store.list(BASELINES).await? {
@@ -130,7 +130,7 @@ fn baseline_name(version: Version, product: Option<&str>) -> String {
     format!("{BASELINES}/{version}{}", suffix.unwrap_or_default())
 }
 
-/// By product, and under `None` for the whole book.
+/// A report's baselines, by product, and under `None` for the whole book.
 async fn baselines_in(
     store: &Store,
     report: StoredReport,

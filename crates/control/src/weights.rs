@@ -22,9 +22,9 @@ const FOLDER: &str = "models/weights";
 #[derive(Serialize, Deserialize)]
 pub struct Origin {
     pub publication: Publication,
-    /// The weights have learned from no customer whose lot is this or lower. `None` if nobody was held out.
+    /// The weights have learned from no customer whose hold-out hash is this or lower. `None` if nobody was held out.
     pub held_out_through: Option<u64>,
-    /// Nor from any loan of this month or a later one. `None` if no months were held out.
+    /// The weights have learned from no loan of this month or a later one. `None` if no months were held out.
     pub unlearned_from: Option<Month>,
     /// The application fields as the heads learned them.
     pub fields: BTreeMap<String, FieldProfile>,

@@ -10,9 +10,9 @@ static ZEROS: [u8; 256 << 10] = [0; _];
 /// Zeros ahead of a write this long would spare too few syncs to be worth writing its blocks twice.
 const LONG_BYTES: usize = ZEROS.len() / 4;
 
-/// The most zeros that a file begins with. Those of 64 idle gateways must not use up a mirror's room for segments.
+/// The most zeros that a file begins with. Even for 64 idle gateways, they must not fill a mirror's room for segments.
 const MAX_FIRST_ZEROS: u64 = 31 << 20;
-/// Nor may they take the last of a disk, which the decisions themselves need.
+/// A file's first zeros take at most the free room divided by this, since the decisions themselves need the rest.
 const ROOM_PER_FIRST_ZERO: u64 = 64;
 
 pub struct Appender {
@@ -24,7 +24,7 @@ pub struct Appender {
     margin: u64,
     /// Where the zeros begin.
     length: u64,
-    /// How much of that came in writes that were not long.
+    /// How many of the `length` bytes came in short writes.
     in_short_writes: u64,
     unwritten: Vec<u8>,
 }
@@ -35,7 +35,7 @@ pub fn most_zeros(room: u64) -> u64 {
 }
 
 impl Appender {
-    /// Unless the file is empty, it must be [prepared](Self::prepare) before anything rests on it.
+    /// Wraps a file. Unless that is empty, it must be [prepared](Self::prepare) before anything rests on it.
     pub fn new(file: File) -> io::Result<Self> {
         let margin = getrandom::u64()? % (ZEROS.len() - LONG_BYTES) as u64;
         Ok(Self { file, size: 0, margin, length: 0, in_short_writes: 0, unwritten: Vec::new() })

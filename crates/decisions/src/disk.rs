@@ -89,7 +89,7 @@ impl Disk {
     }
 }
 
-/// Drafts do not count, since no converting would free them.
+/// The bytes in a folder, without drafts, since no converting would free those.
 fn bytes_in(folder: &Path) -> u64 {
     let size = |entry: fs::DirEntry| {
         entry.metadata().map_or(0, |found| if found.is_dir() { bytes_in(&entry.path()) } else { found.len() })

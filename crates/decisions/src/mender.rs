@@ -71,7 +71,7 @@ impl Mender<'_> {
         self.store.until_settled(|| self.mend(files, Look::AtBytes)).await
     }
 
-    /// Returns whether it has sent any again.
+    /// Sends again the files that the store lacks or has damaged. Returns whether there were any.
     async fn mend(&self, files: &[Kept], look: Look) -> Result<bool, StoreError> {
         let mut has_resent = false;
         for of_one_stream in files.chunk_by(|a, b| folder_of(&a.name) == folder_of(&b.name)) {

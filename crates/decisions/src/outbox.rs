@@ -23,7 +23,7 @@ use crate::{
 };
 
 const RETRY: Duration = Duration::from_secs(1);
-/// So many files that cannot be kept among the `sent` wait together for the store to settle.
+/// How many files wait together for the store to settle, if they cannot be kept among the `sent`.
 const SETTLED_AT_ONCE: usize = 64;
 
 /// How many decisions have got how far.
@@ -175,7 +175,8 @@ impl Outbox {
         self.clear_once_settled(unkept, &mut undeleted).await.and(unread)
     }
 
-    /// Each file comes with its name in the outbox, where this node has its only copy.
+    /// Deletes files from the outbox once the store has settled. Each comes with its name there, and is this node's
+    /// only copy.
     async fn clear_once_settled(
         &self,
         unkept: Vec<(String, File)>,

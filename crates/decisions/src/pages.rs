@@ -134,7 +134,7 @@ impl<'a> Column<'a> {
         self.plain.extend_from_slice(&number.to_le_bytes());
     }
 
-    /// A number that is nearly always one of the last few. It goes in the dictionary, which spares the compressor a page of it.
+    /// Adds a number that is nearly always one of the last few. It goes in the dictionary, which spares the compressor.
     #[inline]
     pub fn steady_number(&mut self, number: u64) {
         let back = self.numbers.iter().rev().take(FIRST_WORDS).position(|&known| known == number);

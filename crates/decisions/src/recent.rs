@@ -91,7 +91,7 @@ pub async fn sample(
 }
 
 impl Application {
-    /// What it says under a charter, and its own cut-off if that charter allows it.
+    /// The application's values under a charter, and its own cut-off if that charter allows it.
     pub fn under(&self, charter: &Charter) -> (FieldValues, Option<f64>) {
         let value_of = |name: &str| Some(self.fields.iter().find(|(given, _)| given == name)?.1);
         let cutoff = self.cutoff.filter(|&it| charter.policy.allows_cutoff(it));

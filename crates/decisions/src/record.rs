@@ -32,7 +32,7 @@ pub struct Decision<'a> {
     pub product: Option<&'a str>,
     /// The cut-off that the request named, or else its product's. There is none if it took the charter's.
     pub cutoff: Option<f64>,
-    /// That cut-off is the product's, so under another version the same request might get another.
+    /// Whether the cut-off is the product's, so that under another version the same request might get another.
     pub is_products_cutoff: bool,
     pub version: Version,
     pub revision: Revision,

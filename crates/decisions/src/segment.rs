@@ -102,8 +102,8 @@ impl Segment {
         Self::over(path, file, header)
     }
 
-    /// The successor of the segment that begins at `first`. It would survive a loss of power, and has about so many
-    /// `zeros` unless it `is_needed` before they are written.
+    /// Makes the successor of the segment that begins at `first`. It would survive a loss of power, and has about this
+    /// many `zeros` unless it `is_needed` before they are written.
     pub fn successor(
         folder: &Path,
         header: &Header,
@@ -154,7 +154,7 @@ impl Segment {
         Ok(())
     }
 
-    /// For a successor that was never needed.
+    /// Deletes a successor that was never needed.
     pub fn discard(self) {
         fs::remove_file(&self.path).ok();
     }
@@ -234,7 +234,7 @@ fn used_path(folder: &Path, stream: &Stream) -> PathBuf {
 pub fn empty(converted: &Path, stream: &Stream) -> io::Result<()> {
     let (folder, found) = (converted.with_file_name(""), fs::metadata(converted)?);
     let room = crate::disk::room(&folder).map_or(0, |(free, _)| free);
-    // Under a name that a backup has given it, later decisions would pass for this segment's.
+    // Reuse no file that a backup has linked to. Under that name, later decisions would pass for this segment's.
     if found.nlink() == 1 && (LEAST_REUSED_BYTES..=appender::most_zeros(room)).contains(&found.len()) {
         // No writer may find the file while it still has its other name, or emptying that would destroy decisions.
         let aside = aside_path(&folder, stream);
@@ -247,7 +247,7 @@ pub fn empty(converted: &Path, stream: &Stream) -> io::Result<()> {
     File::create(converted).map(drop)
 }
 
-/// For a stream that has ended.
+/// Deletes the used segment that was kept for reuse, once its stream has ended.
 pub fn remove_used(folder: &Path, stream: &Stream) {
     for path in [aside_path(folder, stream), used_path(folder, stream)] {
         fs::remove_file(path).ok();
@@ -276,7 +276,7 @@ pub fn settle_successor(folder: &Path, stream: &Stream, first: u64, contents: &C
     }
 }
 
-/// Once a file's times have been asked for, Linux dates its next write exactly, and a sync may then have to write that.
+/// Asks for no times. Once it has been asked, Linux dates a file's next write exactly, which a sync may have to write.
 fn inode_and_size(path: &Path) -> io::Result<(u64, u64)> {
     #[cfg(target_os = "linux")]
     {

@@ -1,7 +1,7 @@
 //! Appends what one line brings to one folder. A gateway's own disk and its mirrors all do it so.
 //!
-//! Whatever may be synced at the same time is. Going on to the next segment makes no answer wait for a further sync,
-//! since its file was made ahead of time. All copies go on at the same step, so none could stand in for another.
+//! Whatever may be synced together is. Going on to the next segment makes no answer wait for a further sync, since its
+//! file was made ahead of time. That matters because all copies go on at once, so none could stand in for another.
 
 use std::{
     collections::BTreeMap,
@@ -47,9 +47,9 @@ pub struct Writer {
 struct OpenStream {
     header: Header,
     seat: Seat,
-    /// It is dropped first, so it is gone before anyone may take the segments for finished.
+    /// The next segment. It is dropped first, so it is gone before anyone may take the segments for finished.
     successor: Option<Successor>,
-    /// How many the successor should begin with.
+    /// How many zeros the successor should begin with.
     zeros: u64,
     segment: Segment,
     /// The segment before, which stays locked until it is released. If the store had decisions that only this copy
@@ -115,7 +115,7 @@ impl Writer {
             (Kind::Confirm(_), Some(open)) => open.confirmed()?,
             (Kind::Rotate(_), Some(mut open)) if open.next > open.first && open.held_back.is_none() => {
                 self.disk.wait_for_room()?;
-                // The disk may have mended since it failed to take one.
+                // Try again if the successor could not be made, since the disk may have mended.
                 let mut segment = match open.successor.take().and_then(|mut it| it.wait()) {
                     Some(segment) => segment,
                     None => Segment::successor(&self.folder, &open.header, open.first, 0, || true)?,

@@ -29,9 +29,9 @@ pub struct Details {
     pub id: Option<String>,
     /// The application fields by name, with NaN for a null. Only a version can say which names are right.
     pub fields: Vec<(Arc<str>, f64)>,
-    /// Only a version can say whether there is such a product.
+    /// The product that the request names. Only a version can say whether there is such a product.
     pub product: Option<Arc<str>>,
-    /// In place of the charter's. Only a version can say whether it is within the range.
+    /// A cut-off in place of the charter's. Only a version can say whether it is within the range.
     pub cutoff: Option<f64>,
     pub explain: bool,
     /// Implies `explain`.

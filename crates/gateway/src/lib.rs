@@ -151,7 +151,8 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
     Ok(())
 }
 
-/// For the heartbeat and the console. It takes an application's first steps, so that it needs no traffic to know of refusals.
+/// The gateway's state, for the heartbeat and the console. It takes an application's first steps, so that it knows of
+/// refusals with no traffic.
 async fn news(node: &Node, views: &Views, log: &Log, traffic: Traffic) -> News {
     let view = timeout(limits::HEARTBEAT_PIN_TIMEOUT, views.settled()).await;
     let hears_everyone = matches!(&view, Ok(Ok(view)) if view.missing.is_empty());

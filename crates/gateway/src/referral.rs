@@ -17,12 +17,12 @@ pub enum Cause {
 impl Cause {
     pub const COUNT: usize = Refusal::ALL.len() + 3;
 
-    /// In the order of [`Self::index`].
+    /// Every cause, in the order of [`Self::index`].
     pub fn all() -> impl Iterator<Item = Self> {
         Refusal::ALL.into_iter().map(Self::Refused).chain([Self::MemberMissing, Self::Alert, Self::Flagged])
     }
 
-    /// None unless the answer's action is `refer`.
+    /// Why this answer is referred. `None` unless its action is `refer`.
     #[inline]
     pub fn of(answer: &Answer) -> Option<Self> {
         (answer.action() == Action::Refer).then(|| match answer.refusal() {

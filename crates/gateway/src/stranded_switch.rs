@@ -1,7 +1,7 @@
 //! Finishing a switch that a leader has decided, and that nobody has activated.
 //!
-//! A gateway that starts meanwhile cannot tell that from an activation which was served and then lost, so it refuses. Scoring
-//! must outlast the coordinators, and a decision is final. So any gateway activates it, as a leader would that inherits it.
+//! A gateway that starts meanwhile cannot tell such a switch from one that was served and then lost, so it refuses.
+//! Scoring must outlast the coordinators, and a decision is final. So any gateway activates it, as a new leader would.
 
 use std::convert::Infallible;
 

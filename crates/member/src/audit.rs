@@ -78,7 +78,7 @@ pub struct Run {
     /// Unknown for a run from before release 5.0.0.
     pub unix_seconds: Option<u64>,
     pub acts: BTreeSet<Act>,
-    /// All that its [`Act::Joined`] count.
+    /// The sum of the counts in the run's [`Act::Joined`].
     pub dated_rows: u64,
 }
 

@@ -24,7 +24,7 @@ use crate::{archive::Snapshot, signed};
 const VIEWS: &str = "sealed/views";
 /// The folder of [`Past`]s, which is kept alike.
 const PASTS: &str = "sealed/past-views";
-/// The folder of [`DatedView`]s, which is kept alike.
+/// The folder of [`DatedView`]s, which are kept like the [`PASTS`].
 const DATED_VIEWS: &str = "sealed/dated-views";
 /// Exposures on this many customers are right to about a hundredth.
 const SAMPLE_ROWS: usize = 16_384;
@@ -54,7 +54,8 @@ struct Earlier {
 pub(crate) struct DatedView(BTreeMap<u64, BTreeMap<Month, Vec<u8>>>);
 
 impl DatedView {
-    /// Takes the `values` of some of the loans. Those that are `blank` come from no record.
+    /// The view of some loans, given their `values`. Those that equal the `blank` come from no record, and are left
+    /// out.
     pub fn of((roster, months): (&Roster, &Months), rows: &[Row], values: &[u8], blank: &[u8]) -> Self {
         let mut view = Self::default();
         for (&row, values) in rows.iter().zip(values.chunks(blank.len())).filter(|it| it.1 != blank) {
@@ -63,7 +64,7 @@ impl DatedView {
         view
     }
 
-    /// It keeps the lowest keys, as a [`View`] does.
+    /// Adds one loan's values. The sample keeps the lowest keys, as a [`View`] does.
     fn add(&mut self, customer: u64, month: Month, values: &[u8]) {
         if self.0.len() < SAMPLE_ROWS
             || self.0.last_key_value().is_some_and(|(&highest, _)| customer <= highest)
@@ -79,7 +80,7 @@ impl DatedView {
         Ok(store.get_json(&format!("{DATED_VIEWS}/{towers}")).await?.unwrap_or_default())
     }
 
-    /// Adds it to what the same towers have sent before.
+    /// Adds this view to what the same towers have sent before.
     pub async fn keep(self, store: &Store, towers: Digest) -> Result<(), StoreError> {
         let add = |all: &mut Self| {
             for (&customer, rows) in &self.0 {

@@ -14,7 +14,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use tokio::time::timeout;
 
 const PARALLEL_READS: usize = 16;
-/// It holds the digest of the latest note of any kind. A get of it shows that one has come, or that the store has gone back.
+/// The object with the digest of the latest note of any kind. A get shows if one has come, or the store has gone back.
 pub const LATEST: &str = "notes/latest";
 
 #[derive(Clone)]
@@ -78,7 +78,7 @@ impl Notes {
     ) -> Result<(), StoreError> {
         let json = wire::json(note);
         let digest = self.shared.save(number, json.clone()).await?;
-        // The other trainers look for notes now and then in any case.
+        // A failure is harmless, since the other trainers look for notes now and then in any case.
         self.store.put(LATEST, format!("{number} {digest}").into()).await.ok();
         if let Some(disk) = &self.own {
             match timeout(wait, disk.save(number, json)).await {
@@ -89,7 +89,7 @@ impl Notes {
         Ok(())
     }
 
-    /// For something that a later note will name. It is not announced.
+    /// Stores bytes that a later note will name. Unlike a note, they do not change [`LATEST`].
     pub async fn keep_bytes(&self, number: u64, bytes: Bytes) -> Result<Digest, StoreError> {
         if let Some(disk) = &self.own {
             _ = disk.save(number, bytes.clone()).await.inspect_err(warn);
@@ -97,7 +97,7 @@ impl Notes {
         self.shared.save(number, bytes).await
     }
 
-    /// From the disk, or else the store. It is `None` if neither has it whole.
+    /// Reads a note from the disk, or else the store. `None` if neither has it whole.
     pub async fn load(&self, number: u64, digest: Digest) -> Result<Option<Bytes>, StoreError> {
         if let Some(disk) = &self.own
             && let Ok(bytes) = disk.load(number, digest).await

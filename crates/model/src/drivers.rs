@@ -26,7 +26,8 @@ const LEAST_RISK: f64 = 1e-9;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Drivers {
-    /// For a customer whom every member finds typical, with the median loan of the same product. Under the panels it is the bench's.
+    /// The risk of a customer whom every member finds typical, with the median loan of the same product. Under the
+    /// panels it is the bench's.
     pub base_risk: f64,
     /// What each member added to the log-odds of default, greatest first.
     pub log_odds: Vec<(MemberId, f64)>,

@@ -16,9 +16,9 @@ const PREFIX: &str = "product.";
 
 #[derive(Clone, Default)]
 pub(crate) struct Products {
-    /// In the order of their names.
+    /// The products that the heads were fitted to, in the order of their names.
     learned: Vec<Learned>,
-    /// For each of the charter's products, its place among those.
+    /// For each of the charter's products, its place in `learned`, if any.
     places: Vec<Option<usize>>,
 }
 
@@ -30,7 +30,7 @@ struct Learned {
 }
 
 impl Products {
-    /// `loans` has each one's place among the `listed` products, and whether it defaulted.
+    /// Learns the `listed` products. `loans` has each loan's place among those, and whether it defaulted.
     pub fn fit(listed: &[String], loans: impl ExactSizeIterator<Item = (f64, bool)> + Clone) -> Self {
         let learn = |(place, name): (usize, &String)| {
             let own = Vec::from_iter(loans.clone().filter(|loan| loan.0 == place as f64).map(|loan| loan.1));
@@ -59,7 +59,8 @@ impl Products {
         *self.places.get(place as usize).filter(|_| place >= 0.0)?
     }
 
-    /// `inputs` are zeros, and stay so if `place` is NaN.
+    /// Writes the inputs for the product at this `place`. They must be zeros, and stay so if it is NaN or was not
+    /// learned.
     pub fn write_inputs(&self, place: f64, inputs: &mut [f32]) {
         if !place.is_nan() && !self.is_unlearned(place) {
             let own = self.learned_at(place);
@@ -83,7 +84,8 @@ impl Products {
         }
     }
 
-    /// Fails if only one of the heads and the charter has products, since the bank's towers read other columns then.
+    /// Reads the products. Fails if only one of the heads and the charter has any, as the bank's towers then read other
+    /// columns.
     pub fn read(listed: &[String], reader: &Reader) -> Result<Self, WeightsError> {
         let read = |name: &str| {
             let numbers = reader.vector(&format!("{PREFIX}{name}"), 2)?;

@@ -125,7 +125,7 @@ impl<'a> Reader<'a> {
         self.names_under(prefix).len()
     }
 
-    /// The rest of each such name, in order.
+    /// What follows the prefix in each tensor's name that has it, in order.
     pub fn names_under(&self, prefix: &str) -> Vec<&str> {
         let mut names =
             Vec::from_iter(self.0.names().into_iter().filter_map(|name| name.strip_prefix(prefix)));

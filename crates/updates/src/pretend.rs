@@ -87,7 +87,7 @@ impl Disk for PretendDisk {
 pub struct PretendClock {
     pub unix_us: Mutex<u64>,
     pub uptime: Mutex<Duration>,
-    /// Each millisecond of a wait lets other tasks go first.
+    /// Whether each millisecond of a wait lets other tasks go first.
     pub yields: Mutex<bool>,
     draws: Mutex<Digest>,
 }

@@ -60,7 +60,7 @@ pub struct Entry {
     /// The alerts of every added or changed row. The bank signs them as changes, with the alerts and their [`Basis`]
     /// in place of an embedding.
     pub alerts: Vec<VerifiedChanges>,
-    /// Entries from before 7.0.0 have no facts, and have these peaks in their place.
+    /// Whether the entry is from before 7.0.0. Those have no facts, and have `former_peaks` in their place.
     pub is_without_facts: bool,
     pub former_peaks: Vec<FormerPeak>,
 }
@@ -259,8 +259,8 @@ impl Reader {
         Some(first.0.max(self.revision.next().0)..=head.revision.0).filter(|it| !it.is_empty())
     }
 
-    /// Spares it a read of those that it is [lacking](Self::lacking). They may come from anywhere, since they are dropped
-    /// unless their digests lead to the head's. Returns how many of them it could parse.
+    /// Gives the reader copies of the entries that it is [lacking](Self::lacking), to spare it the store. They may come
+    /// from anywhere, since they are dropped unless their digests lead to the head's. Returns how many it could parse.
     pub async fn hand_copies(&mut self, head: &Head, copies: Vec<Bytes>) -> usize {
         let Some(revisions) = self.lacking(head).filter(|_| !copies.is_empty()) else { return 0 };
         let base = self.base.clone();

@@ -31,7 +31,7 @@ use crate::changes::SignedChanges;
 const LOOSE: &str = "overlay/entries";
 const PACKS: &str = "overlay/packs";
 const MARKS: &str = "overlay/marks";
-/// Garage's listings walk the deleted names after their folder, so this sorts after the entries and the bank's own log.
+/// Where leaders put their claims. It sorts last, since Garage's listings walk the deleted names after their folder.
 const CLAIMS: &str = "writer/claims";
 /// What a leader of release 4 left there, if it died in a write, holds rows.
 const FORMER_BALLOTS: &str = "overlay/entries-ballots";
@@ -55,7 +55,7 @@ pub struct Stored {
 }
 
 impl Stored {
-    /// An entry that calls for no facts.
+    /// Signs an entry that has no facts.
     pub fn sign(
         place: (Revision, Digest),
         summary: Summary,
@@ -110,7 +110,7 @@ impl Stored {
         })
     }
 
-    /// As the store has it.
+    /// The entry's bytes, as the store has them.
     pub fn to_bytes(&self) -> Bytes {
         self.signed.encode_to_vec().into()
     }
@@ -172,7 +172,7 @@ impl Shelf {
         self.0.sequence(folders).with_leases(seat.cloned())
     }
 
-    /// A claim to pass with the entry of this revision, which spares that most of its calls.
+    /// Makes a claim ahead of time. Passing it with the entry of this revision spares that write most of its calls.
     pub async fn claim(&self, seat: &Seat, revision: Revision) -> Result<Option<HeldClaim>, StoreError> {
         self.loose_for(Some(seat)).claim(revision.0).await
     }
@@ -188,7 +188,8 @@ impl Shelf {
         self.loose_for(Some(seat)).put(claim, entry.head.revision.0, entry.to_bytes()).await
     }
 
-    /// [Writes](Self::write_as_leader) an entry with no seat. While there may be a leader, it must be one that was found there.
+    /// [Writes](Self::write_as_leader) an entry with no seat. While there may be a leader, use it only to finish one
+    /// that was found.
     pub async fn write(
         &self,
         claim: Option<HeldClaim>,

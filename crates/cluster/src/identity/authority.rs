@@ -65,7 +65,7 @@ impl Authority {
     }
 }
 
-/// The library's default is P-384, whose signatures take over ten times as long. Such keys are still accepted.
+/// A new P-256 key. The library's default is P-384, which signs over ten times slower, but is still accepted.
 fn new_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
 }

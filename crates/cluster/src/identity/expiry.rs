@@ -23,12 +23,12 @@ impl Expiry {
         Self::of(&pem::certificates("certificate", pem)?[0])
     }
 
-    /// A chain is good only while every link is.
+    /// When the first certificate of a chain expires, since a chain is good only while every link is.
     pub fn of_chain(chain: &[CertificateDer<'_>]) -> Result<Self, IdentityError> {
         Self::of_each(chain)?.min().ok_or_else(|| IdentityError::unusable("certificate", "there is none"))
     }
 
-    /// Of the last to expire in `pem`, since an old authority stays beside its successor during a rotation.
+    /// When the last authority in `pem` expires, since an old one stays beside its successor during a rotation.
     pub fn of_authorities(pem: &str) -> Result<Self, IdentityError> {
         let last = Self::of_each(&pem::certificates("authority", pem)?)?.max();
         last.ok_or_else(|| IdentityError::unusable("authority", "there is none"))

@@ -155,8 +155,8 @@ pub fn provider() -> CryptoProvider {
     CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() }
 }
 
-/// For servers. A key exchange over P-384 takes over ten times as long as the others, and rustls chooses it whenever
-/// both sides have it, in whatever order they list it. Certificates with such keys work all the same.
+/// A server's cryptography, without the key exchange over P-384. That takes over ten times as long as the others, and
+/// rustls chooses it whenever both sides have it. Certificates with such keys work all the same.
 pub(crate) fn quick_provider() -> CryptoProvider {
     CryptoProvider { kx_groups: vec![kx_group::X25519, kx_group::SECP256R1], ..provider() }
 }

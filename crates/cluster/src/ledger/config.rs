@@ -45,7 +45,7 @@ impl LedgerConfig {
         self.urls.iter().all(|url| host(url).is_some_and(|host| charter::is_loopback(&host)))
     }
 
-    /// With the way to the server, if it is an etcd.
+    /// A channel to one of the ledger's servers, and its endpoint if it is an etcd.
     pub(super) fn channel(
         &self,
         url: &str,

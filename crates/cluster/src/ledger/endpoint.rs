@@ -24,7 +24,7 @@ pub(super) struct EtcdEndpoint {
 
 struct RenewingTls {
     files: TlsFiles,
-    /// Files are replaced one at a time, so for a moment the key may not match the certificate.
+    /// The last settings that could be loaded. Files are replaced one at a time, so for a moment they may not match.
     last_usable: Mutex<Arc<ClientConfig>>,
 }
 
@@ -67,7 +67,7 @@ impl EtcdEndpoint {
             Some(tls) => ("https", ClientConfig::clone(&*tls.clone().current().await)),
             None => ("http", tls::trusting_nobody()),
         };
-        // Newer releases take whatever speaks HTTP/2 for gRPC.
+        // Keep to HTTP/1.1, since newer releases of etcd take whatever speaks HTTP/2 for gRPC.
         config.alpn_protocols.clear();
         let client = reqwest::Client::builder().use_preconfigured_tls(config).no_proxy();
         let client = client.redirect(reqwest::redirect::Policy::none()).build()?;

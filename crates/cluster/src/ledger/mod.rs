@@ -122,7 +122,7 @@ struct Server {
     client: KvClient<Channel>,
     /// When the latest connection to it was made.
     connected: Arc<Mutex<Moment>>,
-    /// The embedded ledger has none.
+    /// The server's endpoint, if it is an etcd and not the embedded ledger.
     etcd: Option<EtcdEndpoint>,
     quota: status::KnownQuota,
 }

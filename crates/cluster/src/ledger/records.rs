@@ -112,7 +112,7 @@ impl Records {
 }
 
 impl etcd::TxnRequest {
-    /// Its reads, if it has nothing else.
+    /// The transaction's reads, if it has nothing else.
     pub fn only_reads(&self) -> Option<Vec<etcd::RangeRequest>> {
         let read = |it: &etcd::RequestOp| match &it.request {
             Some(Change::Range(range)) if self.compare.is_empty() => Some(range.clone()),

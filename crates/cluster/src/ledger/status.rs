@@ -12,7 +12,7 @@ use crate::identity::Expiry;
 
 /// For each line of releases, the first that never serves a stale read after a pause. Later lines began with the fix.
 const FIRST_SOUND: [[u64; 3]; 3] = [[3, 4, 42], [3, 5, 28], [3, 6, 9]];
-/// etcd's makers have withdrawn these.
+/// The releases that can drop a write when they restart. etcd's makers have withdrawn them.
 const FORKING: [[u64; 3]; 3] = [[3, 5, 0], [3, 5, 1], [3, 5, 2]];
 /// What etcd takes if it is given no `--quota-backend-bytes`.
 const DEFAULT_QUOTA_BYTES: u64 = 2 << 30;
@@ -25,7 +25,7 @@ pub struct EtcdStatus {
     pub release: String,
     pub bytes: u64,
     pub quota_bytes: u64,
-    /// Such as `NOSPACE` and `CORRUPT`.
+    /// The alarms that it has raised, such as `NOSPACE` and `CORRUPT`.
     pub alarms: Vec<String>,
 }
 
@@ -49,7 +49,8 @@ impl EtcdStatus {
         (release < first_sound).then_some("can serve a stale read after a pause")
     }
 
-    /// Its alarms, or else whether it is filling. One that compacts stays far below half of any usual quota.
+    /// The server's alarms, or else a warning if it is filling. One that compacts stays far below half of any usual
+    /// quota.
     pub fn troubles(&self) -> Vec<Trouble> {
         let size =
             format!("{:.1} of its quota of {:.1} MB", self.bytes as f64 / 1e6, self.quota_bytes as f64 / 1e6);
@@ -78,7 +79,7 @@ impl EtcdStatus {
 pub(super) type KnownQuota = parking_lot::Mutex<(commit::Moment, std::sync::Arc<OnceCell<u64>>)>;
 
 impl Ledger {
-    /// Of each server that is an etcd and answers in good time. It needs no quorum.
+    /// The status of each server that is an etcd and answers in good time. It needs no quorum.
     pub async fn etcd_statuses(&self) -> Vec<EtcdStatus> {
         let statuses =
             self.servers.all().iter().map(|server| server.status(CALL_TIMEOUT.max(self.patience) / 2));

@@ -79,7 +79,7 @@ impl Dialler {
         Self::renewing(Box::new(move || Box::pin(std::future::ready(tls.clone()))), name)
     }
 
-    /// One whose certificates and authorities may differ from one connection to the next.
+    /// A dialler whose certificates and authorities may differ from one connection to the next.
     pub fn renewing(tls: TlsSource, name: &str) -> Result<Self, NetError> {
         Ok(Self {
             tls,

@@ -42,7 +42,7 @@ pub struct Tls {
 }
 
 impl Tls {
-    /// The runtime may have other work, so one address gets only one of its threads at a time.
+    /// Runs handshakes on a runtime that may have other work, so one address gets only one of its threads at a time.
     pub fn new(key: Key, runtime: Handle) -> Result<Self, rustls::Error> {
         Self::with_turns(key, runtime, 1)
     }

@@ -20,8 +20,8 @@ use crate::identity::Peer;
 /// One account for each member of the charter.
 pub struct Accounts {
     by_member: Vec<Arc<Account>>,
-    /// At an embedder, the bank's coordinators have one of their own, and so have the member's other embedders. So do a
-    /// member's workers at their employers.
+    /// The peers that do not share their member's account: at an embedder, the bank's coordinators and the member's
+    /// other embedders, and at an employer, its member's workers.
     apart: Vec<(Peer, Arc<Account>)>,
     /// A gateway counts for its clients itself, and only their breaches are kept here.
     tokens: Mutex<Vec<Arc<Breaches>>>,

@@ -32,13 +32,13 @@ pub fn find(folder: &Path, member: &str) -> Result<Source, DataError> {
     open(describe(folder, member)?)
 }
 
-/// Like [`Description::find`].
+/// [`Description::find`], under a watchdog in case the mount hangs.
 pub fn describe(folder: &Path, member: &str) -> Result<Description, DataError> {
     let (within, member) = (folder.to_owned(), member.to_owned());
     WATCHDOG.call(move || Description::find(&within, &member)).map_err(|problem| problem.at(folder))?
 }
 
-/// Like [`super::open`].
+/// [`super::open`], under a watchdog in case the mount hangs.
 pub fn open(table: Description) -> Result<Source, DataError> {
     let asked = table.clone();
     let storage =

@@ -52,7 +52,7 @@ impl Operator {
         Ok(heard.next().unwrap_or_default())
     }
 
-    /// Of each of the ledger's servers that is an etcd and answers.
+    /// The status of each of the ledger's servers that is an etcd and answers.
     pub async fn etcd_statuses(&self) -> Vec<EtcdStatus> {
         self.ledger.etcd_statuses().await
     }

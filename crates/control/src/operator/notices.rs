@@ -34,7 +34,7 @@ pub enum Level {
 pub struct Notice {
     pub level: Level,
     pub headline: String,
-    /// It goes on from the headline. Commands stand between backticks.
+    /// The text that follows on from the headline. Commands stand between backticks.
     pub detail: String,
 }
 
@@ -64,7 +64,7 @@ pub struct Scoring {
 }
 
 impl Scoring {
-    /// From the names and the news of the nodes that are known to be running.
+    /// Sums up the names and the news of the nodes that are known to be running.
     pub fn of<'a>(running: impl IntoIterator<Item = (&'a str, &'a News)>) -> Self {
         let (mut scoring, mut is_answering) = (Self::default(), false);
         for (name, news) in running {

@@ -296,7 +296,7 @@ impl Writer {
     }
 }
 
-/// A node counts as back once its address or its name is `enlisted` again. The list is bounded as the directory's is.
+/// Adds the nodes that have `left`, and drops any whose address or name is `enlisted` again. The list is bounded.
 fn note_stopped(stopped: &mut Nodes, left: &Nodes, enlisted: &Nodes) {
     stopped.extend(left.clone());
     stopped

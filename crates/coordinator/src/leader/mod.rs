@@ -80,7 +80,7 @@ impl Leader {
         self.mirrored.borrow().clone()
     }
 
-    /// For the agreement on entries in the bank's store.
+    /// How the writer of entries asks the ledger whether this coordinator still leads. See [`commit::claim`].
     pub fn seat(&self) -> Seat {
         let (hub, seat) = (self.hub.clone(), self.seat);
         Arc::new(move || {

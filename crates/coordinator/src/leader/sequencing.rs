@@ -17,7 +17,8 @@ pub struct State {
     pub sequencer: Sequencer<VerifiedChanges>,
     /// The versions that are loaded and up to date, which are the ones that members are asked about.
     pub tracks: Vec<Arc<Track>>,
-    /// The loaded versions that have every alert that the facts call for, each with the revision since which it has had.
+    /// The loaded versions that have every alert which the facts call for, each with the revision since which that is
+    /// so.
     pub judged: BTreeMap<Version, charter::Revision>,
     /// No entry is written until the leader knows which revisions others remember.
     pub may_write: bool,

@@ -32,9 +32,9 @@ use crate::{
 const ANSWERS: Tensor = Tensor { name: "answers", dtype: Dtype::U8 };
 /// Answers from a history are kept apart. Today's rows give a far higher AUC, which no honest candidate could match.
 const HISTORY_ANSWERS: &str = "history-answers";
-/// A month from which on a version's weights have learned no loan.
+/// The attachment with the first month of which a version's weights have learned no loan.
 const UNLEARNED_FROM: &str = "unlearned-from";
-/// The products that a version's heads have learned.
+/// The attachment with the products that a version's heads have learned.
 const LEARNED_PRODUCTS: &str = "learned-products";
 
 /// What the assessment needs of all that was examined.
@@ -66,7 +66,7 @@ pub struct Assessment {
 
 /// The loans of the held-out months.
 struct LatestMonths {
-    /// The first and the last.
+    /// The first and the last of the held-out months.
     months: [Month; 2],
     customers: Vec<CustomerKey>,
     defaulted: Vec<Option<bool>>,
@@ -76,7 +76,7 @@ struct LatestMonths {
 }
 
 impl LatestMonths {
-    /// For all the loans, and for each product's.
+    /// The figures out of time, for all the loans and for each product's.
     fn figures(&self, charter: &Charter, heads: &Heads) -> (Option<OutOfTime>, BTreeMap<String, OutOfTime>) {
         let evidence = Evidence {
             charter,
@@ -366,7 +366,7 @@ impl Attempt<'_> {
     }
 }
 
-/// The highest lot among the customers on whom a kept version was measured, and so has not learned from.
+/// The highest lot among the customers whom a kept version was measured on, and so has not learned from.
 pub async fn highest_held_out_lot(hub: &Hub, manifest: &Manifest) -> Result<Option<u64>, RunError> {
     for kind in [HISTORY_ANSWERS, ANSWERS.name] {
         if let Some(file) = attachments::load(hub.store(), kind, manifest).await? {

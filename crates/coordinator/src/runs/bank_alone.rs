@@ -59,7 +59,7 @@ impl Hub {
 struct Listing {
     current: Shards,
     history: Option<Shards>,
-    /// It is there if the history is dated.
+    /// The digest of the loans' months, if the history is dated.
     months: Option<Digest>,
 }
 

@@ -66,8 +66,7 @@ struct Entry {
 }
 
 impl Entry {
-    /// Which of its customer's loans this noisy label is of, if that is among them. With no month, it is of the one that
-    /// would be drawn for.
+    /// Which of its customer's loans this noisy label is of, if any. With no month, it is of the [`choice`].
     fn loan_among(self, loans: &[Self]) -> Option<usize> {
         match self.month == 0 || loans[0].month == 0 {
             true => Some(choice(loans)),
@@ -110,7 +109,7 @@ impl DrawFile {
         DRAW.write(&[entries.len(), width], &rows)
     }
 
-    /// Those that fall in one shard.
+    /// The entries that fall in one shard.
     fn entries(&self, sharding: Sharding, shard: usize) -> Vec<Entry> {
         fn of_width<const BYTES: usize>(rows: &[u8], sharding: Sharding, shard: usize) -> Vec<Entry> {
             let entry = |row: &[u8; BYTES]| Entry {
@@ -134,7 +133,7 @@ pub struct Known {
     pub customers: CustomerList,
     /// By row.
     pub labels: Vec<Option<bool>>,
-    /// If the rows are loans.
+    /// Each row's month, if the rows are loans.
     pub months: Option<Months>,
     /// How many customers have any.
     pub count: usize,
@@ -314,7 +313,7 @@ pub async fn review(
 struct Compared {
     /// How many customers have each true label, and then each noisy one.
     counts: [[u64; 2]; 2],
-    /// How many of today's customers the draw need not change for.
+    /// How many of today's customers already have an entry in the draw that need not change.
     settled: usize,
 }
 

@@ -50,7 +50,7 @@ impl HoldOutHash {
         lot_in(blake3::keyed_hash(self.0.expose(), &customer.0).as_bytes())
     }
 
-    /// Takes the keys of some consecutive rows, from the `first` on, and picks those who are held out if a `share` is.
+    /// Of some consecutive rows' keys, from the `first` row on, picks those who are held out if a `share` of all is.
     pub fn pick(&self, share: f64, first: Row, keys: &[CustomerKey]) -> Vec<Lot> {
         let limit = (share * u64::MAX as f64) as u64;
         self.below(|lot| lot < limit, first, keys)
@@ -70,8 +70,8 @@ fn lot_in(hash: &[u8; 32]) -> u64 {
 }
 
 impl Split {
-    /// `held` are all whom [`HoldOutHash::pick`] has picked. A list of loans may name a customer many times, and all of those
-    /// rows are on one side. The `latest` rows, which must rise, are kept from training too, whoever's they are.
+    /// Splits the labels. `held` are all whom [`HoldOutHash::pick`] has picked, and all of one customer's loans are on
+    /// one side. The `latest` rows, which must be sorted, are kept from training too, whoever's they are.
     pub fn new(mut held: Vec<Lot>, mut labels: Vec<Option<bool>>, latest: &[Row]) -> Self {
         let labelled = |held: &[Lot]| held.iter().filter(|(_, row)| labels[row.0 as usize].is_some()).count();
         if labelled(&held) < MIN_LABELLED {

@@ -74,7 +74,7 @@ impl Counts {
 /// By name, the application fields as some heads have learned them.
 pub type Fields = BTreeMap<String, FieldProfile>;
 
-/// Those of a version whose run is still kept. There are none if its counts are lost.
+/// The fields as a version's heads learned them. There are none unless the store still has its run's counts.
 pub async fn fields_of(hub: &Hub, contents: &Contents) -> Result<Fields, StoreError> {
     let counts = hub.store().get_json::<Counts>(&Counts::name(contents.run, contents.roster)).await?;
     Ok(counts.map(|it| it.fields).unwrap_or_default())

@@ -72,7 +72,7 @@ pub struct Pinned {
     pub held_out: Sample,
     pub trained: Sample,
     pub loan_terms: LoanTerms,
-    /// If the history is dated.
+    /// The loans, if the history is dated.
     pub loans: Option<Loans>,
     /// See [`Roster::tags`]. They are also among what the members are supplied with.
     pub tags: Digest,
@@ -100,7 +100,7 @@ impl Pinned {
         }
     }
 
-    /// Those rows if they are loans, and otherwise none, since members then work them out.
+    /// The [refit's rows](Self::refit_rows) if they are loans. Otherwise it is empty, since members then work them out.
     pub fn fitted_loans(&self) -> &[Row] {
         self.loans.as_ref().map_or(&[], |loans| &loans.fitted.rows)
     }
@@ -169,7 +169,7 @@ pub async fn export(leader: &Arc<Leader>, run: &Run) -> Result<Digest, RunError>
     Ok(file.await?.save(leader.hub.store(), &folders::exported_labels(run.id)).await?)
 }
 
-/// The roster's `tags` are not stored, so they are worked out unless they are given.
+/// Loads what a run has pinned. The roster's `tags` are not stored, so they are worked out unless they are given.
 async fn load(
     cache: &Cache,
     run: RunId,
@@ -247,7 +247,7 @@ struct Book {
 }
 
 impl Book {
-    /// Any `share` of the customers is held out. It blocks.
+    /// Makes the roster of these customers, and holds out a `share` of them if one is given. This blocks.
     fn of(
         customers: CustomerList,
         is_of_loans: bool,
@@ -275,7 +275,7 @@ struct LabelledBook {
     /// By row.
     outcomes: Vec<Option<bool>>,
     loan_terms: LoanTerms,
-    /// If the rows are loans.
+    /// Each row's month, if the rows are loans.
     months: Option<Months>,
     warnings: Vec<String>,
 }
@@ -327,7 +327,7 @@ struct BankFile {
     /// Of the roster that is scored.
     lives: Lives,
     sources: Digest,
-    /// Of the table that is scored.
+    /// The `max_loss` of the table that is scored.
     max_loss: f64,
 }
 

@@ -21,7 +21,8 @@ pub struct Retrained {
 }
 
 impl Attempt<'_> {
-    /// The lesson is on these `loans`, or else on the refit's rows. It comes back with the embeddings of the bank's new towers.
+    /// Has the bank's trainer teach its towers the true labels of these `loans`, or else of the refit's rows. The
+    /// lesson comes back with the new towers' embeddings.
     pub async fn retrain_bank(
         &self,
         lesson: Lesson,

@@ -24,7 +24,7 @@ pub struct Loans {
 }
 
 impl Loans {
-    /// `known` must still have every training loan.
+    /// Chooses the loans that the bank fits its weights to. `known` must still have every training loan.
     pub fn new(charter: &Charter, months: Months, known: &Known, out_of_time: Sample) -> Self {
         let loans = known.rows().count();
         let fitted = if loans == 0 { 0 } else { Plan::new(charter, loans, None).refit_positions().len() };
@@ -40,7 +40,7 @@ impl Loans {
         })
     }
 
-    /// Also returns the file of the months, which is all that members get of this.
+    /// Loads what [`Self::save`] stored. Also returns the file of the months, which is all that members get of this.
     pub async fn load(
         cache: &Cache,
         folder: &str,
@@ -66,7 +66,7 @@ impl Loans {
     }
 }
 
-/// As files store it. No real month has 0.
+/// A month as files store it. No real month has the number 0.
 pub fn month_number(month: Month) -> u16 {
     month.since(Month::new(0, 1)) as u16
 }

@@ -201,8 +201,8 @@ fn fill_new_fields(sample: &mut [Application], served: &Bundle, candidate: &Bund
     }
 }
 
-/// Leaves out the applications that no client would send again: those that the served version would reject, and those
-/// with no product from a token that has begun to name one for the candidate. One that has not begun will be rejected.
+/// Leaves out the logged applications that no client would send again. Those are the ones that the served version would
+/// reject and, if the sample shows that products are being named for the candidate, the ones that name none.
 fn drop_outdated_products(sample: &mut Vec<Application>, served: &Bundle, candidate: &Bundle) {
     let has_begun = !candidate.charter.products.is_empty() && sample.iter().any(|it| it.product.is_some());
     sample.retain(|it| it.is_offered_by(&served.charter) && (it.product.is_some() || !has_begun));

@@ -105,13 +105,13 @@ impl<'a> Answer<'a> {
         Some(self.first_record?.after(self.outcome.record?.into()))
     }
 
-    /// As the request named it, unless the version has no products, and so took no notice.
+    /// The product that the request named, unless the version has no products, and so took no notice.
     pub fn product(&self) -> Option<&'a str> {
         let product = self.asked.details.product.as_deref()?;
         self.terms().is_none_or(|terms| !terms.charter.products.is_empty()).then_some(product)
     }
 
-    /// The request's own, or else its product's.
+    /// The request's own cut-off, or else its product's.
     pub fn cutoff(&self) -> Option<f64> {
         self.terms().map_or(self.asked.cutoff, |terms| self.asked.cutoff_under(terms.charter))
     }

@@ -58,7 +58,7 @@ impl Headlines {
     }
 }
 
-/// The waiting candidate comes first, however old it is. Until it is set aside, the record's index does not have it.
+/// The reports to show. The waiting candidate's comes first, and is fetched apart, since the index may not have it.
 async fn list(reports: &Reports, waiting: Option<RunId>) -> anyhow::Result<Vec<Headline>> {
     let candidate = match waiting {
         Some(run) => reports.get(Which::Run(run)).await?.map(|report| report.headline()),

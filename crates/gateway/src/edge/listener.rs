@@ -12,7 +12,7 @@ use tokio::{
 };
 
 pub const CLIENTS_THREADS: &str = "clients";
-/// A flood of hellos can take this share of the cores, and no more.
+/// There is one thread for handshakes to this many cores, so that a flood of hellos can take no more.
 const CORES_PER_HANDSHAKE_THREAD: usize = 4;
 
 pub fn open(socket: TcpListener, tls: Option<Key>, max_connections: usize) -> anyhow::Result<PublicListener> {

@@ -226,7 +226,7 @@ impl Views {
         Ok(status)
     }
 
-    /// A write that waited out one frozen server would get the gateway dismissed. So it is repeated where reads are answered.
+    /// Writes the registration, and repeats that at another server if this one freezes. Waiting would mean a dismissal.
     async fn put_anywhere(&self, key: &str, status: &GatewayStatus) -> Result<(), LedgerError> {
         let put = || Box::pin(self.ledger.put(key, wire::json(status), &[]));
         let (server, mut first) = (self.ledger.server(), put());

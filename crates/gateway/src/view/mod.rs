@@ -83,7 +83,7 @@ pub struct Views {
     announced: watch::Sender<Head>,
     /// A request is waiting for a fresh read of the ledger.
     read_wanted: Notify,
-    /// It is also waiting for each voter's word, if there is a switch.
+    /// Tells each voter's task that a request is waiting for a fresh vote.
     votes_wanted: [Notify; 2],
     /// The pings' connections to the bank's embedders, by address.
     voters: Mutex<BTreeMap<String, Connection>>,
@@ -95,7 +95,7 @@ pub struct Views {
     record_wanted: Notify,
     /// The gateway's key in the ledger. The lock is held until a write of the registration has ended.
     key: Arc<tokio::sync::Mutex<String>>,
-    /// What stands for that key among the dismissed. It is used only under the viewer's lock.
+    /// The [tag](cluster::dismissals::tag) of the gateway's key. It is used only under the viewer's lock.
     key_tag: AtomicU64,
     /// By member.
     allowances: Vec<Allowance>,

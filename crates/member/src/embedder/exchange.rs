@@ -33,7 +33,7 @@ impl Home {
         .await
     }
 
-    /// A folder that is not mounted reads as a log with no news.
+    /// Reads the log's erasures, or fails if the folder is not mounted, which would read as a log with no news.
     async fn read_log_if_mounted(self: &Arc<Self>) -> Result<()> {
         ensure!(!self.lack.is_seen() || is_mounted(&self.store).await?, LACKS_THE_VERSION);
         self.learn_of_erasures().await

@@ -67,7 +67,8 @@ impl Mirror {
         let (replies, site) = (line.replies(), self.node.site.clone().unwrap_or_default());
         let news = self.voter.news();
         let reply = move |reply: Result<Synced, Status>| {
-            // The word of leaving comes from another thread, so an acknowledgement could overtake any news in it.
+            // A reply that says `leaving` comes from another thread and could be overtaken, so it carries no
+            // dismissals.
             let dismissed = |it: &Synced| if it.leaving { Vec::new() } else { news() };
             replies.send(reply.map(|it| Synced { site: site.clone(), dismissed: dismissed(&it), ..it }))
         };

@@ -50,7 +50,7 @@ pub struct Release {
 }
 
 impl Codebook {
-    /// It has the codes whose columns together counted most against the customer, or the likeliest if none stands clear.
+    /// One customer's codes: those whose columns counted most against them, or the likeliest if none stands clear.
     pub fn release(
         &self,
         slopes: &Slopes,

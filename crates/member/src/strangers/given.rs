@@ -68,7 +68,7 @@ impl Notebook {
         })
     }
 
-    /// When this returns, the rows are durable. It gives the names of the editions that it has written.
+    /// Makes a durable note of these rows. Returns the names of the editions that it has written.
     pub async fn note(&mut self, rows: &Found) -> Result<Vec<String>> {
         let new = Vec::from_iter(rows.keys().copied().filter(|it| !self.noted.contains(it)));
         let (mut rest, mut written) = (&new[..], Vec::new());
@@ -140,7 +140,7 @@ pub async fn added_in(store: &Store, folder: &str) -> Result<HashSet<CustomerKey
     Ok(read(store, folder, Packing::default(), |_| true).await?.into_keys().collect())
 }
 
-/// Those of the keys in one edition of a note of additions, or in a longer one that has replaced it.
+/// The prefixes of the keys in one edition of a note of additions, or in a longer one that has replaced it.
 pub async fn prefixes(store: &Store, mut name: String) -> Result<Option<Vec<u64>>, StoreError> {
     loop {
         if let Some(page) = page(store, &name).await? {

@@ -142,8 +142,8 @@ impl Session {
         Ok(Checked { warnings, has_shrunk })
     }
 
-    /// Those whose latest update withdraws them. The bank's erasures count only at the bank, since it could otherwise
-    /// decide whether another member's table passes.
+    /// The customers whose latest update withdraws them. The bank's erasures count only at the bank, since it could
+    /// otherwise decide whether another member's table passes.
     async fn withdrawn(&self) -> Result<Vec<CustomerKey>, TrainerError> {
         let log = LogView::read(self.store(), &LogCursor::EMPTY).await.map_err(TrainerError::Log)?;
         let is_bank = self.member() == self.charter().bank();

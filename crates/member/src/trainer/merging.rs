@@ -27,7 +27,8 @@ use crate::{
     waiting::Hints,
 };
 
-/// A shard takes a turn for each megabyte, up to this many. A narrow table's are so small that a put is mostly round trips.
+/// The most turns that one shard's put takes, at one a megabyte. So small shards, which are mostly round trips, overlap
+/// more.
 const MAX_TURNS: usize = 4;
 static SAVING: Semaphore = Semaphore::const_new(MAX_TURNS * PARALLEL_SHARDS);
 

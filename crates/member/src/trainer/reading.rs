@@ -55,7 +55,7 @@ pub struct Files {
 
 pub enum History {
     Undated(Sorted),
-    /// Only the bank's loans can say which of its rows to sort.
+    /// A dated history is not sorted yet, since only the bank's loans can say which of its rows are needed.
     Dated(Box<Unsorted>, CheckedDates),
 }
 
@@ -206,7 +206,7 @@ impl Home {
         Ok(Files { preprocessing, current, history, sources, contains, warning, withheld, left_out })
     }
 
-    /// Without a `turn`, it waits for one.
+    /// Bins a table and sorts its rows. Unless it is given the `turn` to read, it waits for that.
     pub async fn sort(
         &self,
         Unsorted { source, sought, bins, stored_bins }: Unsorted,
@@ -260,7 +260,7 @@ impl Home {
         waiting::contains_and_left_out(self.cache.store(), contents, self.node.identity.name()).await
     }
 
-    /// What the first of these tables contains that was read from a file with this digest.
+    /// What the first of these `signed` tables contains that was read from a file with this digest.
     async fn last_signed_with(&self, file: Digest, signed: &[Contents]) -> anyhow::Result<Option<Contains>> {
         let notes = signed.iter().map(|it| TableId::of(it, self.node.identity.name()).note_of_source(file));
         let notes = try_join_all(notes.map(async |note| self.cache.store().get(&note).await)).await?;

@@ -176,7 +176,8 @@ impl Session {
         Ok(manifest.sign(version, &self.home.secret))
     }
 
-    /// A long log takes longer to read than a rollback waits, so it is read only if a loss may lie around the table.
+    /// Fails if a repair's rows may be older or newer than this table. A long log takes longer to read than a rollback
+    /// waits, so it is read only if a loss may lie around the table.
     async fn require_order_with_repairs(&self, table: &Contains) -> Result<(), TrainerError> {
         let (name, key, position) =
             (self.home.node.identity.name(), self.home.node.own_key(), table.highest_position());

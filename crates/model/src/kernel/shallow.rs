@@ -13,7 +13,7 @@ use super::{
     rounded::{Pair, Rounded, STRIP_COLUMNS},
 };
 
-/// Beyond this the first layer is most of the work, and `integers` is as quick at that.
+/// With more inputs than this the first layer is most of the work, and `integers` is as quick at that.
 pub const MAX_SHALLOW_INPUTS: usize = 128;
 
 pub struct ShallowTowers<'a> {

@@ -27,7 +27,7 @@ struct Check<'a> {
     held: &'a BTreeSet<BatchId>,
     /// The batches that a note among those says were put back.
     put_back: BTreeSet<BatchId>,
-    /// Those that a note among them gives up.
+    /// The batches that a write-off among the held ones gives up.
     written_off: BTreeSet<BatchId>,
     /// The faults have ended, and the hub has caught up.
     is_healed: bool,
@@ -214,8 +214,9 @@ impl Check<'_> {
         submissions.iter().copied().filter(|it| (self.counts)(it))
     }
 
-    /// A limit: a retry after a restore, whose original nobody had heard of, and is still away. It ends once the answers
-    /// reflect that loss's write-off, unless a wrong clock may have put the retry below the loss.
+    /// Whether this is a known limit: a retry after a restore, whose original nobody had heard of, and is still away.
+    /// That ends once the answers reflect the loss's write-off, unless a wrong clock may have put the retry below the
+    /// loss.
     fn is_an_orphan(&self, it: &Sent) -> bool {
         let has_come_to_light = !self.world.oracle.has_wrong_clocks
             && it.copies.difference(self.held).all(|lost| self.written_off.contains(lost));
@@ -226,7 +227,7 @@ impl Check<'_> {
             && !has_come_to_light
     }
 
-    /// Nobody can tell what such a retry would undo.
+    /// No retry of a written-off submission is served, since nobody can tell what it would undo.
     fn no_blind_retry(&self) -> Outcome {
         let (Answer::Row(row), Some(source)) = (self.given, self.source) else { return Ok(()) };
         let blind_to = &self.world.oracle.batches[self.party][&row.batch].blind_to;
@@ -241,7 +242,7 @@ impl Check<'_> {
         )
     }
 
-    /// It was numbered with no sign of a batch of submissions that a store has lost, and that the answer still lacks.
+    /// Whether the row was numbered with no sign of a lost batch of submissions that the answer still lacks.
     fn may_be_a_retry(&self, row: &Sent) -> bool {
         let batches = &self.world.oracle.batches[self.party];
         let is_away = |batch: &BatchId| {

@@ -108,7 +108,8 @@ fn hold_in_one_of(
     run: fn(&Schedule) -> Result<(), Broken>,
 ) {
     let schedules = Vec::from_iter(seeds().step_by(seeds_apart)).into_par_iter().map(schedule);
-    // A thread of the pool that made this would take up another schedule meanwhile, and so wait for itself.
+    // Make this before the pool starts. A pool thread that did would take up another schedule meanwhile, and wait for
+    // itself.
     runs::Version::first();
     // Reading a table needs the global pool, which the schedules would fill while they waited for it.
     let pool = rayon::ThreadPoolBuilder::new().build().unwrap();

@@ -48,7 +48,7 @@ pub enum Answer {
 
 pub struct World {
     pub flaw: Option<Flaw>,
-    /// The intents have no IDs, so a retry often gets a second position. And erasures let a member's row pass by its position.
+    /// Act as a release before 6.0.0: intents have no IDs, and an erasure lets a member's row pass by its position.
     pub is_former: bool,
     /// The embedders shorten every history where they would have tidied.
     pub only_shortens: bool,

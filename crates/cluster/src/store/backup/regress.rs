@@ -20,7 +20,7 @@ pub struct BatchRun {
 /// The batches in the object with this name and these bytes, if it is a pack. This crate does not know that format.
 pub type ReadPack = fn(&str, &Bytes) -> Option<Vec<BatchRun>>;
 
-/// By stream and then number. No two runs touch.
+/// A set of batches, as runs sorted by stream and then number. No two runs touch.
 #[derive(Default)]
 struct Batches(Vec<BatchRun>);
 
@@ -77,7 +77,7 @@ pub async fn require_furthest(
 struct Reader<'a> {
     shelf: &'a Shelf,
     read_pack: ReadPack,
-    /// Snapshots from before release 7.0.0 do not record their packs' batches. These have been read from the packs.
+    /// The batches that have been read from packs, since snapshots from before release 7.0.0 do not record them.
     unrecorded: HashMap<String, Vec<BatchRun>>,
 }
 
@@ -104,7 +104,7 @@ impl Reader<'_> {
 
 const PACKS: &str = "updates/packs/";
 
-/// Its name is `POSITION-STREAM-NUMBER`.
+/// The batch in a loose object of the log, whose name is `POSITION-STREAM-NUMBER`.
 fn loose_batch(name: &str) -> Option<BatchRun> {
     let leaf = name.strip_prefix(folders::UPDATE_LOG)?.strip_prefix('/')?;
     let [_, stream, number] = Vec::from_iter(leaf.split('-'))[..] else { return None };

@@ -53,7 +53,7 @@ pub struct Saved {
     pub digest: Digest,
     /// Backups before release 6.0.0 checked nothing.
     pub soundness: Option<Soundness>,
-    /// In a pack of updates.
+    /// The batches that the object holds, if it is a pack of updates.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub batches: Option<Vec<BatchRun>>,
 }

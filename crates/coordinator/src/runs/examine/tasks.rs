@@ -39,7 +39,7 @@ pub struct Bundling {
 
 impl Task for Bundling {
     const KIND: &str = "bundle";
-    /// Each with the digest of the very values that it has sealed.
+    /// Each sealed shard, with the digest of the very values that it has sealed.
     type Output = Vec<(SealedShard, Digest)>;
     type Error = RunError;
 
@@ -73,7 +73,7 @@ pub struct Evidence {
     pub heads: Digest,
     pub rows: Range<usize>,
     pub embeddings: Vec<Digest>,
-    /// The coordinator has the same values on its disk, and need not read the store if they still have these digests.
+    /// The coordinator's own copy of the embeddings, with their digests. If those match, the store need not be read.
     #[serde(skip)]
     pub at_hand: Vec<(Bytes, Digest)>,
     pub records: Vec<Blob>,

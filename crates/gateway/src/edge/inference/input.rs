@@ -38,7 +38,7 @@ pub struct Sorted<'a, T> {
     pub fields: Vec<&'a T>,
 }
 
-/// `describe` gives a tensor's name and datatype.
+/// Sorts a call's input tensors by what they hold. `describe` gives a tensor's name and datatype.
 pub fn sort<T>(inputs: &[T], describe: impl Fn(&T) -> (&str, &str)) -> Result<Sorted<'_, T>, Failure> {
     let name = |input| describe(input).0;
     // A charter with no products may have given that name to a field, whose tensor holds numbers.
