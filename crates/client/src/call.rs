@@ -216,7 +216,7 @@ impl Shared {
     }
 }
 
-/// Takes it out, or gives `None` if there are none. A call has so few attempts that it is cheapest to poll them all.
+/// Waits for the first attempt to end, and takes it out. `None` if there are none. They are so few that all are polled.
 fn first_to_end<F: Future + Unpin>(attempts: &mut Vec<F>) -> impl Future<Output = Option<F::Output>> {
     poll_fn(|context| {
         for at in 0..attempts.len() {

@@ -18,8 +18,8 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use crate::{Http, Reply};
 
 const MAX_REPLY_BYTES: usize = 64 << 20;
-/// Few enough that a busy client has a connection on each of a gateway's threads, and enough that a
-/// burst does not fill the gateway's table of connections.
+/// How many requests share a connection. Few enough that a busy client reaches each of a gateway's threads, and enough
+/// that a burst does not fill the gateway's table of connections.
 const STREAMS_PER_CONNECTION: usize = 64;
 /// How much of one reply may be on its way, and of all of a connection's. The protocol's 64 kB would slow batches down.
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
@@ -33,7 +33,7 @@ pub enum Lane {
 }
 
 impl Lane {
-    /// Each driver ends with its connection, and its errors reach whoever is waiting for a reply.
+    /// Speaks HTTP over a new connection, and returns its lanes. Its errors reach whoever is waiting for a reply.
     pub async fn all_of(
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
         http: Http,
@@ -65,7 +65,8 @@ impl Lane {
         }
     }
 
-    /// It takes a way to make the request, since one that was made beforehand would be copied with every future above.
+    /// Sends a request. It is made only here, since one that was made beforehand would be copied with every future
+    /// above.
     pub async fn send(&mut self, request: impl FnOnce() -> Request<Bytes>) -> io::Result<Reply> {
         match self {
             Self::Connection(connection) => Box::pin(send_over_http1(connection, request())).await,
@@ -109,7 +110,7 @@ async fn read_stream(reply: ResponseFuture) -> io::Result<Reply> {
     let mut bytes = Vec::new();
     while let Some(piece) = body.data().await {
         let piece = match piece {
-            // So a server says that it has replied without reading the whole request.
+            // This is how a server says that it has replied without reading the whole request.
             Err(error) if error.is_reset() && error.reason() == Some(Reason::NO_ERROR) => break,
             piece => piece.map_err(io::Error::other)?,
         };

@@ -9,7 +9,7 @@
 use std::{collections::BTreeMap, ops::Bound, sync::Arc};
 
 pub struct Lanes<L> {
-    /// Those with an idle lane, by the order in which they were opened.
+    /// The connections that have an idle lane, by the order in which they were opened.
     connections: BTreeMap<u64, Connection<L>>,
     opened: u64,
     /// The connection that has the present run, and how many more requests that takes.
@@ -21,7 +21,7 @@ struct Connection<L> {
     label: Arc<Label>,
 }
 
-/// Each lane that has been taken holds its connection's, however its request ends. So the holders are those under way.
+/// Identifies a connection. Each lane that is taken holds a reference, so their count is the requests under way.
 struct Label {
     number: u64,
     lanes: usize,
@@ -37,7 +37,7 @@ impl<L> Lanes<L> {
         Self { connections: BTreeMap::new(), opened: 0, run: (0, 0) }
     }
 
-    /// Returns one of its lanes, and leaves any others idle.
+    /// Adds a new connection. Returns one of its lanes, and leaves any others idle.
     pub fn add_connection(&mut self, mut idle: Vec<L>) -> Taken<L> {
         self.opened += 1;
         let label = Arc::new(Label { number: self.opened, lanes: idle.len() });
@@ -68,7 +68,7 @@ impl<L> Lanes<L> {
         }
     }
 
-    /// Of the idle ones.
+    /// Drops the idle lanes that are not to be kept.
     pub fn retain(&mut self, mut keeps: impl FnMut(&mut L) -> bool) {
         self.connections.retain(|_, connection| {
             connection.idle.retain_mut(&mut keeps);

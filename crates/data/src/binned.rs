@@ -17,12 +17,12 @@ pub struct Binned {
     pub periods: Vec<Option<Period>>,
     /// Row after row, with a byte for each of [`Preprocessing::columns`].
     pub cells: Vec<u8>,
-    /// For each column, in these rows and all before them. It is empty for what only an update can be.
+    /// Each column's far-out numbers, in these rows and all before them. It is empty if the file can only be an update.
     pub far: Vec<Far>,
 }
 
 impl Binned {
-    /// Those by which [`Source::sample`] knows these rows. They are their customers', unless the table is dated.
+    /// The keys by which [`Source::sample`] knows these rows. They are their customers', unless the table is dated.
     pub fn keys(&self) -> &[CustomerKey] {
         &self.ids.keys
     }
@@ -31,7 +31,7 @@ impl Binned {
         self.ids.customers_key(position)
     }
 
-    /// Integers if the file has them so, and otherwise strings.
+    /// The rows' IDs: integers if the file has them so, and otherwise strings.
     pub fn ids(&self) -> ArrayRef {
         self.ids.column()
     }

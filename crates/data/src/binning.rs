@@ -219,7 +219,8 @@ impl Slab {
 }
 
 impl UncheckedFile {
-    /// Those in which a customer may have two rows. A dated table has had [its own check](Source::check_dates).
+    /// The ranges of keys to search for a customer with two rows. A dated table has had [its own
+    /// check](Source::check_dates).
     pub fn ranges(&self) -> Vec<KeyRange> {
         if self.0.is_joined { Vec::new() } else { self.0.ranges() }
     }

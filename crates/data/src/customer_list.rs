@@ -129,7 +129,7 @@ impl CustomerList {
         )
     }
 
-    /// Those of any rows, which is quicker than asking for each.
+    /// The keys of these rows, which is quicker than asking for each.
     pub fn keys_of(&self, rows: impl IntoIterator<Item = Row>) -> Vec<CustomerKey> {
         CustomerKey::of_each(rows.into_iter().map(|row| self.id(row)))
     }

@@ -286,7 +286,7 @@ impl KeyRange {
     }
 }
 
-/// Those that come more than once, in rising order. Their last bits rule out most, so that only a few are sorted.
+/// The prefixes that come more than once, sorted. Their last bits rule out most, so that only a few need sorting.
 fn shared_among(mut prefixes: Vec<u64>) -> Vec<u64> {
     let words = prefixes.len().div_ceil(8).next_power_of_two();
     let (mut seen, place) = (vec![[0u64; 2]; words], |prefix: u64| (prefix >> 6) as usize & (words - 1));

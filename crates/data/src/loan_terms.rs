@@ -23,7 +23,7 @@ pub struct LoanTerms {
 }
 
 impl LoanTerms {
-    /// With no fields and no products, the file is not read.
+    /// Reads the loan terms of a roster's customers. With no fields and no products, the file is not read.
     pub fn read(
         source: &Source,
         fields: &[String],

@@ -76,7 +76,7 @@ impl fmt::Display for Month {
     }
 }
 
-/// The month of each row of a [roster of loans](Roster::of_loans). It is all that members learn of when a loan began.
+/// The month of each row of a [roster of loans](Roster::of_stored). It is all that members learn of when a loan began.
 #[derive(Clone)]
 pub struct Months {
     file: Bytes,

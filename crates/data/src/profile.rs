@@ -46,13 +46,13 @@ pub(crate) struct ColumnProfile {
     /// The values that the towers can tell apart, which leaves out rare and unseen categories.
     pub recognised: u64,
     pub varies: bool,
-    /// A profile from before release 7.0.0 does not say, so whatever is far out after it counts as new.
+    /// How many numbers are far out. A profile from before release 7.0.0 does not say, so all after it count as new.
     #[serde(default, skip_serializing_if = "Far::is_none")]
     pub far: Far,
-    /// In percent. See [`crate::Succession::remembered`].
+    /// How far its values usually resemble their last ones, in percent. See [`crate::Succession::remembered`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub usual_resemblance: Option<u8>,
-    /// Of all its values, if the profile was made from a [`crate::Census`], which has no cohort.
+    /// The distribution of all its values, if the profile was made from a [`crate::Census`], which has no cohort.
     #[serde(skip)]
     pub spread: Option<Spread>,
 }

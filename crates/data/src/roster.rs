@@ -36,7 +36,7 @@ pub struct NewRoster<T> {
     pub roster: Roster,
     /// See [`Roster::tags`].
     pub tags: Bytes,
-    /// In the order of the rows.
+    /// What `pick` has picked, in the order of the rows.
     pub picked: Vec<T>,
 }
 

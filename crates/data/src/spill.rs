@@ -121,7 +121,7 @@ impl Entry {
         CustomerKey(self.key)
     }
 
-    /// Its number in the member's file or, if it has been [joined](crate::Join) to a loan, that one's row.
+    /// The row's number in the member's file or, if it has been [joined](crate::Join) to a loan, that loan's row.
     pub fn row(&self) -> u64 {
         u32::from_le_bytes(self.row).into()
     }
@@ -258,7 +258,7 @@ impl KeyRange {
         (0..PARTS).step_by(step).map(|first| self.narrowed(first..first + step)).collect()
     }
 
-    /// Those that are deleted count too.
+    /// How many rows the range has, including deleted ones.
     pub(crate) fn rows(&self) -> usize {
         self.slices(1).map(|(.., rows)| rows.len()).sum()
     }

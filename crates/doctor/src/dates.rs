@@ -14,7 +14,7 @@ pub fn loans_in(folder: &Path) -> Option<Result<LoanBook, DataError>> {
     described.into_iter().find_map(|table| LoanBook::read(&table, cluster::tables::open).transpose())
 }
 
-/// About the table of loans itself, which must have the application's `fields`.
+/// Checks the table of loans itself, which must have the application's `fields`.
 pub fn of_loans(bank: &str, loans: &Result<LoanBook, DataError>, fields: &[String]) -> Finding {
     let (subject, fix) = (Check::Data.of(bank), "mend the table of loans");
     match loans.as_ref().map(|loans| (loans, loans.source().require_fields(fields))) {
@@ -29,7 +29,7 @@ pub fn of_loans(bank: &str, loans: &Result<LoanBook, DataError>, fields: &[Strin
     }
 }
 
-/// It blocks until the `deadline` at most.
+/// Checks a member's dated history against any `loans`. It blocks until the `deadline` at most.
 pub fn of_table(
     member: &str,
     table: &Source,

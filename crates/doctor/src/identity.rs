@@ -47,7 +47,7 @@ pub fn https(name: &str, config: &HttpsConfig) -> Finding {
     config.load().map_or_else(|error| subject.failed(error, &fix), |key| expiry(&subject, key.expiry(), &fix))
 }
 
-/// One that cannot be read fails the check of the store.
+/// Checks when the authority of a store's servers expires. One that cannot be read fails the store's own check.
 pub fn store_authority(name: &str, store: &StoreConfig) -> Option<Finding> {
     let subject = Check::Certificate.of(format!("the authority of {name}'s store"));
     let fix = "add its successor to the file that `authority` names, and restart the node";

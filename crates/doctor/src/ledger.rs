@@ -58,7 +58,8 @@ pub async fn servers(config: &LedgerConfig, identity: &Identity) -> (Vec<Finding
     }
 }
 
-/// A flawed release fails, except in a trial, which runs whatever etcd the machine's packages offer.
+/// Checks an etcd's status. A flawed release fails, except in a trial, which runs whatever the machine's packages
+/// offer.
 fn etcd(subject: &Subject, status: &EtcdStatus, config: &LedgerConfig) -> Vec<Finding> {
     let flaw = status.flaw().map(|flaw| {
         (!config.is_on_loopback(), format!("it runs etcd {}, which {flaw}", status.release), UPGRADE)

@@ -110,7 +110,7 @@ async fn superiors(role: &RoleConfig, identity: &Identity) -> Vec<Finding> {
     findings
 }
 
-/// The embedder to which this one forwards submissions. It is only a warning, since this one would take over.
+/// Checks that the log's writer can be reached. A failure is only a warning, since this embedder would take over.
 async fn writer(role: &RoleConfig, identity: &Identity) -> Option<Finding> {
     let RoleConfig::Embedder(embedder @ config::EmbedderConfig { intake: Some(_), .. }) = role else {
         return None;

@@ -23,9 +23,10 @@ pub struct Grader {
     pub(crate) shape: Shape,
     pub(crate) tower: LoneTower,
     pub(crate) bands: Bands,
-    /// Of the table that it was fitted to. The trainer sees only grades, so it cannot notice a broken column.
+    /// The counts of the table that it was fitted to. The trainer sees only grades, so it cannot notice a broken
+    /// column.
     pub(crate) census: Census,
-    /// Its table's, for rows that come with no description.
+    /// What that table's description allowed, for rows that come with no description.
     pub(crate) tolerance: Tolerance,
     pub(crate) accepts_change: bool,
     /// See [`data::reasons::Precision`].

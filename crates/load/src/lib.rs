@@ -109,7 +109,7 @@ fn deal(schedule: Schedule, started: Instant, due: &Due, senders: Vec<Sender>) -
         let now = Instant::now();
         round.extend(iter::from_fn(|| requests.next_if(|request| request.due <= now)).take(MAX_ROUND));
         due.add(&mut round);
-        // One that has yet to heed its last call is passed over.
+        // A sender that has yet to heed its last call is passed over.
         for sender in turns.by_ref().take(senders.len()) {
             if sender.wake()? {
                 break;

@@ -16,9 +16,9 @@ pub struct Challenge {
     pub actions: BTreeMap<String, BTreeMap<String, u64>>,
     /// The predictions that are left out, because the challenger does not know their customer or would refuse.
     pub unscored: u64,
-    /// Those that are left out because they came before its rows were read, so that those may show their outcomes.
+    /// How many are left out because they came before the challenger's rows were read, which may show their outcomes.
     pub earlier: u64,
-    /// These two are over the same applications.
+    /// The outcomes under the served version and under the challenger, over the same applications.
     pub served_outcomes: Option<Outcomes>,
     pub challenger_outcomes: Option<Outcomes>,
     /// The approvals that the challenger would have declined or referred, with its risks.

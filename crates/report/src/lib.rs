@@ -67,7 +67,7 @@ pub struct Report {
     /// Whether that history is dated, so that the figures count loans, and not customers.
     #[serde(default)]
     pub dated: bool,
-    /// There is none unless the history is dated and the weights were learned under a charter with `held_out_months`.
+    /// The figures on the held-out months. `None` unless the weights were learned with `held_out_months`.
     #[serde(default)]
     pub out_of_time: Option<OutOfTime>,
     /// There are none if nobody was held out.
@@ -83,10 +83,10 @@ pub struct Report {
     /// The share of the roster that each member has a record of.
     #[serde(default)]
     pub matched: BTreeMap<String, f64>,
-    /// By name, if the charter has products.
+    /// Each product's figures, by name, if the charter has products.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub products: BTreeMap<String, ProductReport>,
-    /// The one that the figures are for, if they have been [narrowed](Self::of_product) to it.
+    /// The product that the figures are for, if they have been [narrowed](Self::of_product) to one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub product: Option<String>,
 }

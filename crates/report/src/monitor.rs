@@ -43,7 +43,7 @@ pub struct Monitoring {
     pub gaps: Vec<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub challenge: Option<Challenge>,
-    /// They are there if the outcomes have dates. Every outcome above is then a loan's at their horizon.
+    /// Defaults by months on book, if the outcomes have dates. Every outcome above is then a loan's at the horizon.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub vintages: Option<Vintages>,
 }
@@ -171,7 +171,7 @@ impl Tallies {
         dated.unclear_null(&self.answers())
     }
 
-    /// A challenger, which has its name in words, is judged on the same outcomes.
+    /// Ends the count. A challenger, which comes with its name in words, is judged on the same outcomes.
     pub fn finish(self, gaps: Vec<String>, challenger: Option<(Challenges, String)>) -> Monitoring {
         let answers = self.answers();
         let (vintages, defaulted) = match self.known {

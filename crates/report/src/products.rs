@@ -1,9 +1,9 @@
 //! A candidate's figures for each product, on the held-out loans of that product alone.
 //!
-//! The gates show their figures for every product. Those that compare also judge one that has enough loans, so that a
-//! large product cannot hide a broken small one. The floors do not, since a charter sets them for the whole book, which
-//! ranks better than its parts. Each label is of one product, and every gate on the AUC takes the same draw of noise. So
-//! their joint verdict is still one comparison with it.
+//! Every gate shows its figure for each product. The gates that compare with the served version also judge each product
+//! that has enough loans, so that a large one cannot hide a broken small one. The gates with a fixed floor do not,
+//! since a charter sets those for the whole book, which ranks better than its parts. Each label is of one product, and
+//! every gate on the AUC takes the same draw of noise, so together they cost the privacy of one verdict.
 
 use std::collections::BTreeMap;
 
@@ -16,10 +16,10 @@ use crate::{
 
 /// With fewer loans than this in both versions, chance alone could fail a product.
 const MIN_LOANS: usize = 1000;
-/// With fewer expected defaults, so could the noise on its AUC. Real ones are not counted, since that would show labels.
+/// With fewer expected defaults, the noise on its AUC could fail a product. Counting real ones would show labels.
 const MIN_EXPECTED_DEFAULTS: f64 = 400.0;
 
-/// These mean what they do in a [`Report`].
+/// One product's figures. The fields mean what they do in a [`Report`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ProductReport {
     pub figures: Option<Figures>,
@@ -40,7 +40,7 @@ impl Evidence<'_> {
         self.charter.products.keys().enumerate().map(move |(place, name)| (name, rows(place)))
     }
 
-    /// `answers` are these customers', and `served` the served version's.
+    /// Each product's report. `answers` are these customers', and `served` the served version's.
     pub fn products(
         &self,
         answers: &[Answer],
@@ -78,7 +78,8 @@ impl Evidence<'_> {
 }
 
 impl ProductReport {
-    /// `standard` is the whole book's, and there is none if the served version had not learned this product.
+    /// Holds a product to the gates. `standard` is the whole book's, or `None` if the served version had not learned
+    /// it.
     pub fn check(&mut self, name: &str, gates: &Gates, standard: Option<Standard>, noise: f64) {
         let comparison = self.comparison.as_ref();
         let swap_set = standard.and_then(|it| it.swap_set?.products.get(name));

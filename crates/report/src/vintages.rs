@@ -12,7 +12,7 @@ const LONGEST_MONTHS: u32 = 600;
 /// What the file of outcomes says of one loan.
 #[derive(Clone, Copy)]
 pub struct LoanDates {
-    /// If it has none, the loan began when its application was last answered.
+    /// When the loan began. If the file does not say, it began when its application was last answered.
     pub began: Option<NaiveDate>,
     pub defaulted: Option<NaiveDate>,
     /// It has neither a `default` nor the date of one. That may be a running loan, or an application that made none.
@@ -82,8 +82,8 @@ impl DatedOutcomes {
         old().find(|&at| !are_running && answers[at].is_none())
     }
 
-    /// Takes each loan's last answer. Also returns whether each had defaulted by the horizon, if it is that old
-    /// and its answer came before its default.
+    /// Makes the vintages, given each loan's last answer. Also returns whether each had defaulted by the horizon, if it
+    /// is that old and its answer came before its default.
     pub(crate) fn judge(&self, answers: &[Option<Answered>]) -> (Vintages, Vec<Option<bool>>) {
         let loans = || self.loans.iter().zip(answers.iter().copied());
         let is_declined = |answer: Option<Answered>| answer.is_some_and(|it| it.action == Action::Decline);

@@ -48,9 +48,9 @@ pub(crate) struct ColumnBinner<'a> {
     extent: Extent,
     /// The values that it last met, and their bytes.
     dictionary: Option<(Weak<dyn Array>, Vec<u8>)>,
-    /// Their [marks](Column::far_marks).
+    /// The [marks](Column::far_marks) of the dictionary's values.
     far_marks: Option<Vec<u8>>,
-    /// Among all the numbers that it has binned.
+    /// How many of all the numbers that it has binned are far out.
     pub far: Far,
     /// What it has made since this was last emptied.
     pub bytes: Vec<u8>,

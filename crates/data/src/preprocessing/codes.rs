@@ -9,11 +9,11 @@ use serde::{Deserialize, Serialize};
 
 use super::MIN_TO_LEARN;
 
-/// On each side of the other numbers.
+/// The most codes on each side of the other numbers.
 const MAX_CODES: usize = 8;
 /// With fewer distinct numbers than this, each has a bin of its own anyway, and a gap says little.
 const MIN_ORDINARY: usize = 8;
-/// The rows that the codes on one side have, on average.
+/// The codes on one side must have at least this many rows each, on average.
 const MIN_TIE: usize = 3;
 
 /// A column's numbers, parted from its codes.
@@ -26,7 +26,7 @@ pub(super) struct Ordinary {
 }
 
 impl Ordinary {
-    /// `None` if no number is a code. `sorted` may have stray dates, which `[low, high]` leaves out.
+    /// Parts the codes from the other numbers, if there are any. `sorted` may have stray dates, outside `[low, high]`.
     pub fn among(sorted: &[f64], [low, high]: [f64; 2]) -> Option<Self> {
         let Range { start, end } = ordinary_among(sorted);
         let outer = sorted[..start].iter().chain(&sorted[end..]).copied();

@@ -67,7 +67,8 @@ pub(crate) struct Column {
     /// The bytes of its [codes](super::codes). Each has an input of its own, and the score of a null.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     codes: Vec<i8>,
-    /// If it has amounts with codes among them. `range` takes in the codes, so it says little of how large an amount can be.
+    /// Set if the column has amounts and codes. `range` takes in the codes, so it says little of how large an amount
+    /// can be.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     ordinary: Option<Ordinary>,
     /// What its table's description listed under `missing`.

@@ -45,7 +45,7 @@ impl Cohort {
         now.rows().filter_map(|(customer, now)| Some([&earlier.0.get(&customer)?.0[..], now])).collect()
     }
 
-    /// Its customers whom a newer table lacks. Any whom lower keys may have crowded out of that one's sample are left out.
+    /// The sampled customers whom a newer table lacks, but for any whom lower keys may have crowded out of its sample.
     pub fn missing_from(&self, now: &Self) -> impl Iterator<Item = u64> {
         self.0.range(..=now.highest()).map(|(&customer, _)| customer).filter(|it| !now.0.contains_key(it))
     }
@@ -78,9 +78,9 @@ impl Preprocessing {
 
 /// One column's cells, for the customers who have a value both times.
 pub(crate) struct Pairs {
-    /// Before and now, both in the newer bins.
+    /// Each customer's cell before and now, both in the newer bins.
     pub cells: Vec<[u8; 2]>,
-    /// Before, in the bins of that time.
+    /// Each customer's cell before, in the bins of that time.
     pub former: Vec<u8>,
 }
 
@@ -94,14 +94,14 @@ impl Pairs {
         Self { cells, former }
     }
 
-    /// Those who have this cell neither time.
+    /// The pairs in which neither value is this cell.
     pub fn without(&self, cell: u8) -> Self {
         let (cells, former) =
             self.cells.iter().zip(&self.former).filter(|(pair, _)| !pair.contains(&cell)).unzip();
         Self { cells, former }
     }
 
-    /// Before and now.
+    /// The column's distribution before and now.
     pub fn spreads(&self) -> [Spread; 2] {
         [0, 1].map(|side| self.cells.iter().map(|pair| pair[side]).collect())
     }

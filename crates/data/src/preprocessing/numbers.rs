@@ -16,8 +16,9 @@ const SLOTS: usize = 4096;
 pub(crate) struct NumberBins(Vec<(f64, i8)>);
 
 impl NumberBins {
-    /// Also gives the bytes of the sample's [codes](super::codes). Each has a bin of its own, just beyond the others', and
-    /// takes no part in their ranks. The sample must hold no NaN, and is left sorted and finite.
+    /// Fits bins, and also gives the bytes of the sample's [codes](super::codes). Each code has a bin of its own, just
+    /// beyond the others', and takes no part in their ranks. The sample must hold no NaN, and is left sorted and
+    /// finite.
     pub fn fit(sample: &mut [f64]) -> (Self, Vec<i8>) {
         // JSON has no infinities, and adding zero turns -0 into 0.
         sample.iter_mut().for_each(|number| *number = number.clamp(f64::MIN, f64::MAX) + 0.0);

@@ -8,9 +8,9 @@ use super::{
 };
 use crate::Problem;
 
-/// The members in which an event may keep a row.
+/// The keys under which an event may keep its row.
 const WRAPPERS: [&str; 4] = ["payload", "after", "before", "data"];
-/// Those in which it says what happened. DMS has the last within `metadata`.
+/// The keys under which an event says what happened. DMS has the last within `metadata`.
 const KINDS: [&str; 4] = ["op", "op_type", "type", "operation"];
 const DELETED: &str = "__deleted";
 

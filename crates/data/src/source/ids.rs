@@ -36,7 +36,7 @@ pub(crate) struct Ids {
     pub keys: Vec<CustomerKey>,
     /// The position of the first that was written like `42.0`, and that the form has made into `420`.
     pub first_dotted: Option<usize>,
-    /// The position of the first that was written with each.
+    /// For each count of decimals, the position of the first ID that was written with it.
     pub decimals: BTreeMap<Decimals, usize>,
 }
 

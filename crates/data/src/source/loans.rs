@@ -88,7 +88,7 @@ impl LoanBook {
         self.loans.iter().map(|loan| (loan.customer, Month::of(loan.began)))
     }
 
-    /// Each loan's customer, for a [roster of loans](Roster::of_loans).
+    /// Each loan's customer, for a [roster of loans](Roster::of_stored).
     pub fn customers(&self) -> CustomerList {
         self.loans.iter().map(|loan| self.borrowers.customer(Row(loan.line))).collect()
     }

@@ -138,7 +138,7 @@ pub struct Source {
     /// What a [check of its dates](Self::check_dates) has drawn on the way, which spares a fit one reading of the IDs.
     sampled: Arc<OnceLock<lowest::Lowest>>,
     helpers: Option<Arc<dyn Helpers>>,
-    /// If there is any, it is also the `storage`.
+    /// What has been fetched of a remote table, if that is kept. It is then also the `storage`.
     fetched: Option<Arc<Fetched>>,
 }
 
@@ -563,7 +563,7 @@ impl Source {
         self.columns.keys().map(String::as_str).filter(is_feature).collect()
     }
 
-    /// A [`Self::scan_rows`] for whoever takes its keys for customers', and so cannot read a dated table.
+    /// Like [`Self::scan_rows`], for a caller that takes each key for a customer's. It refuses a dated table.
     pub(crate) fn scan(
         &self,
         names: &[&str],
@@ -616,7 +616,7 @@ impl Source {
         Ok(next_row)
     }
 
-    /// Those that every batch is read with: any dates, any marks of changes, and the IDs.
+    /// The columns that every batch is read with: any dates, any marks of changes, and the IDs.
     fn keying_columns(&self) -> impl Iterator<Item = &str> {
         self.date_columns().chain(self.change_marks()).chain([self.description.id()])
     }

@@ -16,14 +16,14 @@ use rayon::prelude::*;
 use super::first_error;
 use crate::{DataError, Scratch};
 
-/// Each is sorted by itself, in memory.
+/// How many piles the records are dealt into. Each is sorted by itself, in memory.
 const PILES: usize = 1024;
 /// So much of each pile stays in memory, so that a small table needs no disk.
 const PIECE_BYTES: usize = 32 << 10;
 
 pub(super) struct Piles<const N: usize> {
     piles: Vec<Mutex<Pile<N>>>,
-    /// It has no name, so not even a crash leaves it behind.
+    /// Holds the piles' full pieces. It has no name, so not even a crash leaves it behind.
     file: OnceLock<File>,
     end: AtomicU64,
 }
@@ -99,7 +99,7 @@ where
     }
 }
 
-/// A sound snapshot has no repeats, and this leaves a sixteenth of its records to sort.
+/// Drops most records that begin like no other. Of a sound snapshot, that leaves a sixteenth to sort.
 fn keep_those_that_may_repeat<const N: usize>(records: &mut Vec<[i64; N]>) {
     let words = records.len().div_ceil(4).next_power_of_two();
     let place = |record: &[i64; N]| ((record[0] as usize / 64) & (words - 1), 1u64 << (record[0] & 63));

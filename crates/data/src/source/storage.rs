@@ -156,7 +156,8 @@ fn stamp(file: &Metadata) -> String {
     format!("{} {}.{}", file.ino(), file.ctime(), file.ctime_nsec())
 }
 
-/// FUSE, SMB and FAT may make the change time up from the other, and one in whole seconds misses a quick second write.
+/// Whether every write changes the file's stamp. FUSE, SMB and FAT may make up the change time from the other one, and
+/// a time in whole seconds misses a quick second write.
 fn has_sure_stamp(file: &File) -> bool {
     /// ext4, XFS, Btrfs, ZFS, tmpfs, overlayfs and NFS.
     const KEEP_CHANGE_TIMES: [u32; 7] =

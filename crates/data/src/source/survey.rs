@@ -18,7 +18,8 @@ const MAX_SOUGHT: usize = 1 << 16;
 
 /// What reading a table showed, short of training on it.
 pub struct Survey {
-    /// In the order of their keys. A dated table has none here, but a [survey of its own](Source::survey_dates).
+    /// The customers, in the order of their keys. A dated table has none here, but [its own
+    /// survey](Source::survey_dates).
     pub customers: CustomerList,
     /// What each feature is read as.
     pub features: Vec<Kind>,

@@ -17,7 +17,7 @@ const MONTHLY_TURNOVER: u64 = 200;
 pub(super) const MATURES_MONTHS: u32 = 12;
 /// A default shows in the members' rows for this many months, in which the customer gets no loan.
 const ARREARS_MONTHS: u32 = 18;
-/// How far it shows, unless the settings say.
+/// How far a default shows in the rows, in standard deviations, unless the settings say.
 const ARREARS: f32 = 1.5;
 /// The share of a factor's variance that passes with the years.
 const PASSING: f32 = 0.3;
@@ -105,7 +105,7 @@ impl World {
     }
 }
 
-/// On the eve of a month.
+/// Whether a default shows in the customer's rows on the eve of this month.
 fn is_in_arrears(loans: &[Application], month: u32) -> bool {
     let defaults = loans.iter().filter_map(|loan| loan.default_month);
     defaults.into_iter().any(|default| (default + 1..=default + ARREARS_MONTHS).contains(&month))

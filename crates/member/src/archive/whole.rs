@@ -166,7 +166,7 @@ impl<'a> Whole<'a> {
         (all[at], neighbours.all(|it| (it.stable() ^ all[at].stable()) & bits != 0))
     }
 
-    /// That customer's [tag](Roster::tag).
+    /// The [tag](Roster::tags) of the customer whom [`Self::read`] has just passed.
     pub fn last_tag(&self) -> Option<[u8; 2]> {
         self.tags.as_chunks().0.get(self.next.checked_sub(1)?).copied()
     }

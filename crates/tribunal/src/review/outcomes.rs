@@ -161,7 +161,7 @@ fn dated(
     Ok(DatedOutcomes { loans, as_of, horizon_months, nulls, last_zero })
 }
 
-/// A mistyped year would otherwise make every young loan count as repaid. `days` must not be empty.
+/// The latest of these days that is no stray, or a mistyped year would age every young loan. `days` must not be empty.
 fn last_before_strays(mut days: Vec<NaiveDate>) -> NaiveDate {
     days.sort_unstable();
     let last = days.len() - 1;

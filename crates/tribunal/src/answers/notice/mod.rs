@@ -136,7 +136,7 @@ struct Notice {
     version: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     product: Option<String>,
-    /// The request's own, or else its product's.
+    /// The request's own cut-off, or else its product's.
     #[serde(skip_serializing_if = "Option::is_none")]
     cutoff: Option<f64>,
     action: Action,
