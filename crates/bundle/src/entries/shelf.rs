@@ -31,7 +31,8 @@ use crate::changes::SignedChanges;
 const LOOSE: &str = "overlay/entries";
 const PACKS: &str = "overlay/packs";
 const MARKS: &str = "overlay/marks";
-/// Where leaders put their claims. It sorts last, since Garage's listings walk the deleted names after their folder.
+/// Where leaders put their claims. Garage's listings walk the deleted names after their folder, so this sorts after the
+/// entries and the bank's own log.
 const CLAIMS: &str = "writer/claims";
 /// What a leader of release 4 left there, if it died in a write, holds rows.
 const FORMER_BALLOTS: &str = "overlay/entries-ballots";

@@ -79,7 +79,8 @@ pub struct Record {
     /// Whether the record has ever been put back from the bank's copy. See [`Self::restored`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_restored: bool,
-    /// The release of the leader that wrote the record, so that programs which meet only here can tell if they may.
+    /// The release of the leader that wrote the record. Programs that meet only in the ledger check by this that their
+    /// releases may run side by side.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub release: Option<String>,
 }

@@ -156,8 +156,8 @@ impl Session {
         Ok(())
     }
 
-    /// Claims room under the limit. The bank could ask two trainers at once, so each writes before it looks, and one
-    /// sees both.
+    /// Claims room under the limit. The bank could ask two trainers at once, so each writes before it looks, and at
+    /// least one sees the other.
     async fn claim(&self, mut lists: Vec<Asked>, limit: u64) -> Result<(), TrainerError> {
         lists.retain(|it| it.verdict == Verdict::Counted && it.new_ids > 0);
         let (book, new) = (&self.home.new_ids.book, lists.iter().map(|it| it.new_ids).sum());

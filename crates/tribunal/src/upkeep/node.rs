@@ -78,9 +78,8 @@ impl Run {
     }
 }
 
-/// A gateway converts a piece of its log every two seconds, and by default the memory for that goes back to the
-/// system after one. On a virtual machine, taking it afresh each time stalled answers for tens of milliseconds.
-/// The same would make `load` late.
+/// Has the allocator keep freed memory for 30 s, and not one. A gateway converts a piece of its log every two seconds,
+/// and on a virtual machine, taking that memory afresh would stall answers, or `load`, for tens of milliseconds.
 #[expect(unsafe_code, reason = "the allocator has no safe way to set an option")]
 pub fn keep_freed_memory() {
     // SAFETY: the option is a number that the allocator only reads, and no other thread has work yet.

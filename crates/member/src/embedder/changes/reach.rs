@@ -19,8 +19,8 @@ use super::{Barred, Draft, MAX_ROSTER_CHANGES, values::Place};
 const REPLY_BATCHES: usize = 512;
 /// A reply looks up at most this many added customers in the table, since each may need a read from the store.
 const REPLY_STRANGERS: usize = 1024;
-/// Additions stop at this many roster changes, so that erasures have room even if two embedders both filled the
-/// intake's.
+/// Additions stop at this many roster changes, so that erasures have room even if two embedders have each let in all
+/// that fits.
 const MAX_WITH_ADDITIONS: usize = MAX_ROSTER_CHANGES / 16 * 15;
 
 pub struct Reach {
@@ -105,7 +105,8 @@ impl Draft<'_> {
         })
     }
 
-    /// Whether this version's table contains all that the gap lost. The bank's never does, since it has no erasures.
+    /// Whether this version's table contains all that the gap lost. Never at the bank, since no table restores an
+    /// erasure.
     fn table_contains(&self, gap: Loss) -> bool {
         !self.home.is_bank && gap.last <= self.table.contains.stated
     }

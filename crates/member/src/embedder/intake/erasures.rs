@@ -137,7 +137,7 @@ impl Intake {
             && pinged.contents.is_some()
             && stored.cursors.keys().all(|&version| version <= pinged.version);
         let others = stored.floors.keys().filter(|_| !is_current);
-        // During a switch the pings may name one too, from a gateway that has yet to read of the switch's end.
+        // During a switch, a gateway that has yet to read of its end may still name a member that has left.
         let is_switching = is_pinged && (pinged.decided.is_some() || pinged.contents.is_none());
         let stays = |member: &&String| !is_switching || self.home.node.charter.member(member).is_some();
         pinged.cursors.keys().chain(others).filter(stays).map(bounds).collect()
