@@ -138,7 +138,7 @@ pub struct Source {
     /// What a [check of its dates](Self::check_dates) has drawn on the way, which spares a fit one reading of the IDs.
     sampled: Arc<OnceLock<lowest::Lowest>>,
     helpers: Option<Arc<dyn Helpers>>,
-    /// If there is any, it is also the `storage`.
+    /// What has been fetched of a remote table, if that is kept. It is then also the `storage`.
     fetched: Option<Arc<Fetched>>,
 }
 
@@ -221,7 +221,7 @@ impl Source {
         Description::find(folder, member)?.open()
     }
 
-    /// The same, by the path of a file, a folder or a description.
+    /// Opens a table on this machine by the path of a file, a folder or a description.
     pub fn at(path: &Path) -> Result<Self, DataError> {
         Description::at(path)?.open()
     }
@@ -417,7 +417,7 @@ impl Source {
         lacking.map_or(Ok(()), |at| Err(self.error(Problem::NoField(fields[at].clone()))))
     }
 
-    /// The same file, as if it did not have some of its columns.
+    /// This table, as if it did not have some of its columns.
     #[must_use]
     pub fn without(mut self, is_left_out: impl Fn(&str) -> bool) -> Self {
         self.columns.retain(|name, _| !is_left_out(name));
@@ -438,7 +438,7 @@ impl Source {
         ignored.chain(left_out).map(|name| (name, alone(name))).collect()
     }
 
-    /// The same file, in which the ID `42.0` is `42`.
+    /// This table, read so that the ID `42.0` is `42`.
     pub(crate) fn with_whole_ids(&self) -> Self {
         let mut source = self.clone();
         source.description.id_form.drops_fraction = true;
@@ -563,7 +563,7 @@ impl Source {
         self.columns.keys().map(String::as_str).filter(is_feature).collect()
     }
 
-    /// A [`Self::scan_rows`] for whoever takes its keys for customers', and so cannot read a dated table.
+    /// Like [`Self::scan_rows`], for a caller that takes each key for a customer's. It refuses a dated table.
     pub(crate) fn scan(
         &self,
         names: &[&str],
@@ -585,7 +585,7 @@ impl Source {
         )
     }
 
-    /// The same for one file, or for some of its text. Returns the number of the row after its last.
+    /// Visits the rows of one file, or of some of its text. Returns the number of the row after its last.
     fn scan_file(
         &self,
         (file, text): (usize, Option<Range<u64>>),
@@ -616,7 +616,7 @@ impl Source {
         Ok(next_row)
     }
 
-    /// Those that every batch is read with: any dates, any marks of changes, and the IDs.
+    /// The columns that every batch is read with: any dates, any marks of changes, and the IDs.
     fn keying_columns(&self) -> impl Iterator<Item = &str> {
         self.date_columns().chain(self.change_marks()).chain([self.description.id()])
     }
