@@ -192,7 +192,7 @@ impl Apply {
         let applied =
             write_whole(&self.out, Readers::Anyone, async |file| grader.apply(&table, file)).await?;
         warn(&applied);
-        eprintln!("wrote the grades of {} customers to {}", applied.rows, self.out.display());
+        eprintln!("wrote the grades of {} rows to {}", applied.rows, self.out.display());
         Ok(())
     }
 

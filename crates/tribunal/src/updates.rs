@@ -156,8 +156,9 @@ impl Submitting {
             in_doubt(&withheld)
         );
         let customers = if rows == 1 { "customer" } else { "customers" };
-        let in_words =
-            format!("{rows} {customers} {done}, as every live gateway shows from revision {revision} on");
+        let in_words = format!(
+            "{rows} {customers} {done}, as every live gateway shows from revision {revision} on (position {position} of the log)"
+        );
         print(
             self.json,
             &json!({ "revision": revision, "rows": rows, "position": position, "unknown": unknown, "unmatched": unmatched }),

@@ -44,6 +44,8 @@ use crate::{
 };
 
 const PACKS_AT_ONCE: usize = 4;
+/// A node that keeps up reads no more entries than this at a time.
+pub(crate) const FEW_ENTRIES: usize = ALWAYS_LOOSE / 4;
 
 /// One version's part of an entry.
 #[derive(Debug)]
@@ -434,5 +436,5 @@ fn check(
         Some(entry)
     };
     // A few entries stay on this thread, and so never wait for a pool that a run is keeping busy.
-    unchecked.into_par_iter().with_min_len(ALWAYS_LOOSE / 4).map(verify).collect()
+    unchecked.into_par_iter().with_min_len(FEW_ENTRIES).map(verify).collect()
 }

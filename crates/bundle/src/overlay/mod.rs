@@ -50,7 +50,7 @@ impl Overlay {
             && !entries.is_empty()
         {
             let apply = move || {
-                entries.into_iter().for_each(|entry| writer.apply(entry));
+                writer.apply_all(entries);
                 writer
             };
             writer = blocking(apply).await;
@@ -85,7 +85,7 @@ impl Overlay {
                 }
                 Err(error) => return Err(error),
             };
-            blocking(move || entries.into_iter().for_each(|entry| writer.apply(entry))).await;
+            blocking(move || writer.apply_all(entries)).await;
         }
     }
 }

@@ -20,12 +20,13 @@ use commit::{
 };
 use model::alerts::Alerts;
 use parking_lot::RwLock;
+use rayon::prelude::*;
 
 use super::cells::{Cells, Column};
 use crate::{
     Bundle, Place, Subject,
     changes::{Change, TABLE, is_withheld},
-    entries::Entry,
+    entries::{Entry, FEW_ENTRIES},
 };
 
 /// The columns before these are the members'. Each of their cells holds a position, and then an embedding.
@@ -34,6 +35,7 @@ const ALERTS: Column = MAX_MEMBERS as Column;
 const ERASED: Column = ALERTS + 1;
 /// The added customers are spread over this many sets, so that a look-up seldom waits for the writer.
 const ADDED_SHARDS: usize = 256;
+const ROWS_PER_TASK: usize = 64;
 const POSITION_BYTES: usize = size_of::<u64>();
 /// Stands in a cell for the position of no row.
 const NO_ROW: u64 = u64::MAX;
@@ -334,6 +336,18 @@ impl Writer {
 
     /// Makes the next snapshot. No earlier one sees any of the entry, and this one sees all of it.
     pub fn apply(&mut self, entry: Entry) {
+        self.apply_in_tasks(entry, usize::MAX);
+    }
+
+    /// Applies entries in order. A node that is catching up uses every core, since each write waits for memory. One that
+    /// keeps up stays on this thread, so that it never waits for a busy pool.
+    pub fn apply_all(&mut self, entries: Vec<Entry>) {
+        let rows_per_task = if entries.len() > FEW_ENTRIES { ROWS_PER_TASK } else { usize::MAX };
+        entries.into_iter().for_each(|entry| self.apply_in_tasks(entry, rows_per_task));
+    }
+
+    /// No row is twice in one list of changes, so a list's rows can be written in any order.
+    fn apply_in_tasks(&mut self, entry: Entry, rows_per_task: usize) {
         while self.earlier.pop_front_if(|snapshot| snapshot.strong_count() == 0).is_some() {}
         let oldest_read = self.earlier.iter().find_map(Weak::upgrade).unwrap_or(self.newest.clone()).revision;
         let Entry { revision, digest, cursors, behind, changes, alerts, .. } = entry;
@@ -359,22 +373,27 @@ impl Writer {
                 }
             }
             next.changed_rows[member.index()] += changes.rows.len() as u64;
-            let mut value = Vec::new();
-            for change in changes.iter() {
+            let rows = Vec::from_iter(changes.iter());
+            rows.par_iter().with_min_len(rows_per_task).for_each_init(Vec::new, |value, change| {
                 value.clear();
                 value.extend(change.position.unwrap_or(NO_ROW).to_le_bytes());
                 value.extend(change.embedding);
-                write((change.row, member.0), &value);
-            }
+                write((change.row, member.0), value);
+            });
         }
         // Most changes leave a customer's alerts as they were, and those take no room.
-        for Change { row, embedding: value, .. } in alerts.iter().flat_map(|alerts| alerts.iter()) {
-            let value = &value[..bundle.layout.alert_bytes()];
-            let sealed = bundle.alerts.place(row).map(|at| next.sealed_alerts(at));
-            let before = next.newest((row, ALERTS), |_, value| Alerts::from_bytes(value)).or(sealed);
-            if before != Some(Alerts::from_bytes(value)) {
-                write((row, ALERTS), value);
-            }
+        for alerts in &alerts {
+            let rows = Vec::from_iter(alerts.iter());
+            rows.par_iter().with_min_len(rows_per_task).for_each(
+                |&Change { row, embedding: value, .. }| {
+                    let value = &value[..bundle.layout.alert_bytes()];
+                    let sealed = bundle.alerts.place(row).map(|at| next.sealed_alerts(at));
+                    let before = next.newest((row, ALERTS), |_, value| Alerts::from_bytes(value)).or(sealed);
+                    if before != Some(Alerts::from_bytes(value)) {
+                        write((row, ALERTS), value);
+                    }
+                },
+            );
         }
         self.earlier.push_back(Arc::downgrade(&self.newest));
         self.newest = next.into();
