@@ -93,8 +93,8 @@ pub async fn watch_disk(hub: &Hub) -> Infallible {
     }
 }
 
-/// A store that does not answer is given the benefit of the doubt. One that is really lost is alike for all coordinators.
-/// While an object that was `found` before is still there, it needs no listing.
+/// Whether the store lacks the served version. One that does not answer gets the benefit of the doubt, since a real
+/// loss is alike for all coordinators. While an object that was `found` before is still there, it needs no listing.
 async fn lacks_served(hub: &Hub, record: &Record, found: &mut Option<String>) -> bool {
     let Some(active) = &record.serving.active else { return false };
     let folder = bundle::folder(active.manifest.contents.run);

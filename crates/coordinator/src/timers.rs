@@ -14,7 +14,7 @@ pub const LEDGER_REREAD: Duration = Duration::from_millis(500);
 /// A leader that wakes may write once before it finds its connection broken. This is too short for another to have led.
 pub const VOUCHES_FOR: Duration = Duration::from_secs(2);
 pub const SHARE_FACTS_EVERY: Duration = Duration::from_secs(2);
-/// While the record and the updates stand still, and no other coordinator has put facts back.
+/// How often facts are shared while the record and the updates stand still, and no other coordinator has put any back.
 pub const SHARE_IDLE_FACTS_EVERY: Duration = Duration::from_secs(30);
 pub const FILE_CHARTERS_EVERY: Duration = Duration::from_mins(1);
 pub const READ_COPIES_EVERY: Duration = Duration::from_hours(1);
@@ -73,7 +73,7 @@ pub const LAGGING_AFTER: Duration = Duration::from_secs(5);
 pub const IDLE_EXCHANGE: Duration = Duration::from_secs(1);
 /// How long the bank's new erasures wait for the members to store them.
 pub const ERASURES_AWAITED_FOR: Duration = Duration::from_secs(2);
-/// How long a version's first entry may wait for the disk. The facts that it has are then missing, as if they were lost.
+/// How long a version's first entry waits for the facts on this disk. After that they count as lost.
 pub const FACTS_ON_DISK_AWAITED_FOR: Duration = Duration::from_secs(20);
 /// How long a run waits for a member that answers, and does not send again the rows whose facts are lost.
 pub const LOST_ROWS_AWAITED_FOR: Duration = Duration::from_secs(300);

@@ -221,13 +221,13 @@ struct Home {
     last_signed: Mutex<[SignedCursor; 2]>,
     store: Store,
     log: UpdateLog,
-    /// When a get last [stood in](idle) for a look at the log.
+    /// When a get last [stood in](idle) for a listing of the log.
     rested: Mutex<Option<Instant>>,
     lack: StoreCheck,
     consent: ConsentNote,
     admissions: Admissions,
     stay: Mutex<StayState>,
-    /// Only the bank's embedders have one.
+    /// Votes on switches and records dismissals. Only the bank's embedders have one.
     voter: Option<Arc<voter::Voter>>,
     versions: Versions,
     gateways: Mutex<Gateways>,
@@ -239,9 +239,9 @@ struct Home {
     questions: watch::Sender<Option<Instant>>,
     /// Held while a question is answered, so that the bank can have only one worked on at a time.
     told: Arc<tokio::sync::Mutex<Told>>,
-    /// The same, for the gateways' questions about the backlog.
+    /// Held while a gateway's question about the backlog is answered, so that only one is worked on at a time.
     listing: Arc<tokio::sync::Mutex<()>>,
-    /// The same, for the exchange of registers.
+    /// Held during a call in the exchange of registers, so that only one is worked on at a time.
     exchanging: Arc<tokio::sync::Mutex<()>>,
     /// The intake has ended, and acknowledges nothing more.
     closed: CancellationToken,

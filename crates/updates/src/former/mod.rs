@@ -41,7 +41,7 @@ const INDEXES: &str = "updates/indexes";
 const AGES: &str = "updates/ages";
 /// So much of the log is in memory at once, and becomes one pack.
 const WINDOW_BYTES: usize = if cfg!(test) { 4 << 10 } else { 8 << 20 };
-const GO_BACK: &str = "see \"From release 4\" in docs/installing.md";
+const GO_BACK: &str = "see \"From an earlier major release\" in docs/installing.md";
 
 /// What the bank needs in order to make records of its former erasures.
 #[derive(Clone)]

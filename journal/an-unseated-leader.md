@@ -1,0 +1,33 @@
+# A healthy leader was unseated
+
+**Problem.** In two rollbacks at 250 million customers, a standby coordinator took the lead from a healthy leader three times. The new leader had to load the versions, so changed rows waited up to 60 s. No log said why.
+
+## The cause
+
+The store's log of calls showed it. While a run is paused, each coordinator writes and deletes 64 KB to see whether the store takes its writes, and a standby that reaches more for 3 s takes over.
+
+- **Both coordinators wrote the same name**, and so did the leader's own watch on the store. Before Garage 2.6 such a write is an upload in parts that is read back. One coordinator's delete then failed the other's upload with 404 or 400, or its reading back, and the write began again.
+- **A write that took over 1.5 s counted as refused.** With five calls of 0.1 to 0.7 s each, that was a toss of a coin. In the 4 s before the first takeover, the leader's writes met two errors and were cut off twice, while the standby's mostly ended in time.
+
+We had suspected the disks, since one coordinator had warned of a hung disk a minute earlier. Neither did at the moments of the takeovers.
+
+| option | outcome |
+|---|---|
+| A smaller write, which needs one call | Rejected. Garage keeps small objects with its metadata, so they succeed on full disks. |
+| Wait 10 s for the write within each measurement | Rejected. The other things that a coordinator reaches would be as stale, and a member's return could then unseat the leader. |
+| **A name for each coordinator, and a write that outlasts measurements** | Chosen. Only a write that fails, or takes the 10 s after which a run calls the store hung, counts against a coordinator. |
+
+**Cost.** A leader whose calls to the store vanish with no error, while the standby's succeed, now gives way 8.5 s later. A standby logs both coordinators' reach when it takes over.
+
+## Two other waits from the same visit
+
+**A roster was fetched twice.** Four embedders fetched nearly all of a 4 GB roster and then began again, so their members' rows waited 43 s. The load belonged to whichever call had first asked for it, and ended when that call gave up. We could not tell from the logs which call that was. The load now belongs to the version, and ends only when the embedder lets go of that.
+
+**A returning gateway applied 14 million changed rows on one core**, in 62 to 106 s. A node that reads many entries at once now writes each entry's rows on all its cores. On eight cores of a busy machine, with 6 million changed rows of 6 million customers, the old and new builds took turns:
+
+| | before | after |
+|---|---|---|
+| until the gateway has loaded, s | 9.2, 9.6, 10.2 | 6.5, 6.8, 6.8 |
+| processor time, s | 13.5, 14.0, 14.7 | 16.8, 18.4, 17.7 |
+
+That is less than we hoped for, and we did not profile the rest. An entry of a few hundred rows for each member gives each core little to do, and reading the next entries does not overlap with applying these.
