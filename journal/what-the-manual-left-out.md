@@ -49,6 +49,7 @@ After a new key, the coordinator signs again each erasure that the bank or two o
 - `restore` refuses a newest snapshot that has less than an earlier one, and lists the snapshots to restore in order.
 - A node remembers its charter in `last-charter.json`, and a gateway its tokens' bursts in `allowances.json`, both in `data_dir`.
 - In a change feed, a mark with `delet` or `remov` in its name holds a flag or a time. A small number among dates is refused, since it may count days, unless it is 0, ±1, ±9999 or one of the table's own codes.
+- A stopped node of any role but trainer and embedder stays listed in the console and in `doctor` for a day.
 
 ## Reading tables
 
@@ -71,6 +72,7 @@ After a new key, the coordinator signs again each erasure that the bank or two o
 - The exceptions of the four tests are in the comments of `crates/data/src/checks/`. Months are compared on 2,048 customers, and [the measurements](joining-dated-histories.md#broken-months) show what that misses.
 - A column that is volatile in either of a member's two TOML files is so in both. The history takes today's `max_loss` unless it states its own. A grader heeds both settings from either table.
 - A dated history is also tested as one table, so dropping over `max_loss` of its rows at once needs accepting.
+- `python3 bench/broken_data.py target/release/tribunal --years 30 --seed 3000` repeats the manual's measurement.
 
 ## Loans, products and fields
 
@@ -122,6 +124,7 @@ After a new key, the coordinator signs again each erasure that the bank or two o
 - A gateway that lacks a member answers `Tribunal-Fail-Over` with 503 while at least half of the running gateways say in the ledger that they lack none. If no other gateway answers, nginx asks again without the header.
 - A gateway that finds a new mirror after being away from the ledger hears the members' floors again, as it does when it starts.
 - If one of the night's idle threads starves for 0.1 s, they all get their ordinary share of the cores back for 5 s.
+- Our clients leave a gateway after eight replies in a row with no full answer, and return to it after one full answer.
 
 ## Stores
 
@@ -140,6 +143,7 @@ After a new key, the coordinator signs again each erasure that the bank or two o
   tribunal-lab campaign --seconds 300 --store /tmp/ceph/store.toml
   bench/ceph.sh down /tmp/ceph
   ```
+- Garage can undo a put if all its servers lose power at once, so nodes keep their own copy for 5 s more.
 
 ## The decision log
 
