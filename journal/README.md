@@ -9,6 +9,7 @@ early model in PyTorch, whose figures are marked as such.
 - [What the fixes of 6.0.0 cost](costs-of-release-6.md): updates, scoring and the loss of a site.
 - [Figures by release](figures-by-release.md): the summaries that earlier manuals gave.
 - [The manual](the-manual.md): what we cut and where it went, and installing as a new user.
+- [What the manual left out](what-the-manual-left-out.md): rules that hold, and that no user acts on.
 - [Where the documents disagreed](where-the-documents-disagreed.md): which line is true, and which no system could keep.
 
 ## The model
@@ -111,6 +112,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Updates at full scale](updates-at-full-scale.md): two runs with 10,000 changed rows a second, what made the first slow, and a restart after a day's changes.
 - [The number at the target](the-number-at-the-target.md): 250 million customers and 100,000 a second on 48 machines, twice, through losses of power, and what missed.
 - [Where the time goes](where-the-time-goes.md): 250 million customers on 49 machines, against the hardware's limits.
+- [A healthy leader was unseated](an-unseated-leader.md): two coordinators probed the store under one name, and slow counted as refused.
 - [Where an answer waits](where-an-answer-waits.md): each part of the slowest requests, and the threads' priorities.
 - [Scaling](scaling.md): from one gateway to fourteen, and what one does past its capacity.
 - [Overload](overload.md): serving the newest first, why refusing at once fails, and what no server can cure.

@@ -26,6 +26,10 @@ These leads were read from the code, or seen only in passing:
 - A gateway's registration that was repeated at another of the ledger's servers can land after the gateway has left. Updates then wait for its dismissal, or for one lease.
 - After an outage of the ledger, a gateway takes any change in the bank's embedders for a new mirror, even a departure. With two members away too, it refuses anchored answers until one is back.
 - A gateway that has lost the ledger is dismissed once another is serving, whether or not that one can reach the members and its log.
+- A large addition that fails, and is never sent again, keeps its room until the next version, or for a day.
+- On a bucket, an idle embedder takes up to 15 s to notice a lost batch other than its newest, and 3 minutes for a pack.
+- An object whose reads a proxy cuts short seven times in a row counts as damaged.
+- If both voting embedders vanish just as a switch is decided, it waits until one is back, or for one lease.
 - J4's halt counts rows that the log has let go of as lacking, so a table that truly returns to a signed version's very bytes can halt.
 - The check for broken data passed four shuffles of 70% of the rows, and two columns out of order, that 6.0.0 halted. A shuffle that passes also lowers the resemblance that later nights must reach.
 
