@@ -26,7 +26,7 @@ const ROOM_POLL: Duration = Duration::from_millis(50);
 /// A file of random bytes beside the log's folders.
 const NAME_FILE: &str = "disk-name";
 
-/// The same for every line that leads to one node's folders, under whichever address and in whichever process.
+/// Names one node's disk, under whichever address and in whichever process it is reached.
 pub type DiskName = u64;
 
 /// Where a node keeps all its segments.
@@ -89,7 +89,7 @@ impl Disk {
     }
 }
 
-/// Drafts do not count, since no converting would free them.
+/// The bytes in a folder, without drafts, since no converting would free those.
 fn bytes_in(folder: &Path) -> u64 {
     let size = |entry: fs::DirEntry| {
         entry.metadata().map_or(0, |found| if found.is_dir() { bytes_in(&entry.path()) } else { found.len() })

@@ -32,7 +32,7 @@ pub struct Decision<'a> {
     pub product: Option<&'a str>,
     /// The cut-off that the request named, or else its product's. There is none if it took the charter's.
     pub cutoff: Option<f64>,
-    /// That cut-off is the product's, so under another version the same request might get another.
+    /// Whether the cut-off is the product's, so that under another version the same request might get another.
     pub is_products_cutoff: bool,
     pub version: Version,
     pub revision: Revision,
@@ -154,7 +154,7 @@ impl<'a> Decision<'a> {
         decoded.context("a decision's record is malformed")
     }
 
-    /// The same, but only for its `customer_id` and `application_id`.
+    /// Takes one record from the front, and decodes only its `customer_id` and `application_id`.
     pub(crate) fn decode_ids(records: &mut &'a [u8]) -> Result<(&'a [u8], Option<&'a [u8]>)> {
         let decoded = match Reader::of_next(records) {
             Some(reader) => reader.ids(),

@@ -44,6 +44,8 @@ use crate::{
 };
 
 const PACKS_AT_ONCE: usize = 4;
+/// A node that keeps up reads no more entries than this at a time.
+pub(crate) const FEW_ENTRIES: usize = ALWAYS_LOOSE / 4;
 
 /// One version's part of an entry.
 #[derive(Debug)]
@@ -60,7 +62,7 @@ pub struct Entry {
     /// The alerts of every added or changed row. The bank signs them as changes, with the alerts and their [`Basis`]
     /// in place of an embedding.
     pub alerts: Vec<VerifiedChanges>,
-    /// Entries from before 7.0.0 have no facts, and have these peaks in their place.
+    /// Whether the entry is from before 7.0.0. Those have no facts, and have `former_peaks` in their place.
     pub is_without_facts: bool,
     pub former_peaks: Vec<FormerPeak>,
 }
@@ -259,8 +261,8 @@ impl Reader {
         Some(first.0.max(self.revision.next().0)..=head.revision.0).filter(|it| !it.is_empty())
     }
 
-    /// Spares it a read of those that it is [lacking](Self::lacking). They may come from anywhere, since they are dropped
-    /// unless their digests lead to the head's. Returns how many of them it could parse.
+    /// Gives the reader copies of the entries that it is [lacking](Self::lacking), to spare it the store. They may come
+    /// from anywhere, since they are dropped unless their digests lead to the head's. Returns how many it could parse.
     pub async fn hand_copies(&mut self, head: &Head, copies: Vec<Bytes>) -> usize {
         let Some(revisions) = self.lacking(head).filter(|_| !copies.is_empty()) else { return 0 };
         let base = self.base.clone();
@@ -434,5 +436,5 @@ fn check(
         Some(entry)
     };
     // A few entries stay on this thread, and so never wait for a pool that a run is keeping busy.
-    unchecked.into_par_iter().with_min_len(ALWAYS_LOOSE / 4).map(verify).collect()
+    unchecked.into_par_iter().with_min_len(FEW_ENTRIES).map(verify).collect()
 }

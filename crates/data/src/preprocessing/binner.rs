@@ -48,9 +48,9 @@ pub(crate) struct ColumnBinner<'a> {
     extent: Extent,
     /// The values that it last met, and their bytes.
     dictionary: Option<(Weak<dyn Array>, Vec<u8>)>,
-    /// Their [marks](Column::far_marks).
+    /// The [marks](Column::far_marks) of the dictionary's values.
     far_marks: Option<Vec<u8>>,
-    /// Among all the numbers that it has binned.
+    /// How many of all the numbers that it has binned are far out.
     pub far: Far,
     /// What it has made since this was last emptied.
     pub bytes: Vec<u8>,
@@ -288,7 +288,7 @@ impl RowBinner {
         doubts_from(&ids, self.preprocessing.columns.iter().zip(tallies))
     }
 
-    /// The same, if each row had been sent alone.
+    /// Each row's [doubts](Self::doubts), as if it had been sent alone.
     pub(crate) fn doubts_of_each(&self, rows: &Rows) -> Vec<Vec<Doubt>> {
         let tally_of = |column, index, cells: &Cells| {
             let mut tally = Tally::default();
