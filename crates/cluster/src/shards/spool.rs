@@ -1,10 +1,9 @@
 use std::{fs::File, io, path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
-use charter::Digest;
 use data::Scratch;
 
-use super::{mapped, room::SMALL_BYTES};
+use super::room::SMALL_BYTES;
 use crate::{blocking, cache::Cache, pacing, store::StoreError};
 
 /// Collects something for every customer, piece by piece. Like a joined object, a large result lies in a file with no
@@ -16,9 +15,6 @@ pub struct Spool {
     rest: Vec<u8>,
     has_failed: bool,
     is_paced: bool,
-    name: Option<Digest>,
-    /// An earlier result of that name, and how many bytes have been pushed. So far it has the same ones.
-    twin: Option<(Bytes, usize)>,
 }
 
 impl Spool {
@@ -26,47 +22,16 @@ impl Spool {
         Self { dir: cache.spill_dir(), is_paced: cache.is_paced(), ..Self::in_memory() }
     }
 
-    /// It writes nothing if it gets the very bytes that an earlier spool of this name did, whose result is still in use.
-    pub fn named(cache: &Cache, name: Digest) -> Self {
-        Self { name: Some(name), twin: mapped::find(name).map(|twin| (twin, 0)), ..Self::new(cache) }
-    }
-
     pub fn in_memory() -> Self {
-        Self {
-            dir: None,
-            file: None,
-            written: 0,
-            rest: Vec::new(),
-            has_failed: false,
-            is_paced: false,
-            name: None,
-            twin: None,
-        }
+        Self { dir: None, file: None, written: 0, rest: Vec::new(), has_failed: false, is_paced: false }
     }
 
     #[expect(clippy::len_without_is_empty, reason = "nobody asks")]
     pub fn len(&self) -> usize {
-        self.written + self.rest.len() + self.twin.as_ref().map_or(0, |(_, same)| *same)
+        self.written + self.rest.len()
     }
 
     pub async fn push(&mut self, piece: &[u8]) {
-        match &mut self.twin {
-            Some((twin, same)) if twin[*same..].starts_with(piece) => *same += piece.len(),
-            _ => {
-                self.leave_twin().await;
-                self.append(piece).await;
-            }
-        }
-    }
-
-    async fn leave_twin(&mut self) {
-        let Some((twin, same)) = self.twin.take() else { return };
-        for piece in twin[..same].chunks(SMALL_BYTES) {
-            self.append(piece).await;
-        }
-    }
-
-    async fn append(&mut self, piece: &[u8]) {
         self.rest.extend_from_slice(piece);
         if self.rest.len() > SMALL_BYTES {
             self.write().await;
@@ -92,17 +57,6 @@ impl Spool {
     }
 
     pub async fn finish(mut self) -> Result<Bytes, StoreError> {
-        if let Some((twin, _)) = self.twin.take_if(|(twin, same)| twin.len() == *same) {
-            return Ok(twin);
-        }
-        self.leave_twin().await;
-        match self.name {
-            Some(name) => Ok(mapped::offer(name, self.join().await?)),
-            None => self.join().await,
-        }
-    }
-
-    async fn join(mut self) -> Result<Bytes, StoreError> {
         if self.file.is_some() {
             self.write().await;
         }
@@ -140,24 +94,6 @@ mod tests {
             spool.has_failed |= sound_writes == 1;
             spool.push(&pieces[1]).await;
             assert!(spool.finish().await.unwrap() == pieces.concat());
-        }
-    }
-
-    #[tokio::test]
-    async fn a_result_is_shared_only_with_a_spool_that_got_the_same_bytes() {
-        let dir = tempfile::tempdir().unwrap();
-        let store = crate::store::Store::open(&crate::store::StoreConfig::folder(dir.path())).unwrap();
-        let (cache, large) = (Cache::open(dir.path(), store).unwrap(), vec![1; SMALL_BYTES + 1]);
-        let ending_with = async |end: &[u8]| {
-            let mut spool = Spool::named(&cache, Digest::of(b"name"));
-            spool.push(&large).await;
-            spool.push(end).await;
-            spool.finish().await.unwrap()
-        };
-        for end in [&b"ab"[..], b"ax", b"a", b"abc"] {
-            let (first, second) = (ending_with(b"ab").await, ending_with(end).await);
-            assert!(second == [&large, end].concat());
-            assert_eq!(first.as_ptr() == second.as_ptr(), end == b"ab");
         }
     }
 }

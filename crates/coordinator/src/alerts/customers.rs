@@ -107,7 +107,7 @@ impl LivesByPosition {
     pub fn customer(&self, stable: u64, position: u64) -> Customer {
         let (count, mut erased) = (self.erasures.count(), self.erased.lock());
         if erased.0 != count {
-            *erased = (count, self.erasures.lives_among(|_| true));
+            *erased = (count, self.erasures.lives());
         }
         let life = erased.1.get(&stable).map_or(Life::EMPTY, |(key, _)| self.erasures.life_at(key, position));
         Customer { stable, life: life_tag(life) }

@@ -103,11 +103,11 @@ impl Erasures {
         Life::after(held.register.of(customer).iter().filter(|it| it.bounds_at(bank).ends < position))
     }
 
-    /// By their stable keys, the key and the present life of the chosen customers who have been erased. This blocks.
-    pub fn lives_among(&self, is_chosen: impl Fn(u64) -> bool) -> BTreeMap<u64, (CustomerKey, Life)> {
+    /// By their stable keys, the key and the present life of the customers who have been erased. This blocks.
+    pub fn lives(&self) -> BTreeMap<u64, (CustomerKey, Life)> {
         let held = self.held.borrow();
         let all = held.register.customers().map(|it| (it.fingerprint(&<_>::default()).stable(), *it));
-        all.filter(|it| is_chosen(it.0)).map(|(stable, it)| (stable, (it, held.register.life(&it)))).collect()
+        all.map(|(stable, it)| (stable, (it, held.register.life(&it)))).collect()
     }
 
     /// By member, how many erasures it has under a former key of the bank's that the bank has not signed again.

@@ -182,11 +182,7 @@ impl Attempt<'_> {
     async fn orders(&self, doubted: &[String], clearance: Option<Clearance>) -> Arc<Orders> {
         let erasures = self.leader.hub.overlay.erasures.clone();
         let erased = move || {
-            erasures
-                .lives_among(|_| true)
-                .into_iter()
-                .map(|(stable, (_, life))| (stable, life_tag(life)))
-                .collect()
+            erasures.lives().into_iter().map(|(stable, (_, life))| (stable, life_tag(life))).collect()
         };
         Arc::new(Orders {
             doubted: doubted.iter().filter_map(|name| self.charter().member(name)).collect(),

@@ -80,10 +80,6 @@ impl Comparison {
         self.latest.extend(rows.customers().map(|customer| customer.key()).zip(updates));
     }
 
-    pub fn erase(&mut self, customer: &CustomerKey) {
-        self.latest.remove(customer);
-    }
-
     /// The customers for whom the table has something else than their latest update. It is read only if there is one.
     pub fn differing(mut self, table: &Source) -> Result<Vec<CustomerKey>, DataError> {
         if self.latest.is_empty() {

@@ -164,11 +164,6 @@ impl Examined {
             || &embeddings[row.0 as usize * (embeddings.len() / rows)..][..embeddings.len() / rows];
         boundaries.iter().any(|(of, boundary)| *of == number && boundary.outliers(embedding()).is_empty())
     }
-
-    /// Whether the member holds a record of this customer.
-    pub fn holds(&self, row: Row) -> bool {
-        self.records.holds(row.0 as usize)
-    }
 }
 
 /// What the examination needs to know of the charter and the run.

@@ -54,10 +54,6 @@ impl<K: Key, V: Send + Sync> ShardedMap<K, V> {
         self.parts.get(key.part())?.get(key)
     }
 
-    pub fn is_unwritten(&self) -> bool {
-        self.parts.is_empty()
-    }
-
     pub fn into_keys(self) -> impl Iterator<Item = K> {
         self.parts.into_iter().flat_map(HashMap::into_keys)
     }
