@@ -118,11 +118,6 @@ impl Layer {
         }
     }
 
-    /// The verdict to serve. There is none if two members are missing.
-    pub fn judge(&self, missing: MemberSet, alerts: Alerts, outputs: &[f32]) -> Option<Verdict> {
-        self.serve(self.full(outputs), missing, alerts)
-    }
-
     pub(crate) fn serve(&self, full: Verdict, missing: MemberSet, alerts: Alerts) -> Option<Verdict> {
         match &self.rules {
             Rules::Panels(..) => PanelRule::serve(full, missing, alerts),

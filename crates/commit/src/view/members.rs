@@ -53,8 +53,6 @@ pub struct Ping {
     /// Each with the member's own signature, which is for an earlier number if a rollback did without this member, and
     /// with how far the member's log has been applied to it.
     pub versions: Vec<(Version, SignedVersion, LogCursor)>,
-    /// The revision that the first of the versions has reached.
-    pub revision: Revision,
     /// How far the first version's backlog reaches.
     pub listed: LogCursor,
     /// How far the member's log had come, by what was served and by its embedders' word.
@@ -199,7 +197,6 @@ impl<S: Loaded> Viewer<S> {
             };
             let applied = snapshot.applied(place);
             if ping.versions.is_empty() {
-                ping.revision = snapshot.progress().revision;
                 ping.listed = seat.backlog.listed(applied).cloned().unwrap_or_default();
             }
             ping.versions.push((number, seat.signed.clone(), applied.cursor.clone()));

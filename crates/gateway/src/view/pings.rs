@@ -253,7 +253,6 @@ fn request(
         gateway: if ping.is_serving { views.node.name.clone() } else { String::new() },
         versions: ping.versions.iter().map(|(_, signed, _)| signed.into()).collect(),
         cursors: ping.versions.iter().map(|(_, _, cursor)| cursor.to_bytes().into()).collect(),
-        revision: ping.revision.0,
         listed: ping.listed.to_bytes().into(),
         shown: ping.shown.map(|it| it.to_bytes().into()).into(),
         served: (agreed.floor != Some(digest)).then(|| floor.into()),

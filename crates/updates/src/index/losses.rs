@@ -18,8 +18,7 @@ pub struct WriteOff {
     pub loss: Loss,
     /// Their rows are left to the member's next table.
     pub in_table: bool,
-    /// The batch that records the write-off, and its position.
-    pub note: BatchId,
+    /// The position of the batch that records the write-off.
     pub position: u64,
 }
 
@@ -167,10 +166,10 @@ impl Index {
 
     /// The write-offs whose batches are still missing, the oldest first.
     pub fn write_offs(&self) -> Vec<WriteOff> {
-        let write_offs = self.losses.notes.iter().filter_map(|(&(position, note, _), (kind, batches))| {
+        let write_offs = self.losses.notes.iter().filter_map(|(&(position, ..), (kind, batches))| {
             let &Note::WrittenOff { in_table } = kind else { return None };
             let batches = batches.among(&self.losses.written_off).without(&self.held);
-            Some(WriteOff { loss: batches.positions()?, batches, in_table, note, position })
+            Some(WriteOff { loss: batches.positions()?, batches, in_table, position })
         });
         write_offs.collect()
     }
