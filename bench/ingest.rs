@@ -81,7 +81,7 @@ async fn main() -> Result<()> {
     let bins = Preprocessing::fit(&source, false)?;
     watch.lap("fit")?;
     let (mut sorted, _) =
-        SortedFile::read_with_digest(&source, &bins, scratch.path(), &AtomicBool::default())?;
+        SortedFile::read_joined(&source, &bins, None, scratch.path(), &AtomicBool::default())?;
     watch.lap("bin")?;
     if env::var_os("COMPARE").is_some() {
         for (stage, one_cell_in) in [("compare_few", 20), ("compare_all", 1)] {

@@ -240,17 +240,7 @@ impl SortedFile {
         scratch: &Path,
         cancelled: &AtomicBool,
     ) -> Result<Self, DataError> {
-        Ok(Self::read_with_digest(source, preprocessing, scratch, cancelled)?.0)
-    }
-
-    /// Like [`Self::read`], but also returns [`Source::digest`].
-    pub fn read_with_digest(
-        source: &Source,
-        preprocessing: &Preprocessing,
-        scratch: &Path,
-        cancelled: &AtomicBool,
-    ) -> Result<(Self, Digest), DataError> {
-        Self::read_joined(source, preprocessing, None, scratch, cancelled)
+        Ok(Self::read_joined(source, preprocessing, None, scratch, cancelled)?.0)
     }
 
     /// Reads a table with its digest, as [`Self::read`] does. A dated one keeps only the rows that `join` picks.

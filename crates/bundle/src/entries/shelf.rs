@@ -56,17 +56,7 @@ pub struct Stored {
 }
 
 impl Stored {
-    /// Signs an entry that has no facts.
     pub fn sign(
-        place: (Revision, Digest),
-        summary: Summary,
-        parts: Vec<wire::EntryPart>,
-        secret: &Secret,
-    ) -> Self {
-        Self::sign_with_facts(place, summary, (parts, &[]), secret)
-    }
-
-    pub fn sign_with_facts(
         (revision, previous): (Revision, Digest),
         summary: Summary,
         (parts, facts): (Vec<wire::EntryPart>, &[Bytes]),

@@ -30,7 +30,7 @@ fn base(version: u64) -> Arc<Base> {
 fn after(head: &Head, firsts: &[(u64, u64)]) -> Stored {
     let firsts = firsts.iter().map(|&(version, first)| (Version(version), Revision(first))).collect();
     let summary = Summary { firsts, ..Summary::default() };
-    Stored::sign((head.revision.next(), head.digest), summary, Vec::new(), &secret("bank"))
+    Stored::sign((head.revision.next(), head.digest), summary, (Vec::new(), &[]), &secret("bank"))
 }
 
 async fn extend(shelf: &Shelf, head: &mut Head, through: u64, firsts: &[(u64, u64)]) -> Option<HeldClaim> {
@@ -74,7 +74,7 @@ async fn copies_spare_a_reader_the_store_and_wrong_ones_are_passed_over() {
     let forged = Stored::sign(
         (Revision(2), first.head.digest),
         second.head.summary.clone(),
-        Vec::new(),
+        (Vec::new(), &[]),
         &secret("telecom"),
     );
     let read_with = async |copies: &[&Stored]| {
@@ -151,8 +151,12 @@ async fn an_old_ledger_and_a_damaged_or_forged_entry_lower_no_floor() {
             let (last, floors) =
                 (heads.last().unwrap(), [("telecom".into(), charter::CursorSet::converted(floor))].into());
             let summary = Summary { floors, ..Summary::default() };
-            let entry =
-                Stored::sign((last.revision.next(), last.digest), summary, Vec::new(), &secret(signer));
+            let entry = Stored::sign(
+                (last.revision.next(), last.digest),
+                summary,
+                (Vec::new(), &[]),
+                &secret(signer),
+            );
             assert!(shelf.write(None, &entry).await.unwrap().is_some());
             heads.push(entry.head);
         }

@@ -80,10 +80,6 @@ impl Lease {
         self.ballot.as_ref().map_or(self.until.unwrap_or_default(), Ballot::until)
     }
 
-    pub fn remaining(&self, now: Moment) -> Duration {
-        self.until().since(now)
-    }
-
     pub fn version(&self) -> Option<Version> {
         self.active.map(|(version, _)| version)
     }

@@ -209,7 +209,7 @@ fn a_gateway_goes_on_without_lost_writes_only_if_the_banks_store_lacks_them_too(
     assert_eq!(lease.observe(&backup, reading, None), Err(Disbelief::NeedsCopy));
     assert_eq!(lease.observe(&backup, reading, Some(&copy(&repaired))), Err(Disbelief::BehindCopy));
     assert_eq!(lease.observe(&backup, reading, Some(&copy(&backup))), Ok(()));
-    assert_eq!(lease.remaining(at(3)), LEASE);
+    assert_eq!(lease.until().since(at(3)), LEASE);
 }
 
 #[test]

@@ -175,7 +175,7 @@ impl Replica {
                     stored.push(examined.stored_batch);
                 }
             }
-            (Stored::sign_with_facts((revision, previous), summary, (parts, &stored), &secret), stored)
+            (Stored::sign((revision, previous), summary, (parts, &stored), &secret), stored)
         })
         .await
     }

@@ -222,7 +222,7 @@ fn csv_is_cut_into_stretches_only_where_they_give_the_same_rows() {
         assert_eq!((cut.stretches().len(), cells.len()), (stretches, 4_500));
         assert_eq!(Preprocessing::fit(&cut, true).unwrap(), bins);
         let (file, digest) =
-            SortedFile::read_with_digest(&cut, &bins, export.0.path(), &false.into()).unwrap();
+            SortedFile::read_joined(&cut, &bins, None, export.0.path(), &false.into()).unwrap();
         assert!(file.cells_of(&cells.keys().copied().collect()).unwrap() == cells);
         assert_eq!(digest, whole.digest().unwrap());
     }
@@ -285,7 +285,7 @@ fn a_remote_table_is_fetched_once_and_has_the_digest_of_its_pieces() {
         let source = source.fetched_once();
         assert_eq!(Preprocessing::fit(&source, true).unwrap(), expected);
         let (_, digest) =
-            SortedFile::read_with_digest(&source, &expected, scratch.path(), &false.into()).unwrap();
+            SortedFile::read_joined(&source, &expected, None, scratch.path(), &false.into()).unwrap();
         assert_eq!(digest, Digest::of_json(&pieces));
         let reads = remote.1.lock().unwrap();
         assert!(

@@ -364,7 +364,7 @@ async fn plant_entry(scene: &Scene, bank: &str, payroll: Option<&str>) {
             changes: Some((&signed.unwrap()).into()),
         });
     }
-    let entry = Stored::sign((head.revision.next(), head.digest), summary, parts, &secret(bank));
+    let entry = Stored::sign((head.revision.next(), head.digest), summary, (parts, &[]), &secret(bank));
     let store = Store::open(&scene.cluster.operator_config().unwrap().store).unwrap();
     assert!(Shelf(store).write(None, &entry).await.unwrap().is_some());
 }
