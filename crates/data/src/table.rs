@@ -7,7 +7,7 @@ use safetensors::Dtype;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    DataError, MISSING, Preprocessing, SHARD_ROWS,
+    DataError, MISSING, Preprocessing, SHARD_ROWS, prefetch,
     preprocessing::{Layout, has_record},
     tensor::Tensor,
 };
@@ -110,12 +110,12 @@ impl Table {
         for (index, inputs) in out.chunks_exact_mut(self.inputs().max(1)).enumerate() {
             if is_scattered && index % PAGE_WALK_ROWS == 0 {
                 let soon = rows[index..].iter().skip(PREFETCH_ROWS).take(PAGE_WALK_ROWS);
-                soon.filter_map(|&row| self.unchecked(row).0.first()).for_each(prefetch);
+                soon.map(|&row| self.unchecked(row).0.first()).for_each(prefetch);
             }
             if is_scattered && let Some(&ahead) = rows.get(index + PREFETCH_ROWS) {
                 let (cells, checksum) = self.unchecked(ahead);
-                checksum.into_iter().for_each(prefetch);
-                cells.iter().step_by(CACHE_LINE_BYTES).chain(cells.last()).for_each(prefetch);
+                prefetch(checksum);
+                cells.iter().step_by(CACHE_LINE_BYTES).chain(cells.last()).map(Some).for_each(prefetch);
             }
             self.layout.decode(self.checked(rows[index], &mut copy), inputs);
         }
@@ -166,14 +166,3 @@ impl Table {
         (&shard.cells[row * self.columns..][..self.columns], shard.checksums.as_ref().map(|all| &all[row]))
     }
 }
-
-#[cfg(target_arch = "x86_64")]
-#[expect(unsafe_code, reason = "safe Rust has no prefetch")]
-fn prefetch<T>(value: &T) {
-    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-    // SAFETY: every x86-64 processor has SSE, and a prefetch changes nothing that a program can see.
-    unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast()) }
-}
-
-#[cfg(not(target_arch = "x86_64"))]
-fn prefetch<T>(_: &T) {}
