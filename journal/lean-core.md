@@ -91,3 +91,54 @@ The load average passed 400 meanwhile, and 4.7% of the requests went unanswered,
 
 - We profiled an incremental build, which inlines nothing across its 256 units. Even `Deref` showed as a function.
 - Telling `h2` that the socket writes no vectors also makes hyper copy every HTTP/1.1 body into a buffer of its own, which no quota counts. So the listener insists on vectors there.
+
+## The size of the source at 7.0.0
+
+`crates/*/src` was to stay under 142,000 lines. **That was missed by about 12,000.** A search for what could go without changing any behaviour found 122 lines.
+
+| lines of Rust | 6.0.0 | 7.0.0, before the search | growth |
+|---|---|---|---|
+| code | 96,375 | 109,182 | 12,807 |
+| comments | 12,426 | 14,234 | 1,808 |
+| blank | 11,980 | 13,466 | 1,486 |
+| tests and their simulations, with their own comments and blanks | 15,092 | 17,037 | 1,945 |
+| all | 135,873 | 153,919 | 18,046 |
+
+The growth, with each file counted whole under the feature that it mostly serves:
+
+| feature | lines |
+|---|---|
+| dated histories, loans, products, vintages and earlier weights | 4,800 |
+| one writer for each log, and quicker changed rows and backlogs | 3,600 |
+| change feeds, more kinds of export, and the tests of broken data | 2,600 |
+| stores, backups, etcd, `doctor` and the operator's notices | 1,800 |
+| the tail of the answers' latency, and the client's lanes | 1,600 |
+| the mirrors' votes and dismissals | 1,300 |
+| the limit on new IDs | 1,100 |
+| one rule for alerts, less the files that it replaced | 100 |
+| everything else | 1,100 |
+
+### How we looked, and what went
+
+The compiler does not report a library's unused `pub` items. So a script made all the program's crates into modules of one binary, in which it does. A second pass marked every field, variant and function as deprecated, which lists each use.
+That showed fields that are never read or never set, and arguments that never vary. We also compared all functions for likeness, and listed those that had lost callers since 6.0.0. We did not measure coverage, so a branch that can never be taken may remain.
+
+| what went | lines |
+|---|---|
+| What only the former alerts and the rule for moving on had used. Most of it let two spools share a result, and tested that | 81 |
+| Three wrappers that only tests called | 20 |
+| A second copy of `prefetch` | 11 |
+| A ping's `revision`, which no embedder read, and one more field and method | 10 |
+
+We had expected thousands. But the claims of IDs and of room, the peak files and the fence had each been deleted with the change that replaced them, and what still names them reads 6.0.0's stores. Apart from boilerplate, no two functions of over twelve lines were alike.
+
+### What it would take to remove more
+
+| option | lines at most | why not now |
+|---|---|---|
+| Move the 48 items that only tests, benchmarks and the lab call | 330 | They would only lie elsewhere. |
+| Drop the readers of earlier releases, in the files called `former` and `upgrade` | 1,700 | What users stored must open. |
+| One store of dated rows for a member's `archive`, `strangers` and `waiting.rs` | a part of 2,060 | It needs a new stored format, and a reader for the three old ones. |
+| Ship the trial's tools, `local`, `load`, `check` and `synth`, as a second program | 6,100 | Members would review less, but the commands are public, and the count would be the same. |
+
+Even the first three together leave about 150,000. So 142,000 can only be had by dropping features of about the size of the first three rows of growth, or by not counting tests, without which there are 136,900.
