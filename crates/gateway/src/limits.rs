@@ -110,8 +110,13 @@ pub const LEDGER_REREAD: Duration = Duration::from_secs(1);
 /// In a switch, reads of the ledger overlap while requests wait. They begin this far apart, up to so many at once.
 pub const SWITCH_READ_SPACING: Duration = Duration::from_millis(3);
 pub const MAX_SWITCH_READS: usize = 64;
-/// Questions to a voter that has yet to answer begin this far apart.
+/// Questions to a voter that has yet to answer begin this far apart, up to so many at once.
 pub const VOTE_SPACING: Duration = Duration::from_millis(1);
+pub const MAX_VOTES_IN_FLIGHT: usize = 36;
+const _: () = assert!(
+    MAX_VOTES_IN_FLIGHT + MAX_PINGS_IN_FLIGHT < cluster::quota::CALLS_AT_ONCE,
+    "votes share a channel with the pings, and with one call to record a cursor"
+);
 /// How long a reply that names the version, and is not logged, waits for word from a mirror or the ledger.
 pub const CONFIRMATION_AWAITED_FOR: Duration = Duration::from_secs(1);
 /// A decided switch that has stood for this long is finished by a gateway. A standby coordinator takes over sooner.

@@ -22,7 +22,7 @@ use tonic::{
 use tower::{Service, ServiceExt};
 
 use crate::{
-    quota::{Account, Resource, UNREAD_CALL_BYTES, UNREAD_CALLS, meter::holding},
+    quota::{Account, QUEUED_CALLS, Resource, UNREAD_CALL_BYTES, UNREAD_CALLS, meter::holding},
     wire::MAX_MESSAGE_BYTES,
 };
 
@@ -51,17 +51,21 @@ impl Channel {
         connect: impl FnOnce(Endpoint) -> transport::Channel,
     ) -> Self {
         let closed = CancellationToken::new();
+        // tonic holds one call besides those in its buffer.
+        let endpoint = endpoint.buffer_size(account.is_some().then_some(QUEUED_CALLS - 1));
         let inner = connect(endpoint.executor(UntilClosed(closed.clone())));
         let quota = account.map(|account| (account, Arc::new(Semaphore::new(UNREAD_CALLS))));
         Self { inner, shared: Arc::new(Shared { quota, _close: closed.drop_guard() }) }
     }
 
     async fn send(self, request: Request<Body>) -> Result<Response<Body>, transport::Error> {
-        let (Self { inner, shared }, (head, mut body)) = (self, request.into_parts());
+        let (Self { mut inner, shared }, (head, mut body)) = (self, request.into_parts());
+        // While there is no connection, calls wait here and take no room, since the server cannot read them yet.
+        inner.ready().await?;
         if let Some((account, room)) = &shared.quota {
             body = counted(body, account, room).await;
         }
-        let mut reply = inner.oneshot(Request::from_parts(head, body)).await?;
+        let mut reply = inner.call(Request::from_parts(head, body)).await?;
         make_harmless(reply.headers_mut());
         Ok(reply.map(|body| {
             Body::new(body.map_frame(move |mut frame| {

@@ -162,9 +162,15 @@ pub const EXCHANGED_BYTES: Rate = Rate::per_second(2 << 20).with_burst(1 << 30);
 /// Exceeding it is no breach, because a proxy in front of an honest member's dead nodes has the same effect.
 const DIALS: Rate = Rate::per_second(100).with_burst(256);
 
-/// The requests on one channel that its server has yet to read. Further calls wait. An honest server leaves a
-/// gateway's 16 pings unread at most, while it is paused.
+/// The requests on one channel that its server has yet to read. Further calls wait.
 pub(crate) const UNREAD_CALLS: usize = 64;
+
+/// The calls that a channel queues while it connects. They count as unread until the attempt ends, even if their callers
+/// have given up.
+pub(crate) const QUEUED_CALLS: usize = 8;
+
+/// A caller that has more calls than this under way on one channel may get an honest server named for unread calls.
+pub const CALLS_AT_ONCE: usize = UNREAD_CALLS - QUEUED_CALLS;
 
 /// A request counts as one call more for each of these that it holds.
 pub(crate) const UNREAD_CALL_BYTES: usize = 2 << 20;

@@ -217,6 +217,36 @@ async fn a_member_that_answers_without_reading_is_named_and_sent_no_more() {
 }
 
 #[tokio::test]
+async fn a_member_that_lets_no_call_begin_is_named_though_each_is_given_up() {
+    let allow_no_streams = |stream| [frame(SETTINGS, 0, 0, &[0, 3, 0, 0, 0, 0]), success(stream)].concat();
+    let hostile = Hostile::start(65_535, allow_no_streams);
+    let client = hostile.client();
+    client.clone().ping(PresenceRequest::default()).await.unwrap();
+    let give_up = async || {
+        timeout(Duration::from_millis(1), client.clone().ping(PresenceRequest::default())).await.ok();
+    };
+    assert!(hostile.calls_until_named(Resource::UnreadCalls, 300, give_up).await.is_some());
+}
+
+#[tokio::test]
+async fn a_member_is_not_named_for_calls_that_wait_for_a_connection() {
+    for are_given_up in [true, false] {
+        // A node that is starting has its port before it accepts connections.
+        let (gateway, (_listener, address)) = (Consortium::new().identity(GATEWAY), listen_anywhere());
+        let client = EmbedderClient::new(net::channel(&gateway, &address.to_string(), EMBEDDER).unwrap());
+        let mut waiting = Vec::new();
+        for _ in 0..300 {
+            let mut client = client.clone();
+            let mut call = Box::pin(async move { client.ping(PresenceRequest::default()).await });
+            assert!(futures::poll!(&mut call).is_pending());
+            tokio::task::yield_now().await;
+            waiting.extend((!are_given_up).then_some(call));
+        }
+        assert!(!is_named(&gateway, Resource::UnreadCalls), "given up: {are_given_up}");
+    }
+}
+
+#[tokio::test]
 async fn large_requests_that_are_never_read_count_by_their_size() {
     let hostile = Hostile::start(1, success);
     let wanted = ChangesWanted { roster_changes: vec![0; 15 << 20].into(), ..Default::default() };

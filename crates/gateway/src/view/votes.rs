@@ -34,7 +34,7 @@ impl Views {
                 self.votes_wanted[nth].notified().await;
             };
             tokio::select! {
-                () = wanted, if questions.len() < limits::MAX_SWITCH_READS => {
+                () = wanted, if questions.len() < limits::MAX_VOTES_IN_FLIGHT => {
                     let question = self.viewer.lock().lease().ballot().and_then(|it| it.question(nth));
                     questions.extend(question.map(|(voter, begun)| self.ask(voter, begun)));
                     due = Instant::now() + limits::VOTE_SPACING;
