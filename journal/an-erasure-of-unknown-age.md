@@ -4,13 +4,13 @@
 
 **What they were.** All 41 were for three customers, each after a loss of power at every machine. Each customer's own erasure had been acknowledged before the embedders came back, was not yet served, and was 14 to 35 s old. The same three got 29 refusals inside batches.
 
-We also read the kept replies about added customers, for 75 s after each of the six such faults. Nobody else was refused with a member missing. 602 were degraded, and each of those customers had a waiting update of their own, at the bank or at every member that was named. For 106 of them, those updates were from before the restart. The replies about the sealed roster's customers were not kept. The audit found no such refusal among them, but it does not check why an answer is degraded.
+We also read the kept replies about added customers, for 75 s after each of the six such faults. Nobody else was refused with a member missing. 602 were degraded, and each of those customers had a waiting update of their own, at the bank or at every member that was named. For 106 of them, those updates were from before the restart. The replies about the sealed roster's customers were not kept. The audit found no such refusal among them, but it does not ask why an answer is degraded just after a fault.
 
 **Cause.** An embedder measures a wait by its own uptime. One that finds an update in its store as it starts cannot know its age, and reports it as overdue. That is so for any update, and [has been since 4.0.0](costs-of-release-4.md). The gateway's own restart plays no part.
 
 | option | verdict |
 |---|---|
-| Count the wait from the restart | That was [U30](bugs/U30-a-wait-was-counted-from-the-first-sighting.md): each restart gives another minute in which an erased customer is scored. |
+| Count the wait from the restart | The same mistake as [U30](bugs/U30-a-wait-was-counted-from-the-first-sighting.md): each restart gives another minute in which an erased customer is scored. |
 | Store a date with the update | A wrong clock would then have an erased customer scored. |
 | Keep the rule, and say it | Chosen. It touches only customers whose served row is already out of date. [The manual](../docs/serving.md#revisions) now says so. |
 
