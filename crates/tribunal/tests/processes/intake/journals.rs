@@ -7,7 +7,7 @@ use lab::campaign::disk::{self, Damage};
 use super::*;
 
 impl Consortium {
-    async fn is_unknown(&self, customer: CustomerId) -> bool {
+    pub(super) async fn is_unknown(&self, customer: CustomerId) -> bool {
         self.ask_each(customer).await.iter().all(|it| it.reason.as_deref() == Some("unknown customer"))
     }
 

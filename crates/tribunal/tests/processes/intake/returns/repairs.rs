@@ -622,3 +622,36 @@ async fn a_retry_that_was_taken_with_no_word_of_a_loss_is_withheld_and_listed() 
     assert_eq!(consortium.payrolls_part(new).await, consortium.payrolls_part(safe).await);
     assert!(consortium.lacks(changed, &["payroll"], true).await);
 }
+
+/// J30. Both customers returned before the backup, so nothing of theirs was lost.
+#[tokio::test]
+async fn a_repair_that_repeats_a_returned_customers_row_leaves_them_known() {
+    let mut consortium = Consortium::for_returns().await;
+    let [safe, risky] = consortium.opposites().await;
+    let others = Vec::from_iter(consortium.customers().into_iter().filter(|it| ![safe, risky].contains(it)));
+    let [repeated, changed] = others.as_chunks().0[0];
+    success(consortium.command(&["erase", repeated.as_str(), changed.as_str()]).await);
+    for customer in [repeated, changed] {
+        consortium.update_with("bank", customer, safe).await;
+    }
+    consortium.kill("bank-embedder").await;
+    disk::snapshot(&consortium.cluster.store("bank").join("updates")).unwrap();
+    consortium.start("bank-embedder");
+    consortium.update_with("bank", risky, risky).await;
+    consortium.put_back("bank", true).await;
+    // Once a later update is served, the journal has put back the lost one.
+    consortium.update_with("bank", safe, safe).await;
+
+    let older = consortium.lend("bank", &[(repeated, risky)]);
+    let newer = consortium.lend("bank", &[(repeated, safe), (changed, risky)]);
+    let repair = ["repair", "lost-updates", "--member", "bank", text(&older), text(&newer)];
+    let repaired = consortium.command(&repair).await;
+    let said = String::from_utf8_lossy(&repaired.stderr).into_owned();
+    success(repaired);
+    consortium.update_with("bank", safe, safe).await;
+    assert!(!consortium.is_unknown(repeated).await, "{said}");
+    let held = consortium.held_from("bank").await;
+    assert_eq!(held[&repeated.key()], held[&safe.key()]);
+    assert!(consortium.is_unknown(changed).await, "its row may be from before the erasure");
+    assert!(said.contains(&format!("rows for {changed} are withheld")), "{said}");
+}
