@@ -39,7 +39,7 @@ pub struct Clearance {
     pub customers: Vec<CustomerId>,
     /// Whether it covers the member's withdrawn records, in place of its replays and anomalies.
     pub withdrawals: bool,
-    /// In place of all that, the alerts forget what the member's table showed in this run.
+    /// If set, no single alert is cleared. The alerts instead forget what the member's table showed in this run.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub voided_run: Option<RunId>,
 }
@@ -153,7 +153,7 @@ pub struct Inputs {
     pub labels: Digest,
     /// The customers that the candidate is measured on, with their labels.
     pub held_out: Digest,
-    /// The same for some training customers.
+    /// Some of the customers that it is trained on, with their labels.
     pub trained: Digest,
     /// Every customer's recorded application fields, if the charter names any. Members may not know them.
     pub loan_terms: Option<Digest>,

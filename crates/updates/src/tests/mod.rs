@@ -201,7 +201,7 @@ impl Member {
         self.store.objects.0.lock().clone()
     }
 
-    /// The same without the claims and intents.
+    /// A backup without the claims and intents.
     fn contents(&self) -> Backup {
         self.backup().into_iter().filter(|(name, _)| !name.starts_with(shelf::WRITER)).collect()
     }
@@ -267,7 +267,7 @@ fn read(csv: String) -> Vec<Rows> {
     source.whole_rows(false, &BINNER, PART_ROWS).unwrap()
 }
 
-/// The same rows have the same ID.
+/// A submission of these rows, whose ID is their digest.
 fn rows(rows: &str) -> Submission {
     Submission::of_rows(Digest::of(rows.as_bytes()), Digest::of(rows.as_bytes()), &pieces(rows))
 }
