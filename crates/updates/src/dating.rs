@@ -3,7 +3,7 @@
 //! The operator hands in all that was sent since the backup, which is more than the gap: journals may have put some of
 //! it back, and the backup may have some too. So only the position at which a file was first acknowledged says which
 //! erasures it followed. Without that it may be from as early as [`Index::earliest_sending`], and its row for anyone
-//! who has been erased since then is withheld.
+//! who has been erased since then is withheld, unless it [repeats their present one](crate::Submission::in_lives).
 
 use charter::Digest;
 

@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use charter::{BatchId, CustomerKey, Digest, Erasure, ErasureOrigin, Life, LogCursor, Register, StreamId};
+use charter::{BatchId, Digest, Erasure, ErasureOrigin, Life, LogCursor, Register, StreamId};
 use data::Rows;
 
 use crate::{
@@ -239,11 +239,13 @@ impl<'a> Draft<'a> {
 
     fn add_rows(&mut self, Origin { receipt, dating, sent_from }: Origin, rows: &[RowHead], cells: Bytes) {
         self.unregistered.drain(..).for_each(|erasure| _ = self.erasures.insert(erasure));
-        let life = |customer: &CustomerKey| match sent_from {
+        let life = |RowHead { customer, life, .. }: &RowHead| match sent_from {
+            // See `Submission::in_lives`.
+            _ if !life.is_empty() => *life,
             Some(position) => self.index.life_before(customer, position),
             None => Life::after(self.index.register().of(customer).iter().chain(self.erasures.of(customer))),
         };
-        let rows = rows.iter().map(|row| RowHead { life: life(&row.customer), ..*row }).collect();
+        let rows = rows.iter().map(|row| RowHead { life: life(row), ..*row }).collect();
         let list = RowList {
             receipt,
             rows,

@@ -1,9 +1,9 @@
 //! What a member hands in, and what becomes of it.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use charter::{CustomerKey, Digest, Erasure, ErasureOrigin, Version};
+use charter::{CustomerKey, Digest, Erasure, ErasureOrigin, Life, Version};
 use data::Rows;
 
 use crate::{
@@ -96,6 +96,17 @@ impl Submission {
     #[must_use]
     pub fn part_of(self, likeness: Likeness) -> Self {
         Self { likeness, ..self }
+    }
+
+    /// Its rows for these customers are known to be from these lives, whenever their file was first sent.
+    #[must_use]
+    pub fn in_lives(mut self, lives: &BTreeMap<CustomerKey, Life>) -> Self {
+        if let Change::Rows(pieces) = &mut self.change {
+            for row in Arc::make_mut(pieces).iter_mut().flat_map(|(rows, _)| rows) {
+                row.life = lives.get(&row.customer).copied().unwrap_or(row.life);
+            }
+        }
+        self
     }
 
     pub fn id(&self) -> Digest {

@@ -40,8 +40,8 @@ const DATES: &str = "dated";
 /// A small Parquet file can hold a vast table.
 const MAX_MEGABYTES: usize = 1024;
 
-/// The features, and then the IDs. They are stored as an Arrow stream.
-#[derive(Clone, Debug)]
+/// The features, and then the IDs. They are stored as an Arrow stream. The same rows from two formats may be unequal.
+#[derive(Clone, Debug, PartialEq)]
 pub struct Rows(RecordBatch);
 
 #[derive(Clone, Copy, PartialEq)]

@@ -6,13 +6,13 @@ use std::{
 };
 
 use axum::http::HeaderValue;
-use charter::{CustomerKey, Digest, Erasure};
+use charter::{CustomerKey, Digest, Erasure, Life};
 use cluster::blocking;
 use data::{CustomerList, Rows};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use updates::{
-    EPOCH_UNIX_US, Index, Likeness, LoggedRow, Loss, Submission, Tenure,
+    EPOCH_UNIX_US, Fetched, Index, Likeness, LoggedRow, Loss, Submission, Tenure,
     rule::{Contains, Verdict},
 };
 
@@ -123,6 +123,10 @@ impl Intake {
         let gap = self.home.log.index().gap().filter(|gap| gap.first <= after);
         let (likeness, pieces) = blocking(move || (Likeness::of(&pieces), pieces)).await;
         let position = self.place(first_at, gap, after, File { body: digest, likeness }, &pieces).await?;
+        let lives = match first_at {
+            Some(FirstAt::Position(_)) => BTreeMap::new(),
+            _ => self.lives_of_repeats(pieces.clone()).await,
+        };
         let submission = blocking(move || {
             // The files of one repair share a position and come newest first, so a customer who has a row there keeps
             // it. The exception is a row that came with no `First-At`, which gives way to one that has it.
@@ -139,7 +143,7 @@ impl Intake {
                 rows.filter(&Vec::from_iter(chosen))
             };
             let pieces = Vec::from_iter(pieces.iter().map(unrepaired).filter(|it| it.len() > 0));
-            let submission = Submission::of_rows(id, digest, &pieces).part_of(likeness);
+            let submission = Submission::of_rows(id, digest, &pieces).part_of(likeness).in_lives(&lives);
             let lost_from = gap.map(|gap| gap.first);
             match first_at {
                 Some(FirstAt::Position(_)) => submission.repaired_at(position, false),
@@ -153,6 +157,39 @@ impl Intake {
             submission if submission.rows() == 0 => Ok(position),
             submission => self.commit(posted, submission, tenure).await,
         }
+    }
+
+    /// The present life of each customer who has been erased, and whose row here only repeats the good one that the log has.
+    ///
+    /// A row with no position is withheld since it may be from before an erasure. One that says just what is served
+    /// brings nothing back, and to withhold it would only make a customer who has returned unknown.
+    async fn lives_of_repeats(&self, pieces: Vec<Rows>) -> BTreeMap<CustomerKey, Life> {
+        let home = self.home.clone();
+        let (served, sent): (Vec<LoggedRow>, Vec<(Life, Rows)>) = blocking(move || {
+            let lines = pieces.iter().flat_map(|rows| (0..rows.len()).map(move |line| (rows, line)));
+            let returned = home.with_index(lines, |index, (sent, line)| {
+                let key = sent.customer(line).key();
+                let life = Some(index.register().life(&key)).filter(|it| !it.is_empty())?;
+                let rows = index.history(&key);
+                let history = home.history(index, &key, &rows);
+                let winner = history.winner(&Contains::NOTHING)?;
+                (history.judge(winner) == Verdict::Good).then(|| (*winner, (life, sent.slice(line, 1))))
+            });
+            returned.unzip()
+        })
+        .await;
+        // A row that cannot be read vouches for nothing, so the repair's is withheld and named.
+        let fetched = self.home.log.rows(&served).await.unwrap_or_default();
+        blocking(move || {
+            let mut lives = BTreeMap::new();
+            for Fetched { rows, asked } in fetched {
+                let repeats =
+                    asked.iter().enumerate().filter(|&(line, &at)| rows.slice(line, 1) == sent[at].1);
+                lives.extend(repeats.map(|(_, &at)| (served[at].customer, sent[at].0)));
+            }
+            lives
+        })
+        .await
     }
 
     /// The repaired files that would be served in place of rows of this one, which has taken this position. Each must be
