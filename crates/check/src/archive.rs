@@ -3,14 +3,14 @@
 
 use std::collections::{BTreeMap, btree_map::Entry};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bundle::{Bundle, History, Inputs, Snapshot, Timeline};
 use charter::{
     Charter, CustomerId, FieldValues, LogCursor, MemberSet, Panel, Publication, Revision, Version,
 };
 use client::{Alert, AlertKind, Answer};
 use cluster::{config::OperatorConfig, store::Store};
-use control::operator::Operator;
+use control::{ledger::mirror::STALE_LEDGER, operator::Operator};
 use model::{Drivers, alerts::Alerts};
 use tokio::sync::Mutex;
 use updates::LogView;
@@ -131,8 +131,11 @@ impl Archive {
         LogView::read(&self.store, &LogCursor::EMPTY).await.context("cannot read the bank's log of updates")
     }
 
+    /// It fails on a ledger that has gone back, by which a true answer would name a version that was never served.
     pub(super) async fn newest(&self) -> Result<Option<Version>> {
-        Ok(self.operator.record().await?.serving.version())
+        let (record, is_stale) = self.operator.newest_record().await?;
+        ensure!(!is_stale, STALE_LEDGER);
+        Ok(record.serving.version())
     }
 
     /// `None` if the version is neither preserved nor kept by the cluster.

@@ -99,7 +99,7 @@ impl Operator {
     }
 
     /// The ledger's record, or one already seen if the ledger has gone back, and whether it has.
-    pub(super) async fn newest_record(&self) -> Result<(Record, bool), ReadError> {
+    pub async fn newest_record(&self) -> Result<(Record, bool), ReadError> {
         let mut known = self.newest.lock().await.clone();
         if known.is_none() {
             known = timeout(MIRROR_PATIENCE, mirror::newest(&self.store)).await.ok().and_then(Result::ok);

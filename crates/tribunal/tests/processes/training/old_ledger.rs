@@ -66,6 +66,10 @@ async fn restored_in_mid_run(old: impl AsyncFnOnce(&mut Trial) -> Option<Vec<u8>
         eventually("the gateway refuses the ledger", async || gateway.log().contains("restore-ledger")).await;
     }
     assert!(versions(&trial).await.is_empty());
+    // J31. By this ledger, an answer from version 2 would be from one that was never served.
+    let history = tempfile::NamedTempFile::new().unwrap();
+    let check = trial.command(&["check", history.path().to_str().unwrap()]).await;
+    assert_fails_naming(check, &["restore-ledger"]);
 
     let has_refused =
         async || trial.nodes("coordinator").iter().any(|node| node.log().contains("restore-ledger"));
