@@ -113,6 +113,9 @@ early model in PyTorch, whose figures are marked as such.
 - [The number at the target](the-number-at-the-target.md): 250 million customers and 100,000 a second on 48 machines, twice, through losses of power, and what missed.
 - [Where the time goes](where-the-time-goes.md): 250 million customers on 49 machines, against the hardware's limits.
 - [A healthy leader was unseated](an-unseated-leader.md): two coordinators probed the store under one name, and slow counted as refused.
+- [A real loss of power](a-real-loss-of-power.md): release 7 under the audit, on 16 machines that drop unsynced writes.
+- [The number for release 7](the-number-for-release-7.md): a retrain, a switch and the loss of each site, at 250 million customers.
+- [An erasure of unknown age](an-erasure-of-unknown-age.md): why a customer may be refused before 60 s once the bank's embedders have all restarted.
 - [Where an answer waits](where-an-answer-waits.md): each part of the slowest requests, and the threads' priorities.
 - [Scaling](scaling.md): from one gateway to fourteen, and what one does past its capacity.
 - [Overload](overload.md): serving the newest first, why refusing at once fails, and what no server can cure.

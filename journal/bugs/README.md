@@ -116,12 +116,15 @@ Testers (models) found most of these in 6.0.0, on real processes.
 - [J27](7-J27-rules-were-silent-when-pods-vanished.md). Alert rules were silent when pods vanished or were new.
 - [J28](7-J28-a-second-secret-ended-receipts.md). A second new secret ended a kept version's receipts.
 - [J29](7-J29-a-repair-withheld-a-return-in-silence.md). A repair withheld a returned customer in silence.
+- [J30](7-J30-a-needless-repair-made-a-customer-unknown.md). A needless repair made a returned customer unknown.
+- [J31](7-J31-check-trusted-an-old-ledger.md). `check` trusted an old ledger.
 - [K7](7-K7-a-plain-put-could-take-an-object.md). A plain put could still take an object from Garage.
 - [K50](7-K50-a-full-disk-that-failed-no-write.md). A test filled a disk that failed no write.
 - [S50](7-S50-copies-went-on-the-stores-first-word.md). Nodes dropped their copies on the store's first word.
 - [S51](7-S51-retries-slowed-the-commits-that-they-waited-for.md). Retries slowed the commits that they waited for.
 - [T80b](7-T80b-an-id-lost-a-zero-beside-plain-integers.md). `2.71` updated customer 271 if the table wrote plain integers.
 - [The console](7-console-a-slash-scored-another-customer.md). The console scored another customer, and hid outages.
+- [Calls that waited for a connection](7-calls-that-waited-for-a-connection.md). A member was named for calls that had never been sent to it.
 - [A lead](7-lead-an-overdue-withdrawal-was-scored.md). An overdue withdrawal of the bank's was answered as `degraded`.
 
 ## Fixed in 6.0.0
