@@ -5,7 +5,8 @@
 #     [RATE=30000] [CUSTOMERS=2000000] [TLS=1] [HISTORY=/dev/shm/history] [LOAD=TRIBUNAL] bench/number.sh [TRIBUNAL]
 #
 # With HISTORY, every answer is written to that file, and `check` recomputes it. Keep it off the disk that the nodes sync.
-# LOAD is another build to send the requests with.
+# LOAD is another build to send the requests with. It may not be able to ask another release's ledger for the customers,
+# so it is given a trace, which needs numpy and pyarrow. Set HISTORY too, by which the script sees that the trace has begun.
 #
 # The rows by second show where a tail comes from. The retrain begins in second 8, and the gateway dies in second 15.
 # Beside the answers' p99 are the longest sync of a small file on the nodes' disk, the longest wait for a core, and the
@@ -36,16 +37,32 @@ by_second() {
 "$tribunal" train --dir "$dir" --json 2>/dev/null >"$work/train"
 read -r victim survivor < <(field "$dir/cluster.json" '*[node["pid"] for node in it["nodes"] if node["role"] == "gateway"]')
 
+traffic=(--rate "${RATE:-30000}" --seconds 40)
+if [ -n "${LOAD:-}" ]; then
+  traffic=(--trace "$work/trace.parquet")
+  python3 -c "
+import numpy as np, pyarrow as pa, pyarrow.parquet as pq
+ids, dice = pq.read_table('$work/data/bank.parquet', columns=['customer_id'])[0], np.random.default_rng(0)
+times, zipf = np.sort(dice.uniform(0, 40, 40 * ${RATE:-30000})), 1 / np.arange(1, len(ids) + 1)
+rows = dice.permutation(len(ids))[dice.choice(len(ids), len(times), p=zipf / zipf.sum())]
+pq.write_table(pa.table({'time': times, 'customer_id': ids.take(rows)}), '$work/trace.parquet')"
+fi
+
+[ -z "${HISTORY:-}" ] || rm -f "$HISTORY"
+TIMEFORMAT='%U %S'
+{ time "${LOAD:-$tribunal}" load --dir "$dir" "${traffic[@]}" ${HISTORY:+--history "$HISTORY"} --json \
+  2>"$work/errors" >"$work/load"; } 2>"$work/cost" &
+load=$!
+while [ -n "${HISTORY:-}" ] && [ ! -s "$HISTORY" ]; do
+  kill -0 $load 2>/dev/null || { cat "$work/errors" && exit 1; }
+  sleep 0.05
+done
 probe 'os.pwrite(file, bytes(4096), 0); os.fdatasync(file)' >"$work/sync" &
 probes=$!
 probe 'time.sleep(0.0001)' >"$work/core" &
 probes+=" $!"
 probe 'kept.append(b"x" * 2**18)' >"$work/memory" &
 probes+=" $!"
-TIMEFORMAT='%U %S'
-{ time "${LOAD:-$tribunal}" load --dir "$dir" --rate "${RATE:-30000}" --seconds 40 ${HISTORY:+--history "$HISTORY"} --json \
-  2>/dev/null >"$work/load"; } 2>"$work/cost" &
-load=$!
 sleep 8
 "$tribunal" train --dir "$dir" --json 2>/dev/null >"$work/retrain" &
 retrain=$!
@@ -61,6 +78,7 @@ by_second core
 by_second memory
 field "$work/load" '"missed, by second:", {at: s["sent"] - s["on_time"] for at, s in enumerate(it["series"]) if s["sent"] > s["on_time"]}'
 field "$work/load" '"%(shed)d shed, %(retries)d retries, %(hedges)d hedges" % it'
+field "$work/load" '"answers:", {status: count for status, count in it["by_status"].items() if count}'
 field "$work/train" '"first night: %.1f s" % it["seconds"]'
 field "$work/retrain" '"retrain: %.1f s" % it["seconds"]' 2>/dev/null || echo "retrain: not over"
 awk '/VmHWM/ { printf "surviving gateway: %d MB\n", $2 / 1000 }' "/proc/$survivor/status"
