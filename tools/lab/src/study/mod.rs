@@ -96,7 +96,9 @@ impl Study {
         progress("attacking a running cluster");
         let mut cluster = Vec::new();
         for attacker in ["bank", "insurer", "payroll", "retailer", "telecom"] {
-            cluster.extend(live::attack(&self.program, ATTACKS.to_vec(), attacker).await?);
+            for attack in ATTACKS {
+                cluster.extend(live::attack(&self.program, vec![*attack], attacker).await?);
+            }
         }
         progress("listening to a running cluster, night after night");
         let mut nights = listen_nightly(&self.program, Epsilon::default(), NIGHTS).await?;

@@ -19,19 +19,26 @@ use rustix::process::Signal;
 use tokio::{runtime::Handle, time::sleep};
 
 pub use self::rig::Rig;
-use super::{Arena, Attack, Baseline, InProcess, Lie, Meddler, Outcome, Plot, Route, Trial};
+use super::{Arena, Attack, Baseline, InProcess, Lie, Meddler, Outcome, Plot, Poison, Route, Trial};
 use crate::rivals::{Ruling, TopLayer};
 
 /// Starts a cluster with `program`, the `tribunal` binary, and has one member attack it.
 ///
-/// Each attacker needs a cluster of its own. The alerts remember a poisoned training, and would go on
-/// naming the last attacker during the next one's turn.
+/// The alerts remember every lie, even through a rollback, and the twin remembers none. So a later attack
+/// fails the comparison unless it draws an alert on each of its targets that already has one. To measure
+/// an attack alone, give it a cluster of its own.
 pub async fn attack(program: &Path, attacks: Vec<Attack>, attacker: &'static str) -> Result<Vec<Trial>> {
     let rig = Rig::up(program, Epsilon::Off).await?;
     let runtime = Handle::current();
     blocking(move || {
         let (baseline, charter) = (Baseline::new(&rig.scene, TopLayer::Tribunal), &rig.scene.charter);
-        let histories = (History::empty(charter.members.len(), rig.scene.roster.len()), None);
+        let mut history = History::empty(charter.members.len(), rig.scene.roster.len());
+        // A poisoned training follows an honest version, so that the alerts have something to compare.
+        if attacks.first().is_some_and(|attack| attack.poison != Poison::None) {
+            runtime.block_on(rig.run(Job::Train { epochs: None }))?;
+            history = baseline.trained.clone().published_after(history).history;
+        }
+        let histories = (history, None);
         let attacker = charter.member(attacker).context("there is no such member")?;
         baseline.suffer(&attacks, attacker, &mut Live { rig: &rig, runtime, histories })
     })
@@ -65,7 +72,7 @@ impl Arena for Live<'_> {
 }
 
 impl Live<'_> {
-    /// The rollback makes the alerts forget the lie, so that each attack is measured alone.
+    /// The rollback brings back the seal from before the lie. The lie's alerts go on standing.
     async fn tell_and_roll_back(
         &self,
         attack: &Attack,
