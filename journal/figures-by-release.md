@@ -207,3 +207,60 @@ When the other members hold only 15% to 70% of the customers, it keeps the requi
 | five synthetic members | .749 | .772 | .780 | 75%, or 70% if absence signals risk |
 | eight | .734 | .761 | .770 | 75%, or 69% likewise |
 | Taiwan, with rows dropped at random | .765 | .771 | .773 | 76%, give or take 15 |
+
+## Release 5.0.0
+
+These are for release builds on a virtual AMD EPYC with 32 cores, with every decision synced to two disks. Bold figures miss their targets.
+
+### Through faults
+
+`RATE=150000 bench/number.sh` offers 150,000 applications a second for 40 s, over 2 million customers with 200 features. Meanwhile it retrains, and kills one of two gateways. No recorded answer was wrong.
+
+| in three runs each | alone | recording every answer for `check` | target |
+|---|---|---|---|
+| answers on time a second, in the worst 10 s | 149,896 | 148,653 to 149,896 | 100,000 |
+| late or unanswered, of 6 million | none | 0, **208 and 14,125** | none |
+| p99 | **33, 42 and 55 ms** | **36, 53 and 75 ms** | 25 ms |
+
+At 30,000 a second, no answer was late when [the bank's disks took 20 to 30 ms to sync](slow-faults.md#the-releases-check), nor behind nginx at 15,000. Of [five faults of a site or a link](two-sites.md#the-releases-check), each for five minutes (`bench/sites.py`, with disks in memory), three cost none of 9.9 million requests, and two **610 and 8,933**. At three times its best rate, the Python client kept 86% (`bench/python_client.py`).
+
+### One gateway on two cores
+
+These are medians of seven alternating turns, or three for KServe.
+
+| what | against | times as good | target |
+|---|---|---|---|
+| single requests a second over HTTP/1.1, from `wrk` | nginx with a constant reply | **0.60** | 1.0 |
+| the same over HTTP/2, from `h2load` | the same | **1.27** | 1.4 |
+| applicants a second, in batches of 1,000 | 4.0.0 | **2.36** | 4 |
+| their processor time, with both mirrors' | 4.0.0 | **3.50** | 6 |
+| KServe batches a second | 4.0.0 | **1.86** | 3.6 |
+| the median wait at 30,000 a second | 4.0.0 | **2.60** | 3 |
+
+### Training and the decision log
+
+| what | method | measured | target |
+|---|---|---|---|
+| from files to a served version | 2 million × 200, median of three | 12.3 s, against 14.3 s for 4.0.0 | |
+| a training on eight cores, over one | 400,000 × 1,000, median of three | **4.6 times** | 5 |
+| a training with eight workers, over one | `bench/workers.py`, 4 million × 400, median of three | **2.6 times**, and a refit 2.7 | 4.5 and 6 |
+| rows trained a second on eight cores, over PyTorch's | 2,000 features, median of three | **1.6 times**, at 264,000 | 2 |
+| ingest's processor time over pyarrow's, which only decodes | `bench/ingest.py` | 2.6 times if wide. For 10 columns, **8.3**, or **4.8** as CSV | 3 at most |
+| a training from 25 GB of Parquet on S3, with four workers | the separate machines, median of three | 142 s, and a refit **108 s**, on a store of 90 cores. On one of 32, **256 and 235 s** | 180 and 100 s |
+| finding one decision of 100 million | `bench/decisions.py`, on two cores | 0.1 s; a customer's, 0.5 | 1 s |
+| `score --all` | the same, on eight | 3.6 million a second | 2 million |
+
+### Peaks
+
+Memory is from the separate machines, and the disk from `bench/memory.py` at 16 million customers under the anchored layer.
+
+| role | memory at 40 million | at 250 million | disk, in bytes a customer |
+|---|---|---|---|
+| gateway | 4 GB | 15 GB | 52, or an estimated 75 under the panels and 180 with `rich` |
+| coordinator | 2 GB | 9 GB | 94, and 36 more with a history |
+| trainer | 1 GB, or 3 at a worker | 2 GB | 70, and one for each column |
+| embedder | 1 GB | 1 GB | 32, and its journal |
+
+## Release 6.0.0
+
+With no embedder at the third site, the loss of a site [cost 92% of the requests](costs-of-release-6.md) in one run at 5,000 a second. With one there it cost none at 30,000. [Its other figures](seven-against-six.md) stand beside 7.0.0's.

@@ -65,6 +65,57 @@ On one thread of a very busy machine, in a debug build, the watch judged 165,000
 
 The alerts' code, with the sequencer and the entries, went from 9,256 lines to 8,883. The aim was 1,000 fewer. Reading the former formats takes about 400 of the new ones, and `void-run` and rebuilding a lost checkpoint are new work.
 
+## Measured again at the release
+
+Release builds of 6.0.0 and of `7102d6f7`, on real clusters with one seed. The method is [the earlier one](alerts.md#what-they-catch), and commit a1136b79 has the script:
+
+    tribunal synth --out data --customers 100000
+    python bench/alerts.py target/release/tribunal data
+    python bench/alerts.py target/release/tribunal taiwan --cutoff 0.33
+
+The old script failed twice over. The guards against broken data halted the run with which it ranks donors, and it relied on a rollback to forget each lie. Now each lie has its own cluster, and the liar's changes are accepted, so that only the alerts are measured.
+
+**Until a rollback, both releases gave the same share in every cell.** A pair is for the strongest donor, and for one at the 10th percentile.
+
+| victims with an alert on the liar | `synth` 100,000 | Taiwan |
+|---|---|---|
+| after an honest version, for 1% of customers: by `refresh` | 97%, 97% | 99%, 98% |
+| by `train`, victims unlabelled | 98%, 97% | 99%, 96% |
+| by `train`, victims labelled | 93%, 97% | 38%, 93% |
+| by an update | 97%, 97% | 100%, 98% |
+| on a first version, for 30 customers | 0%, 0% | 93%, 0% |
+| for 1% | 0%, 0% | 73%, 0% |
+| for 5% | 0%, 0% | 76%, 0% |
+| over thirty retrains: a replay on night 1, seen on night 5 | 90%, 90% | 100%, 72% |
+| seen on night 30 | 80%, 81% | 94%, 20% |
+| withdrawn on night 1, replayed and seen on night 2 | 100%, 100% | 99%, 89% |
+| a creep over 10 nights, seen halfway | 51%, 53% | 25%, 1% |
+| seen at its end | 96%, 97% | 98%, 28% |
+| a creep over 30 nights, seen on night 20 | 58%, 58% | 28%, 20% |
+| seen at its end | 88%, 90% | 99%, 23% |
+| a replay on night 30 | 91%, 90% | 100%, 65% |
+
+Some cells are well below release 1.0.0's: 38% was 50%, and a first version's 5% of `synth` was 84%. That change came before 7.0.0, and we did not look for its cause.
+
+| over both data sets | 6.0.0 | 7.0.0 |
+|---|---|---|
+| honest customers with an alert, on a first version | 0.03% to 0.04% | the same |
+| in the sixteen trials of the first four rows | 0.48% to 0.64% | the same |
+| after a rollback from each of those | 0.03% to 0.04% | 0.49% to 0.64% |
+| on six of the thirty nights | 0.35% to 0.69% | the same |
+| after a rollback from the thirtieth | 0.39% and 0.47% | 0.45% and 0.54% |
+| victims still alerted, after a rollback from a table's lie | none | all that were before |
+| the same for an update's lie, which is still served | 98% to 100% | 97% to 100%, as before the rollback |
+
+So the share of honest customers stays under 1%. The last row is up to 1.3 points below 6.0.0's, which judged the update again by the older version's limits.
+
+**`bench/attackers.py` does no better than before.** It reads columns and labels from the wire, and has nothing to do with alerts. `bench/disclosure.py DATA scores --measure quality columns labels` runs it, here on debug builds with one seed and one training. Both releases gave the same figures to four digits:
+
+| | columns' R² from the seal, mean and highest | from the wire | labels' AUC, and its floor |
+|---|---|---|---|
+| `synth` 100,000 | .188, .655 | .216, .674 | .815, .815 |
+| Taiwan | .575, .846 | .593, .864 | .804, .803 |
+
 ## What changed for users
 
 - A rollback keeps the alerts that later tables raised, and undoes no clearing.

@@ -102,7 +102,7 @@ clusterDomain: cluster.local
 # journal/bugs/L1-a-lost-disk-lost-answers.md.
 shareMachines: false
 
-# The sizes below suit a trial of a million customers. docs/performance.md has the figures for 40 million.
+# The sizes below suit a trial of a million customers. docs/performance.md has the figures for larger books.
 # Every role also takes `nodeSelector`, `tolerations` and `podAnnotations`.
 trainer:
   replicas: 2
