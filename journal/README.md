@@ -8,6 +8,7 @@ early model in PyTorch, whose figures are marked as such.
 - [What the fixes of 4.0.0 cost](costs-of-release-4.md): in speed, availability and privacy.
 - [What the fixes of 6.0.0 cost](costs-of-release-6.md): updates, scoring and the loss of a site.
 - [Figures by release](figures-by-release.md): the summaries that earlier manuals gave.
+- [Release 7.0.0 against 6.0.0](seven-against-six.md): every run behind the manual's figures for one machine.
 - [The manual](the-manual.md): what we cut and where it went, and installing as a new user.
 - [What the manual left out](what-the-manual-left-out.md): rules that hold, and that no user acts on.
 - [Where the documents disagreed](where-the-documents-disagreed.md): which line is true, and which no system could keep.
