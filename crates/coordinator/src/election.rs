@@ -84,7 +84,7 @@ impl Watch {
         });
         let its_reach = pulse.as_ref().and_then(|pulse| wire::document::<Pulse>(&pulse.value).ok()?.reach);
         let own_reach = *hub.reach.borrow();
-        let outreached = its_reach.is_some() && its_reach < own_reach;
+        let outreached = own_reach.zip(its_reach).is_some_and(|(own, its)| own.exceeds(its));
         // That has lasted a while already, and no member can bring it about.
         let is_hung = its_reach.is_some_and(|it| !it.disk) && own_reach.is_some_and(|it| it.disk);
         // Nor that, and it happens once to each coordinator in a run.

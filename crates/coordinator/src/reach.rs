@@ -2,7 +2,7 @@
 //! a run is paused, or the leader cannot collect the updates, each coordinator measures what it can reach, and a standby
 //! that reaches more takes over.
 
-use std::{convert::Infallible, fs::File, pin::pin, sync::atomic::Ordering::Relaxed};
+use std::{convert::Infallible, fs::File, pin::pin, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use charter::{MemberSet, Role};
 use cluster::{
@@ -10,8 +10,8 @@ use cluster::{
     store::StoreError,
 };
 use commit::{Job, Record};
-use control::ledger::keys::{self, PULSE, Pulse, Reach};
-use tokio::time::{sleep, timeout};
+use control::ledger::keys::{self, PULSE, Pulse, Reach, WritePace};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -19,30 +19,34 @@ use crate::{
     timers,
 };
 
-/// A write to the bank's store that may outlast several measurements.
-///
-/// A busy store is slow for every coordinator, by turns. So only a write that fails or hangs counts against one, or
-/// the lead would go to whichever was lucky, and a new leader takes a minute to load a large version.
+/// A write to the bank's store that may outlast several measurements, so that a slow one is told from one that fails.
 #[derive(Default)]
 struct WriteProbe {
-    under_way: Option<AbortOnDropHandle<bool>>,
+    /// It gives the time that the write took, if it succeeded.
+    under_way: Option<AbortOnDropHandle<Option<Duration>>>,
     has_succeeded: Option<bool>,
 }
 
 impl WriteProbe {
-    /// Whether the latest write to end has succeeded, or `None` until one has ended.
-    async fn outcome<F>(&mut self, write: impl FnOnce() -> F) -> Option<bool>
+    /// Gives [`Reach::store`] and [`Reach::writes`]. It begins a write unless one is under way.
+    async fn outcome<F>(&mut self, write: impl FnOnce() -> F) -> (bool, WritePace)
     where
         F: Future<Output = Result<(), StoreError>> + Send + 'static,
     {
         let under_way = self.under_way.get_or_insert_with(|| {
-            let write = timeout(timers::STORE_HUNG_AFTER, write());
-            AbortOnDropHandle::new(tokio::spawn(async { matches!(write.await, Ok(Ok(()))) }))
+            let (began, write) = (Instant::now(), timeout(timers::STORE_HUNG_AFTER, write()));
+            let timed = async move { matches!(write.await, Ok(Ok(()))).then(|| began.elapsed()) };
+            AbortOnDropHandle::new(tokio::spawn(timed))
         });
-        if let Ok(ended) = timeout(timers::PROBE_TIMEOUT, under_way).await {
-            *self = Self { under_way: None, has_succeeded: Some(ended.unwrap_or(false)) };
-        }
-        self.has_succeeded
+        let pace = match timeout(timers::PROBE_TIMEOUT, under_way).await {
+            Ok(ended) => {
+                let took = ended.ok().flatten();
+                *self = Self { under_way: None, has_succeeded: Some(took.is_some()) };
+                took.is_some_and(|it| it <= timers::QUICK_WRITE).then_some(WritePace::Quick)
+            }
+            Err(_) => (self.has_succeeded != Some(false)).then_some(WritePace::Overdue),
+        };
+        (self.has_succeeded == Some(true), pace.unwrap_or_default())
     }
 }
 
@@ -115,12 +119,12 @@ async fn measure(hub: &Hub, pulse: &Pulse, writes: &mut WriteProbe) -> Option<Re
     let (trainers, embedders) = tokio::try_join!(addresses(Role::Trainer), addresses(Role::Embedder)).ok()?;
     let write = || probes::store_and_entries(hub);
     // A member may be down for days, so between pauses the store is written to only if that may decide who leads.
-    let is_in_doubt =
-        pulse.pause.is_some() || hub.overlay.is_stalled() || pulse.reach.is_some_and(|it| !it.store);
+    let is_unsure = |leaders: Reach| !leaders.store || leaders.writes == WritePace::Overdue;
+    let is_in_doubt = pulse.pause.is_some() || hub.overlay.is_stalled() || pulse.reach.is_some_and(is_unsure);
     let record = hub.record.borrow().clone()?;
-    let (lacks_served, store, trainers, embedders) = tokio::join!(
+    let (lacks_served, (store, pace), trainers, embedders) = tokio::join!(
         async { lacks_served(hub, &record, &mut None).await },
-        async { if is_in_doubt { writes.outcome(write).await } else { Some(true) } },
+        async { if is_in_doubt { writes.outcome(write).await } else { (true, WritePace::default()) } },
         probes::trainers_answering(hub, trainers),
         probes::embedders_answering(hub, embedders)
     );
@@ -135,9 +139,9 @@ async fn measure(hub: &Hub, pulse: &Pulse, writes: &mut WriteProbe) -> Option<Re
     let members = trainers_that_count(count(trainers), hub.charter().members.len(), needs_trainers);
     let disk = !hub.is_disk_hung.load(Relaxed);
     let (served, embedders) = (!lacks_served, count(embedders));
-    let mut reach = Reach { served, store: store?, disk, members, table, embedders };
-    if !is_in_doubt && pulse.reach.is_none_or(|leaders| leaders < reach) {
-        reach.store = writes.outcome(write).await?;
+    let mut reach = Reach { served, store, disk, members, table, embedders, writes: pace };
+    if !is_in_doubt && pulse.reach.is_none_or(|leaders| reach.exceeds(leaders)) {
+        (reach.store, reach.writes) = writes.outcome(write).await;
     } else if !is_in_doubt {
         *writes = WriteProbe::default();
     }
@@ -151,33 +155,81 @@ fn trainers_that_count(answering: usize, members: usize, needs_trainers: bool) -
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
-    /// What the measurements say over half a minute in which each write takes this long, without repeats.
-    async fn outcomes(probe: &mut WriteProbe, write_takes: Duration) -> Vec<Option<bool>> {
-        let (mut outcomes, began) = (Vec::new(), tokio::time::Instant::now());
-        while began.elapsed() < Duration::from_secs(30) {
-            outcomes.push(probe.outcome(|| futures::FutureExt::map(sleep(write_takes), Ok)).await);
+    const ALL: Reach = Reach {
+        store: true,
+        disk: true,
+        served: true,
+        members: 5,
+        table: true,
+        embedders: 5,
+        writes: WritePace::Unremarkable,
+    };
+    const FAILS: u64 = 0;
+    const HANGS: u64 = 3_600_000;
+
+    /// What a coordinator reports in each of the first 300 tenths of a second, if its writes take these milliseconds by
+    /// turns.
+    async fn reports(rest: Reach, takes: &[u64]) -> Vec<Option<Reach>> {
+        let (mut probe, mut takes) = (WriteProbe::default(), takes.iter().copied().cycle());
+        let (began, mut reports, mut latest) = (Instant::now(), Vec::new(), None);
+        while reports.len() < 300 {
+            let write = || {
+                let (takes, error) = (takes.next().unwrap(), StoreError::Name(String::new()));
+                async move {
+                    sleep(Duration::from_millis(takes)).await;
+                    if takes == FAILS { Err(error) } else { Ok(()) }
+                }
+            };
+            let (store, writes) = probe.outcome(write).await;
+            reports.resize(began.elapsed().as_millis() as usize / 100, latest);
+            latest = Some(Reach { store, writes, ..rest });
             sleep(timers::MEASURE_REACH_EVERY).await;
         }
-        outcomes.dedup();
-        outcomes
+        reports
+    }
+
+    /// The second in which the standby has reached more for long enough to take over, if it does in half a minute.
+    async fn takeover(leader: Reach, leaders_writes: &[u64], standbys_writes: &[u64]) -> Option<usize> {
+        let (its, own) = tokio::join!(reports(leader, leaders_writes), reports(ALL, standbys_writes));
+        let exceeds =
+            |(own, its): (&Option<Reach>, _)| own.zip(its).is_some_and(|(own, its)| own.exceeds(its));
+        let (exceeds, wait) =
+            (Vec::from_iter(own.iter().zip(its).map(exceeds)), timers::TAKE_OVER_AFTER.as_secs());
+        let from = exceeds.windows(10 * wait as usize).position(|it| !it.contains(&false))?;
+        Some(from / 10 + wait as usize)
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_store_that_is_slow_still_takes_writes_and_one_that_hangs_does_not() {
-        let mut probe = WriteProbe::default();
-        assert_eq!(outcomes(&mut probe, Duration::from_secs(4)).await, [None, Some(true)]);
-        assert_eq!(outcomes(&mut probe, Duration::from_hours(1)).await, [Some(true), Some(false)]);
-        assert_eq!(outcomes(&mut probe, Duration::ZERO).await.last(), Some(&Some(true)));
+    async fn a_leader_keeps_the_lead_while_the_store_is_slow_or_hung_for_both() {
+        assert_eq!(takeover(ALL, &[2000, 3500, 700], &[1200, 600]).await, None);
+        assert_eq!(takeover(ALL, &[9000], &[1000]).await, None);
+        assert_eq!(takeover(ALL, &[3000], &[10]).await, None);
+        assert_eq!(takeover(ALL, &[HANGS], &[HANGS]).await, None);
+        assert_eq!(takeover(ALL, &[FAILS], &[HANGS]).await, None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_leader_that_alone_has_lost_the_store_gives_way_and_does_so_soon_unless_the_store_is_busy() {
+        assert_eq!(takeover(ALL, &[FAILS], &[10]).await, Some(3));
+        assert_eq!(takeover(ALL, &[HANGS], &[10]).await, Some(4));
+        assert_eq!(takeover(ALL, &[10, HANGS], &[10]).await, Some(5));
+        assert_eq!(takeover(ALL, &[FAILS], &[4000]).await, Some(7));
+        assert_eq!(takeover(ALL, &[HANGS], &[4000]).await, Some(13));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_leader_that_has_lost_a_member_gives_way_as_soon_while_the_store_is_slow_or_hung_for_both() {
+        let cut_off = Reach { members: 4, ..ALL };
+        assert_eq!(takeover(cut_off, &[8000], &[8000]).await, Some(4));
+        assert_eq!(takeover(cut_off, &[HANGS], &[HANGS]).await, Some(4));
+        assert_eq!(takeover(cut_off, &[10], &[10, HANGS]).await, None, "this standby has lost the store");
     }
 
     #[test]
     fn a_store_that_lacks_the_served_version_is_better_than_one_that_does_not_answer() {
-        let reach =
-            |store, served| Reach { store, disk: true, served, members: 5, table: true, embedders: 5 };
+        let reach = |store, served| Reach { store, served, ..ALL };
         assert!(reach(false, true) < reach(true, false) && reach(true, false) < reach(true, true));
     }
 
@@ -186,7 +238,7 @@ mod tests {
     {
         let reach = |trainers, embedders, needs_trainers| {
             let members = trainers_that_count(trainers, 5, needs_trainers);
-            Reach { served: true, store: true, disk: true, members, table: true, embedders }
+            Reach { members, embedders, ..ALL }
         };
         assert_eq!(reach(4, 4, false), reach(5, 4, false));
         assert!(reach(5, 4, false) < reach(4, 5, false));

@@ -44,6 +44,8 @@ pub const LONGEST_UNSEATING_WAIT: Duration = Duration::from_mins(5);
 pub const RECORD_COMPARED_EVERY: Duration = Duration::from_secs(2);
 pub const MEASURE_REACH_EVERY: Duration = Duration::from_millis(500);
 pub const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A store that takes a small write within this time is not busy. On Garage that write is five calls.
+pub const QUICK_WRITE: Duration = Duration::from_millis(500);
 pub const LOOK_AT_STORE_EVERY: Duration = Duration::from_secs(2);
 pub const LOOK_AT_DISK_EVERY: Duration = Duration::from_secs(1);
 pub const DISK_HUNG_AFTER: Duration = Duration::from_secs(3);

@@ -97,10 +97,10 @@ pub struct Pause {
     pub since_unix_ms: u64,
 }
 
-/// What a coordinator can reach. The greater makes the better leader.
+/// What a coordinator can reach. The greater makes the better leader, as [`Self::exceeds`] compares them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Reach {
-    /// Whether the bank's store takes its writes.
+    /// Whether the latest of its writes to the bank's store to end has succeeded. False until one has.
     pub store: bool,
     /// False while its own disk hangs.
     #[serde(default)]
@@ -116,6 +116,34 @@ pub struct Reach {
     /// How many members have an embedder that answers it, or can be done without.
     #[serde(default)]
     pub embedders: usize,
+    #[serde(default)]
+    pub writes: WritePace,
+}
+
+/// How soon a coordinator's small writes to the bank's store end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum WritePace {
+    /// One is under way and late, and the one before it did not fail.
+    Overdue,
+    #[default]
+    Unremarkable,
+    /// The latest succeeded as soon as it would on a store that is not busy.
+    Quick,
+}
+
+impl Reach {
+    /// Whether this standby would make a better leader. A busy store is slow for every coordinator, by turns, so an
+    /// overdue write counts against one only while the other's are quick.
+    pub fn exceeds(self, leader: Self) -> bool {
+        use WritePace::{Overdue, Quick};
+        let (own, leaders) = match (self.writes, leader.writes) {
+            (Quick, Overdue) => (true, false),
+            (Overdue, Quick) => (false, true),
+            (_, Overdue) => (self.store, leader.store || self.store),
+            _ => (self.store, leader.store),
+        };
+        Self { store: own, writes: leader.writes, ..self } > Self { store: leaders, ..leader }
+    }
 }
 
 /// An entry that cannot be read counts as a gateway that has reported nothing.

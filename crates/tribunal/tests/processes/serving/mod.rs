@@ -2,6 +2,7 @@
 
 mod buckets;
 mod campaign;
+mod catching_up;
 mod checker;
 mod dismissals;
 mod floors;
