@@ -17,7 +17,7 @@ We had suspected the disks, since one coordinator had warned of a hung disk a mi
 | Wait 10 s for the write within each measurement | Rejected. The other things that a coordinator reaches would be as stale, and a member's return could then unseat the leader. |
 | **A name for each coordinator, and a write that outlasts measurements** | Chosen. Only a write that fails, or takes the 10 s after which a run calls the store hung, counts against a coordinator. |
 
-**Cost.** A leader whose calls to the store vanish with no error, while the standby's succeed, now gives way 8.5 s later. A standby logs both coordinators' reach when it takes over.
+**Cost.** A leader whose calls to the store vanish with no error, while the standby's succeed, then gave way 8.5 s later, which [the second reading](#a-second-reading) mostly undid. A standby logs both coordinators' reach when it takes over.
 
 ## Two other waits from the same visit
 
@@ -31,3 +31,30 @@ We had suspected the disks, since one coordinator had warned of a hung disk a mi
 | processor time, s | 13.5, 14.0, 14.7 | 16.8, 18.4, 17.7 |
 
 That is less than we hoped for, and we did not profile the rest. An entry of a few hundred rows for each member gives each core little to do, and reading the next entries does not overlap with applying these.
+
+## A second reading
+
+A second model slowed each coordinator's writes to a folder, and timed the takeovers on real processes. The fix kept a healthy leader, but it also made an unfit one give way up to 10 s later. That held even for a hung disk or a lost member, because a coordinator reported nothing until its first write had ended.
+
+So a coordinator now reports at once, and says whether its write is overdue or quick (within 0.5 s). **An overdue write counts against a coordinator only while the other's are quick.** Each figure is one run on a busy machine, in seconds until the takeover. A dash means that the leader stayed, for 20 to 150 s.
+
+| | before | the first fix | now |
+|---|---|---|---|
+| paused run, writes take 1.2 to 2.6 s at the leader and 0.8 to 1.4 s at the standby | 5.6 | – | – |
+| paused run, 0.6 to 1.9 s for both | 128 | – | – |
+| paused run, 0.1 to 2 s for both | – | – | not run |
+| paused run, 4 to 12 s for both | – | 22.1 | 13.7 |
+| paused run, the leader's calls hang | 5.3 | 15.3 | 5.2 |
+| paused run, the leader's calls fail, and the standby's take 4 to 5 s | – | 7.1 | 7.3 |
+| an erasure waits, the leader's calls hang | 8.6 | 18.9 | 8.3 |
+| an erasure waits, the leader's calls fail | 7.2 | 7.3 | 6.9 |
+| the leader's disk hangs | 4.4 | 5.0 | 4.5 |
+| and writes take 4 to 5 s for both | 6.2 | 9.3 | 5.9 |
+| and the store hangs for both | 7.3 | 16.5 | 7.4 |
+| the leader is cut off from a member | 7.2 | 6.7 | 6.0 |
+| and writes take 4 to 5 s for both | 9.2 | 11.4 | 7.3 |
+| and the store hangs for both | 10.7 | 18.5 | 8.8 |
+
+**What remains.** Writes that take about 10 s for both still move the lead by chance. A leader whose calls hang while the standby's take over 0.5 s gives way only after about 13 s. One whose own writes take over about 4 s, beside a standby whose writes are quick, gives way as it did before either fix.
+
+The roster's load recovers as it did. Once a hung, failing or absent folder was back, an update was served within 2 s in both builds. A read that never returns held both for 5 minutes, the limit on any call to a folder.
