@@ -13,7 +13,6 @@ use cluster::{
 use commit::{Chain, Floor};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::timeout;
-use tonic::Code;
 
 use super::Hub;
 use crate::timers;
@@ -27,13 +26,11 @@ pub fn trainer(hub: &Hub, member: MemberId, address: &str) -> Result<TrainerClie
     Ok(TrainerClient::new(channel).max_decoding_message_size(SHORT_REPLY_BYTES))
 }
 
-/// What the embedder at this address remembers, if it answers. One of an earlier build has nothing to tell.
+/// What the embedder at this address remembers, if it answers.
 pub async fn recall(hub: &Hub, member: MemberId, address: &str) -> Option<Floor> {
     let channel = net::channel(&hub.node.identity, address, Peer { member, role: Role::Embedder }).ok()?;
-    match EmbedderClient::new(channel).recall(wire::Empty {}).await {
-        Ok(floor) => Some(floor.into_inner().parse(hub.charter())),
-        Err(status) => (status.code() == Code::Unimplemented).then(Floor::default),
-    }
+    let floor = EmbedderClient::new(channel).recall(wire::Empty {}).await.ok()?;
+    Some(floor.into_inner().parse(hub.charter()))
 }
 
 /// The members that have an embedder which answers, given each one's addresses.
