@@ -100,7 +100,7 @@ struct Column<'a> {
 }
 
 impl<'a> Succession<'a> {
-    /// For tables that the same bins have read, and from which nobody was withdrawn.
+    /// A pair of tables that the same bins have read, and from which nobody was withdrawn.
     pub fn under(bins: &'a Preprocessing, earlier: &'a Profile, now: &'a Profile) -> Self {
         let [earlier, now] = [earlier, now].map(|profile| Snapshot { profile, bins });
         Self { earlier, now, is_refitted: false, withdrawn: &[] }
@@ -116,7 +116,7 @@ impl<'a> Succession<'a> {
         findings
     }
 
-    /// The same without the tests of whole rows, for a table that may be a selection of its customers.
+    /// The findings without the tests of whole rows, for a table that may be a selection of its customers.
     pub fn findings_in_columns(&self) -> Vec<Finding> {
         self.findings_in(&self.columns())
     }
@@ -126,7 +126,7 @@ impl<'a> Succession<'a> {
         Fall::of(self.earlier.profile.customers, self.now.profile.customers).is_some()
     }
 
-    /// Whether [`Self::withdrawn`] can matter.
+    /// Whether the test for lost rows fails, which is the only case in which [`Self::withdrawn`] matters.
     pub fn has_lost_rows(&self) -> bool {
         loss::of_rows(self).is_some()
     }
