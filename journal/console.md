@@ -48,11 +48,11 @@ Chromium and with the one from npm, in 17 to 23 s on a busy machine. Chromium's 
 
 ## Remaking the picture
 
-With the link and the folder that `tribunal demo --stay` prints:
+With the link, the token and the folder that `tribunal demo --stay` prints:
 
 ```sh
 tribunal refresh --dir "$DIR" && tribunal train --dir "$DIR"
 (sleep 28; tribunal train --dir "$DIR") &
-cargo run -p servers --example screenshot -- "$LINK" docs/console.png
+cargo run -p servers --example screenshot -- "$LINK" "$TOKEN" docs/console.png
 pngquant --force --nofs --ext .png docs/console.png
 ```

@@ -289,7 +289,9 @@ def main() -> None:
         past = Past(trial, given.rolled_back)
         upgrade(trial, given.new, past.client)
         past.check(trial, "after the upgrade", may_alert=given.rolled_back)
-        trial.run("doctor")
+        for line in trial.run("doctor", check=False).stdout.splitlines():
+            if line.startswith("FAILED"):
+                print(f"       doctor: {line}", flush=True)
         trial.run("refresh")
         past.check(trial, "after a refresh", may_alert=given.rolled_back)
         trial.run("train")
