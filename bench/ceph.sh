@@ -41,6 +41,8 @@ osd heartbeat interval = 1
 osd heartbeat grace = 6
 mon lease = 2
 mon election timeout = 2
+mon client ping interval = 1
+mon client ping timeout = 5
 rgw gc obj min wait = 60
 rgw gc processor period = 60
 [mon]
