@@ -76,7 +76,7 @@ In runs 3, 7 and 10, some updates waited 9 to 14 s longer than Ceph had stalled.
 
 ### The feed's two false failures
 
-`tribunal-lab feed` failed one submission in run 6 and one in run 10, each after 60 s. The decision log shows both to be the run's last probe, for the same customer. Each time, payroll's position in the answers rose within half a second, and the new row had the same embedding as the old. The probe then waits to hear that the position is served, but looks only at the latest reply to `/v1/served`. Replies can overtake each other, which would explain it. That is not mended.
+`tribunal-lab feed` failed one submission in run 6 and one in run 10, each after 60 s. The decision log shows both to be the run's last probe, for the same customer. Each time, payroll's position in the answers rose within half a second, and the new row had the same embedding as the old. The probe then waits to hear that the position is served, but looks only at the latest reply to `/v1/served`. Replies can overtake each other, which would explain it. The probe now looks at every reply, and has not run on Ceph since.
 
 ## What we learned about the script
 

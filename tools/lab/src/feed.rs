@@ -188,7 +188,7 @@ impl Sender {
         for gateway in (0..self.gateways).filter(|_| is_probe) {
             // Some rows move no risk.
             let is_served =
-                || self.served.lock().expect("no holder panics").last().is_some_and(|it| it.0 >= position);
+                || self.served.lock().expect("no holder panics").iter().any(|it| it.0 >= position);
             while Some(self.panels(gateway, customer).await?) == before && !is_served() {
                 sleep(PROBE_POLL).await;
             }
