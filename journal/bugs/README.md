@@ -13,6 +13,8 @@ These faults have been seen, and have no test:
 - In ten minutes at 15,000 requests a second on an overloaded machine, 4.7% got no answer. Nobody has looked for another cause than the load.
 - At 250 million customers, [a standby unseated a healthy leader](../where-the-time-goes.md#what-still-stands-in-the-way) three times in two rollbacks, and rows then waited up to 60 s. Four embedders fetched a roster twice at the first switch, and a returning gateway took 62 to 106 s to apply 14 million changed rows.
 - In [a pay run of ten minutes](../catching-up.md#the-pay-run), 683 of 3 million answers were late, and one submission waited 5.9 s. Neither was traced.
+- If writes to the bank's store take about 10 s for both coordinators, [the lead can still move by chance](../an-unseated-leader.md#a-second-reading).
+- After a pause of one of [Ceph's](../ceph.md) machines, some updates waited 9 to 14 s longer than Ceph stalled. That was not traced.
 
 These leads were read from the code, or seen only in passing:
 
