@@ -34,7 +34,7 @@ Sixteen virtual machines had 32 cores in all, Garage 2.2, etcd 3.4.16 and TLS. [
 | the other members, 20 ms away | one each for a trainer and a Garage that keeps one copy. Two more each held one embedder of every member |
 | the client, which was never struck | [the audit](../audit/README.md#on-several-machines), with 20,000 customers, the anchored layer, seed 751 and `--rate 1000` |
 
-Every folder of every node and server, caches included, was on the disk that loses its unsynced writes. To see that it did, each machine appended to a file 20 times a second and never synced it. No line written since the last fault survived one.
+Every folder of every node and server, caches included, was on the disk that loses its unsynced writes. To see that it did, each machine appended to a file 20 times a second and never synced it. No line outlived a fault, but for those from before the one sync at the set-up.
 The damage was real for the nodes too: 186 times a cached object was damaged or did not match its digest, and was fetched again.
 
 | what lost power | times | of which it held |
@@ -58,10 +58,10 @@ The hosts took up to half of some machines' cores, so these waits say little. A 
 ## What the audit found
 
 **After a restart of everything, an erasure counts as overdue too early.** Three customers' erasures had been acknowledged, and had waited 14 to 35 s. Gateways refused them with 503, which the manual promised only after 60 s.
-A node that has just started cannot know how long an update has waited, and takes it to be overdue. That errs on the safe side, since the bank had already erased those customers.
+A node that has just started cannot know how long an update has waited, and takes it to be overdue. That errs on the safe side, since the bank had already erased those customers. [The audit has since been given that exception](an-erasure-of-unknown-age.md).
 
 **A gateway named the honest bank for `unread_calls`, once.** North's mirror had been started 0.9 s earlier, and accepted its first connections 2 s later. In those seconds 1,804 answers were late.
-We guess that calls which were given up keep their place in the quota while the connection is being made. We did not confirm that.
+We guess that calls which were given up keep their place in the quota while the connection is being made. This run did not confirm that, and [the bug has its own page](bugs/7-calls-that-waited-for-a-connection.md).
 
 ## What this does not show
 

@@ -18,7 +18,7 @@ One machine cannot hold 250 million customers. [The last two visits](where-the-t
 |---|---|---|---|
 | applications | | 210 million | 288 million |
 | wrong, or missing from the log | none | none | none |
-| not on time | none | **20,086**, of which 17,711 in the 20 s after the switch | **53,523** |
+| not on time | none | **20,086**, of which 17,711 in the 25 s after the switch | **53,523** |
 | p99 | 25 ms | 24 ms: **27** in the north and 21 in the south | **36 ms** |
 | referred | 5% | 2.4% | 2.8% |
 | a changed row is served, at p99 | 1 s | **2.7 s** when calm, and **73 s** overall | **70 s** |
@@ -58,7 +58,7 @@ The share referred rose all the while, as the changed rows grew to 15 million. W
 
 ### The switch costs answers because the gateways free memory
 
-We first suspected the vote on the switch, but no answer was late in its own second. The misses began 2 s later, and came every 2 s. In those seconds bare pings from all four gateways took 100 to 270 ms, while their timers ran on time and their hosts took nothing.
+We first suspected the vote on the switch, but no answer was late in its own second. The misses began 2 s later, and came about every 2 s. In those seconds bare pings from all four gateways took 70 to 270 ms, while their timers ran on time and their hosts took almost nothing. One mirror's host took a core throughout, before the switch too.
 
 Each gateway had just freed the old version's 6.5 GB. These virtual machines report free pages to their host. So on an idle machine, with no part of Tribunal involved, we filled 6.5 GB and freed it, twice.
 Both times pings then took 72 to 143 ms, three times and 2 s apart, and at no other time over 32 ms. The same pattern followed the rollback's switch, and the moments at which a client freed its trace, about 30 s into each load.
@@ -92,7 +92,7 @@ Both times pings then took 72 to 143 ms, three times and 2 s apart, and at no ot
 |---|---|
 | A standby unseats a healthy leader | **Gone.** The lead moved only with the two sites, although runs paused many times for a slow store. |
 | Embedders fetch the roster twice | **Still there.** No load was dropped, but all eight of the other members' embedders read the whole 4 GB twice for the first version, and two did for the second. The second reading lies between calls that the compaction of the log makes. That loads a table afresh if the first load has not ended. |
-| A returning gateway applies the overlay on one core | **A little better.** Gateways loaded in 49 and 57 s with 9 million changed rows, and in 68 and 71 s with 10 million, where 14 million had taken 62 and 106 s. For each row that is no clear gain. After the first 12 to 20 s they used under two cores, tunnel included. |
+| A returning gateway applies the overlay on one core | **A little better.** Gateways loaded in 49 and 57 s with 9 million changed rows, and in 68 and 71 s with 10 million, where 14 million had taken 62 and 106 s. For each row that is no clear gain. After the first 12 to 20 s they used about two cores or fewer, tunnel included. |
 
 ## Nights, memory and disks
 
