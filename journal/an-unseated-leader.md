@@ -32,6 +32,8 @@ We had suspected the disks, since one coordinator had warned of a hung disk a mi
 
 That is less than we hoped for, and we did not profile the rest. An entry of a few hundred rows for each member gives each core little to do, and reading the next entries does not overlap with applying these.
 
+**At full size, neither of these two changes gained anything that we could measure.** [The next visit](the-number-for-release-7.md#the-three-earlier-faults) saw no load dropped, and still two fetches of the roster. The second seems to be the log's compaction, which loads a table of its own while the first load is under way. So our guess at the cause was wrong, or only half of it. The leader was not unseated again.
+
 ## A second reading
 
 A second model slowed each coordinator's writes to a folder, and timed the takeovers on real processes. The fix kept a healthy leader, but it also made an unfit one give way up to 10 s later. That held even for a hung disk or a lost member, because a coordinator reported nothing until its first write had ended.

@@ -7,11 +7,16 @@ what an independent attempt to break the fix found, and what the fix cost. A *ca
 
 These faults have been seen, and have no test:
 
-- At 250 million customers, [a switch](../the-number-at-the-target.md#the-second-visit) missed 3,102 requests, and changed rows then took up to 44 s. With no fault, an embedder twice found updates missing from a busy Garage, and put them back from its journal.
+- At 250 million customers, release 5.0.0's embedders twice found updates missing from [a busy Garage](../the-number-at-the-target.md#the-second-visit), with no fault, and put them back from their journals.
 - Two of 46 `replay` alerts from 4.0.0 were gone after the upgrade, two rollbacks and a training. It did not repeat beside a control.
 - Once, on a busy machine, a gateway refused for 40 s after a rollback without a member and the loss of the coordinators' disks.
 - In ten minutes at 15,000 requests a second on an overloaded machine, 4.7% got no answer. Nobody has looked for another cause than the load.
-- At 250 million customers, [a standby unseated a healthy leader](../where-the-time-goes.md#what-still-stands-in-the-way) three times in two rollbacks, and rows then waited up to 60 s. Four embedders fetched a roster twice at the first switch, and a returning gateway took 62 to 106 s to apply 14 million changed rows.
+- [At 250 million customers](../the-number-for-release-7.md), these cost time and no data:
+    - All gateways free the old version's memory in the same second. On virtual machines that report free pages, that very likely stalled their network, and a switch cost 17,711 answers.
+    - On a busy store of twelve servers, 70% of the calls were the nodes' own races between servers. The bank's three embedders then took the writer's role from each other, rows waited up to 89 s, and 112 submissions timed out.
+    - A returning embedder became the writer, and wrote nothing for 46 s while it fetched its rosters.
+    - Embedders fetch a new roster twice, since the compaction of their log does not wait for the load that is under way. Rows waited up to 51 s after the first version.
+    - A returning gateway takes about a minute to apply 10 million changed rows.
 - In [a pay run of ten minutes](../catching-up.md#the-pay-run), 683 of 3 million answers were late, and one submission waited 5.9 s. Neither was traced.
 - If writes to the bank's store take about 10 s for both coordinators, [the lead can still move by chance](../an-unseated-leader.md#a-second-reading).
 - After a pause of one of [Ceph's](../ceph.md) machines, some updates waited 9 to 14 s longer than Ceph stalled. That was not traced.
