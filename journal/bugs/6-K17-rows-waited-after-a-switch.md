@@ -20,3 +20,5 @@ None is shown to be the cause, since the wait came after the switch, and the ful
 
 **Seen again** at 250 million customers on Garage 2.2, before [an entry took one put](../one-put-for-an-entry.md). Rows took 18 to 33 s just before a switch, while four entries were judged for 11 to 13 s each. After it they took 10 to 30 s, while the bank's trainer read 200 MB a second from the store, and one entry took 19.7 s to store.
 So it stays open. An entry still waits for one put, however busy the store is.
+
+**And again** [with 7.0.0 nearly final](../the-number-for-release-7.md#changed-rows): up to 87 s in the 30 s from a switch, while the bank's embedders took the writer's role from each other on a busy store.
