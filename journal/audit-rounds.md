@@ -368,3 +368,118 @@ All these runs were on one site, on 12 cores of a machine with a load of 50 to 4
 
 **The three replies are the product's, and the audit does not excuse them.** Every node had just restarted on an empty disk. For about a second, two added customers whom nobody had erased were refused, with the bank as missing.
 The code suggests two known costs together: a restarted embedder calls an update [overdue if it cannot tell its age](bugs/U33-an-update-that-was-put-back-waited-again.md), and a gateway with [an unfinished list](bugs/U96-a-large-backlog-was-listed-too-slowly.md) refuses every added customer. We have not reproduced it apart.
+
+## The independent check of release 7.0.0
+
+A model that wrote none of the code made two passes on one machine, the second after the release's last fixes. **No run showed a wrong risk, a version that went back, or a lost update.** The only decisions lost were those whose every copy a fault had destroyed, and the log stated each gap.
+The first pass found [J30](bugs/7-J30-a-needless-repair-made-a-customer-unknown.md), in which a customer was wrongly unknown, and [J31](bugs/7-J31-check-trusted-an-old-ledger.md). The same model then fixed both.
+
+Three runs at a time shared 12 cores, with their disks in memory. Those cores were 28% to 89% busy. The loads below are the whole machine's, whose other 20 cores were building. No seed was run twice.
+
+### Who checks what
+
+| promise | the audit | the witness | the recorder |
+|---|---|---|---|
+| Steps are whole, and faults change no model | yes | yes | extended: with dated loans |
+| One version and one customer in each answer; no version goes back | yes | yes, also when the ledger and stores go back together | yes |
+| No one member changes a certified prediction | with a liar, under both layers | with every other stock row | the formulas only |
+| A silent member degrades answers and pauses training | yes | yes | no |
+| No update is lost, and erasures stand | yes | yes, with repairs by hand | yes, with withdrawals |
+| Every answer is logged, and gaps are stated | yes | yes | yes |
+| Scoring outlasts the ledger and the coordinators; all recovers | yes | yes | recovery only |
+| Expulsion and quotas | yes | yes | no |
+| Two sites, workers, products and a request's own cut-off | yes | no | yes, and products when extended |
+| Receipts, `explain`, reasons, notices, application fields and `score --all` | no | no | yes |
+| Dated loans, `refresh --weights-of` and the limit on new IDs | no | no | extended |
+
+None of the three checks speed, a loss of power, what is on the wire, label privacy, `backup` and `restore`, upgrades, the schedule, waiting candidates, the reading of files, the clients or Helm. Only the project's own tests and trials cover those.
+
+**The extended recorder** is the independent recorder with a dated book that gains months, two products, `--weights-of` among its orders, and a limit of 150 new IDs at payroll, which it raises once a run halts there.
+It also recomputes each risk from the exported heads, counts the loans that a training should have had after the erasures, and can repeat each training on a twin. No fault was planted to prove those checks, and it is not in this repository.
+Over seven runs, 307,463 risks, 31 `--weights-of`, 27 counts of loans and 14 twins' digests all agreed. Payroll never answered for more than 148 new IDs under its limit.
+
+### The first pass
+
+The builds were `7102d6f7` (A) and `ea70382a` (B), both release builds, and test builds with J30's fix (C), from `fbd55c57` on. `plain` is kills, pauses, lost disks and partitions.
+
+| seed | build | the witness's faults | load | answers | result |
+|---|---|---|---|---|---|
+| 72001 | A | all-stores, ledger-and-store | 58-141 | 1,186,018 | **P41**, 25 answers: J30 |
+| 72003 | A | member-store, bank-store, plain | 58-165 | 1,318,727 | **P41**, 5: J30 |
+| 72005 | A | ledger, no-coordinator, gateway-cut, expel | 127-210 | 1,335,454 | clean |
+| 72006 | A | gateway-disk, log-disks, plain | 147-210 | 1,169,706 | clean; 12,295 decisions lost with all their disks |
+| 72009 | A | bank-store, member-store | 108-343 | 1,293,522 | clean |
+| 72010 | A | all-stores | 108-343 | 1,092,975 | **P41**, 20: 12 are J30, and 8 the witness's mistake |
+| 72016 | A | ledger-and-store, all-stores, plain | 106-198 | 1,202,583 | **P41**, 18: J30 |
+| 72017 | A | plain | 106-198 | 1,112,154 | clean |
+| 72020 | B | member-store, disks, kill | 140-302 | 1,322,586 | **P41**, 21: the witness's mistake |
+| 72021 | B | bank-store, disks, gateway-disk, partition | 140-302 | 1,366,439 | clean |
+| 72023 | B | ledger, pause, partition, gateway-cut | 198-301 | 1,255,659 | clean |
+| 72025 | C | bank-store, ledger-and-store, within one version | 76-235 | 1,345,751 | clean, with J30's trigger four times |
+| 72026 | B | on MinIO: member-store, bank-store | 59-206 | 1,184,385 | clean |
+| 72027 | C | all-stores, within one version | 51-206 | 1,144,575 | clean |
+| 72028 | C | on MinIO: all-stores, ledger-and-store, plain | 42-120 | 1,242,566 | clean, with the trigger twice |
+| 72029 | B | on MinIO: bank-store, member-store, disks, kill | 42-120 | 1,261,856 | clean |
+| 72030 | C | bank-store, all-stores, ledger-and-store | 42-120 | 1,322,582 | clean |
+| 72032 | B | no-coordinator, gateway-cut, log-disks, plain | 23-60 | 1,311,934 | clean; 7,324 lost with all their disks |
+
+| seed | build | checker | load | answers | result |
+|---|---|---|---|---|---|
+| 72004 | A | the audit | 124-277 | 3,300,677 | All 41 checks held, through 58 faults. 1,956 decisions were lost with all their disks. |
+| 72007 | A | the audit: anchored, two workers, two sites | 100-343 | 4,257,992 | All 42 held, through 67 faults. |
+| 72002 | A | the recorder: two sites, workers, anchored, offers | 58-141 | 40,189 | P27, 32 answers |
+| 72008 | A | the recorder: workers, fields, old ledgers and stores | 124-286 | 69,808 | **J31**; P27, 20; 2 receipts got 502 |
+| 72015 | A | as 72002, with sites paused, cut off and wiped | 106-198 | 39,939 | P27, 27; 14 got 502 |
+| 72022 | B | the recorder: two sites, workers, fields, strict | 210-302 | 34,925 | P27, 59 |
+| 72011 | A | extended, no faults | 34-46 | 35,744 | P27, 32 |
+| 72013 | A | extended: workers, faults of nodes | 100-139 | 70,894 | P27, 59 |
+| 72014 | A | extended: anchored, old ledgers and stores | 100-139 | 71,904 | nothing |
+| 72018 | B | extended: two sites, offers | 140-299 | 45,279 | P27, 23 |
+| 72031 | B | extended: old stores | 23-68 | 82,058 | P27, 2; 44 got 502; 16 logged decisions had no receipt |
+
+### The second pass
+
+All of it ran on a release build of `64983b29`. The audit was the build from before [its new exception](an-erasure-of-unknown-age.md), which is the stricter one.
+
+| seed | checker and faults | load | answers | result |
+|---|---|---|---|---|
+| 72102 | the witness: all-stores, ledger-and-store | 50-92 | 1,314,094 | clean, with J30's trigger twice |
+| 72103 | member-store, bank-store, plain | 50-92 | 1,355,934 | **P41**, 42: the witness's mistake |
+| 72106 | ledger, no-coordinator, gateway-cut, expel | 50-153 | 1,259,333 | clean |
+| 72107 | gateway-disk, log-disks, plain | 57-167 | 1,324,468 | clean; 9,752 decisions lost with all their disks |
+| 72109 | plain | 137-386 | 1,123,644 | clean |
+| 72110 | on MinIO: bank-store, all-stores, member-store | 137-386 | 1,317,368 | clean |
+| 72112 | bank-store, ledger-and-store, disks, partition | 2-312 | 1,383,893 | clean |
+| 72104 | the audit | 50-121 | 2,884,492 | All 41 held, through 73 faults. |
+| 72101 | the audit: anchored, two workers, two sites | 50-121 | 4,268,627 | All 42 held, through 65 faults. Two streams stayed `unclosed`, and lacked no answer. |
+| 72105 | the recorder: two sites, workers, anchored, offers | 57-121 | 42,215 | P27, 43 |
+| 72108 | extended: workers, faults of nodes, old ledgers and stores | 57-165 | 89,191 | P27, 9; 31 receipts got 502 |
+| 72111 | extended: two sites, anchored, sites paused, cut off and wiped | 83-386 | 42,959 | 2 got 502 |
+
+The recorder also lists every command that fails. Those were rollbacks with no earlier version, orders and checks while the ledger was down or old, a check of refusals alone, and `decisions --check` in the 51 s that nodes took to refill a restored store.
+
+### What the reports meant
+
+**The witness's other P41s are its own mistake, as on seeds 540011 and 540014.** It takes a repair's file for a new write, and so expects a member's row from before an erasure to come back, which P36 forbids. In 72010 and 72020 it never even sent that file.
+With the unsent files left out of the record, 72020 is clean, and 72010 has only J30's 12. In 72103 the file was sent, with two customers' rows that had been acknowledged 10 and 13 s before their erasures. With the unsent files and the four such rows in that record left out, it is clean. Nobody else has read those corrections.
+
+**The recorder's P27 expects too much.** It reports a `replay` that has gone when a rollback brings back the same rows. But its members swap rows at random, which lifts the threshold, and a run then ends the smaller leaps, [as documented](../docs/alerts.md#when-an-alert-ends).
+In all but three of its answers a run had come between. To test that cause, the telecom made leaps for 30 customers, with no faults (seed 72012):
+
+| the leaps | other customers given random rows | `replay`s at once | after a refresh | after a rollback |
+|---|---|---|---|---|
+| of all sizes | 0 | 28 | 28 | 28 |
+| of all sizes | 300 | 28 | 16 | 16 |
+| large, which we tried first | 0 or 300 | 30 | 30 | 30 |
+
+The three other answers were for two customers. Each followed a new withdrawal of a record that was already absent, which the log shows as the same null position. The rule may end an alert on such news. We inferred that from the rule, and did not read the stored facts.
+
+**Every 502 for a receipt came while the bank's store was out of reach or had just been put back.** On two sites they came after 5 s, while a site was paused or cut off, and also at the other site's gateway. So a receipt does not ride out a silent site as a score does.
+After a restore they lasted up to about 4 s. Decisions whose entries the store had lost then have no receipt for good, which [the limits](../docs/limits.md) state.
+
+**An ID can count twice against a member's limit.** Members counted up to 10 more new IDs than the 161 to 190 that were added, in runs with restored stores, and once 143 for 142 without. In the two that we looked at, a run's roster had counted the extra ones. That errs on the member's side, and we left it.
+
+**After `down` and `start`, updates wait a whole lease to be reported as served.** It took 63.5 to 63.8 s in five rounds of five (seed 72019), which explains an earlier sighting of 20 s or more. They are durable meanwhile, and 6.0.0 documented the same wait.
+
+**Not seen again.** Seeds 71101 to 71106, at loads of 130 to 570, had shown slow trainings after a repair (P58), updates reported lost in restores, and a failed order. None of those came back in 25 runs of the witness, four of them on a bucket. Their records were gone, so their cause stays unknown.
+Nor did gateways refuse for long when the bank's and payroll's stores both went back (seed 72024). They answered 6 s after the bank's repair.
