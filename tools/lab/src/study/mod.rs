@@ -96,7 +96,8 @@ impl Study {
         progress("attacking a running cluster");
         let mut cluster = Vec::new();
         for attacker in ["bank", "insurer", "payroll", "retailer", "telecom"] {
-            for attack in ATTACKS {
+            // With the bank silent, a cluster refuses everyone, so there are no answers to compare.
+            for attack in ATTACKS.iter().filter(|attack| (attacker, attack.name) != ("bank", "silence")) {
                 cluster.extend(live::attack(&self.program, vec![*attack], attacker).await?);
             }
         }
