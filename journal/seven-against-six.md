@@ -9,6 +9,37 @@ The manual still gave many of 5.0.0's figures, so we measured them again. Releas
 - **A switch's cost** is the longest wait in the 0.8 s around it, less the longest in the 0.8 s before. A run has eight rollbacks under 10,000 applications a second, with 200,000 customers, disks in memory, and a proxy that puts the ledger 20 ms from the gateways.
 - **A refresh** is `taskset -c 0-13 bench/refresh.py BUILD --nights 1`, with the stores in memory.
 
+## The release
+
+`80342ffe` and `64983b29` took turns, three times each, on one machine. During the old build's turns the virtual cores waited 2, 7 and 7 s for the host's, and during the new one's 17, 9 and 52 s.
+
+| | 6.0.0 | 7.0.0 | target |
+|---|---|---|---|
+| scoring: not on time, of 4 million | 0, 0, 0 | 0, 0, 0 | 0 |
+| p99, ms | 9.7, 12.4, 12.6 | 9.1, **14.3, 14.0** | 10 |
+| p99 in the worst 10 s | 18.8, 25.7, 23.1 | 14.8, **41.4, 23.4** | 20 |
+| the worst second's p99 | 29, 35, 42 | 23, 59, 40 | |
+| the surviving gateway's peak, MB | 480, 468, 441 | 412, 418, 513 | |
+| the first night, s | 9.2, 9.3, 9.1 | 9.2, 9.2, 10.0 | |
+| the retrain under load, s | not over in any | 12.8, 12.9, 13.9 | |
+| changed rows, p99 in s: calm | 5.78, 5.31, 5.75 | 0.65, 0.71, 0.62 | 1 |
+| through a switch | 5.22, 5.65, 5.77 | 0.69, 0.68, 0.64 | 1 |
+| a pay run | 5.99, 6.11, 6.33 | 0.80, 0.84, 0.78 | 2 |
+| an embedder is killed | 3.94, 4.11, 4.22 | 0.76, 0.88, 1.02 | 5 |
+| a gateway is killed | 66.3, 65.9, 65.9 | 1.87, 1.79, 1.67 | 5 |
+| their p50 when calm | 1.99, 2.03, 2.04 | 0.35, 0.35, 0.36 | |
+| a rollback, s | 20.1, 29.7, 33.9 | 6.2, 6.3, 7.3 | 10 |
+| a switch's median cost, ms | 72.0, 72.9, 73.3 | 0.4, 2.3, 1.2 | 10 |
+| its worst | 74, 76, 75 | 4, 3, 6 | |
+| a refresh, µs a customer | 11.11, 11.34, 11.75 | **8.05, 7.81, 8.41** | 4.5 |
+| in seconds | 17.4, 17.7, 18.4 | 14.0, 13.7, 14.7 | |
+
+All 24 million answers were recomputed, and none was wrong. Every run referred the same 33.1%, and 828 answers had an alert. No switch cost a request or took a version back. The changed rows were timed, and not read back.
+
+**The answers' p99 shows no gain, and its median is worse than any run of 6.0.0.** [An earlier comparison](where-an-answer-waits.md#the-number) gave 9.4 to 10.5 ms against 13.5 to 15.6. It was with an earlier build of 7.0.0, and two of its three pairs recorded no answers. The work here is not the same on both sides: 6.0.0's roll-out waits for the dead gateway's lease, so it never switches under the load. The new build's worst second was near its switch in the second run, when a bare sync took 24 ms. In its other two it was second 9, when the members write their tables. After its switch the new build's seconds had a p99 of 3 to 5 ms, where the old one's had 6 to 17.
+
+**A refresh's roll-out is slower**, at 1.2 to 1.3 s against 0.2 to 0.3. We did not look for the cause.
+
 ## Before the last fixes
 
 These are of `7102d6f7`, on two machines. A first attempt lost its runs of `wrk` and `h2load`, which were not installed, and 6.0.0's of `bench/number.sh`: the new `load` asked the old ledger for the customers and was refused. It is now given a trace.
