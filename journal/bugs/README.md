@@ -20,6 +20,9 @@ These faults have been seen, and have no test:
 - In [a pay run of ten minutes](../catching-up.md#the-pay-run), 683 of 3 million answers were late, and one submission waited 5.9 s. Neither was traced.
 - If writes to the bank's store take about 10 s for both coordinators, [the lead can still move by chance](../an-unseated-leader.md#a-second-reading).
 - After a pause of one of [Ceph's](../ceph.md) machines, some updates waited 9 to 14 s longer than Ceph stalled. That was not traced.
+- While one of two sites is silent, a request for a receipt [can get 502](../audit-rounds.md#what-the-reports-meant) after 5 s, at the other site too.
+- An ID can count twice against `consent.new_ids_a_month`, mostly after a member's store is restored. At most 10 did, of 161 to 190.
+- Once, on an overloaded machine, the witness reported updates lost in restores, and a failed order (seed 71103). Its record is gone, and 25 later runs did not repeat it.
 
 These leads were read from the code, or seen only in passing:
 
