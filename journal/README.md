@@ -127,7 +127,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Serving under faults](serving-faults.md): the bugs found, and what clients see.
 - [One view](one-view.md): a machine that decides what a gateway answers from.
 - [A plainer coordinator](a-plainer-coordinator.md): its parts, how it follows the ledger, and what an idle cluster costs.
-- [The lean core](lean-core.md): what each change to a request's path gained.
+- [The lean core](lean-core.md): what each change to a request's path gained, where the source grew in 7.0.0, and how little of that could go.
 - [The plain path](plain-path.md): HTTP/1.1 and HTTP/2 without hyper, for one request.
 - [What an answer costs](http2-at-the-edge.md): an HTTP/2 server of our own that does not ship, and what stops batches and HTTP/1.1.
 - [Quick handshakes](handshakes.md): P-256 and X25519.

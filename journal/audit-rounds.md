@@ -461,7 +461,7 @@ The recorder also lists every command that fails. Those were rollbacks with no e
 ### What the reports meant
 
 **The witness's other P41s are its own mistake, as on seeds 540011 and 540014.** It takes a repair's file for a new write, and so expects a member's row from before an erasure to come back, which P36 forbids. In 72010 and 72020 it never even sent that file.
-With the unsent files left out of the record, 72020 is clean, and 72010 has only J30's 12. In 72103 the file was sent, with two customers' rows that had been acknowledged 10 and 13 s before their erasures. With the unsent files and the four such rows in that record left out, it is clean. Nobody else has read those corrections.
+With the unsent files left out of the record, 72020 is clean, and 72010 has only J30's 12. In 72103 the file was sent, with two customers' rows that had been acknowledged 10 and 13 s before their erasures. With the unsent files and the four such rows in that record left out, it is clean. A second model read 72103's record, and agrees: both customers' rows in that file were from before their erasures. Nobody else has read the other two.
 
 **The recorder's P27 expects too much.** It reports a `replay` that has gone when a rollback brings back the same rows. But its members swap rows at random, which lifts the threshold, and a run then ends the smaller leaps, [as documented](../docs/alerts.md#when-an-alert-ends).
 In all but three of its answers a run had come between. To test that cause, the telecom made leaps for 30 customers, with no faults (seed 72012):

@@ -90,6 +90,8 @@ A model that had not seen the code read the eleven pages on tables, reports and 
 - Example: "A member that floods a node takes nothing from the others, and is named" became "takes no capacity from the others, and is reported by name".
 - It found only four details that nobody would act on and no promise needs. The plainer sentences are longer, so the manual grew from 33,500 words to 35,000, and the aim of 30,000 is missed.
 
+With the pages on installing and performance, the manual ended at about 35,500 words.
+
 ### Comments
 
 A model that had not seen the code read about 4,500 comments beside it, and rewrote 1,518 in 373 files. They grew by 200 lines. Of the 171 that began with "The same" or "Likewise", two ordinary sentences are left. It did not reach the older comments in modules that 7.0.0 hardly changed, those in tests, or the lab.
