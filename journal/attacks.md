@@ -78,3 +78,15 @@ Each write scanned them all, so the time grew with the square of the number of e
 We wrote to a trial cluster's store what six hours of one member rewriting 200 rows twice a second would leave: 43,200 entries, within every quota. A `refresh` then missed a deadline of 90 s in `sealing`, and that was laid on the bank.
 By the code, the training after that member's expulsion would have met the same replay. Now the replay stops at the revision that it wants and keeps no other, and the same run reached its approval in 2.7 s.
 The offline checker still keeps every revision, since it needs them, so such a member can make it slow.
+
+## The lab under release 7.0.0
+
+No test runs the whole study, and it had stopped working. Both faults were the lab's.
+
+| it failed with | why | now |
+|---|---|---|
+| "the cluster and its twin disagree under `edited file`" | It rolled each lie back so that the alerts would forget it, and a rollback no longer ends an alert. | Each attack has a cluster of its own. A poisoned training follows an honest one there. |
+| "the cluster refused an application", twice | It expected degraded answers while the bank was silent. No decision can be logged then, so all are refused. We first blamed the machine's load. | That one attack is left out on a cluster. |
+
+A fourth run had both changes, and a patch that ran the five attackers at once. In all 99 attacks on a cluster, the answers equalled the twin's. Our limit of eight minutes then ended it in its last stage, before it had written its tables or counted certified flips.
+**So no whole run has passed on this release, and [the results](attack-results/attacks.md) are still 1.0.0's.**
