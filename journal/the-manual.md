@@ -90,7 +90,7 @@ A model that had not seen the code read the eleven pages on tables, reports and 
 - Example: "A member that floods a node takes nothing from the others, and is named" became "takes no capacity from the others, and is reported by name".
 - It found only four details that nobody would act on and no promise needs. The plainer sentences are longer, so the manual grew from 33,500 words to 35,000, and the aim of 30,000 is missed.
 
-With the pages on installing and performance, the manual ended at about 35,500 words.
+With the pages on installing and performance, the manual ended at about 35,700 words.
 
 ### Comments
 
