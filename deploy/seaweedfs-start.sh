@@ -18,12 +18,14 @@ count() {
     etcdctl put count.10.1.0.1 $own >/dev/null || true
 }
 answers() { curl -so /dev/null -m 8 --unix-socket /var/lib/seaweedfs/filer.sock -X OPTIONS --request-target '*' localhost || (($? != 28)); }
+# Once the server has gone, its process ID may be given to another process, which must not be killed.
+is_my_parent() { grep -qx "PPid:[[:space:]]*$$" "/proc/$BASHPID/status"; }
 hash curl
 count
 for volume in /var/lib/seaweedfs/*.dat; do [ -s "$volume" ] || rm -f "${volume%.dat}".{dat,idx,vif}; done
 weed fix /var/lib/seaweedfs
 # shellcheck disable=SC2015 # Either failure is meant to kill the server.
-while sleep 5 && kill -0 $$; do { count || count; } && answers || kill -9 $$; done &
+while sleep 5 && is_my_parent; do { count || count; } && answers || { is_my_parent && kill -9 $$; } || break; done &
 exec weed server -dir=/var/lib/seaweedfs -ip=10.1.0.1 -master.telemetry=false \
   -master.peers=10.1.0.1:9333,10.1.0.2:9333,10.1.0.3:9333 -master.electionTimeout=2s \
   -master.defaultReplication=001 -master.volumeSizeLimitMB=1024 -volume.max=1000 \

@@ -130,6 +130,7 @@ Testers (models) found most of these in 6.0.0, on real processes.
 - [J31](7-J31-check-trusted-an-old-ledger.md). `check` trusted an old ledger.
 - [K7](7-K7-a-plain-put-could-take-an-object.md). A plain put could still take an object from Garage.
 - [K50](7-K50-a-full-disk-that-failed-no-write.md). A test filled a disk that failed no write.
+- [K51](7-K51-a-watchdog-outlived-its-server.md). SeaweedFS's watchdog outlived its server.
 - [S50](7-S50-copies-went-on-the-stores-first-word.md). Nodes dropped their copies on the store's first word.
 - [S51](7-S51-retries-slowed-the-commits-that-they-waited-for.md). Retries slowed the commits that they waited for.
 - [T80b](7-T80b-an-id-lost-a-zero-beside-plain-integers.md). `2.71` updated customer 271 if the table wrote plain integers.

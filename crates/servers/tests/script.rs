@@ -2,9 +2,11 @@
 
 use std::{
     env, fs,
+    io::{BufRead, BufReader},
     os::unix::{fs::PermissionsExt, process::CommandExt},
-    process::Command,
-    thread::sleep,
+    process::{Command, Stdio},
+    sync::mpsc,
+    thread::{self, sleep},
     time::Duration,
 };
 
@@ -136,6 +138,34 @@ fn a_store_server_runs_only_while_its_etcd_answers(supervised: &str) {
 #[test]
 fn s13_the_recipe_runs_a_store_server_only_while_its_etcd_answers() {
     a_store_server_runs_only_while_its_etcd_answers("while true; do bash start.sh; sleep 1; done");
+}
+
+/// K51. A dead server keeps its ID until it is waited for, so here that ID is in use, as it may be by another process.
+#[test]
+fn the_recipes_watchdog_ends_with_its_server_although_the_id_is_still_in_use() {
+    let dir = tempfile::tempdir().unwrap();
+    let dir = dir.path();
+    let weed = "[ $1 = fix ] || { echo started; exec sleep 600; }";
+    for (program, script) in [("curl", "true"), ("etcdctl", "true"), ("weed", weed)] {
+        fs::write(dir.join(program), format!("#!/bin/sh\n{script}\n")).unwrap();
+        fs::set_permissions(dir.join(program), fs::Permissions::from_mode(0o755)).unwrap();
+    }
+    fs::create_dir(dir.join("volumes")).unwrap();
+    let path = format!("{}:{}", dir.display(), env::var("PATH").unwrap());
+    let mut bash = Command::new("bash");
+    bash.args(["-c", &recipe()]).current_dir(dir).process_group(0).env("PATH", path).stdout(Stdio::piped());
+    let mut server = bash.spawn().unwrap();
+    let mut lines = BufReader::new(server.stdout.take().unwrap()).lines();
+    assert_eq!(lines.next().unwrap().unwrap(), "started");
+    server.kill().unwrap();
+
+    // The watchdog holds the pipe open for as long as it runs.
+    let (closed, on_close) = mpsc::channel();
+    thread::spawn(move || closed.send(lines.next().is_none()));
+    let has_ended = on_close.recv_timeout(Duration::from_mins(2));
+    kill_process_group(Pid::from_child(&server), Signal::KILL).ok();
+    server.wait().unwrap();
+    assert_eq!(has_ended, Ok(true));
 }
 
 #[test]
