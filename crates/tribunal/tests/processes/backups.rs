@@ -241,7 +241,7 @@ async fn a_backup_reports_damaged_entries_and_a_damaged_index_of_updates() {
 
 #[tokio::test]
 async fn nothing_that_a_former_release_stored_is_taken_for_damage() {
-    for release in ["1.0.0", "4.0.0", "5.0.0", "6.0.0", "6.0.0-alerts"] {
+    for release in ["1.0.0", "4.0.0", "5.0.0", "6.0.0", "6.0.0-alerts", "7.0.0", "7.0.0-alerts"] {
         let folder = tempfile::tempdir().unwrap();
         let (root, fixture) =
             (folder.path(), format!("{}/tests/upgrade/{release}.tar.xz", env!("CARGO_MANIFEST_DIR")));

@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """Makes the stopped consortium that `processes/onboarding/former_release.rs` upgrades.
 
+    make_fixture.py 7.0.0-alerts.tar.xz PROGRAM-7.0.0
+    make_fixture.py 7.0.0.tar.xz PROGRAM-7.0.0
     make_fixture.py 6.0.0-alerts.tar.xz PROGRAM-6.0.0
     make_fixture.py 6.0.0.tar.xz PROGRAM-6.0.0
     make_fixture.py 5.0.0.tar.xz PROGRAM-5.0.0

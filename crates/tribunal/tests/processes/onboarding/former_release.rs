@@ -55,17 +55,31 @@ struct Upgraded {
 }
 
 #[tokio::test]
+async fn what_release_7_stored_gives_the_same_answers() {
+    upgrade_from("7.0.0", 0, &[], 0).await;
+}
+
+#[tokio::test]
+async fn every_alert_and_peak_that_release_7_stored_outlasts_the_upgrade() {
+    upgrade_alerts_from("7.0.0").await;
+}
+
+#[tokio::test]
 async fn what_release_6_stored_gives_the_same_answers() {
     upgrade_from("6.0.0", 0, &[], 0).await;
 }
 
-/// The served version is a rollback. The replays came in tables and in updates, some of their customers have left the
-/// roster, and some leaps come only after the upgrade.
 #[tokio::test]
 async fn every_alert_and_peak_that_release_6_stored_outlasts_the_upgrade() {
+    upgrade_alerts_from("6.0.0").await;
+}
+
+/// The served version is a rollback. The replays came in tables and in updates, some of their customers have left the
+/// roster, and some leaps come only after the upgrade.
+async fn upgrade_alerts_from(release: &str) {
     let _turn = turn().await;
-    let mut upgraded = Upgraded::unpack("6.0.0-alerts");
-    upgraded.start("6.0.0").await;
+    let mut upgraded = Upgraded::unpack(&format!("{release}-alerts"));
+    upgraded.start(release).await;
     let differences = upgraded.repeat_steps().await;
     assert!(differences.is_empty(), "{}", differences.join("\n"));
 }
