@@ -261,7 +261,9 @@ async fn nothing_that_a_former_release_stored_is_taken_for_damage() {
                     .await
                     .unwrap();
             restore.checking(updates::is_intact).finish(|_| ()).await.unwrap();
-            assert_eq!(restored.list("").await.unwrap(), store.list("").await.unwrap());
+            let mut backed_up = store.list("").await.unwrap();
+            backed_up.retain(|name| !name.starts_with(cluster::folders::WRITER));
+            assert_eq!(restored.list("").await.unwrap(), backed_up);
             for name in store.list("overlay").await.unwrap() {
                 let bytes = store.get(&name).await.unwrap().unwrap();
                 assert!(!bundle::entries::is_unreadable(&name, &bytes), "{release}: {name}");

@@ -231,7 +231,7 @@ impl Upgraded {
         let ledger = self.cluster.node("bank-ledger-0").unwrap();
         eventually("the ledger is ready", async || ledger.is_ready().await).await;
         // Release 1 left no mark in the ledger.
-        if release != "1.0.0" {
+        if release != "1.0.0" && release != cluster::release::number() {
             success(self.command(&["repair", "restore-ledger"]).await);
         }
         for node in &self.cluster.nodes {
