@@ -1,11 +1,10 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-/// Interchangeable servers. Callers in the same lane use the same one until it fails, and then the one that has
-/// failed least since its last answer. So a server that is gone is not tried again each time that another is slow.
+/// Interchangeable servers. Callers use the same one until it fails, and then the one that has failed least since its
+/// last answer. So a server that is gone is not tried again each time that another is slow.
 pub struct FailoverList<T> {
     servers: Vec<T>,
-    /// The current server of each lane. There are as many lanes as servers, and each starts at its own.
-    lanes: Vec<AtomicUsize>,
+    current: AtomicUsize,
     /// For each server, how many attempts have failed in a row.
     failures: Vec<AtomicUsize>,
 }
@@ -14,8 +13,7 @@ pub struct FailoverList<T> {
 pub struct Attempt<'a, T> {
     pub server: &'a T,
     list: &'a FailoverList<T>,
-    lane: &'a AtomicUsize,
-    /// Where the lane was when the call began.
+    /// The current server when the call began.
     first: usize,
     index: usize,
     answered: bool,
@@ -24,36 +22,23 @@ pub struct Attempt<'a, T> {
 impl<T> FailoverList<T> {
     /// `None` if there are no servers.
     pub fn new(servers: Vec<T>) -> Option<Self> {
-        let lanes = (0..servers.len()).map(AtomicUsize::new).collect();
         let failures = servers.iter().map(|_| AtomicUsize::new(0)).collect();
-        (!servers.is_empty()).then_some(Self { servers, lanes, failures })
+        (!servers.is_empty()).then_some(Self { servers, current: AtomicUsize::new(0), failures })
     }
 
     pub fn all(&self) -> &[T] {
         &self.servers
     }
 
-    pub fn current(&self, lane: usize) -> &T {
-        &self.servers[self.lanes[lane % self.lanes.len()].load(Relaxed)]
+    pub fn current(&self) -> &T {
+        &self.servers[self.current.load(Relaxed)]
     }
 
-    /// Sends a server's own lane of calls back to it, once it has been seen to be well.
-    pub fn restore(&self, index: usize) {
-        self.lanes[index].store(index, Relaxed);
-    }
-
-    /// Each server once, beginning with the lane's current one. Any number names a lane.
-    pub fn attempts(&self, lane: usize) -> impl Iterator<Item = Attempt<'_, T>> {
-        let lane = &self.lanes[lane % self.lanes.len()];
-        let first = lane.load(Relaxed);
-        let attempt = move |index| Attempt {
-            server: &self.servers[index],
-            list: self,
-            lane,
-            first,
-            index,
-            answered: false,
-        };
+    /// Each server once, beginning with the current one.
+    pub fn attempts(&self) -> impl Iterator<Item = Attempt<'_, T>> {
+        let first = self.current.load(Relaxed);
+        let attempt =
+            move |index| Attempt { server: &self.servers[index], list: self, first, index, answered: false };
         [first].into_iter().chain(self.others(first)).map(attempt)
     }
 
@@ -67,9 +52,9 @@ impl<T> FailoverList<T> {
 }
 
 impl<T> Attempt<'_, T> {
-    /// If this server outran earlier ones, the lane skips them all.
+    /// If this server outran earlier ones, later calls skip them all.
     pub fn answered(mut self) {
-        let _ = self.lane.compare_exchange(self.first, self.index, Relaxed, Relaxed);
+        let _ = self.list.current.compare_exchange(self.first, self.index, Relaxed, Relaxed);
         self.list.failures[self.index].store(0, Relaxed);
         self.answered = true;
     }
@@ -82,8 +67,8 @@ impl<T> Drop for Attempt<'_, T> {
         if !self.answered {
             self.list.failures[self.index].fetch_add(1, Relaxed);
             let next = self.list.others(self.index).first().copied().unwrap_or(self.index);
-            // Of many calls that fail together, only the first moves the lane on.
-            let _ = self.lane.compare_exchange(self.index, next, Relaxed, Relaxed);
+            // Of many calls that fail together, only the first moves on.
+            let _ = self.list.current.compare_exchange(self.index, next, Relaxed, Relaxed);
         }
     }
 }
@@ -95,16 +80,16 @@ mod tests {
     #[test]
     fn calls_that_fail_together_move_on_by_one_server() {
         let list = FailoverList::new(vec!['a', 'b', 'c']).unwrap();
-        let attempt = || list.attempts(0).next().unwrap();
+        let attempt = || list.attempts().next().unwrap();
         attempt().answered();
         drop([attempt(), attempt(), attempt()]);
-        assert_eq!(list.attempts(0).map(|attempt| *attempt.server).collect::<String>(), "bca");
+        assert_eq!(list.attempts().map(|attempt| *attempt.server).collect::<String>(), "bca");
     }
 
     #[test]
     fn servers_that_are_slow_now_and_then_send_nobody_back_to_one_that_is_gone() {
         let list = FailoverList::new(vec!['a', 'b', 'c']).unwrap();
-        let (attempt, mut asked) = (|| list.attempts(0).next().unwrap(), String::new());
+        let (attempt, mut asked) = (|| list.attempts().next().unwrap(), String::new());
         drop([attempt(), attempt()]);
         for _ in 0..4 {
             attempt().answered();

@@ -98,6 +98,11 @@ impl Backoff {
         self.wait
     }
 
+    /// Between half the wait and all of it, so that callers that failed together do not come back together.
+    pub fn jittered(self) -> Duration {
+        self.wait.mul_f64(0.5 + f64::from(getrandom::u32().unwrap_or(0)) / f64::from(u32::MAX) / 2.0)
+    }
+
     #[must_use]
     pub fn doubled(self) -> Self {
         Self { wait: self.longest.min(2 * self.wait), ..self }

@@ -14,7 +14,7 @@ use cluster::{
     store::{SequenceFolders, Store, StoreConfig},
 };
 use decisions::Day;
-use futures::future::{join_all, try_join_all};
+use futures::future::{join_all, select_ok, try_join_all};
 use rustix::fs::{Access, access};
 use tokio::time::timeout;
 
@@ -38,6 +38,8 @@ const JOINING_ADVICE: &str = "see the logs of the bank's embedders for why they 
     deletes, raise `limits.log_every_ms`, or it may run out of names";
 const VERSIONING_ADVICE: &str = "move the store to a bucket that has never had versioning or Object Lock. Only the bank's \
     decision log may have those, in a bucket of its own that `decision_log_url` names";
+const LIFECYCLE_ADVICE: &str = "delete every lifecycle rule that aborts uploads, from the store's bucket and the \
+    decision log's, as docs/etcd-and-s3.md says under \"Garage\". Nodes remove unfinished uploads themselves";
 
 pub async fn works(member: &str, config: &StoreConfig) -> Finding {
     let subject = Check::Store.of(member);
@@ -47,6 +49,14 @@ pub async fn works(member: &str, config: &StoreConfig) -> Finding {
             return can_write(folder).map(|()| subject.ok(format!("{} is yet to be made", config.url)));
         }
         let servers = Store::open_each_server(config)?;
+        // This matters most while a server is down, so it comes before the probes that would find that.
+        let rules = select_ok(servers.iter().map(|it| Box::pin(it.has_rule_that_destroys_objects())));
+        let rules = timeout(PATIENCE, rules).await.context("its lifecycle rules were not read in time");
+        let rules = rules.and_then(|it| Ok(it?.0));
+        if let Ok(true) = rules {
+            let fault = "a lifecycle rule aborts uploads, so a Garage server that was away can destroy finished objects";
+            return Ok(subject.failed(fault, LIFECYCLE_ADVICE));
+        }
         let mut probed = Vec::new();
         for _ in 0..PROBE_ROUNDS {
             let of_server = |server| join_all((0..PROBE_OBJECTS).map(move |_| probe(server)));
@@ -70,6 +80,9 @@ pub async fn works(member: &str, config: &StoreConfig) -> Finding {
             }
             if let Some(finding) = keeps_only_its_log_for_good(member, config, &servers[0]).await? {
                 return Ok(finding);
+            }
+            if let Err(error) = rules {
+                return Ok(subject.warning(format!("{error:#}"), LIFECYCLE_ADVICE));
             }
             let today = report::day_of(control::clock::unix_ms());
             if let Ok(Err(error)) = timeout(READING, joins_its_log(&servers[0], today)).await {
@@ -284,4 +297,39 @@ async fn a_bucket_with_versioning_fails_and_so_does_a_decision_log_out_of_reach(
     assert_eq!(fault("plain", "plain").await, None);
     assert!(fault("versioned", "versioned").await.unwrap().contains("has versioning"));
     assert!(fault("plain", "versioned").await.unwrap().contains("decision log's bucket"));
+}
+
+/// X1.
+#[tokio::test]
+async fn a_rule_that_aborts_uploads_on_garage_fails_even_while_a_server_is_silent() {
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    let listen = async || tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (silent, garage, folder) = (listen().await, listen().await, tempfile::tempdir().unwrap());
+    let credentials = folder.path().join("key.toml");
+    std::fs::write(&credentials, "access_key_id = 'a'\nsecret_access_key = 'b'").unwrap();
+    let endpoints = [&silent, &garage].map(|it| format!("http://{}", it.local_addr().unwrap())).into();
+    let config = StoreConfig {
+        url: "s3://bank".into(),
+        endpoints,
+        credentials: Some(credentials),
+        ..Default::default()
+    };
+    tokio::spawn(async move {
+        while let Ok((mut socket, _)) = garage.accept().await {
+            let (mut lines, mut asks_for_rules) = (BufReader::new(&mut socket).lines(), false);
+            while let Some(line) = lines.next_line().await.unwrap().filter(|it| !it.is_empty()) {
+                asks_for_rules |= line.contains("?lifecycle");
+            }
+            let (status, body) = match asks_for_rules {
+                true => (200, "<Rule><ID>own</ID><AbortIncompleteMultipartUpload/></Rule>"),
+                false => (404, "<Code>NoSuchKey</Code><Message>Key not found</Message>"),
+            };
+            socket
+                .write_all(format!("HTTP/1.1 {status} -\r\nconnection: close\r\n\r\n{body}").as_bytes())
+                .await
+                .ok();
+        }
+    });
+    let finding = works("bank", &config).await;
+    assert!(finding.detail.contains("a lifecycle rule aborts uploads"), "{}", finding.detail);
 }

@@ -14,6 +14,7 @@ use crate::process::run;
 const CHROMIUM_VERSION: &str = "158.0.1";
 /// The newest on conda-forge. It lacks the fix for stale reads, so `doctor` warns of it.
 const ETCD_VERSION: &str = "3.4.16";
+const GARAGE_VERSION: &str = "2.2";
 
 /// Something that the tests cannot fetch for themselves.
 struct Tool {
@@ -30,7 +31,7 @@ const PYTHON: Tool = Tool {
 };
 const MICROMAMBA: Tool = Tool {
     check: "micromamba --version",
-    what: "`micromamba`, to fetch etcd with",
+    what: "`micromamba`, to fetch etcd and Garage with",
     how: "see https://mamba.readthedocs.io",
 };
 const NPM: Tool = Tool {
@@ -49,14 +50,24 @@ impl Tool {
 
 /// The folder with `etcd` and `etcdctl`.
 pub fn etcd() -> Result<PathBuf> {
+    from_conda_forge("etcd", ETCD_VERSION)
+}
+
+pub fn garage() -> Result<PathBuf> {
+    Ok(from_conda_forge("garage", GARAGE_VERSION)?.join("garage"))
+}
+
+/// The folder of the package's programs.
+fn from_conda_forge(package: &str, version: &str) -> Result<PathBuf> {
     let create = |into: &Path| {
         MICROMAMBA.require()?;
         // Two at once spoil each other's cache, so the program is its own lock.
         let script = r#"flock "$(command -v micromamba)" \
-            micromamba create --quiet --yes --channel conda-forge --prefix "$0/prefix" etcd=$1"#;
-        run(Command::new("sh").args(["-c", script]).arg(into).arg(ETCD_VERSION)).map(drop)
+            micromamba create --quiet --yes --channel conda-forge --prefix "$0/prefix" "$1=$2""#;
+        run(Command::new("sh").args(["-c", script]).arg(into).args([package, version])).map(drop)
     };
-    Ok(once(&format!("etcd-{ETCD_VERSION}"), create).context("cannot fetch etcd")?.join("prefix/bin"))
+    let folder = once(&format!("{package}-{version}"), create);
+    Ok(folder.with_context(|| format!("cannot fetch {package}"))?.join("prefix/bin"))
 }
 
 /// The folder of the programs of an etcd release that can drop a write when it restarts.

@@ -83,10 +83,10 @@ impl Watched {
     async fn keep(self: Arc<Self>, ledger: Ledger) -> Infallible {
         let mut prefixes = self.prefixes.subscribe();
         loop {
-            let (wanted, server) = (prefixes.borrow_and_update().clone(), ledger.servers.current(0));
+            let (wanted, server) = (prefixes.borrow_and_update().clone(), ledger.servers.current());
             // A spare server carries the ledger's continuity on only if it was connected before the other failed.
             let until_passed_over = async {
-                while ledger.servers.current(0).url == server.url {
+                while ledger.servers.current().url == server.url {
                     tokio::join!(sleep(SURVEY_EVERY), ledger.survey());
                 }
             };

@@ -155,7 +155,7 @@ impl Ledger {
 
     /// The URL of the server that the next write will go to.
     pub fn server(&self) -> &str {
-        &self.servers.current(0).url
+        &self.servers.current().url
     }
 
     /// The ledger was not restored from a backup between this moment and the answers received so far.
@@ -315,7 +315,7 @@ impl Ledger {
         T: Send + 'static,
         F: Future<Output = Result<Response<T>, Status>> + Send + 'static,
     {
-        let (mut attempts, mut calls) = (self.servers.attempts(0).take(most), FuturesUnordered::new());
+        let (mut attempts, mut calls) = (self.servers.attempts().take(most), FuturesUnordered::new());
         let (asked, mut failures) = (clock::now(), Vec::new());
         let began = Instant::now();
         let patience =
@@ -412,7 +412,7 @@ mod tests {
     }
 
     fn current(ledger: &Ledger) -> String {
-        let attempt = ledger.servers.attempts(0).next().unwrap();
+        let attempt = ledger.servers.attempts().next().unwrap();
         let url = attempt.server.url.clone();
         attempt.answered();
         url

@@ -2,27 +2,33 @@
 
 use std::time::Duration;
 
-use http::{Method, Request, Response};
+use futures::future::BoxFuture;
+use http::{Method, Request, Response, StatusCode};
 use object_store::{
-    Certificate, ClientOptions, RetryConfig,
-    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum},
+    Certificate, ClientOptions, ObjectStoreExt, RetryConfig,
+    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsAuthorizer, Checksum},
     client::{HttpClient, HttpConnector},
     path::Path as Key,
-    signer::{SignedUrlOptions, Signer},
+    signer::Signer,
 };
 use serde::Deserialize;
 
-use super::{StoreConfig, bucket::Failure, replies};
+use super::{StoreConfig, bucket::Failure, calls::Server, failures::unless_absent, replies};
 use crate::{files, identity::tls};
 
-/// How long a signed URL is valid: as long as S3 lets a clock be out by.
-const SIGNATURE_LASTS: Duration = Duration::from_mins(15);
+/// A name that no object has, for probes.
+const ABSENT: &str = "no-such-object";
+/// The client's own default.
+const REGION: &str = "us-east-1";
 
 pub struct Endpoint {
-    pub name: String,
+    name: String,
     pub client: AmazonS3,
+    /// A key of the store's that no object has.
+    pub absent: Key,
     /// For the calls that `client` lacks.
     http: HttpClient,
+    region: String,
 }
 
 #[derive(Deserialize)]
@@ -34,7 +40,12 @@ struct AccessKey {
 
 impl Endpoint {
     /// An endpoint for each of the configuration's `endpoints`, or else the environment's, or else Amazon's.
-    pub fn all(bucket: &str, config: &StoreConfig, connect_timeout: Duration) -> Result<Vec<Self>, Failure> {
+    pub fn all(
+        bucket: &str,
+        prefix: &Key,
+        config: &StoreConfig,
+        connect_timeout: Duration,
+    ) -> Result<Vec<Self>, Failure> {
         // The HTTP client takes its cryptography from this global. It is fine if it is already set.
         let _ = tls::provider().install_default();
         let (builder, options) =
@@ -55,24 +66,48 @@ impl Endpoint {
                 None => (builder.clone(), options.clone()),
             };
             let (name, http) = (address.unwrap_or("Amazon S3").to_owned(), replies::Wary.connect(&options)?);
-            Ok(Self { name, client: builder.with_client_options(options).build()?, http })
+            let region = builder.get_config_value(&AmazonS3ConfigKey::Region).unwrap_or(REGION.into());
+            let client = builder.with_client_options(options).build()?;
+            Ok(Self { name, client, absent: prefix.clone().join(ABSENT), http, region })
         };
         addresses.into_iter().map(open).collect()
     }
 
-    /// Makes a raw call about an object, or with the empty key about the bucket's `setting`. No status is an error.
+    /// Makes a raw call about an object, or with the empty key about the bucket. Only a status that tells of the
+    /// server's own trouble is an error.
+    ///
+    /// The call is signed in a header, as the client's are. Garage holds a signed URL to a stricter clock.
     pub async fn call(
         &self,
         method: Method,
         key: &Key,
-        setting: Option<&str>,
-        body: String,
+        query: &[(&str, &str)],
+        body: &str,
     ) -> Result<Response<String>, Failure> {
-        let options = SignedUrlOptions::default().with_query(setting.map(|it| (it, "")));
-        let url = self.client.signed_url_opts(method.clone(), key, SIGNATURE_LASTS, &options).await?;
-        let request = Request::builder().method(method).uri(url.as_str()).body(body.into())?;
+        // The client shows an object's address only in a signed URL.
+        let mut url = self.client.signed_url(method.clone(), key, Duration::from_secs(1)).await?;
+        url.set_query(None);
+        query.iter().for_each(|(name, value)| _ = url.query_pairs_mut().append_pair(name, value));
+        let mut request =
+            Request::builder().method(&method).uri(url.as_str()).body(body.to_owned().into())?;
+        let credential = self.client.credentials().get_credential().await?;
+        AwsAuthorizer::new(&credential, "s3", &self.region).try_authorize(&mut request, None)?;
         let (head, body) = self.http.execute(request).await?.into_parts();
+        let is_trouble = head.status.is_server_error() && head.status != StatusCode::NOT_IMPLEMENTED;
+        if is_trouble || head.status == StatusCode::TOO_MANY_REQUESTS {
+            return Err(format!("a {method} was answered with {}", head.status).into());
+        }
         Ok(Response::from_parts(head, String::from_utf8_lossy(&body.bytes().await?).into()))
+    }
+}
+
+impl Server for Endpoint {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn read_nothing(&self) -> BoxFuture<'_, Result<(), Failure>> {
+        Box::pin(async { unless_absent(self.client.get(&self.absent).await).map(drop) })
     }
 }
 

@@ -8,20 +8,10 @@
 
 use std::str::FromStr;
 
-use http::{Method, StatusCode};
-use object_store::path::Path as Key;
-use tokio::sync::OnceCell;
-
-use super::{bucket::Failure, endpoint::Endpoint};
-
 /// Garage stores a smaller object with its name, in one step.
 const INLINE_BYTES: usize = 3072;
 /// The first release that has neither fault.
 const FIRST_SOUND: Version = Version(2, 6);
-const RULE_NAME: &str = "<ID>tribunal-unfinished-uploads</ID>";
-const RULE: &str = "<Status>Enabled</Status><Filter></Filter><AbortIncompleteMultipartUpload>\
-    <DaysAfterInitiation>1</DaysAfterInitiation></AbortIncompleteMultipartUpload>";
-const END_OF_RULES: &str = "</LifecycleConfiguration>";
 
 /// A release's major and minor number.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -41,52 +31,18 @@ impl FromStr for Version {
 /// One process's precautions for a bucket, should that be on Garage.
 pub struct Garage {
     is_stated_to_be_sound: bool,
-    has_rule: OnceCell<()>,
 }
 
 impl Garage {
     /// `version` is the release of Garage that the operator has stated, since no reply shows it.
     pub fn new(version: Option<&str>) -> Result<Self, String> {
         let is_stated_to_be_sound = version.map(str::parse).transpose()? >= Some(FIRST_SOUND);
-        Ok(Self { is_stated_to_be_sound, has_rule: OnceCell::new() })
+        Ok(Self { is_stated_to_be_sound })
     }
 
     /// Whether Garage could lose an object of this size, if it were put plainly.
     pub fn endangers(&self, bytes: usize) -> bool {
         bytes >= INLINE_BYTES && !self.is_stated_to_be_sound
-    }
-
-    /// An unfinished upload keeps its bytes where no listing shows them, and so out of an erasure's reach. This adds a rule
-    /// to the bucket's lifecycle, by which Garage removes each within two days.
-    ///
-    /// A node aborts none itself: an abort that crossed the upload's last step would take the object with it.
-    pub async fn have_unfinished_uploads_removed(&self, server: &Endpoint) -> Result<(), Failure> {
-        if self.has_rule.initialized() {
-            return Ok(());
-        }
-        let call = async |method, body| server.call(method, &Key::ROOT, Some("lifecycle"), body).await;
-        let mut reply = call(Method::GET, String::new()).await?;
-        let rules = match reply.status() {
-            StatusCode::NOT_FOUND => Some(format!("<LifecycleConfiguration>{END_OF_RULES}")),
-            StatusCode::OK => Some(reply.body().clone()),
-            _ => None,
-        };
-        if let Some(rules) = rules.filter(|it| !it.contains(RULE_NAME)) {
-            let with_ours = format!("<Rule>{RULE_NAME}{RULE}</Rule>{END_OF_RULES}");
-            reply = call(Method::PUT, rules.replace(END_OF_RULES, &with_ours)).await?;
-        }
-        match reply.status() {
-            StatusCode::OK => {}
-            // A proxy may forbid these calls, and that must not stop every put.
-            status if status.is_client_error() || status == StatusCode::NOT_IMPLEMENTED => tracing::warn!(
-                "cannot have Garage remove unfinished uploads ({status}), so run `garage bucket cleanup-incomplete-uploads` daily"
-            ),
-            status => {
-                return Err(format!("cannot set the bucket's rule for unfinished uploads: {status}").into());
-            }
-        }
-        self.has_rule.set(()).ok();
-        Ok(())
     }
 }
 

@@ -1,7 +1,6 @@
 //! Telling which program serves a bucket, since some need precautions that would only slow the others.
 
-use http::{Method, Response, StatusCode, header::SERVER};
-use object_store::path::Path as Key;
+use http::{Method, Response, header::SERVER};
 
 use super::{bucket::Failure, endpoint::Endpoint};
 
@@ -11,19 +10,24 @@ pub enum Make {
     /// Amazon's, Ceph's, MinIO's, or any other that is neither Garage nor SeaweedFS. These need no precautions.
     Plain,
     /// It may be SeaweedFS, whose name a proxy need not pass on.
+    LikeSeaweedFs,
+    /// The server's reply showed nothing, as for a wrong key or bucket. It gets every precaution.
     Unknown,
 }
 
 impl Make {
-    /// Tells the program by its reply to a read of `absent`, a name that no object has. `None` if the reply is some
-    /// other error, as for a wrong key or bucket. The call that follows will then say why.
-    pub async fn of(server: &Endpoint, absent: &Key) -> Result<Option<Self>, Failure> {
-        let reply = server.call(Method::GET, absent, None, String::new()).await?;
-        let status = reply.status();
-        if status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS {
-            return Err(format!("a read was answered with {status}").into());
-        }
-        Ok(reply.body().contains("NoSuchKey").then(|| Self::by_reply(&reply)))
+    /// Tells the program by its reply to a read of a name that no object has.
+    pub async fn of(server: &Endpoint) -> Result<Self, Failure> {
+        let reply = server.call(Method::GET, &server.absent, &[], "").await?;
+        Ok(if reply.body().contains("NoSuchKey") { Self::by_reply(&reply) } else { Self::Unknown })
+    }
+
+    pub fn may_be_garage(self) -> bool {
+        matches!(self, Self::Garage | Self::Unknown)
+    }
+
+    pub fn may_be_seaweedfs(self) -> bool {
+        matches!(self, Self::LikeSeaweedFs | Self::Unknown)
     }
 
     fn by_reply(reply: &Response<String>) -> Self {
@@ -40,7 +44,7 @@ impl Make {
         {
             Self::Plain
         } else {
-            Self::Unknown
+            Self::LikeSeaweedFs
         }
     }
 }
@@ -52,8 +56,8 @@ fn garage_and_seaweedfs_get_their_precautions_even_behind_a_proxy() {
         ("server", "MinIO", "", Make::Plain),
         ("x-amz-request-id", "tx00000a1b2c3-0065a0-10ab-default", "", Make::Plain),
         ("server", "nginx", "<Code>NoSuchKey</Code><Message>No such object.</Message>", Make::Plain),
-        ("server", "SeaweedFS 4.48", "", Make::Unknown),
-        ("server", "nginx", "<Message>The specified key does not exist.</Message>", Make::Unknown),
+        ("server", "SeaweedFS 4.48", "", Make::LikeSeaweedFs),
+        ("server", "nginx", "<Message>The specified key does not exist.</Message>", Make::LikeSeaweedFs),
     ] {
         let reply = Response::builder().header(header, value).body(body.into()).unwrap();
         assert_eq!(Make::by_reply(&reply), make, "{value}");

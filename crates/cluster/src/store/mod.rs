@@ -12,10 +12,11 @@
 
 pub mod backup;
 pub(crate) mod bucket;
+mod calls;
 mod endpoint;
+pub(crate) mod failures;
 pub(crate) mod folder;
 mod garage;
-mod hedge;
 mod hold;
 mod make;
 mod place;
@@ -24,6 +25,7 @@ mod replies;
 mod sequence;
 mod series;
 mod settling;
+mod unfinished;
 
 use std::{
     collections::BTreeMap,
@@ -49,6 +51,7 @@ pub use self::{
     sequence::{HeldClaim, Seat, Sequence, SequenceFolders, Vote},
     series::{Series, SeriesReader},
     settling::SETTLING,
+    unfinished::remove_unfinished_uploads,
 };
 use crate::{
     blocking,

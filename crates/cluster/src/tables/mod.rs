@@ -18,7 +18,8 @@ use crate::{
     explain,
     store::{
         StoreConfig,
-        bucket::{Bucket, Failure, Refusal},
+        bucket::{Ambiguous, Bucket, Failure},
+        failures::Refusal,
         without_body,
     },
 };
@@ -61,6 +62,10 @@ impl Storage for Objects {
     fn list(&self) -> Result<Vec<Entry>, Problem> {
         let bucket = self.0.clone();
         let objects = wait(async move { bucket.survey().await }).map_err(|failure| {
+            if failure.is::<Ambiguous>() {
+                let what = "both an object and a folder, or has a part that is both";
+                return Problem::Foreign(what, "either may be an old export, so delete the older");
+            }
             let problem = if failure.is::<Refusal>() { Problem::Refused } else { Problem::Unreachable };
             // Two kinds of failure quote an object's name, and so the values of its partition, which the bank must not hear.
             problem(match explain(&*failure) {

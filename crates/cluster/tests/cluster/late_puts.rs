@@ -55,6 +55,8 @@ struct Server {
     /// Objects that have a name and no bytes, so that each read is cut short.
     unreadable: Mutex<Vec<String>>,
     lifecycle: Mutex<Option<Bytes>>,
+    /// A call gets 400 if its address has these words.
+    refuses: Mutex<Option<&'static str>>,
     /// How many multipart uploads have begun.
     uploads: Mutex<usize>,
     has_versioning: Mutex<bool>,
@@ -101,6 +103,9 @@ async fn answer(
     let found = server.objects.lock().get(&name).cloned().filter(|_| !server.unfound.lock().contains(&name));
     let has = |parameter| uri.query().is_some_and(|it| it.contains(parameter));
     let (status, body) = match (method, found) {
+        _ if server.refuses.lock().is_some_and(|it| uri.to_string().contains(it)) => {
+            (StatusCode::BAD_REQUEST, "<Error><Code>InvalidRequest</Code></Error>".into())
+        }
         (Method::PUT, _) if has("lifecycle") => {
             *server.lifecycle.lock() = Some(body);
             (StatusCode::OK, Bytes::new())

@@ -10,7 +10,7 @@ use std::{
 use axum::{
     Router,
     body::{Body, to_bytes},
-    http::{StatusCode, Uri},
+    http::{HeaderMap, StatusCode, Uri},
 };
 use cluster::{
     blocking,
@@ -154,34 +154,58 @@ async fn a_wrong_region_or_an_expired_token_is_named_and_not_waited_on() {
     assert!(!open_table(serve(|_| bad_request("RequestTimeout"))).await.err().unwrap().is_bad_input());
 }
 
-#[tokio::test]
-async fn the_marker_of_a_folder_is_no_part_of_a_table() {
-    const PART: &str = "customer_id,age\n1,30\n2,40\n";
+const PART: &str = "customer_id,age\n1,30\n2,40\n";
+
+/// A bucket whose objects are each empty, or hold [`PART`].
+fn serve_objects(objects: &'static [(&'static str, usize)]) -> SocketAddr {
     let (listener, address) = crate::consortium::listen_anywhere();
-    let answer = async |uri: Uri| {
+    let answer = async move |uri: Uri, request: HeaderMap| {
         let headers = [
             ("etag", "\"0\"".into()),
             ("last-modified", "Tue, 01 Jan 2030 00:00:00 GMT".into()),
             ("content-range", format!("bytes 0-{}/{}", PART.len() - 1, PART.len())),
         ];
-        let objects = [("ages.csv/", 0), ("ages.csv_$folder$", 0), ("ages.csv/0.csv", PART.len())].map(
-            |(name, size)| {
-                let date = "<LastModified>2030-01-01T00:00:00Z</LastModified>";
-                format!("<Contents><Key>table/{name}</Key><Size>{size}</Size>{date}</Contents>")
-            },
-        );
-        match uri.query() {
-            Some(_) => (
-                StatusCode::OK,
-                headers,
-                format!("<ListBucketResult>{}</ListBucketResult>", objects.concat()),
-            ),
-            None => (StatusCode::PARTIAL_CONTENT, headers, PART.into()),
-        }
+        let date = "<LastModified>2030-01-01T00:00:00Z</LastModified>";
+        let listed =
+            String::from_iter((objects.iter().filter(|(name, _)| name.starts_with("table/"))).map(
+                |(name, size)| format!("<Contents><Key>{name}</Key><Size>{size}</Size>{date}</Contents>"),
+            ));
+        let found = objects.iter().find(|(name, _)| uri.path() == format!("/bucket/{name}"));
+        let (status, body) = match (uri.query(), found) {
+            (Some(_), _) => (StatusCode::OK, format!("<ListBucketResult>{listed}</ListBucketResult>")),
+            (_, None) => (StatusCode::NOT_FOUND, "<Error><Code>NoSuchKey</Code></Error>".into()),
+            _ if request.contains_key("range") => (StatusCode::PARTIAL_CONTENT, PART.into()),
+            (_, Some(&(_, size))) => (StatusCode::OK, PART[..size].into()),
+        };
+        (status, headers, body)
     };
     tokio::spawn(axum::serve(listener, Router::new().fallback(answer)).into_future());
-    let table = open_table(address).await.unwrap();
-    assert_eq!(blocking(move || table.customers().unwrap().len()).await, 2);
+    address
+}
+
+#[tokio::test]
+async fn the_marker_of_a_folder_is_no_part_of_a_table() {
+    const OBJECTS: [(&str, usize); 4] = [
+        ("table", 0),
+        ("table/ages.csv/", 0),
+        ("table/ages.csv_$folder$", 0),
+        ("table/ages.csv/0.csv", PART.len()),
+    ];
+    for objects in [&OBJECTS, &OBJECTS[1..]] {
+        let table = open_table(serve_objects(objects)).await.unwrap();
+        assert_eq!(blocking(move || table.customers().unwrap().len()).await, 2);
+    }
+}
+
+/// X17.
+#[tokio::test]
+async fn a_table_or_a_part_whose_name_is_both_an_object_and_a_folder_is_refused() {
+    const TABLE: [(&str, usize); 2] = [("table", PART.len()), ("table/0.csv", PART.len())];
+    const A_PART: [(&str, usize); 2] = [("table/ages.csv", PART.len()), ("table/ages.csv/0.csv", PART.len())];
+    for objects in [&TABLE, &A_PART] {
+        let error = open_table(serve_objects(objects)).await.err().unwrap();
+        assert!(error.is_bad_input() && error.to_string().contains("both an object and a folder"), "{error}");
+    }
 }
 
 #[tokio::test]
@@ -209,7 +233,7 @@ async fn a_put_has_the_checksum_that_object_lock_requires() {
     assert!(store.put("folder/digits", "other".into()).await.is_err());
 }
 
-/// Its replies come within the time that a silent server is given, so nothing but a race would pass it over.
+/// Its replies come within the time that a silent server is given, so nothing but a repeat would pass it over.
 #[tokio::test]
 async fn a_server_that_is_far_slower_is_passed_over_unless_it_alone_has_an_answer() {
     fn reply(uri: &Uri, speaker: &str) -> (StatusCode, String) {
@@ -284,7 +308,7 @@ fn store_of_two<F: Future<Output = String> + Send>(
     Store::open(&config).unwrap()
 }
 
-/// What the servers of a store are raced for.
+/// What a server is asked for, to see whether it answers.
 const NOTHING: &str = "/bucket/no-such-object";
 
 #[tokio::test]
@@ -316,7 +340,6 @@ async fn a_server_that_was_passed_over_is_used_again_once_the_other_is_busy() {
         if FROZEN.load(SeqCst) == server {
             std::future::pending::<()>().await;
         } else if BUSY.load(SeqCst) == server {
-            // It is slow enough to be raced, and too quick to lose.
             tokio::time::sleep(Duration::from_millis(if path == NOTHING { 50 } else { 600 })).await;
         }
         server.to_string()
@@ -329,4 +352,21 @@ async fn a_server_that_was_passed_over_is_used_again_once_the_other_is_busy() {
     BUSY.store(1 - first, SeqCst);
     let used_again = async { while speaker().await != first {} };
     tokio::time::timeout(Duration::from_secs(60), used_again).await.unwrap();
+}
+
+/// X71.
+#[tokio::test]
+async fn calls_that_wait_through_a_stall_of_every_server_cause_few_others() {
+    const CALLS: usize = 20;
+    static ASKED: AtomicUsize = AtomicUsize::new(0);
+    let dir = with_a_key();
+    let store = store_of_two(&dir, async |_, _| {
+        ASKED.fetch_add(1, SeqCst);
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        String::new()
+    });
+    let began = std::time::Instant::now();
+    futures::future::join_all((0..CALLS).map(async |name| store.get(&name.to_string()).await.unwrap())).await;
+    let budget = 10 + began.elapsed().as_secs() as usize / 2;
+    assert!(ASKED.load(SeqCst) <= CALLS + budget + 1, "{ASKED:?}");
 }

@@ -8,6 +8,7 @@ use cluster::{
     Node,
     config::{NodeConfig, RoleConfig},
     ledger, net,
+    store::{self, Store},
     work::{self, Kinds},
 };
 use local::PidFile;
@@ -112,6 +113,9 @@ async fn serve(config: NodeConfig) -> anyhow::Result<()> {
     // Coordinators and trainers have probes of their own, and no answer waits for the other roles' disks.
     if matches!(config.role, RoleConfig::Gateway(_) | RoleConfig::Embedder(_)) {
         cluster::delays::watch_disk(node.log_dir.clone());
+    }
+    if let Some(bucket) = config.role.store().filter(|it| it.url.starts_with("s3:")) {
+        tokio::spawn(store::remove_unfinished_uploads(Store::open(bucket)?));
     }
     let stopping = node.stopping.clone();
     tokio::spawn(async move {

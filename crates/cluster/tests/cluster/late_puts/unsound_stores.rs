@@ -45,7 +45,7 @@ async fn only_a_large_object_on_a_garage_that_may_be_old_is_sent_as_an_upload() 
         let store = open(&server, |config| impatient(StoreConfig { garage_version, ..config }));
         store.put(NAME, vec![7; bytes].into()).await.unwrap();
         assert_eq!(*server.uploads.lock(), uploads, "{is_garage} {version:?} {bytes}");
-        assert_eq!(server.lifecycle.lock().iter().count(), uploads);
+        assert_eq!(*server.lifecycle.lock(), None, "X1: such a rule destroys finished objects");
     }
 }
 
@@ -79,16 +79,25 @@ async fn a_prepared_put_to_garages_full_disks_is_sent_anew_once_there_is_room() 
     assert_eq!(store.get(NAME).await.unwrap(), Some(large()));
 }
 
+/// X2.
 #[tokio::test]
-async fn the_rule_for_unfinished_uploads_is_added_once_and_beside_the_operators_own() {
+async fn garage_is_known_though_it_refuses_signed_urls_as_it_does_those_of_a_slow_clock() {
     let (server, _) = start_as_garage();
-    let own = "<Rule><ID>retention</ID></Rule>";
-    *server.lifecycle.lock() = Some(format!("<LifecycleConfiguration>{own}</LifecycleConfiguration>").into());
-    for _ in 0..2 {
-        open(&server, impatient).put(NAME, large()).await.unwrap();
-    }
-    let rules = String::from_utf8(server.lifecycle.lock().clone().unwrap().into()).unwrap();
-    assert_eq!([own, "<AbortIncompleteMultipartUpload>"].map(|it| rules.matches(it).count()), [1, 1]);
+    *server.refuses.lock() = Some("X-Amz-Signature");
+    *server.is_full.lock() = true;
+    let refusal = open(&server, impatient).put(NAME, large()).await.unwrap_err();
+    assert!(matches!(refusal, StoreError::Full { .. }), "{refusal}");
+}
+
+/// X2.
+#[tokio::test]
+async fn a_store_whose_make_cannot_be_learned_gets_garages_precautions() {
+    let (server, _) = start_as_garage();
+    *server.refuses.lock() = Some("no-such-object");
+    open(&server, impatient).put("log/sound", large()).await.unwrap();
+    *server.is_full.lock() = true;
+    open(&server, impatient).put(NAME, large()).await.unwrap_err();
+    assert_eq!(*server.uploads.lock(), 2);
 }
 
 /// J9.
