@@ -80,6 +80,12 @@ pub const ARCHIVED_KINDS: [&str; 11] = [
     "waiting",
 ];
 
+/// The kinds of [`sealed`] objects that a later run needs, to seal its own tables under this run's weights. They hold no
+/// customer's data.
+pub const WEIGHT_KINDS: [&str; 3] = [WAITING_WEIGHTS, "preprocessing", "towers"];
+/// The bank's part of a candidate that is set aside.
+pub const WAITING_WEIGHTS: &str = "waiting-weights";
+
 /// One party's checkpoints of a run.
 #[derive(Clone)]
 pub struct Checkpoints {
@@ -140,6 +146,8 @@ pub struct Retirement {
     pub through: RunId,
     /// The runs that sealed the versions still kept.
     pub kept: Vec<RunId>,
+    /// A run of which only the [`WEIGHT_KINDS`] are kept.
+    pub weights_of: Option<RunId>,
 }
 
 impl Retirement {
@@ -151,6 +159,7 @@ impl Retirement {
     fn covers(&self, name: &str) -> bool {
         let is_kept = |run| match name.split('/').nth(2).unwrap_or_default() {
             JOINED => self.kept.iter().max() == Some(&run),
+            kind if self.weights_of == Some(run) && WEIGHT_KINDS.contains(&kind) => true,
             kind => ARCHIVED_KINDS.contains(&kind) || self.kept.contains(&run),
         };
         self.has_ended(name).is_some_and(|run| !(name.starts_with("sealed/") && is_kept(run)))

@@ -111,7 +111,7 @@ impl Workshop {
     async fn tidy(&self, through: RunId) {
         self.kept.lock().clear();
         self.piles.drop_through(through);
-        let ended = crate::folders::Retirement { through, kept: Vec::new() };
+        let ended = crate::folders::Retirement { through, kept: Vec::new(), weights_of: None };
         self.cache.retain(|folder| ended.has_ended(folder).is_none()).await;
     }
 }

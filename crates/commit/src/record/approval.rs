@@ -30,6 +30,13 @@ impl Record {
         self.set_aside.as_ref().or(self.active_run().filter(|run| run.is_held()))
     }
 
+    /// Whether a candidate is set aside whose rows are older than every kept version's. Only its weights are then kept, so
+    /// that an erased customer's data leaves it when it would have left a version.
+    pub fn has_outlived_candidate(&self) -> bool {
+        let is_outlived = |run: &Run| self.serving.kept().all(|it| it.manifest.contents.run > run.id);
+        self.serving.active.is_some() && self.set_aside.as_ref().is_some_and(is_outlived)
+    }
+
     /// The run whose weights the active run adopts.
     pub fn adopted(&self) -> Option<&Run> {
         let approval = self.active_run()?.approval.as_ref()?;

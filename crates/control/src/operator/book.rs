@@ -151,6 +151,11 @@ impl Operator {
 
     async fn candidate(&self) -> Result<Bundle> {
         let record = self.record().await?;
+        anyhow::ensure!(
+            !record.has_outlived_candidate(),
+            "the candidate has waited for longer than `keep_versions` nights, so its rows are deleted; it can still be \
+             approved, or train again for one that can be scored"
+        );
         let held = record.waiting().and_then(|run| run.candidate.clone());
         let candidate = held.context("no candidate waits for approval")?;
         let charter = self.charter_in(&candidate.manifest.contents).await?;

@@ -113,12 +113,7 @@ pub async fn check(
         Some(active) => counts_of(active).await?,
         None => None,
     };
-    if let Some((served, adopted)) =
-        served.as_mut().zip(record.adopted().and_then(|it| it.candidate.as_ref()))
-    {
-        served.fields = counts_of(&adopted.manifest.contents).await?.map(|it| it.fields).unwrap_or_default();
-    } else if let Some((served, earlier)) = served.as_mut().zip(super::origins::borrowed(hub, record).await?)
-    {
+    if let Some((served, earlier)) = served.as_mut().zip(super::origins::borrowed(hub, record).await?) {
         served.fields = earlier.fields;
     }
     // A refresh keeps the heads, so it also keeps the fields that the next heads are held to.

@@ -452,8 +452,10 @@ async fn end_on_progress(
 /// Frees what no kept version needs. Whatever this misses goes after a later run, unless a backup has put it off.
 async fn retire(hub: Arc<Hub>, record: Arc<Record>) -> Retired {
     let kept = record.serving.kept().map(|version| version.manifest.contents.run);
-    let kept = kept.chain(record.set_aside.as_ref().map(|run| run.id)).collect();
-    let retirement = Retirement { through: record.last_run(), kept };
+    let weights_of = origins::outlived_candidate(&hub, &record).await;
+    let waiting = record.set_aside.as_ref().map(|run| run.id).filter(|_| weights_of.is_none());
+    let retirement =
+        Retirement { through: record.last_run(), kept: kept.chain(waiting).collect(), weights_of };
     let numbers =
         |kept: &Publication| kept.carried_over.map(|it| it.version).into_iter().chain([kept.version]);
     let request = wire::RetireRequest {
@@ -463,6 +465,7 @@ async fn retire(hub: Arc<Hub>, record: Arc<Record>) -> Retired {
         through_version: record.numbered.0,
         kept_versions: record.serving.kept().flat_map(numbers).map(|version| version.0).collect(),
         unix_ms: clock::unix_ms(),
+        weights_of_run: weights_of.map(|run| run.0),
     };
     // The latest run's checkpoint of the alerts outlasts its version.
     let latest = record.serving.latest_run.iter().map(|it| it.manifest.contents.run);

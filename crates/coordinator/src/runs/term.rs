@@ -223,7 +223,7 @@ async fn served(leader: &Leader, record: &Record) -> Result<Served, RunError> {
     let Candidate { manifest, heads } = weights.ok_or(RunError::NoSuchVersion)?;
     let folder = match weights_of {
         Some(_) => control::models::OBJECTS.into(),
-        None => bundle::folder(manifest.contents.run),
+        None => origins::folder_of_heads(hub, record, manifest.contents.run).await?,
     };
     let (unblinded, heads) = (heads.towers, hub.store().load(&folder, heads.digest).await);
     let heads =

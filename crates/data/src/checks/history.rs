@@ -52,6 +52,8 @@ impl Tables {
         }
         self.origin = (keeps_origin && earlier.preprocessing == self.preprocessing)
             .then(|| earlier.origin.as_ref().unwrap_or(&earlier.current).clone());
+        // Drift is measured only on customers who are in both, and the rows of one who was erased must not be handed on.
+        self.origin.iter_mut().for_each(|origin| origin.cohort.keep_those_in(&self.current.cohort));
     }
 
     /// Today's table and the history, each beside its predecessor. The bins may have been `refitted` in this run.

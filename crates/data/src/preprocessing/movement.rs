@@ -45,6 +45,11 @@ impl Cohort {
         now.rows().filter_map(|(customer, now)| Some([&earlier.0.get(&customer)?.0[..], now])).collect()
     }
 
+    /// Forgets the customers whom a newer sample lacks.
+    pub fn keep_those_in(&mut self, now: &Self) {
+        self.0.retain(|customer, _| now.0.contains_key(customer));
+    }
+
     /// The sampled customers whom a newer table lacks, but for any whom lower keys may have crowded out of its sample.
     pub fn missing_from(&self, now: &Self) -> impl Iterator<Item = u64> {
         self.0.range(..=now.highest()).map(|(&customer, _)| customer).filter(|it| !now.0.contains_key(it))

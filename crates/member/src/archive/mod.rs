@@ -16,7 +16,7 @@ use std::{
 use anyhow::{Context, Result};
 use charter::Version;
 use cluster::{
-    folders::{ARCHIVED_KINDS, Retirement, delete_where, number_at},
+    folders::{ARCHIVED_KINDS, Retirement, WEIGHT_KINDS, delete_where, number_at},
     store::{Store, StoreError, unless_lost},
     wire,
 };
@@ -157,6 +157,7 @@ impl Archive {
                 needed.extend(ARCHIVED_KINDS.map(|kind| (run, kind)));
             }
         }
+        needed.extend(kept.runs.weights_of.iter().flat_map(|&run| WEIGHT_KINDS.map(|kind| (run, kind))));
         let is_needless = |name: &str| {
             let object = kept.runs.has_ended(name).zip(name.split('/').nth(2));
             object.is_some_and(|object| ARCHIVED_KINDS.contains(&object.1) && !needed.contains(&object))

@@ -88,7 +88,11 @@ impl Nights {
     async fn tidy_by_clocks(&self, versions: &[u64], day: u32, banks_day: u32) {
         let last = self.tables.len() as u64;
         let kept = Kept {
-            runs: Retirement { through: RunId(last), kept: versions.iter().copied().map(RunId).collect() },
+            runs: Retirement {
+                through: RunId(last),
+                kept: versions.iter().copied().map(RunId).collect(),
+                weights_of: None,
+            },
             through: Version(last),
             versions: versions.iter().copied().map(Version).collect(),
             said: Some(SystemTime::UNIX_EPOCH + DAY * banks_day),
@@ -211,7 +215,7 @@ async fn all_of_a_days_versions_expire_together_and_two_wrong_clocks_cost_only_t
     nights.tidy(&[7, 8, 9], 0).await;
     nights.tidy(&[8, 9], 3).await;
     nights.tidy(&[9], 6).await;
-    let runs = Retirement { through: RunId(9), kept: vec![RunId(9)] };
+    let runs = Retirement { through: RunId(9), kept: vec![RunId(9)], weights_of: None };
     let now = SystemTime::UNIX_EPOCH + DAY * 1000;
     let kept = Kept { runs, through: Version(9), versions: vec![Version(9)], said: Some(now) };
     nights.archive.tidy(&kept, now).await.unwrap();

@@ -491,7 +491,8 @@ impl trainer_server::Trainer for Trainer {
         let request = request.into_inner();
         self.witness.vouch(&wire::document(&request.chain_json)?).await?;
         let kept = request.kept_runs.into_iter().map(RunId).collect();
-        let retirement = Retirement { through: RunId(request.through_run), kept };
+        let weights_of = request.weights_of_run.map(RunId);
+        let retirement = Retirement { through: RunId(request.through_run), kept, weights_of };
         self.home.forget_files_of(retirement.through);
         self.home.storing.abandon(retirement.through);
         self.home.crew.retire(retirement.through);

@@ -440,7 +440,8 @@ async fn restart(consortium: &mut Consortium) {
 }
 
 async fn coverage(consortium: &Consortium) -> Value {
-    serde_json::from_slice(&consortium.command(&["decisions", "--check"]).await.stdout).unwrap()
+    let checked = consortium.command(&["decisions", "--check"]).await;
+    serde_json::from_slice(&checked.stdout).unwrap_or_else(|_| panic!("{checked:?}"))
 }
 
 async fn logged(consortium: &Consortium, search: &[&str]) -> Vec<Answer> {

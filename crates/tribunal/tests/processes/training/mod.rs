@@ -9,6 +9,7 @@ mod dated;
 mod disks;
 mod drift;
 mod earlier_weights;
+mod forgetting;
 mod gates;
 mod hangs;
 mod hostages;
