@@ -91,7 +91,7 @@ class Client:
             raise ValueError("`connections` must be at least 1")
         near, far = ([Gateway(url, authority, connections, http2) for url in urls] for urls in (gateways, other_site))
         self._balancer = Balancer(near, far)
-        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        self._headers = {"Authorization": _header("the token", f"Bearer {token}"), "Content-Type": "application/json"}
         self._single = _Patience.of(timeout_s, deadline_s)
         self._batch = _Patience.of(batch_timeout_s, batch_deadline_s)
 
@@ -155,7 +155,8 @@ class Client:
         ids = frame[column] if column in frame.columns else frame.index.get_level_values(column)
         options = _options(cutoff, explain=False)
         terms = applications(frame, fields)
-        replies = self._ask_in_batches(ids.tolist(), application_ids(frame), terms, products(product), options)
+        named = products(product, frame.index)
+        replies = self._ask_in_batches(ids.tolist(), application_ids(frame), terms, named, options)
         return tabulate(replies, frame.index)
 
     def close(self) -> None:
@@ -175,8 +176,13 @@ class Client:
         products: str | Iterable[str | None] | None,
         options: Json,
     ) -> Iterator[list[Json]]:
-        if isinstance(customers, (str, bytes)) or isinstance(application_ids, (str, bytes)):
-            raise TypeError("give `score_many` a list of IDs, or give this one to `score`")
+        if _is_no_list(customers) or _is_no_list(application_ids):
+            raise TypeError("give `score_many` a list of IDs, or give one ID to `score` and a frame to `score_frame`")
+        if _is_no_list(applications) or (_is_no_list(products) and not isinstance(products, str)):
+            raise TypeError("`applications` and `product` must be lists, with an item for each customer")
+        series = [it for it in (customers, application_ids, applications, products) if hasattr(it, "iloc")]
+        if any(not it.index.equals(series[0].index) for it in series):  # type: ignore[union-attr]
+            raise ValueError("these Series have different indexes, so their rows may not belong together")
         items: list[Any]
         if isinstance(products, str):
             options, products = {**options, "product": products}, None
@@ -299,6 +305,18 @@ def _number(name: str, value: SupportsFloat | None) -> float | None:
     if math.isinf(value):
         raise ValueError(f"the application field {name!r} must be finite")
     return None if math.isnan(value) else float(value)
+
+
+def _is_no_list(items: object) -> bool:
+    """Whether going through it would give letters, keys or the names of columns."""
+    return isinstance(items, (str, bytes, Mapping)) or hasattr(type(items), "columns")
+
+
+def _header(what: str, value: str) -> str:
+    """A value that cannot be sent must fail at once, or it would pass for an outage."""
+    if not (value.isascii() and value.isprintable()):
+        raise ValueError(f"{what} must be printable ASCII, with no line break")
+    return value
 
 
 def _id_text(customer: CustomerId) -> str:

@@ -34,9 +34,14 @@ def applications(frame: pandas.DataFrame, fields: Sequence[str]) -> list[dict[st
     return [{name: value for name, value in zip(fields, row) if not pandas.isna(value)} for row in rows]
 
 
-def products(named: str | Iterable[str | None] | None) -> str | list[str | None] | None:
+def products(named: str | Iterable[str | None] | None, index: pandas.Index) -> str | list[str | None] | None:
+    """One for each row. A Series is paired with the rows by its index, as everywhere in pandas."""
     if named is None or isinstance(named, str):
         return named
+    if isinstance(named, pandas.Series) and not named.index.equals(index):
+        if not named.index.is_unique or not index.isin(named.index).all():
+            raise ValueError("`product` must have each of the frame's labels once in its index, or be a list")
+        named = named.reindex(index)
     return [None if pandas.isna(each) else each for each in named]
 
 

@@ -14,7 +14,7 @@ from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
 
-from .client import CustomerId, _id_text
+from .client import CustomerId, _header, _id_text, _is_no_list
 from .errors import Rejected, TribunalError, Unavailable
 from .gateways import Gateway, refuse_if_forked
 
@@ -86,7 +86,7 @@ class Intake:
         if not embedders:
             raise ValueError("name at least one embedder")
         self._embedders = [Gateway(url, authority, connections=8, http2=False) for url in embedders]
-        self._token, self._deadline_s = token, deadline_s
+        self._token, self._deadline_s = _header("the token", token), deadline_s
         # The one that answered last.
         self._preferred = 0
 
@@ -139,8 +139,7 @@ class Intake:
         wait: bool = True,
     ) -> Submission:
         """Only the bank may erase customers."""
-        # Going through a frame gives its columns, and not its rows.
-        if isinstance(customers, (str, bytes)) or hasattr(type(customers), "columns"):
+        if _is_no_list(customers):
             raise TypeError("give `erase` a list of IDs")
         body = json.dumps({"customer_ids": [_id_text(customer) for customer in customers]}).encode()
         return self._submit("/v1/erasures", body, id, made_after, wait)
@@ -195,7 +194,7 @@ class Intake:
             id, made_after = str(uuid.uuid4()), self.position()
         vouching = {} if made_after is None else {"Made-After": str(made_after)}
         try:
-            reply = self._call(path, {"Idempotency-Key": id, **vouching}, body)
+            reply = self._call(path, {"Idempotency-Key": _header("`id`", id), **vouching}, body)
         except Unavailable as failure:
             raise Unavailable(f"{failure}. It may have been applied, so repeat it with the ID {id}") from failure
         submission = Submission(
