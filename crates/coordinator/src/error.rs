@@ -43,6 +43,16 @@ pub enum RunError {
     NoSuchVersion,
     #[error("{0:#}")]
     EarlierWeights(anyhow::Error),
+    #[error(
+        "the bank's new `id_form` gives {0} erased customers other IDs, under which they would be scored again; \
+         remove their rows from the table, or `tribunal erase` them once more"
+    )]
+    ErasedUnderFormerIds(usize),
+    #[error(
+        "that version has {0} erased customers under the IDs that they had before the bank's `id_form` changed; \
+         use `refresh --weights-of`, or first `tribunal erase` them as that version writes them"
+    )]
+    ErasedUnderLaterIds(usize),
     #[error("{0}; restore it, or train afresh")]
     Irreplaceable(StoreError),
     #[error(
@@ -172,6 +182,7 @@ impl RunError {
     pub fn vetoer(&self, charter: &Charter) -> Option<MemberId> {
         match self {
             Self::CharterChanged(_) | Self::Impasse(_) | Self::EarlierWeights(_) => None,
+            Self::ErasedUnderFormerIds(_) | Self::ErasedUnderLaterIds(_) => None,
             Self::Diverged { suspects, .. } => match &suspects[..] {
                 [only] => charter.member(only),
                 _ => None,

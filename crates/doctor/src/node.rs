@@ -61,7 +61,8 @@ pub(crate) fn on_disk(file: &Path, findings: &mut Vec<Finding>) -> Option<(NodeC
         if let RoleConfig::Trainer(config::TrainerConfig { reason_codes: Some(consent), .. }) = &config.role {
             config::read::<member::reasons::Codebook>(&file.with_file_name("").join(&consent.codes))?;
         }
-        stores::can_write(&config.data_dir)
+        config.check_log_dir()?;
+        config.log_dir.iter().chain([&config.data_dir]).try_for_each(|folder| stores::can_write(folder))
     };
     findings
         .push(startable().map_or_else(|error| subject.failed(error, fix), |()| subject.ok("it is valid")));

@@ -120,7 +120,7 @@ impl LocalCluster {
         let servers: Vec<_> = self.servers.iter().filter(is_server_down_there).cloned().collect();
         let down: Vec<_> = self.nodes.iter().filter(is_down_there).cloned().collect();
         ensure!(down.len() + servers.len() > 0, "no node of this cluster is down on {host}");
-        down.iter().try_for_each(LocalNode::consent_unless_stated)?;
+        self.consent_if_never_asked()?;
         self.start_servers(&servers, lifetime).await?;
         self.start_together(&down, &[], lifetime).await?;
         self.refill_servers(&servers).await

@@ -25,7 +25,7 @@ use updates::tables::{self, Erased, MembersLog};
 use super::{
     draws::{self, Known},
     held_out::{HoldOutHash, Lot, Sample, Split},
-    label_checks,
+    id_forms, label_checks,
     loans::{self, Loans},
 };
 use crate::{error::RunError, leader::Leader};
@@ -347,13 +347,16 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
     let log = MembersLog::once_refilled(hub.store(), &bank, hub.node.own_key(), &served)
         .await
         .map_err(RunError::Erasures)?;
-    let runtime = Handle::current();
+    let (runtime, earlier_forms) =
+        (Handle::current(), id_forms::of_kept_versions(hub.store(), record).await?);
     let read = move || {
         let history = watched::history_in(&data)?;
-        let table = watched::find(&data, &bank)?;
+        let description = watched::describe(&data, &bank)?;
+        let table = watched::open(description.clone())?;
         let (digest, max_loss) = (table.digest()?, table.tolerance().max_loss());
         let contains = runtime.block_on(tables::expect(&log, table.stated_position()?, digest));
         let erased = contains.and_then(|contains| Ok(log.erased(&contains)?)).map_err(RunError::Erasures)?;
+        id_forms::require_still_erased(&description, &earlier_forms, &erased)?;
         let current = history.as_ref().map(|_| {
             Book::of(table.customers()?.without(&erased.gone, &mut Vec::<()>::new()), false, None, &secret)
         });
@@ -377,7 +380,11 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
         };
         let profiles =
             charter.application.iter().cloned().zip(labels.loan_terms.profiles(&labels.outcomes)).collect();
-        Ok((BankFile { current, labels, lives: erased.lives(), sources, max_loss }, profiles))
+        Ok((
+            BankFile { current, labels, lives: erased.lives(), sources, max_loss },
+            profiles,
+            description.id_rewriter(),
+        ))
     };
     // The pause goes on through the next try, so that a standby has the time to take over.
     let pause = hub.table.is_failing(run.id).then(|| {
@@ -389,7 +396,8 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
         matches!(&read, Err(RunError::Data(it)) if !it.is_bad_input() || it.is_of_this_machine());
     hub.table.note(run.id, has_failed);
     drop(pause);
-    let (file, profiles) = read?;
+    let (file, profiles, form) = read?;
+    id_forms::file(hub.store(), run.id, &form).await?;
     if file.current.is_none() && run.job != Job::Refresh && hub.charter().require_history == Some(true) {
         return Err(RunError::NoHistory { bank: hub.charter().label_holder.clone() });
     }

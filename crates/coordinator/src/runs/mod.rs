@@ -9,6 +9,7 @@ mod draws;
 mod examine;
 mod excusal;
 mod held_out;
+mod id_forms;
 mod label_checks;
 mod labels;
 mod last_served;

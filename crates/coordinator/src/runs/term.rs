@@ -79,6 +79,7 @@ pub async fn work(
         // A rollback is the operator's way out of trouble, so it meets no gate and needs no approval.
         Job::Rollback { to } => {
             let (candidate, report) = (earlier(&record, to)?, record.report_on(to).map(|it| it.stored));
+            super::id_forms::require_erased_in(&leader.hub, &record, &candidate.manifest.contents).await?;
             let (made_under, bank) =
                 (candidate.manifest.contents.charter, leader.hub.charter().label_holder.clone());
             let warning = match made_under == run.charter {

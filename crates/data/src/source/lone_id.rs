@@ -29,6 +29,12 @@ impl Description {
     pub fn id_rewriter(&self) -> IdRewriter {
         IdRewriter(self.id_form.clone())
     }
+
+    /// The same table, with its IDs as they are written.
+    pub fn without_id_form(mut self) -> Self {
+        self.id_form = IdForm::default();
+        self
+    }
 }
 
 impl Source {

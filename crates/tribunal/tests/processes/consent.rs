@@ -60,10 +60,14 @@ async fn without_consent_only_a_graded_table_or_the_banks_own_is_taken() {
     restart_with(&mut consortium, "telecom-trainer", Some(no_trainings)).await;
     assert!(!String::from_utf8_lossy(&doctor().await.stdout).contains("consent"));
 
-    // A trial from release 4.0 says nothing of consent, and goes on as before.
+    // TO3. `start` gives back no consent that was deleted.
     restart_with(&mut consortium, "payroll-trainer", None).await;
     consortium.stop("payroll-trainer").await;
     consortium.cluster.start_all("127.0.0.1", Lifetime::Tethered).await.unwrap();
+    let train = ["train", "--accept-data-change", "telecom"];
+    assert_fails_naming(consortium.command(&train).await, &["payroll", "`consent.raw_columns = true`"]);
+
+    restart_with(&mut consortium, "payroll-trainer", Some(Consent::FULL)).await;
     consortium.train_accepting(&["telecom"]).await;
 }
 

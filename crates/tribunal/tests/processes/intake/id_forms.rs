@@ -42,3 +42,34 @@ async fn an_erasure_goes_through_the_banks_id_form_and_holds_in_a_version_from_b
     let named = control::former_erasures::named(&consortium.store_of("bank"), &charter).await.unwrap();
     assert_eq!(named, Some([erased.key(), customers[0].key()].into()));
 }
+
+/// TC1.
+#[tokio::test]
+async fn no_change_of_the_banks_id_form_brings_an_erased_customer_back_under_another_id() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    let (data, customers) = (consortium.settings.data.clone(), consortium.customers());
+    let written = |at: usize| format!("{}{}", if at < 3 { "#" } else { "" }, customers[at]);
+    let row = |at: usize| format!("{},{},{}\n", written(at), at % 20, usize::from(at % 20 > 12 + at % 7));
+    let rows = String::from_iter((0..customers.len()).map(row));
+    fs::remove_file(consortium.file("bank")).unwrap();
+    fs::write(data.join("bank.csv"), format!("customer_id,debt,default\n{rows}")).unwrap();
+    success(consortium.command(&["train"]).await);
+    let is_known = async |id: &str| {
+        let answers = consortium.ask_each(id.parse().unwrap()).await;
+        answers.iter().any(|it| it.reason.as_deref() != Some("unknown customer"))
+    };
+
+    success(consortium.command(&["erase", &written(0)]).await);
+    let description = "source = 'bank.csv'\ncontains_updates = 0\nid_form.remove = '#'";
+    fs::write(data.join("bank.toml"), description).unwrap();
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["1 erased customers", "`id_form`"]);
+    success(consortium.command(&["erase", &written(0)]).await);
+    success(consortium.command(&["refresh"]).await);
+    assert!(!is_known(customers[0].as_str()).await && is_known(customers[1].as_str()).await);
+
+    success(consortium.command(&["erase", customers[1].as_str()]).await);
+    assert_fails_naming(consortium.command(&["rollback"]).await, &["1 erased customers", "`id_form`"]);
+    success(consortium.command(&["erase", &written(1)]).await);
+    success(consortium.command(&["rollback"]).await);
+    assert!(!is_known(&written(1)).await && is_known(&written(2)).await);
+}

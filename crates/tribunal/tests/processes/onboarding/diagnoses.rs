@@ -280,3 +280,21 @@ async fn an_etcd_that_fills_is_named_before_and_after_its_alarm() -> anyhow::Res
     );
     Ok(())
 }
+
+/// TO4.
+#[tokio::test]
+async fn a_log_dir_with_which_the_node_cannot_start_fails() {
+    let consortium = Consortium::without_standbys().await;
+    let gateway = &consortium.nodes("gateway")[0];
+    consortium.stop("gateway").await;
+    let with_log_in = async |folder: std::path::PathBuf| {
+        edit_config(gateway, |config| config.log_dir = Some(folder));
+        doctor(tribunal(&["doctor", "--json", "--config", text(&gateway.config)])).await
+    };
+    fs::create_dir_all(gateway.data_dir.join("outbox")).unwrap();
+    let report = with_log_in(consortium.cluster.dir.join("log")).await;
+    assert_finds(&report, Severity::Failed, &[(Check::Configuration, "gateway", "may hold decisions")]);
+    fs::remove_dir_all(&gateway.data_dir).unwrap();
+    let report = with_log_in(gateway.config.join("log")).await;
+    assert_finds(&report, Severity::Failed, &[(Check::Configuration, "gateway", "is not a folder")]);
+}
