@@ -57,11 +57,11 @@ fn names_an_erased_customer(file: &[u8]) -> bool {
         && (0..ERASED).map(id).any(|id| may_have(&id) || may_have(&format!("\"{}\":\"", sampled(&id))))
 }
 
-/// Whether it could hold a row for every customer, in a form that no search can read. Weights are in Safetensors.
+/// Whether it could hold a row for every customer, in a form that no search can read. Reports are JSON, and weights
+/// begin with a length and then JSON.
 fn may_be_a_table(file: &[u8]) -> bool {
-    file.len() >= TABLE_BYTES
-        && !file[8..].starts_with(b"{\"")
-        && file.iter().filter(|&&it| it != 0).count() > TABLE_BYTES / 2
+    file.iter().filter(|&&byte| byte != 0).count() >= TABLE_BYTES
+        && [0, 8].iter().all(|&at| !file[at..].starts_with(b"{\""))
 }
 
 /// X22 and X23.
