@@ -66,7 +66,7 @@ impl Decisions {
     pub async fn run(self) -> anyhow::Result<()> {
         let store = self.cluster.store()?;
         let witnessed = match self.check {
-            true => wait_for_the_store(&self.cluster, Duration::MAX).await.context(
+            true => witnessed_for_a_check(&self.cluster).await.context(
                 "only the ledger can say whether the log is complete, so start it and check again",
             )?,
             false if self.receipt => witnessed_up_to_now(&self.cluster).await,
@@ -85,7 +85,7 @@ impl Decisions {
                 coverage
             }
             None if check => {
-                search.check_live(&store, async || wait_for_the_store(&cluster, Duration::MAX).await).await?
+                search.check_live(&store, async || witnessed_for_a_check(&cluster).await).await?
             }
             None if receipt => {
                 let (records, coverage) =
@@ -133,6 +133,12 @@ pub async fn witnessed(cluster: &Target) -> Witnessed {
 /// The ledger's streams, once the store has what the gateways had answered before this call. The rest is a gap.
 pub async fn witnessed_up_to_now(cluster: &Target) -> Witnessed {
     wait_for_the_store(cluster, LATELY).await.unwrap_or_else(|error| without_the_ledger(cluster, error))
+}
+
+/// A check cannot do without the ledger, so it outlasts an election or a slow handshake.
+async fn witnessed_for_a_check(cluster: &Target) -> anyhow::Result<Witnessed> {
+    let ask = || wait_for_the_store(cluster, Duration::MAX);
+    cluster::retry::within(LEDGER_PATIENCE, cluster::ledger::RETRY, ask).await
 }
 
 fn without_the_ledger(cluster: &Target, error: anyhow::Error) -> Witnessed {

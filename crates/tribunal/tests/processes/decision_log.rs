@@ -439,6 +439,18 @@ async fn restart(consortium: &mut Consortium) {
     consortium.ready(GATEWAY).await;
 }
 
+#[tokio::test]
+async fn a_check_outlasts_a_ledger_that_is_too_slow_for_one_handshake() {
+    let consortium = serving(60_000).await;
+    consortium.client().score_all(&consortium.customers()[..1], false).await.unwrap();
+    consortium.signal("ledger", rustix::process::Signal::STOP);
+    let wake = async {
+        tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+        consortium.signal("ledger", rustix::process::Signal::CONT);
+    };
+    assert!(tokio::join!(coverage(&consortium), wake).0["gaps"].is_array());
+}
+
 async fn coverage(consortium: &Consortium) -> Value {
     let checked = consortium.command(&["decisions", "--check"]).await;
     serde_json::from_slice(&checked.stdout).unwrap_or_else(|_| panic!("{checked:?}"))
