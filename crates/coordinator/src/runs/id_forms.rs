@@ -6,6 +6,7 @@
 use charter::{CustomerId, CustomerKey, Lives, RunId};
 use cluster::{
     blocking, folders,
+    shards::Source,
     store::{Store, StoreError},
     tables::watched,
     wire,
