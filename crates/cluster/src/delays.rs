@@ -45,6 +45,8 @@ pub enum Cause {
     Member,
     /// From a gateway to every embedder.
     Link,
+    /// An embedder's folder `intake.data`, by its own measure or as it has told the coordinator.
+    Intake,
 }
 
 impl Cause {
@@ -53,7 +55,7 @@ impl Cause {
             Self::Disk | Self::MirrorDisk => 10,
             Self::Processor | Self::Mirror | Self::Link => 25,
             Self::Ledger | Self::Member => 100,
-            Self::Store => 1000,
+            Self::Store | Self::Intake => 1000,
         })
     }
 
@@ -65,6 +67,7 @@ impl Cause {
             Self::Ledger => "check the ledger's disks, and the link to it",
             Self::Mirror | Self::Member => "check the link to that embedder, and its processors",
             Self::Link => "check this gateway's own link, which may be full",
+            Self::Intake => "check that folder's mount, since no submission can be read without it",
         }
     }
 }
@@ -93,6 +96,7 @@ impl fmt::Display for Delay {
             Cause::Ledger => write!(f, "the ledger takes {ms} ms over each of its writes"),
             Cause::Mirror | Cause::Member => write!(f, "its link to {peer} takes {ms} ms"),
             Cause::Link => write!(f, "its links to all embedders take {ms} ms or more"),
+            Cause::Intake => write!(f, "its folder `intake.data` takes {ms} ms to read"),
         }
     }
 }

@@ -39,6 +39,10 @@ pub struct Claim {
 }
 
 impl Claim {
+    pub fn round(self) -> u64 {
+        self.round
+    }
+
     /// The claim that a writer with this random number makes above this one.
     #[must_use]
     pub(crate) fn outbid_by(self, writer: u64) -> Self {

@@ -6,13 +6,17 @@
 //! 2. It lists the claims, and gives up unless its own is still the highest.
 //! 3. It puts the batch.
 //!
-//! To take over, a process puts a higher claim, and then reads the intents and the log. An intent goes only once its batch
+//! [`role`] says when to take over. To do so, a process puts a higher claim, and then reads the intents and the log. An intent goes only once its batch
 //! is stored, or will never be put. So the new writer knows of every batch that may still land, however late. It numbers
 //! above those, gives a retry the position that its first attempt had, and refuses another body under the same ID.
 //!
 //! The check comes before the batch because readers count every batch that is stored. They cannot tell one that a deposed
 //! writer has put late from one that was acknowledged, and that a restore has hidden for a while.
 
+mod progress;
+pub mod role;
+
+pub use self::progress::{Progress, Ticket};
 use crate::claim::Claim;
 
 /// What one process knows of who writes.

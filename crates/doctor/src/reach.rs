@@ -43,7 +43,7 @@ pub async fn slowness(node: &WatchedNode) -> Vec<Finding> {
     let body = page.split_once("\r\n\r\n").unwrap_or_default().1;
     let delays: Vec<Delay> = cluster::wire::document(body.as_bytes()).unwrap_or_default();
     let finding = |it: &Delay| match it.cause {
-        Cause::MirrorDisk => {
+        Cause::MirrorDisk | Cause::Intake if !it.peer.is_empty() => {
             Check::Speed.of(format!("the embedder at {}", it.peer)).warning(it, it.cause.fix())
         }
         _ => Check::Speed.of(&node.name).warning(it, it.cause.fix()),

@@ -7,6 +7,7 @@ use charter::Role;
 use cluster::{
     LastRun, Node, clock,
     config::EnlistConfig,
+    delays,
     net::{self, Channel},
     retry::{self, Failures},
     wire::{EnlistReply, EnlistRequest, directory_client::DirectoryClient},
@@ -72,6 +73,8 @@ impl Enlistment {
 
     async fn tell(&self, leaving: bool, stays_json: Bytes) -> Result<EnlistReply, String> {
         let workers = self.trainer.as_ref().map(|(_, crew)| crew.headcount()).unwrap_or_default();
+        let intake_ms =
+            delays::slow().iter().find(|it| it.cause == delays::Cause::Intake).map_or(0, |it| it.ms);
         let calls = self.coordinators.iter().cloned().map(|mut coordinator| {
             let request = EnlistRequest {
                 address: self.address.clone(),
@@ -81,6 +84,7 @@ impl Enlistment {
                 last_run: self.trainer.as_ref().map_or(0, |(last_run, _)| last_run.get().0),
                 workers: workers.up,
                 silent_workers: workers.silent,
+                intake_ms,
                 unix_ms: clock::unix_ms(),
             };
             Box::pin(async move { coordinator.enlist(request).await })

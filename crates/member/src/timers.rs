@@ -86,13 +86,11 @@ pub const TOKEN_TRUSTED_FOR: Duration = Duration::from_millis(250);
 pub const APPROVAL_STANDS_FOR: Duration = Duration::from_secs(3);
 pub const RENEW_APPROVAL_EVERY: Duration = Duration::from_secs(1);
 pub const APPROVAL_RENEWED_FOR: Duration = Duration::from_mins(1);
-/// While calls are forwarded to the writer, it is probed this often. It is passed over once it is silent for
-/// [`WRITER_SILENCE`], or once a commit has taken [`LONGEST_COMMIT`] while the store answers promptly here.
-pub const PROBE_WRITER_EVERY: Duration = Duration::from_millis(500);
-pub const WRITER_SILENCE: Duration = Duration::from_secs(1);
-pub const LONGEST_COMMIT: Duration = Duration::from_secs(5);
-/// An embedder that has been deposed leaves the log to the other for this long.
-pub const WRITERS_TURN: Duration = Duration::from_secs(2);
+/// How often the task that owns the writer's role takes a turn with no event. Its other timers are the
+/// [machine's](commit::writer::role).
+pub const ROLE_TICK: Duration = Duration::from_millis(100);
+/// How long a call waits for this embedder to find the writer or to become it.
+pub const ROLE_AWAITED_FOR: Duration = Duration::from_secs(30);
 /// How long a body may stay silent.
 pub const BODY_SILENCE: Duration = Duration::from_secs(10);
 /// A group costs a few milliseconds of work however small it is, so groups begin at least this far apart.

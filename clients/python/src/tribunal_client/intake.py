@@ -8,6 +8,7 @@ import tomllib
 import uuid
 import warnings
 from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from decimal import Decimal
 from os import PathLike
@@ -164,10 +165,11 @@ class Intake:
             except Unavailable as failure:
                 raise Unavailable(f"{unserved}: {failure}") from failure
             if reply["revision"] is not None:
+                unmatched = reply.get("unmatched")
                 return replace(
                     submission,
                     revision=reply["revision"],
-                    unmatched=reply.get("unmatched"),
+                    unmatched=self._unmatched_at_others(submission) if unmatched is None else unmatched,
                     withheld=reply.get("withheld", 0),
                     withheld_ids=tuple(reply.get("withheld_ids", ())),
                 )
@@ -175,6 +177,17 @@ class Intake:
                 raise Unavailable(unserved)
             # This embedder may be the one that the gateways cannot reach.
             self._preferred += 1
+
+    def _unmatched_at_others(self, submission: Submission) -> int | None:
+        """Only the embedder that the coordinator asks knows whom the bank has added."""
+        headers = {"Authorization": f"Bearer {self._token}", "Idempotency-Key": submission.id}
+        count = len(self._embedders)
+        for at in range(self._preferred + 1, self._preferred + count):
+            with suppress(Unavailable, ValueError):
+                _, content = self._embedders[at % count].send(f"/v1/served/{submission.position}", headers, None, SILENCE_S)
+                if (unmatched := json.loads(content).get("unmatched")) is not None:
+                    return int(unmatched)
+        return None
 
     def position(self) -> int:
         """A position that the member's log has reached by now."""

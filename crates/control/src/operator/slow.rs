@@ -43,15 +43,14 @@ impl Operator {
         for Heartbeat { name, slow, .. } in beats {
             for Delay { cause, peer, ms } in slow {
                 let peer = name_of(peer);
-                let (node, cause) = if cause == Cause::MirrorDisk {
-                    (peer.clone(), Cause::Disk)
-                } else {
-                    (name.clone(), cause)
+                let (node, cause) = match cause {
+                    Cause::MirrorDisk => (peer.clone(), Cause::Disk),
+                    Cause::Intake => (peer.clone(), cause),
+                    _ => (name.clone(), cause),
                 };
-                // Every gateway hears of a mirror's disk.
-                found.retain(|it: &SlowNode| {
-                    (&it.node, it.cause) != (&node, Cause::Disk) || cause != Cause::Disk
-                });
+                // Every gateway hears of a mirror's disk, and any coordinator of an embedder's folder.
+                let is_told = matches!(cause, Cause::Disk | Cause::Intake);
+                found.retain(|it: &SlowNode| !is_told || (&it.node, it.cause) != (&node, cause));
                 found.push(SlowNode { node, cause, ms, detail: Delay { cause, peer, ms }.to_string() });
             }
         }

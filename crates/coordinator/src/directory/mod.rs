@@ -8,11 +8,16 @@
 
 mod trainer_reports;
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Instant};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use charter::{Charter, MemberId, Role, RunId};
 use cluster::{
-    Node, RememberedStays, StaysReader,
+    Node, RememberedStays, StaysReader, delays,
     identity::Peer,
     ledger::LedgerError,
     quota::{Account, Exceeded, MAX_ADDRESSES, Resource},
@@ -201,8 +206,14 @@ impl directory_server::Directory for Registry {
         let writer = self.writers.get(&peer);
         let writer = writer.ok_or_else(|| Status::permission_denied("only trainers and embedders enlist"))?;
         let (reply, outcome) = oneshot::channel();
+        let (address, intake) = (request.address.clone(), Duration::from_millis(request.intake_ms));
         writer.calls.send(Call { request, stays, reply }).await.ok();
-        outcome.await.map_err(|_| Status::unavailable("the ledger is unavailable"))?.map(Response::new)
+        let reply = outcome.await.map_err(|_| Status::unavailable("the ledger is unavailable"))??;
+        // Only so many addresses are listed, which bounds what a member can have noted.
+        if peer.role == Role::Embedder && !intake.is_zero() && reply.listed.contains(&tag_of(&address)) {
+            delays::note(delays::Cause::Intake, &address, intake);
+        }
+        Ok(Response::new(reply))
     }
 }
 

@@ -34,9 +34,9 @@ impl Home {
     }
 
     /// Reads the log's erasures, or fails if the folder is not mounted, which would read as a log with no news.
-    async fn read_log_if_mounted(self: &Arc<Self>) -> Result<()> {
+    async fn read_log_if_mounted(&self) -> Result<()> {
         ensure!(!self.lack.is_seen() || is_mounted(&self.store).await?, LACKS_THE_VERSION);
-        self.learn_of_erasures().await
+        self.log.learn_of_erasures().await
     }
 
     /// After a new key, the bank also signs its register again here, or it would leave the exchange.

@@ -43,9 +43,9 @@ impl<T: PartialEq> Chore<T> {
 impl Home {
     /// Waits until the log should be listed again.
     pub async fn until_a_look_is_due(&self) {
-        let is_asked = self.questions.borrow().is_some_and(|at| at.elapsed() < timers::ASKED_WITHIN);
         // A store wakes nobody, and the coordinator is waiting for a peer's rows.
-        if self.log.since_a_peers_batch() <= timers::BUSY_FOR && (is_asked || !self.store.is_bucket()) {
+        if self.log.since_a_peers_batch() <= timers::BUSY_FOR && (self.is_asked() || !self.store.is_bucket())
+        {
             return;
         }
         let rest = async {
@@ -60,6 +60,11 @@ impl Home {
             _ = rest => {}
             () = self.log.until_shown_more() => {}
         }
+    }
+
+    /// Whether this is the embedder that the coordinator asks for changes.
+    pub fn is_asked(&self) -> bool {
+        self.questions.borrow().is_some_and(|at| at.elapsed() < timers::ASKED_WITHIN)
     }
 
     fn may_rest(&self) -> bool {

@@ -22,6 +22,7 @@ mod pings;
 mod recent_entries;
 mod recorded;
 mod sealed;
+mod shared_reading;
 mod stay;
 mod tidying;
 mod upkeep;

@@ -1,6 +1,9 @@
 //! What it takes to embed a row under one version: its preprocessing, its towers and its table.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Weak},
+};
 
 use anyhow::{Context, Result};
 use charter::{Charter, Contents, Digest, SignedVersion};
@@ -29,7 +32,7 @@ pub struct Sealed {
     nulls_through: u64,
     towers: Towers,
     /// The roster is large, so it is fetched only where there may be updates.
-    table: LoadedOnce<Arc<VersionTable>>,
+    table: Arc<TableCell>,
 }
 
 /// Some rows as one version reads them.
@@ -45,6 +48,8 @@ impl Cells {
     }
 }
 
+type TableCell = LoadedOnce<Arc<VersionTable>>;
+
 /// Whoever wants a version first fills it, and the others wait.
 type Slot = Arc<OnceCell<Arc<Sealed>>>;
 
@@ -55,11 +60,13 @@ pub struct Versions {
     pub own_notes: Option<Store>,
     member: String,
     loaded: Mutex<VecDeque<(Digest, Slot)>>,
+    /// The tables that a version in use has, or that somebody is loading. Versions with the same contents share one.
+    tables: Mutex<Vec<(Contents, Weak<TableCell>)>>,
 }
 
 impl Versions {
     pub fn new(cache: Cache, own_notes: Option<Store>, member: &str) -> Self {
-        Self { cache, own_notes, member: member.into(), loaded: Mutex::default() }
+        Self { cache, own_notes, member: member.into(), loaded: Mutex::default(), tables: Mutex::default() }
     }
 
     pub async fn get(&self, version: &SignedVersion) -> Result<Arc<Sealed>> {
@@ -77,11 +84,10 @@ impl Versions {
 
     pub async fn with_table(&self, version: &SignedVersion) -> Result<(Arc<Sealed>, Arc<VersionTable>)> {
         let sealed = self.get(version).await?;
-        let fetch = || {
-            self.clear_disk();
-            self.table_of(&sealed.contents)
+        let table = match sealed.table.get() {
+            Some(table) => table,
+            None => self.table_of(&sealed.contents).await?,
         };
-        let table = sealed.table.get_or_load(fetch).await?;
         Ok((sealed, table))
     }
 
@@ -106,25 +112,35 @@ impl Versions {
         Ok(kept)
     }
 
-    /// Loads a version's table afresh, unless a version that is in use has the same contents.
-    pub fn table_of(&self, contents: &Contents) -> impl Future<Output = Result<Arc<VersionTable>>> + use<> {
-        let in_use = |(_, slot): &(_, Slot)| slot.get().filter(|it| it.contents == *contents)?.table.get();
-        let loaded = self.loaded.lock().iter().find_map(in_use);
-        let (cache, contents, member) = (self.cache.clone(), contents.clone(), self.member.clone());
-        async move {
-            if let Some(table) = loaded {
-                return Ok(table);
+    /// A version's table. All who want it while it loads share that load.
+    pub async fn table_of(&self, contents: &Contents) -> Result<Arc<VersionTable>> {
+        let fetch = || {
+            self.clear_disk();
+            let (cache, contents, member) = (self.cache.clone(), contents.clone(), self.member.clone());
+            async move {
+                let roster = load_roster(cache.clone(), &contents).await?;
+                Ok(waiting::version_table(cache.store(), &contents, &member, roster).await?.into())
             }
-            let roster = load_roster(cache.clone(), &contents).await?;
-            Ok(waiting::version_table(cache.store(), &contents, &member, roster).await?.into())
-        }
+        };
+        self.cell_of(contents).get_or_load(fetch).await
     }
 
-    /// Deletes the copies of rosters that are not in use.
+    fn cell_of(&self, contents: &Contents) -> Arc<TableCell> {
+        let mut tables = self.tables.lock();
+        tables.retain(|(_, cell)| cell.strong_count() > 0);
+        let held = tables.iter().filter(|(of, _)| of == contents).find_map(|(_, cell)| cell.upgrade());
+        held.unwrap_or_else(|| {
+            let cell = Arc::new(LoadedOnce::new());
+            tables.push((contents.clone(), Arc::downgrade(&cell)));
+            cell
+        })
+    }
+
+    /// Deletes the copies of rosters that are neither in use nor being loaded.
     pub fn clear_disk(&self) {
-        let loaded = self.loaded.lock();
-        let runs = loaded.iter().filter_map(|(_, cell)| Some(cell.get()?.contents.run));
-        self.cache.keep_only(runs.map(|run| folders::sealed(run, "roster")).collect());
+        let tables = self.tables.lock();
+        let held = tables.iter().filter(|(_, cell)| cell.strong_count() > 0);
+        self.cache.keep_only(held.map(|(contents, _)| folders::sealed(contents.run, "roster")).collect());
     }
 
     async fn load(&self, version: &SignedVersion) -> Result<Arc<Sealed>> {
@@ -139,7 +155,7 @@ impl Versions {
             nulls::accepted_through(store, contents.run),
         )?;
         let (store, table) = (store.clone(), TableId::of(&contents, &self.member));
-        let disk = self.own_notes.clone();
+        let (disk, cell) = (self.own_notes.clone(), self.cell_of(&contents));
         blocking(move || {
             let binner = RowBinner::new(wire::document(&preprocessing)?);
             let layout = Layout::of(&Charter::from_toml(&String::from_utf8_lossy(&charter))?);
@@ -152,7 +168,7 @@ impl Versions {
                 embedding_bytes: layout.embedding_bytes(member),
                 nulls_through,
                 towers: Towers::from_bytes(&layout, member, &towers)?,
-                table: LoadedOnce::new(),
+                table: cell,
             }))
         })
         .await

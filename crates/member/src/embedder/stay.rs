@@ -77,10 +77,14 @@ impl Home {
     }
 
     /// The bank may lose its copies, so nothing is acknowledged until the peers can learn of this stay from the store.
-    pub async fn require_stay_in_store(&self) -> Result<()> {
+    pub fn has_stay_in_store(&self) -> bool {
         self.renew_stay_if_doubtful();
-        let is_fresh = self.stay.lock().stored.1.elapsed() < timers::FOLLOWED_WITHIN;
-        if !is_fresh || !self.stay.lock().is_stored() {
+        let stay = self.stay.lock();
+        stay.stored.1.elapsed() < timers::FOLLOWED_WITHIN && stay.is_stored()
+    }
+
+    pub async fn put_stay_in_store(&self) -> Result<()> {
+        if !self.has_stay_in_store() {
             let mut reader = StaysReader::default();
             self.store_stays(self.read_stays(&mut reader).await?, &mut reader).await?;
         }

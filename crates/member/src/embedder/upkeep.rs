@@ -102,15 +102,6 @@ impl Home {
         );
     }
 
-    /// Brings the index as far as every erasure that was stored before this call. A busy writer needs no store for that.
-    pub async fn learn_of_erasures(self: &Arc<Self>) -> Result<()> {
-        if self.log.should_renew_lease() {
-            let home = self.clone();
-            tokio::spawn(async move { home.log.find_writer().await });
-        }
-        if self.log.knows_every_erasure() { Ok(()) } else { self.log.look_ahead().await }
-    }
-
     async fn report_on_log(&self) {
         let mut reported = None;
         loop {

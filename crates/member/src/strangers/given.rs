@@ -16,7 +16,11 @@ use cluster::{
     store::{Store, StoreError},
 };
 use data::{Packing, Preprocessing};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{join_all, try_join_all},
+    stream,
+};
 use tokio::time::timeout;
 
 use super::{Found, PARALLEL_READS, volume};
@@ -25,6 +29,8 @@ use crate::{archive::TableId, timers::WAIT_FOR_DISKS_ADDITIONS};
 /// These notes hold only hashes, and outlive their runs.
 pub const ADDITIONS: &str = "sealed/added";
 const NOTE_ROWS: usize = 512;
+/// The notes of one full reply to the coordinator.
+const PARALLEL_WRITES: usize = 32;
 /// This bounds what the bank can make a member store. It is room for twice the additions that a version can have.
 const MAX_NOTES: usize = 16_384;
 
@@ -41,6 +47,7 @@ pub struct Notebook {
     open: Option<OpenNote>,
 }
 
+#[derive(Clone)]
 struct OpenNote {
     number: u64,
     page: Vec<u8>,
@@ -71,41 +78,60 @@ impl Notebook {
     /// Makes a durable note of these rows. Returns the names of the editions that it has written.
     pub async fn note(&mut self, rows: &Found) -> Result<Vec<String>> {
         let new = Vec::from_iter(rows.keys().copied().filter(|it| !self.noted.contains(it)));
-        let (mut rest, mut written) = (&new[..], Vec::new());
-        while !rest.is_empty() {
-            let (number, mut page) = match &self.open {
-                Some(note) => (note.number, note.page.clone()),
-                None => {
-                    ensure!(
-                        self.notes < MAX_NOTES,
-                        "it has answered for too many new customers; run `refresh`"
-                    );
-                    (getrandom::u64()?, Vec::new())
+        let open_rows = self.open.as_ref().map_or(0, |it| volume::rows(&it.page, &self.packing).len());
+        let room = if self.open.is_some() { NOTE_ROWS - open_rows } else { 0 };
+        let (first, rest) = new.split_at(room.min(new.len()));
+        let mut editions =
+            Vec::from_iter(self.open.clone().filter(|_| !first.is_empty()).map(|it| (Some(it), first)));
+        editions.extend(rest.chunks(NOTE_ROWS).map(|taken| (None, taken)));
+        ensure!(
+            rest.is_empty() || self.notes + rest.len().div_ceil(NOTE_ROWS) <= MAX_NOTES,
+            "it has answered for too many new customers; run `refresh`"
+        );
+
+        let mut written = Vec::new();
+        for editions in editions.chunks(PARALLEL_WRITES) {
+            let puts =
+                join_all(editions.iter().map(|(shorter, taken)| self.put(shorter.as_ref(), taken, rows)))
+                    .await;
+            // Those that were put count although another has failed, so that a retry takes no more notes for them.
+            let mut failure = None;
+            for ((shorter, taken), put) in editions.iter().zip(puts) {
+                let Ok(note) = put.map_err(|error| failure = Some(error)) else { continue };
+                self.noted.extend(*taken);
+                self.notes += usize::from(shorter.is_none());
+                written.push(self.name(&note));
+                let has_room = volume::rows(&note.page, &self.packing).len() < NOTE_ROWS;
+                if has_room || shorter.is_some() {
+                    self.open = has_room.then_some(note);
                 }
-            };
-            let room = NOTE_ROWS - volume::rows(&page, &self.packing).len();
-            let (taken, later) = rest.split_at(room.min(rest.len()));
-            taken.iter().for_each(|it| volume::write_row(it, &rows[it], &self.packing, &mut page));
-            let note = OpenNote { number, page };
-            let name = self.name(&note);
-            tokio::join!(self.store.put(&name, note.page.clone().into()), self.copy_to_disk(&note)).0?;
-            self.noted.extend(taken);
-            match std::mem::replace(&mut self.open, (taken.len() < room).then_some(note)) {
-                // If this fails, `tidy` does it.
-                Some(shorter) => _ = self.store.delete(&self.name(&shorter)).await,
-                None => self.notes += 1,
+                if let Some(shorter) = shorter {
+                    // If this fails, `tidy` does it.
+                    self.store.delete(&self.name(shorter)).await.ok();
+                }
             }
-            written.push(name);
-            rest = later;
+            failure.map_or(Ok(()), Err)?;
         }
         Ok(written)
     }
 
-    async fn copy_to_disk(&self, note: &OpenNote) {
+    /// Puts a new note of these customers' rows, or a longer edition of an open one.
+    async fn put(&self, shorter: Option<&OpenNote>, taken: &[CustomerKey], rows: &Found) -> Result<OpenNote> {
+        let mut note = match shorter {
+            Some(shorter) => shorter.clone(),
+            None => OpenNote { number: getrandom::u64()?, page: Vec::new() },
+        };
+        taken.iter().for_each(|it| volume::write_row(it, &rows[it], &self.packing, &mut note.page));
+        let name = self.name(&note);
+        tokio::join!(self.store.put(&name, note.page.clone().into()), self.copy_to_disk(&note, shorter)).0?;
+        Ok(note)
+    }
+
+    async fn copy_to_disk(&self, note: &OpenNote, shorter: Option<&OpenNote>) {
         let Some(disk) = &self.disk else { return };
         let copy = async {
             disk.put(&self.name(note), note.page.clone().into()).await?;
-            match &self.open {
+            match shorter {
                 Some(shorter) => disk.delete(&self.name(shorter)).await,
                 None => Ok(()),
             }
@@ -179,8 +205,8 @@ async fn read(
 pub async fn level_additions(store: &Store, disk: &Store) -> Result<(), StoreError> {
     let (stored, own) = tokio::try_join!(editions(store, ADDITIONS), editions(disk, ADDITIONS))?;
     for (from, offered, to, held) in [(disk, &own, store, &stored), (store, &stored, disk, &own)] {
-        for (note, names) in offered {
-            let shorter = held.get(note).map_or(&[][..], Vec::as_slice);
+        let copy = async |note: &String| {
+            let (names, shorter) = (&offered[note], held.get(note).map_or(&[][..], Vec::as_slice));
             if let Some(name) = names.last().filter(|&name| Some(name) > shorter.last())
                 && let Some(page) = page(from, name).await?
             {
@@ -189,6 +215,10 @@ pub async fn level_additions(store: &Store, disk: &Store) -> Result<(), StoreErr
                     to.delete(name).await?;
                 }
             }
+            Ok::<_, StoreError>(())
+        };
+        for notes in Vec::from_iter(offered.keys()).chunks(PARALLEL_WRITES) {
+            try_join_all(notes.iter().copied().map(copy)).await?;
         }
     }
     Ok(())

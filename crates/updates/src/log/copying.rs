@@ -22,7 +22,7 @@ const UNREADABLE_RETRY: Duration = Duration::from_mins(1);
 
 impl UpdateLog {
     /// Fails if the journal cannot be written, so that a submission which cannot be acknowledged is not stored either.
-    pub(super) async fn require_journal(&self) -> Result<()> {
+    pub async fn require_journal(&self) -> Result<()> {
         let mut journal = self.journal.lock().await;
         if journal.is_failing { journal.append(Vec::new()).await } else { Ok(()) }
     }

@@ -89,8 +89,8 @@ pub struct UpdateLog {
     journal: AsyncMutex<Journal>,
     /// Held while intents are cleared away, so that none is emptied after it has been deleted.
     clearing: AsyncMutex<()>,
-    /// Held while the claims are listed. It has the number of the last listing that succeeded.
-    finding: AsyncMutex<u64>,
+    /// Held while the claims are listed. It has the number of the last listing that succeeded, and its highest claim.
+    finding: AsyncMutex<(u64, Option<Claim>)>,
     finds_begun: AtomicU64,
     /// The last claim that was read, and the address in it.
     writers_address: AsyncMutex<(Claim, Option<String>)>,
@@ -98,8 +98,6 @@ pub struct UpdateLog {
     unfinished: Mutex<Unfinished>,
     leftovers: Mutex<writing::Leftovers>,
     seat: Mutex<Seat>,
-    /// The highest claim in the latest listing, and the uptime at which that began.
-    confirmed: Mutex<Option<(Tenure, Duration)>>,
     address: String,
     /// The batches that the journal has. This copy spares a look from waiting for a disk that hangs.
     at_hand: Mutex<BatchSet>,
@@ -146,8 +144,6 @@ struct Writer {
     missed: Option<(String, LogCursor)>,
     /// The highest position that was stored or intended when this tenure began.
     began_above: u64,
-    /// The uptime at which this tenure's claim had been put.
-    claimed_at: Duration,
     /// The name of the intent for this tenure's last batch.
     last_intent: Option<String>,
 }
@@ -179,7 +175,6 @@ impl UpdateLog {
             clearing: AsyncMutex::default(),
             finding: AsyncMutex::default(),
             finds_begun: AtomicU64::default(),
-            confirmed: Mutex::default(),
             writers_address: AsyncMutex::default(),
             unfinished: Mutex::default(),
             leftovers: Mutex::default(),
@@ -319,11 +314,6 @@ impl UpdateLog {
         *self.followed.lock() = Some(began);
         *last_good = number;
         Ok(())
-    }
-
-    /// Reads all that was stored before this call, and writes nothing of its own.
-    pub async fn look_ahead(&self) -> Result<()> {
-        self.follow(Depth::Quick).await
     }
 
     /// Like [`Self::append_in`], but it takes over as often as it must.

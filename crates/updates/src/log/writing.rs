@@ -2,9 +2,6 @@
 //!
 //! Claims and intents share a folder, so one listing checks both. A writer empties an intent once its batch is stored,
 //! and leaves the name until its next commit. A store that lacks that name has been restored, and is read anew.
-//!
-//! A new writer stores no erasure until its claim is [`LEASE`] old. So for that long after a listing has confirmed its
-//! claim, a writer can say from memory which erasures there are.
 
 use std::{
     collections::BTreeMap,
@@ -24,7 +21,7 @@ use parking_lot::Mutex;
 
 use super::{UpdateLog, Writer};
 use crate::{
-    batch::{Batch, Content},
+    batch::Batch,
     intent::Intent,
     pack::{Encoded, Pack, decode, encode},
     reader::Depth,
@@ -33,7 +30,6 @@ use crate::{
 
 /// How many claims a takeover leaves in the store. A listing is taken to miss fewer new claims than this.
 const CLAIMS_KEPT: usize = 4;
-const LEASE: Duration = Duration::from_secs(1);
 /// The first and the largest bound on the random wait before a takeover. The bound doubles with each one that fails.
 const FIRST_WAIT: Duration = Duration::from_millis(100);
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
@@ -47,6 +43,13 @@ pub struct Deposed;
 /// One process's time as the writer. What was decided from its memory holds only in that time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Tenure(Claim);
+
+impl Tenure {
+    /// It rises by one with each takeover.
+    pub fn round(self) -> u64 {
+        self.0.round()
+    }
+}
 
 /// The intents that commits have finished with.
 #[derive(Default)]
@@ -77,42 +80,26 @@ impl UpdateLog {
     }
 
     /// Asks the store who writes. Calls that wait for one listing share the next.
-    pub async fn find_writer(&self) -> Result<()> {
+    pub async fn find_writer(&self) -> Result<Option<Tenure>> {
         let begun_before = self.finds_begun.load(SeqCst);
-        let mut last_good = self.finding.lock().await;
+        let (last_good, highest) = &mut *self.finding.lock().await;
         if *last_good <= begun_before {
             let number = self.finds_begun.fetch_add(1, SeqCst) + 1;
-            let highest = self.list_writers(shelf::ONLY_CLAIMS).await?.claims.pop();
-            self.seat.lock().hear(highest);
+            *highest = shelf::list_writers(&*self.reader.store, shelf::ONLY_CLAIMS).await?.claims.pop();
+            self.seat.lock().hear(*highest);
             *last_good = number;
         }
-        Ok(())
+        Ok(highest.map(Tenure))
     }
 
-    async fn list_writers(&self, start: u64) -> Result<shelf::Writers> {
-        let began = self.clock.uptime();
-        let listing = shelf::list_writers(&*self.reader.store, start).await?;
-        let mut confirmed = self.confirmed.lock();
-        if confirmed.is_none_or(|(_, last)| last <= began) {
-            *confirmed = listing.claims.last().map(|&highest| (Tenure(highest), began));
+    /// Brings the index as far as every erasure that was stored before this call. The writer need only see that it still
+    /// is. No clock can tell it that, since a paused virtual machine's stops.
+    pub async fn learn_of_erasures(&self) -> Result<()> {
+        let tenure = self.tenure().filter(|_| !self.may_be_behind());
+        if tenure.is_some() && self.find_writer().await? == tenure && self.tenure() == tenure {
+            return Ok(());
         }
-        Ok(listing)
-    }
-
-    fn is_confirmed_within(&self, time: Duration) -> bool {
-        let (tenure, confirmed) = (self.tenure(), *self.confirmed.lock());
-        confirmed.is_some_and(|(highest, at)| Some(highest) == tenure && self.clock.uptime() < at + time)
-    }
-
-    /// Whether the index has every erasure that any embedder has stored.
-    pub fn knows_every_erasure(&self) -> bool {
-        // The margin is for clocks that run at different rates.
-        self.is_confirmed_within(LEASE * 9 / 10) && !self.may_be_behind()
-    }
-
-    /// Whether [`Self::find_writer`] would keep [`Self::knows_every_erasure`] true for longer.
-    pub fn should_renew_lease(&self) -> bool {
-        self.tenure().is_some() && !self.is_confirmed_within(LEASE / 2) && self.finding.try_lock().is_ok()
+        self.follow(Depth::Quick).await
     }
 
     /// The [address](super::Settings::address) of another embedder that was the writer when the store was last asked.
@@ -158,8 +145,7 @@ impl UpdateLog {
         }
         let bid = self.seat.lock().bid();
         store.put_promptly(&shelf::claim(bid), encode(&self.address)).await?;
-        writer.claimed_at = self.clock.uptime();
-        let listing = self.list_writers(self.reader.start()).await?;
+        let listing = shelf::list_writers(store, self.reader.start()).await?;
         self.seat.lock().hear(listing.claims.last().copied());
         anyhow::ensure!(listing.claims.last() == Some(&bid), Deposed);
         let intents = self.read_intents(&listing.intents).await?;
@@ -248,9 +234,6 @@ impl UpdateLog {
         room: BTreeMap<Digest, (Version, usize)>,
     ) -> Result<Arc<Encoded>> {
         let (store, name, head) = (&*self.reader.store, shelf::intent_of(&batch.head), batch.head.clone());
-        if head.contents().any(|it| matches!(it, Content::Erasure { .. })) {
-            self.clock.until(writer.claimed_at + LEASE).await;
-        }
         let resigning = Resigning(&self.seat);
         writer.given = head.position;
         let intent = encode(&Intent { claim, first, ids: Intent::ids_of(&head), room });
@@ -282,7 +265,7 @@ impl UpdateLog {
         let own = Vec::from_iter(writer.last_intent.iter().chain(intent).cloned());
         let last = writer.last_intent.as_ref().and_then(|it| shelf::position_of(it));
         let since = last.unwrap_or(writer.began_above + 1);
-        let listing = self.list_writers(since).await?;
+        let listing = shelf::list_writers(&*self.reader.store, since).await?;
         let check = Check { highest: listing.claims.last().copied(), is_as_left: listing.intents == own };
         anyhow::ensure!(self.seat.lock().confirm(check), Deposed);
         Ok(())
@@ -293,7 +276,7 @@ impl UpdateLog {
     pub async fn clear_intents(&self) {
         let (store, _turn) = (&*self.reader.store, self.clearing.lock().await);
         let Leftovers { to_empty, to_delete } = std::mem::take(&mut *self.leftovers.lock());
-        let empty = join_all(to_empty.iter().map(|name| store.put_promptly(name, Bytes::new())));
+        let empty = join_all(to_empty.iter().map(|name| store.put(name, Bytes::new())));
         let delete = async {
             for names in to_delete.chunks(CALLS) {
                 join_all(names.iter().map(|name| store.discard(name))).await;

@@ -144,10 +144,8 @@ async fn a_row_knows_of_an_erasure_that_a_peer_or_a_deposed_writer_has_stored() 
         } else {
             peer.store_erasures(vec![sign(Digest::default(), vec![key("ann")], 1)]).await.unwrap();
         }
-        assert!(!log.knows_every_erasure());
         let position = send(&log, rows("ann,1")).await;
         assert_eq!(served(&log, "ann").await, Some(position));
-        assert!(log.knows_every_erasure());
     }
 }
 
@@ -197,14 +195,33 @@ async fn only_a_peers_batch_wakes_the_task_that_follows_the_log() {
 }
 
 #[tokio::test]
-async fn a_new_writer_stores_no_erasure_while_the_last_may_still_answer_from_memory() {
+async fn a_deposed_writer_whose_clock_has_stopped_still_learns_of_every_erasure() {
+    for is_late in [false, true] {
+        let member = Member::default();
+        let (old, new) = (member.embedder().await, member.embedder().await);
+        send(&old, rows("ann,1")).await;
+        let stopped_at = *member.clock.uptime.lock();
+        if is_late {
+            let late = member.cut_short(&new, erasure("erasure", "ann")).await;
+            send(&old, rows("bob,2")).await;
+            member.copy_in(&late);
+        } else {
+            send(&new, erasure("erasure", "ann")).await;
+        }
+        *member.clock.uptime.lock() = stopped_at;
+        old.learn_of_erasures().await.unwrap();
+        assert_eq!(old.index().register().of(&key("ann")).len(), 1);
+    }
+}
+
+#[tokio::test]
+async fn the_writer_learns_of_every_erasure_by_one_listing_of_the_claims() {
     let member = Member::default();
-    let (old, new) = (member.embedder().await, member.embedder().await);
-    send(&old, rows("ann,1")).await;
-    send(&new, rows("bob,1")).await;
-    assert!(old.knows_every_erasure());
-    send(&new, erasure("erasure", "ann")).await;
-    assert!(!old.knows_every_erasure());
+    let log = member.embedder().await;
+    send(&log, rows("ann,1")).await;
+    member.store.calls.lock().clear();
+    log.learn_of_erasures().await.unwrap();
+    assert_eq!(*member.store.calls.lock(), ["list updates/writer"]);
 }
 
 #[tokio::test]

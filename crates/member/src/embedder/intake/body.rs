@@ -94,6 +94,10 @@ impl Buffers {
             }
             body.extend_from_slice(&chunk);
         }
+        // A forwarded body that is cancelled seems to end.
+        if announced.is_some_and(|bytes| bytes != body.len()) {
+            return Err(unavailable("the body was cut short; send it again"));
+        }
         Ok((body.into(), room))
     }
 

@@ -1,17 +1,18 @@
 //! Group commit: whatever arrives during one write to the store shares the next.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use axum::http::StatusCode;
-use parking_lot::Mutex;
-use tokio::{sync::oneshot, time::Instant};
+use tokio::sync::oneshot;
 use updates::{Appended, Submission, Tenure};
 
 use super::{
     Intake,
+    forwarding::TURNS,
     headroom::{NoRoom, Reservation},
     line::Line,
-    request::{Posted, Refusal, conflict, deposed, refusal_of, unavailable},
+    request::{DEPOSED, Posted, Refusal, conflict, deposed, refusal_of, unavailable},
+    role::WritersRole,
 };
 use crate::embedder::Home;
 
@@ -22,23 +23,16 @@ type Waiting = (Vec<Admitted>, Tenure, oneshot::Sender<Result<Vec<Appended>, Ref
 #[derive(Clone, Default)]
 pub struct Committer {
     line: Arc<Line<Waiting>>,
-    /// When the commit that is under way began.
-    began: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Committer {
-    pub fn start(home: Arc<Home>) -> Self {
+    pub fn start(home: Arc<Home>, role: Arc<WritersRole>) -> Self {
         let committer = Self::default();
-        tokio::spawn(cluster::vital(committer.clone().commit(home)));
+        tokio::spawn(cluster::vital(committer.clone().commit(home, role)));
         committer
     }
 
-    /// How long the commit that is under way has taken so far.
-    pub fn busy_for(&self) -> Duration {
-        self.began.lock().map_or(Duration::ZERO, |began| began.elapsed())
-    }
-
-    async fn commit(self, home: Arc<Home>) {
+    async fn commit(self, home: Arc<Home>, role: Arc<WritersRole>) {
         loop {
             let (group, tenure) = (self.line.take(usize::MAX).await, home.log.tenure());
             let (mut admitted, mut replies) = (Vec::new(), Vec::new());
@@ -53,10 +47,11 @@ impl Committer {
             }
             let Some(tenure) = tenure.filter(|_| !replies.is_empty()) else { continue };
             let (submissions, reservations): (Vec<_>, Vec<_>) = admitted.into_iter().unzip();
-            *self.began.lock() = Some(Instant::now());
             let appended = home.log.append_in(tenure, &submissions).await.map_err(|error| refusal_of(&error));
-            *self.began.lock() = None;
             drop(reservations);
+            if appended.is_ok() {
+                role.note_progress();
+            }
             // A stopping embedder acknowledges nothing more, since it may already have told the bank how far it came.
             let appended = if home.closed.is_cancelled() {
                 Err(unavailable("this embedder is stopping"))
@@ -73,16 +68,25 @@ impl Committer {
 }
 
 impl Intake {
-    /// Commits one submission, and returns its position once it may be acknowledged.
+    /// Commits one submission, and returns its position once it may be acknowledged. If the role is lost and comes back,
+    /// the submission is not read again. A repair is, since it was placed by the writer's memory.
     pub async fn commit(
         &self,
         posted: &Posted<'_>,
         submission: Submission,
-        tenure: Tenure,
+        mut tenure: Tenure,
     ) -> Result<u64, Refusal> {
-        let admitted = self.admit(submission.made_after(posted.made_after)).await?;
-        let position = self.append(vec![admitted], tenure).await.remove(0)?;
-        self.require_record_of(posted).await.map(|()| position)
+        let submission = submission.made_after(posted.made_after);
+        for _ in 0..TURNS {
+            let _allowance = self.role.allow_for(submission.rows(), posted.body.len());
+            let admitted = self.admit(submission.clone()).await?;
+            match self.append(vec![admitted], tenure).await.remove(0) {
+                Ok(position) => return self.require_record_of(posted).await.map(|()| position),
+                Err(Refusal(DEPOSED, _)) if !posted.is_repair() => tenure = self.until_writer(false).await?,
+                Err(refusal) => return Err(refusal),
+            }
+        }
+        Err(deposed())
     }
 
     /// Waits until a gateway has recorded the submission. A repair needs none: if it is lost, its gap simply reopens.

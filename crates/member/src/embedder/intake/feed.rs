@@ -13,7 +13,7 @@ use tokio::{
     sync::oneshot,
     time::{Instant, sleep_until},
 };
-use updates::{Submission, Tenure};
+use updates::Submission;
 
 use super::{
     Intake,
@@ -71,26 +71,33 @@ impl Intake {
         loop {
             let group = self.feed.take(MAX_GROUP).await;
             let began = Instant::now();
-            if let Some((read, tenure)) = self.read_group(group).await {
+            if let Some(read) = self.read_group(group).await {
                 // The next group is read while this one is being stored.
-                tokio::spawn(self.clone().commit_group(read, tenure));
+                tokio::spawn(self.clone().commit_group(read));
             }
             sleep_until(began + timers::GROUP_SPACING).await;
         }
     }
 
-    async fn read_group(&self, group: Vec<Waiting>) -> Option<(Vec<(Waiting, Read)>, Tenure)> {
+    async fn read_group(&self, group: Vec<Waiting>) -> Option<Vec<(Waiting, Read)>> {
         let version = self.home.served_version()?;
-        let (tenure, description) =
-            tokio::try_join!(self.prepare_to_write(false), self.description()).ok()?;
+        let ((), description) = tokio::try_join!(self.require_own_store(false), self.description()).ok()?;
         let (sealed, is_bank) = (self.home.versions.get(&version).await.ok()?, self.home.is_bank);
         self.home.may_embed(&sealed).then_some(())?;
         self.home.log.number_above(sealed.highest_position);
         let read = move |rows: &[&LoneRow]| description.lone_rows(rows, is_bank, &sealed.binner);
-        Some((blocking(move || read_together(group, read)).await, tenure))
+        Some(blocking(move || read_together(group, read)).await)
     }
 
-    async fn commit_group(self: Arc<Self>, group: Vec<(Waiting, Read)>, tenure: Tenure) {
+    async fn commit_group(self: Arc<Self>, group: Vec<(Waiting, Read)>) {
+        let tenure = match self.until_writer(false).await {
+            Ok(tenure) => tenure,
+            Err(refusal) => {
+                return group
+                    .into_iter()
+                    .for_each(|(it, read)| _ = it.reply.send((Err(refusal.clone()), read)));
+            }
+        };
         let submissions = group.iter().map(|(it, read)| {
             Submission::of_line(it.id, it.body, read.rows.clone(), read.line).made_after(it.made_after)
         });

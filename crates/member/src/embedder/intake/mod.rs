@@ -11,6 +11,7 @@ mod headroom;
 mod line;
 mod repairs;
 mod request;
+mod role;
 mod rows;
 mod served;
 
@@ -25,7 +26,7 @@ use axum::{
 };
 use charter::Digest;
 use cluster::{
-    config::IntakeConfig,
+    config::{IntakeConfig, Token},
     net::{self, Caller, Owner, PublicListener, Site, Tls},
     wire::writer::writer_server::WriterServer,
 };
@@ -37,11 +38,13 @@ use updates::{Known, Tenure};
 
 use self::{
     committer::Committer,
-    forwarding::{Forwarded, Forwarding},
+    description::Describer,
+    forwarding::Forwarded,
     headroom::Headroom,
     request::{Call, Refusal, conflict, unavailable},
+    role::WritersRole,
 };
-use super::{Home, lack::LACKS_THE_VERSION};
+use super::{Home, lack::LACKS_THE_VERSION, shared_reading::SharedReading};
 use crate::signed;
 
 const MAX_CONNECTIONS: usize = 4096;
@@ -52,17 +55,20 @@ pub struct Intake {
     listen: SocketAddr,
     added: served::Added,
     home: Arc<Home>,
-    data: PathBuf,
     tokens: PathBuf,
+    tokens_read: SharedReading<Result<Arc<Vec<Token>>, Refusal>>,
+    stay_stored: SharedReading<Result<(), Refusal>>,
+    version_stored: SharedReading<Result<(), Refusal>>,
+    why_no_version: SharedReading<Refusal>,
     owner: Arc<Owner>,
     buffers: body::Buffers,
     parsers: Arc<Semaphore>,
     /// The digest of the last token that was found in the file, and when that reading began.
     good_token: Mutex<Option<(Digest, Instant)>>,
-    approval: Mutex<Option<description::Approval>>,
+    describer: Arc<Describer>,
     feed: line::Line<feed::Waiting>,
     committer: Committer,
-    forwarding: Forwarding,
+    role: Arc<WritersRole>,
     headroom: Headroom,
 }
 
@@ -82,20 +88,24 @@ impl Site for Calls {
 
 impl Intake {
     pub(super) fn new(home: Arc<Home>, IntakeConfig { listen, data, tokens, .. }: IntakeConfig) -> Arc<Self> {
+        let role = Arc::<WritersRole>::default();
         Arc::new(Self {
             listen,
             feed: <_>::default(),
             good_token: Mutex::default(),
-            approval: Mutex::default(),
-            committer: Committer::start(home.clone()),
+            describer: Describer::new(home.clone(), &data),
+            committer: Committer::start(home.clone(), role.clone()),
             owner: Owner::new(home.node.identity.accounts().of_token("updates")),
             home,
-            data,
             tokens,
+            tokens_read: <_>::default(),
+            stay_stored: <_>::default(),
+            version_stored: <_>::default(),
+            why_no_version: <_>::default(),
             buffers: body::Buffers::default(),
             added: Default::default(),
             parsers: Semaphore::new(PARSERS).into(),
-            forwarding: Forwarding::default(),
+            role,
             headroom: Headroom::default(),
         })
     }
@@ -114,9 +124,11 @@ impl Intake {
             runtime_for_floods: None,
         };
         let _feeding = AbortOnDropHandle::new(tokio::spawn(cluster::vital(self.clone().take_feed())));
-        let _writing = AbortOnDropHandle::new(tokio::spawn(cluster::vital(self.clone().write_while_asked())));
-        let approving = cluster::vital(self.clone().keep_description_approved());
-        let _approving = AbortOnDropHandle::new(tokio::spawn(approving));
+        let _writing = AbortOnDropHandle::new(tokio::spawn(cluster::vital(self.clone().keep_role())));
+        let _reading =
+            AbortOnDropHandle::new(tokio::spawn(cluster::vital(self.clone().read_ahead_while_asked())));
+        let _approving =
+            AbortOnDropHandle::new(tokio::spawn(cluster::vital(self.describer.clone().keep_approved())));
         listener.serve(Calls(self), node.stopping.clone()).await;
         Ok(())
     }
@@ -157,24 +169,26 @@ impl Intake {
         Ok(self.home.log.index().submission(id))
     }
 
-    /// Makes this embedder the writer, if its store has the served version. A repair skips that check, since the
-    /// operator vouches for the store. So does one that is the writer already, since its commit fails in any store but
-    /// its own.
+    /// Waits until this embedder is the writer, if its store is the member's.
     async fn prepare_to_write(&self, is_repair: bool) -> Result<Tenure, Refusal> {
+        self.require_own_store(is_repair).await?;
+        self.until_writer(is_repair).await
+    }
+
+    /// Fails unless the store has the served version. A repair skips that check, since the operator vouches for the
+    /// store. So does the writer, since its commit fails in any store but its own.
+    async fn require_own_store(&self, is_repair: bool) -> Result<(), Refusal> {
         self.require_contact()?;
-        let tenure = self.home.log.tenure().filter(|_| !self.home.lack.is_seen());
-        if !is_repair && tenure.is_none() {
-            self.require_served_version_in_store().await?;
-        }
-        self.require_stay_in_store().await?;
-        match tenure {
-            Some(tenure) => Ok(tenure),
-            None => Box::pin(self.take_over()).await,
-        }
+        let is_known = is_repair || self.home.log.tenure().is_some() && !self.home.lack.is_seen();
+        if is_known { Ok(()) } else { self.require_served_version_in_store().await }
     }
 
     async fn require_stay_in_store(&self) -> Result<(), Refusal> {
-        self.home.require_stay_in_store().await.map_err(unavailable)
+        if self.home.has_stay_in_store() {
+            return Ok(());
+        }
+        let home = self.home.clone();
+        self.stay_stored.next(async move { home.put_stay_in_store().await.map_err(unavailable) }).await
     }
 
     fn require_contact(&self) -> Result<(), Refusal> {
@@ -185,20 +199,28 @@ impl Intake {
     }
 
     async fn require_served_version_in_store(&self) -> Result<(), Refusal> {
-        let lacks = self.home.store_lacks_version().await.map_err(unavailable)?;
-        if lacks { Err(unavailable(LACKS_THE_VERSION)) } else { Ok(()) }
+        let home = self.home.clone();
+        let look = async move {
+            let lacks = home.store_lacks_version().await.map_err(unavailable)?;
+            if lacks { Err(unavailable(LACKS_THE_VERSION)) } else { Ok(()) }
+        };
+        self.version_stored.next(look).await
     }
 
     async fn no_version(&self) -> Refusal {
-        match signed::highest(&self.home.store).await.map(|it| it.0) {
-            Err(error) => unavailable(error),
-            // A restore may be filling the store.
-            Ok(0) if self.home.gateways().latest_version().0 > 0 => unavailable(LACKS_THE_VERSION),
-            Ok(0) if self.home.store.is_held(cluster::folders::SIGNED).await.unwrap_or(true) => {
-                unavailable(LACKS_THE_VERSION)
-            }
-            Ok(0) => conflict("no version is served yet; put the rows in the table, and train"),
-            Ok(_) => unavailable("no gateway has told this embedder which version is served"),
+        self.why_no_version.next(why_no_version(self.home.clone())).await
+    }
+}
+
+async fn why_no_version(home: Arc<Home>) -> Refusal {
+    match signed::highest(&home.store).await.map(|it| it.0) {
+        Err(error) => unavailable(error),
+        // A restore may be filling the store.
+        Ok(0) if home.gateways().latest_version().0 > 0 => unavailable(LACKS_THE_VERSION),
+        Ok(0) if home.store.is_held(cluster::folders::SIGNED).await.unwrap_or(true) => {
+            unavailable(LACKS_THE_VERSION)
         }
+        Ok(0) => conflict("no version is served yet; put the rows in the table, and train"),
+        Ok(_) => unavailable("no gateway has told this embedder which version is served"),
     }
 }

@@ -1,5 +1,7 @@
 //! What every call to the intake shares: its token, its headers, and how it is refused.
 
+use std::sync::Arc;
+
 use axum::{
     body::Body,
     http::{Request, StatusCode, header},
@@ -68,6 +70,12 @@ pub struct Posted<'a> {
     _room: Room<'a>,
 }
 
+impl Posted<'_> {
+    pub fn is_repair(&self) -> bool {
+        self.repair_after.is_some() || self.call == Call::EndRepair
+    }
+}
+
 impl Intake {
     /// Checks the call's token. The file is read again and again, so tokens rotate without a restart.
     pub async fn authorize(&self, shown: Option<header::HeaderValue>) -> Result<(), Refusal> {
@@ -89,10 +97,13 @@ impl Intake {
             return Ok(());
         }
         let (file, read) = (self.tokens.clone(), Instant::now());
-        let tokens = blocking(move || Tokens::read(&file)).await.map_err(|error| {
-            tracing::warn!("{error:#}");
-            unavailable("the embedder cannot read its tokens")
-        })?;
+        let read_tokens = blocking(move || {
+            Tokens::read(&file).map(Arc::new).map_err(|error| {
+                tracing::warn!("{error:#}");
+                unavailable("the embedder cannot read its tokens")
+            })
+        });
+        let tokens = self.tokens_read.next(read_tokens).await?;
         let found = tokens.iter().find(|known| Digest::of(known.token.as_bytes()) == shown);
         found.filter(|it| it.permissions.contains(&Permission::Update)).ok_or_else(refusal)?;
         *self.good_token.lock() = Some((shown, read));

@@ -14,7 +14,8 @@ use updates::{PART_ROWS, Submission};
 
 use super::{
     Intake,
-    request::{Posted, Refusal, conflict, malformed, unavailable},
+    forwarding::TURNS,
+    request::{DEPOSED, Posted, Refusal, conflict, malformed, unavailable},
     served::Outcome,
 };
 use crate::{consent_note::WITHDRAWN, signed, timers};
@@ -47,7 +48,7 @@ impl Intake {
             }
             None => return Err(self.no_version().await),
         };
-        let tenure = self.prepare_to_write(is_repair).await?;
+        self.require_own_store(is_repair).await?;
         let Parsed { digest, pieces, sent, warnings, parser } = match self.parse(posted, &version).await {
             Ok(parsed) => parsed,
             Err(refusal) => return self.refuse(posted, &version, refusal).await,
@@ -58,7 +59,15 @@ impl Intake {
             Some(after) => {
                 // A repair waits for the store, and no erasure may wait behind it for a parser.
                 drop(parser);
-                self.repair_rows(posted, after, digest, pieces, tenure).await?
+                let mut turns = 1..TURNS;
+                loop {
+                    let tenure = self.until_writer(true).await?;
+                    let _allowance = self.role.allow_for(rows, posted.body.len());
+                    match self.repair_rows(posted, after, digest, pieces.clone(), tenure).await {
+                        Err(Refusal(DEPOSED, _)) if turns.next().is_some() => {}
+                        position => break position?,
+                    }
+                }
             }
             None => {
                 let submission = blocking(move || {
@@ -66,7 +75,7 @@ impl Intake {
                     Submission::of_rows(id, digest, &pieces)
                 })
                 .await;
-                self.commit(posted, submission, tenure).await?
+                self.commit(posted, submission, self.until_writer(false).await?).await?
             }
         };
         if !is_repair {

@@ -104,7 +104,7 @@ impl Intake {
         };
         // A peer may have stored an erasure that these rows crossed, just before they were declared served.
         if !self.home.is_bank {
-            self.home.learn_of_erasures().await.map_err(unavailable)?;
+            self.home.log.learn_of_erasures().await.map_err(unavailable)?;
         }
         let mut reply = json!(self.outcome(own_position, None).await.map_err(unavailable)?);
         reply["revision"] = json!(revision);

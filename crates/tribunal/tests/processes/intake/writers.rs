@@ -15,32 +15,44 @@ use rustix::process::Signal;
 use super::*;
 
 impl Consortium {
-    /// A client of each of payroll's embedders alone.
     fn each_intake(&self) -> [Intake; 2] {
-        let mut intakes: HashMap<String, cluster::config::ServersConfig> =
-            cluster::config::read(&self.cluster.dir.join("updates.toml")).unwrap();
-        let payroll = intakes.remove("payroll").unwrap();
-        let tokens = cluster::config::Tokens::read(&self.cluster.dir.join(payroll.tokens)).unwrap();
-        [0, 1].map(|at| Intake::new(vec![payroll.urls[at].clone()], tokens[0].token.clone(), None).unwrap())
+        self.each_intake_of("payroll")
     }
 
-    /// How many rows each of payroll's embedders has committed.
+    /// A client of each of the member's embedders alone.
+    pub(super) fn each_intake_of(&self, member: &str) -> [Intake; 2] {
+        let mut intakes: HashMap<String, cluster::config::ServersConfig> =
+            cluster::config::read(&self.cluster.dir.join("updates.toml")).unwrap();
+        let own = intakes.remove(member).unwrap();
+        let tokens = cluster::config::Tokens::read(&self.cluster.dir.join(own.tokens)).unwrap();
+        [0, 1].map(|at| Intake::new(vec![own.urls[at].clone()], tokens[0].token.clone(), None).unwrap())
+    }
+
     async fn rows_written(&self) -> Vec<f64> {
-        let nodes = self.nodes("payroll-embedder");
+        self.rows_written_by("payroll").await
+    }
+
+    /// How many rows each of the member's embedders has committed.
+    async fn rows_written_by(&self, member: &str) -> Vec<f64> {
+        let nodes = self.nodes(&format!("{member}-embedder"));
         join_all(
             nodes.iter().map(async |it| it.metric("tribunal_embedder_rows_accepted_total").await.unwrap()),
         )
         .await
     }
 
-    /// Sends rows to both embedders until one has committed both, and returns its number.
     async fn payrolls_writer(&self, body: &Bytes) -> usize {
+        self.writer_of("payroll", body).await
+    }
+
+    /// Sends one row to both embedders until one has committed both, and returns its number.
+    pub(super) async fn writer_of(&self, member: &str, body: &Bytes) -> usize {
         for round in 0.. {
-            let before = self.rows_written().await;
-            for (at, intake) in self.each_intake().iter().enumerate() {
+            let before = self.rows_written_by(member).await;
+            for (at, intake) in self.each_intake_of(member).iter().enumerate() {
                 intake.update(&format!("finding {round} {at}"), body.clone()).await.unwrap();
             }
-            let after = self.rows_written().await;
+            let after = self.rows_written_by(member).await;
             match (0..2).find(|&at| after[at] == before[at] + 2.0) {
                 Some(writer) => return writer,
                 None => assert!(round < 5, "both embedders go on writing"),
@@ -171,7 +183,8 @@ async fn only_a_members_own_embedders_may_forward_a_submission() {
         let identity = consortium.nodes(caller)[0].identity().unwrap();
         let channel = net::channel(&identity, &writer.address, writer.identity().unwrap().peer()).unwrap();
         let random_id = wire::bytes(charter::Digest::of(caller.as_bytes()));
-        let piece = Piece { path: "/v1/updates".into(), random_id, body: body.clone(), ..Piece::default() };
+        let headers = [("content-length".into(), body.len().to_string().into())].into();
+        let piece = Piece { path: "/v1/updates".into(), headers, random_id, body: body.clone() };
         WriterClient::new(channel).forward(futures::stream::iter([piece])).await.map(|it| it.get_ref().status)
     };
     let before = consortium.rows_written().await;
