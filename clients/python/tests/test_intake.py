@@ -97,6 +97,20 @@ def test_what_the_command_would_warn_of_is_a_warning_at_the_callers_line(member:
             assert words in str(warning.message)
 
 
+def test_unmatched_rows_are_counted_by_another_embedder_if_the_first_cannot_tell(monkeypatch: pytest.MonkeyPatch) -> None:
+    counts = {"http://writer:1": None, "http://asked:1": 2}
+
+    def send(embedder: Gateway, *_: object) -> tuple[int, bytes]:
+        if embedder.url not in counts:
+            raise Unavailable("it is down")
+        return 200, json.dumps({"rows": 2, "position": 7, "revision": 17, "unmatched": counts[embedder.url]}).encode()
+
+    monkeypatch.setattr(Gateway, "send", send)
+    with Intake(["http://writer:1", "http://dead:1", "http://asked:1"], "token") as member:
+        with pytest.warns(IntakeWarning, match="2 of 2 rows matched no customer"):
+            member.update(b"rows", id="feed-1")
+
+
 def test_by_default_it_outlasts_a_dead_gateways_lease(clock: Clock, monkeypatch: pytest.MonkeyPatch) -> None:
     def send(*_: object) -> tuple[int, bytes]:
         clock.sleep(2)

@@ -127,7 +127,7 @@ pub const RETIRE_TIMEOUT: Duration = Duration::from_secs(600);
 pub const DECIDE_EVERY: Duration = Duration::from_millis(25);
 pub const DECLARE_EVERY: Duration = Duration::from_millis(40);
 /// The bank's other embedders are asked for its erasures too, if the one that was quickest takes this long.
-pub const CLEARANCE_HEAD_START: Duration = Duration::from_millis(40);
+pub const CLEARANCE_HEAD_START: Duration = Duration::from_millis(150);
 pub const GAP_AWAITED_FOR: Duration = Duration::from_millis(400);
 pub const LULL_AWAITED_FOR: Duration = Duration::from_secs(1);
 pub const LONGEST_LULL: Duration = Duration::from_secs(3);

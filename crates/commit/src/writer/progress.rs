@@ -13,6 +13,8 @@ pub struct Progress {
     /// For how long there have been calls since the last answer or commit. Callers that give up early would otherwise
     /// hide a hang.
     fruitless: Duration,
+    /// Nothing has shown that this embedder can use the role that it has.
+    pub(super) is_untried: bool,
 }
 
 /// One call's place in a [`Progress`]. The oldest sorts first.
@@ -41,7 +43,7 @@ impl Progress {
 
     /// A call has been answered, or a commit has ended, even one whose callers have all left.
     pub fn on_progress(&mut self) {
-        self.fruitless = Duration::ZERO;
+        (self.fruitless, self.is_untried) = (Duration::ZERO, false);
     }
 
     /// Forgets the waits so far, which were for another writer.

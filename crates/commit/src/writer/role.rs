@@ -14,7 +14,7 @@ pub const PROBE_EVERY: Duration = Duration::from_millis(500);
 pub const SILENCE: Duration = Duration::from_secs(1);
 /// A writer has stalled once a call has waited this long there.
 pub const STALL: Duration = Duration::from_secs(5);
-/// A wait that a sound writer seldom reaches. It is all the patience that one gets which is still loading.
+/// A wait that a sound writer seldom reaches. It is all the patience that a [doubtful](Report::is_doubtful) one gets.
 const BRIEF_STALL: Duration = Duration::from_secs(1);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(40);
 /// Trouble is forgotten once there has been none for this long.
@@ -62,7 +62,9 @@ pub struct Report {
     /// It is the writer, or is bidding. Otherwise it has resigned.
     pub is_writer: bool,
     pub stalled_for: Duration,
-    pub is_loading: bool,
+    /// It is still loading, or its log has taken the role unchecked, to store an erasure or a note, and it has taken no
+    /// call since.
+    pub is_doubtful: bool,
     /// It would give way to an embedder that the coordinator asks.
     pub offers_role: bool,
 }
@@ -182,6 +184,7 @@ pub struct Role<C> {
     doubts_writer: bool,
     is_probing: bool,
     last_bid_took: Duration,
+    has_just_bid: bool,
     has_known_a_writer: bool,
     /// The coordinator has begun to ask since this embedder last had the role.
     is_newly_asked: bool,
@@ -219,6 +222,7 @@ impl<C> Default for Role<C> {
             doubts_writer: false,
             is_probing: false,
             last_bid_took: Duration::ZERO,
+            has_just_bid: false,
             has_known_a_writer: false,
             is_newly_asked: false,
             was_sound: false,
@@ -243,7 +247,7 @@ impl<C: Copy + PartialEq> Role<C> {
         Report {
             is_writer: holds || matches!(self.attempt, Attempt::Bidding { .. }),
             stalled_for,
-            is_loading: self.facts.is_loading,
+            is_doubtful: self.facts.is_loading || holds && self.progress.is_untried,
             offers_role: holds && !self.facts.is_asked && !self.facts.is_working && stalled_for < BRIEF_STALL,
         }
     }
@@ -261,12 +265,15 @@ impl<C: Copy + PartialEq> Role<C> {
         self.is_newly_asked =
             facts.is_asked && facts.tenure.is_none() && (self.is_newly_asked || !self.facts.is_asked);
         self.facts = facts;
+        let has_bid =
+            std::mem::take(&mut self.has_just_bid) || matches!(self.attempt, Attempt::Bidding { .. });
         match (&self.writer, facts.tenure) {
             (Writer::Here { claim, .. }, Some(tenure)) if *claim == tenure => {}
             (_, Some(claim)) => {
                 self.writer = Writer::Here { claim, troubled_at: None };
                 self.has_known_a_writer = true;
                 self.progress.restart();
+                self.progress.is_untried = !has_bid;
             }
             (Writer::Here { troubled_at, .. }, None) => {
                 self.was_sound = troubled_at.is_none_or(|at| now.since(at) > CALM);
@@ -344,7 +351,11 @@ impl<C: Copy + PartialEq> Role<C> {
                         return None;
                     }
                 }
-                if matches!(cause, Cause::Stall | Cause::Failure) {
+                let is_doubtful = matches!(
+                    self.writer,
+                    Writer::Other(Other { heard: Heard::Writing(Report { is_doubtful: true, .. }, _), .. })
+                );
+                if matches!(cause, Cause::Stall | Cause::Failure) && !is_doubtful {
                     let stall = LONGEST_PATIENCE.min(self.patience.stall * 2);
                     self.patience = Patience { stall, used_at: now, troubled_at: now };
                 }
@@ -379,7 +390,7 @@ impl<C: Copy + PartialEq> Role<C> {
                 (is_due && self.wants_a_writer()).then_some(Cause::Vacancy)
             }
             Heard::Writing(report, _) => {
-                let patience = if report.is_loading { BRIEF_STALL } else { self.patience.stall };
+                let patience = if report.is_doubtful { BRIEF_STALL } else { self.patience.stall };
                 let takes_back = is_asked && self.was_sound && now.since(other.found_at) > CALM;
                 if other.has_failed {
                     Some(Cause::Failure)
@@ -474,7 +485,7 @@ impl<C: Copy + PartialEq> Role<C> {
     /// The next turn's facts say whether the bid has won. `has_failed` is for a fault, and not for a lost race.
     pub fn on_bid(&mut self, has_failed: bool, now: Moment) {
         let Attempt::Bidding { began } = self.attempt else { panic!("no bid is under way") };
-        self.attempt = Attempt::None { retry_at: now };
+        (self.attempt, self.has_just_bid) = (Attempt::None { retry_at: now }, true);
         if has_failed {
             self.give_up(began, now);
         } else {

@@ -54,6 +54,20 @@ fn calls_that_stay_at_a_writer_which_hangs_are_taken_by_a_peer_that_has_none() {
 }
 
 #[test]
+fn a_hung_embedder_whose_log_keeps_taking_the_role_for_erasures_loses_it_again_each_time() {
+    for_each_seed(|world, seed| {
+        let hung = (world.writer() + 1) % world.embedders.len();
+        world.embedders[hung].health = Health::Hung;
+        for _ in 0..20 {
+            world.seize(hung);
+            let seconds = world.dice.random_range(5.0..9.0);
+            world.run(seconds);
+        }
+        assert_waits_under(10, world, seed);
+    });
+}
+
+#[test]
 fn an_embedder_that_is_loading_leaves_the_role_to_a_writer_that_pauses() {
     for_each_seed(|world, seed| {
         let (writer, before) = (world.writer(), world.takeovers());

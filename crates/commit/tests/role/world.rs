@@ -156,6 +156,14 @@ impl World {
         self.embedders[at] = Embedder { health, ..Embedder::default() };
     }
 
+    /// The embedder's log takes the role by itself, as it does to store an erasure.
+    pub fn seize(&mut self, at: usize) {
+        if self.embedders[at].tenure != self.highest {
+            self.highest = Some((self.takeovers() + 1, at));
+            self.embedders[at].tenure = self.highest;
+        }
+    }
+
     pub fn send(&mut self, entry: usize, numbering: Duration) {
         let (born, gives_up_at) = (self.now, self.now + CLIENTS_PATIENCE + numbering * 20);
         self.calls.push(Call { born, entry, attempts: 0, gives_up_at, numbering, stage: Stage::Routing });

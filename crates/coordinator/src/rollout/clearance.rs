@@ -90,8 +90,8 @@ impl Clearance {
     }
 }
 
-/// Asks the bank's embedders for erasures. Any will do, but only the log's writer knows them all without asking the
-/// store, so the quickest is kept.
+/// Asks the bank's embedders for erasures. Any will do, but only the log's writer knows them all without reading the
+/// log, so the quickest is kept.
 struct BanksEmbedders<'a> {
     hub: &'a Hub,
     quickest: Option<Embedder>,

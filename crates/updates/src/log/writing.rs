@@ -273,6 +273,9 @@ impl UpdateLog {
 
     /// Clears away the intents of the commits that have ended. No submission need wait for this, and if it fails, the next
     /// takeover does it.
+    ///
+    /// An intent's put may land again after this has emptied it. That is safe, since a takeover lets go of an intent whose
+    /// batch is in the log. The emptying is put only once.
     pub async fn clear_intents(&self) {
         let (store, _turn) = (&*self.reader.store, self.clearing.lock().await);
         let Leftovers { to_empty, to_delete } = std::mem::take(&mut *self.leftovers.lock());

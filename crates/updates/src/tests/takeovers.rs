@@ -164,6 +164,33 @@ async fn an_intent_that_lands_again_after_its_deletion_is_cleared_away() {
 }
 
 #[tokio::test]
+async fn an_intent_that_lands_again_after_it_was_emptied_misleads_neither_its_writer_nor_the_next() {
+    for is_succeeded in [false, true] {
+        let (member, large) = (Member::default(), rows("ann,1").taking_room(Version(2), 70_000));
+        let log = member.embedder().await;
+        let [Appended::At(position)] =
+            log.append_in(log.take_over().await.unwrap(), std::slice::from_ref(&large)).await.unwrap()[..]
+        else {
+            panic!("refused")
+        };
+        let mut intent = member.backup();
+        intent.retain(|name, _| name.starts_with(shelf::WRITER) && shelf::position_of(name).is_some());
+        log.clear_intents().await;
+        member.copy_in(&intent);
+
+        let log = if is_succeeded { member.embedder().await } else { log };
+        let later = send(&log, rows("ann,2")).await;
+        assert_eq!(log.room_in_flight(Digest::default(), Version(2)), 0);
+        let other_body = Submission { id: large.id, ..rows("cat,1") };
+        assert_eq!(
+            log.append(&[large, other_body]).await.unwrap(),
+            [Appended::At(position), Appended::IdTaken]
+        );
+        assert_eq!(served(&log, "ann").await, Some(later));
+    }
+}
+
+#[tokio::test]
 async fn an_idle_embedder_sees_by_one_get_that_the_store_was_put_back() {
     for is_joined in [false, true] {
         let member = Member::default();

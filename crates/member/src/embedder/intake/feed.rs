@@ -89,8 +89,13 @@ impl Intake {
         Some(blocking(move || read_together(group, read)).await)
     }
 
-    async fn commit_group(self: Arc<Self>, group: Vec<(Waiting, Read)>) {
-        let tenure = match self.until_writer(false).await {
+    async fn commit_group(self: Arc<Self>, mut group: Vec<(Waiting, Read)>) {
+        let tenure = tokio::select! {
+            biased;
+            tenure = self.until_writer(false) => tenure,
+            () = until_all_have_left(group.iter_mut().map(|(it, _)| &mut it.reply)) => return,
+        };
+        let tenure = match tenure {
             Ok(tenure) => tenure,
             Err(refusal) => {
                 return group
@@ -110,14 +115,9 @@ impl Intake {
             }
         }
         let ids = Vec::from_iter(admitted.iter().map(|(it, _)| it.id()));
-        let all_have_left = async {
-            for (reply, _) in &mut replies {
-                reply.closed().await;
-            }
-        };
         let positions = tokio::select! {
             positions = self.append(admitted, tenure) => positions,
-            () = all_have_left => return,
+            () = until_all_have_left(replies.iter_mut().map(|(reply, _)| reply)) => return,
         };
         let committed = ids.into_iter().zip(&positions).filter(|(_, it)| it.is_ok()).map(|(id, _)| id);
         let committed = Vec::from_iter(committed);
@@ -125,6 +125,17 @@ impl Intake {
         for (position, (reply, read)) in positions.into_iter().zip(replies) {
             let position = position.and_then(|it| recorded.as_ref().map(|()| it).map_err(unavailable));
             reply.send((position, read)).ok();
+        }
+    }
+}
+
+fn until_all_have_left<'a, T: 'a>(
+    replies: impl Iterator<Item = &'a mut oneshot::Sender<T>>,
+) -> impl Future<Output = ()> {
+    let replies = Vec::from_iter(replies);
+    async {
+        for reply in replies {
+            reply.closed().await;
         }
     }
 }

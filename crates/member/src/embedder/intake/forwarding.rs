@@ -186,7 +186,7 @@ impl Intake {
         Turn::of(answer)
     }
 
-    /// Answers `/v1/served`. The writer can without the store, so it is asked first. This one answers if no gateway
+    /// Answers `/v1/served`. The writer need not read the log for that, so it is asked first. This one answers if no gateway
     /// reaches the writer, or if only this one can count the unmatched rows.
     pub async fn served_anywhere(&self, posted: &Posted<'_>, position: u64) -> Result<Value, Refusal> {
         let (until, route) = (Instant::now() + timers::GATEWAYS_AWAITED_FOR, self.role.route());
@@ -213,6 +213,9 @@ impl Intake {
     async fn take_forwarded(&self, posted: &Posted<'_>) -> Result<Value, Refusal> {
         if let Call::Served(position) = posted.call {
             return self.served(position, posted.named, Instant::now() + timers::GATEWAYS_AWAITED_FOR).await;
+        }
+        if matches!(self.role.route(), Route::Forward(_)) && self.home.log.tenure().is_none() {
+            return Err(deposed());
         }
         match self.take(posted).await {
             Turn::Answered(answer) => answer,
@@ -242,7 +245,7 @@ impl writer_server::Writer for Forwarded {
         Ok(Response::new(Report {
             is_writer: report.is_writer && !self.0.home.node.stopping.is_cancelled(),
             stalled_ms: report.stalled_for.as_millis() as u64,
-            is_loading: report.is_loading,
+            is_doubtful: report.is_doubtful,
             offers_role: report.offers_role,
         }))
     }

@@ -279,7 +279,7 @@ impl Intake {
             Some(Report {
                 is_writer: reply.is_writer,
                 stalled_for: Duration::from_millis(reply.stalled_ms),
-                is_loading: reply.is_loading,
+                is_doubtful: reply.is_doubtful,
                 offers_role: reply.offers_role,
             })
         };
