@@ -144,10 +144,8 @@ async fn a_row_knows_of_an_erasure_that_a_peer_or_a_deposed_writer_has_stored() 
         } else {
             peer.store_erasures(vec![sign(Digest::default(), vec![key("ann")], 1)]).await.unwrap();
         }
-        assert!(!log.knows_every_erasure());
         let position = send(&log, rows("ann,1")).await;
         assert_eq!(served(&log, "ann").await, Some(position));
-        assert!(log.knows_every_erasure());
     }
 }
 
@@ -163,6 +161,33 @@ async fn an_intent_that_lands_again_after_its_deletion_is_cleared_away() {
     member.wait(Duration::from_mins(10));
     log.tend().await.unwrap();
     assert_eq!(member.intents(), [""; 0]);
+}
+
+#[tokio::test]
+async fn an_intent_that_lands_again_after_it_was_emptied_misleads_neither_its_writer_nor_the_next() {
+    for is_succeeded in [false, true] {
+        let (member, large) = (Member::default(), rows("ann,1").taking_room(Version(2), 70_000));
+        let log = member.embedder().await;
+        let [Appended::At(position)] =
+            log.append_in(log.take_over().await.unwrap(), std::slice::from_ref(&large)).await.unwrap()[..]
+        else {
+            panic!("refused")
+        };
+        let mut intent = member.backup();
+        intent.retain(|name, _| name.starts_with(shelf::WRITER) && shelf::position_of(name).is_some());
+        log.clear_intents().await;
+        member.copy_in(&intent);
+
+        let log = if is_succeeded { member.embedder().await } else { log };
+        let later = send(&log, rows("ann,2")).await;
+        assert_eq!(log.room_in_flight(Digest::default(), Version(2)), 0);
+        let other_body = Submission { id: large.id, ..rows("cat,1") };
+        assert_eq!(
+            log.append(&[large, other_body]).await.unwrap(),
+            [Appended::At(position), Appended::IdTaken]
+        );
+        assert_eq!(served(&log, "ann").await, Some(later));
+    }
 }
 
 #[tokio::test]
@@ -197,14 +222,33 @@ async fn only_a_peers_batch_wakes_the_task_that_follows_the_log() {
 }
 
 #[tokio::test]
-async fn a_new_writer_stores_no_erasure_while_the_last_may_still_answer_from_memory() {
+async fn a_deposed_writer_whose_clock_has_stopped_still_learns_of_every_erasure() {
+    for is_late in [false, true] {
+        let member = Member::default();
+        let (old, new) = (member.embedder().await, member.embedder().await);
+        send(&old, rows("ann,1")).await;
+        let stopped_at = *member.clock.uptime.lock();
+        if is_late {
+            let late = member.cut_short(&new, erasure("erasure", "ann")).await;
+            send(&old, rows("bob,2")).await;
+            member.copy_in(&late);
+        } else {
+            send(&new, erasure("erasure", "ann")).await;
+        }
+        *member.clock.uptime.lock() = stopped_at;
+        old.learn_of_erasures().await.unwrap();
+        assert_eq!(old.index().register().of(&key("ann")).len(), 1);
+    }
+}
+
+#[tokio::test]
+async fn the_writer_learns_of_every_erasure_by_one_listing_of_the_claims() {
     let member = Member::default();
-    let (old, new) = (member.embedder().await, member.embedder().await);
-    send(&old, rows("ann,1")).await;
-    send(&new, rows("bob,1")).await;
-    assert!(old.knows_every_erasure());
-    send(&new, erasure("erasure", "ann")).await;
-    assert!(!old.knows_every_erasure());
+    let log = member.embedder().await;
+    send(&log, rows("ann,1")).await;
+    member.store.calls.lock().clear();
+    log.learn_of_erasures().await.unwrap();
+    assert_eq!(*member.store.calls.lock(), ["list updates/writer"]);
 }
 
 #[tokio::test]
