@@ -152,7 +152,9 @@ fn recomputed(
         |name: &String| reference.charter().member(name).ok_or_else(|| format!("{name} is no member"));
     let missing: MemberSet = answer.missing.iter().map(member).collect::<Result<_, _>>()?;
     require!(reference.charter().names(missing) == answer.missing, "it names a missing member twice")?;
-    let may_answer = |member| missing.contains(member) && member != reference.charter().bank();
+    // That a customer is unknown rests on the bank's data alone.
+    let may_answer =
+        |member| (missing.contains(member) || scored.is_none()) && member != reference.charter().bank();
     require!(
         reference.behind.iter().chain(reference.awaited(customer).iter()).all(may_answer),
         "it was given from data that was out of date: {answer:?}"

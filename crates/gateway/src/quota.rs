@@ -53,6 +53,7 @@ struct Buckets {
     factor: f64,
     by_resource: [(Resource, TokenBucket); RATES.len()],
     in_a_backlog: TokenBucket,
+    refused_for_debt: TokenBucket,
 }
 
 impl Account {
@@ -114,6 +115,12 @@ impl Account {
         debt.inspect(|_| drop(self.owner.breaches.record(resource)))
     }
 
+    /// Like a [charge](Self::charge) of overhead, for a batch that was refused because of that debt. It must not add to
+    /// the debt, or a token's ordinary calls would keep each other refused for ever.
+    pub fn charge_refusal(&self, amount: usize) -> Option<Duration> {
+        self.buckets.lock().refused_for_debt.charge(amount)
+    }
+
     /// Does a small job here, and a large one on a worker. One token's jobs wait only for each other, and the
     /// operating system shares the cores among different tokens' workers and the threads that serve clients.
     pub async fn work<T: Send + 'static>(
@@ -155,6 +162,7 @@ impl Buckets {
             factor,
             by_resource: RATES.map(|(resource, rate)| (resource, TokenBucket::new(rate.times(factor)))),
             in_a_backlog: TokenBucket::new(APPLICATIONS_IN_A_BACKLOG.times(factor)),
+            refused_for_debt: TokenBucket::new(OVERHEAD_BYTES.times(factor)),
         }
     }
 

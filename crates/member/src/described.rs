@@ -78,10 +78,14 @@ async fn note_shape(store: &Store, run: RunId, shape: Digest) -> Result<(), Stor
     Ok(())
 }
 
-/// Whether the table once had this shape, but not in the newest run that was signed, nor since. A run that halted
-/// replaces nothing. A shape that no run has used is taken for a new one, since rows may have it before the next run.
-pub async fn is_replaced(store: &Store, shape: Digest) -> anyhow::Result<bool> {
+/// Whether the table once had this shape, but not in the newest run that was signed, nor since, nor in the `served`
+/// run, which a rollback makes an older one. A run that halted replaces nothing. A shape that no run has used is taken for a
+/// new one, since rows may have it before the next run.
+pub async fn is_replaced(store: &Store, shape: Digest, served: Option<RunId>) -> anyhow::Result<bool> {
     let shapes = shapes(store).await?;
+    if shapes.iter().rfind(|&&(run, _)| Some(run) <= served).is_some_and(|&(_, used)| used == shape) {
+        return Ok(false);
+    }
     let replaced_by = shapes.iter().rposition(|&(_, used)| used == shape).and_then(|at| shapes.get(at + 1));
     let Some(&(run, _)) = replaced_by else { return Ok(false) };
     Ok(signed::manifests(store).await?.iter().any(|manifest| manifest.contents.run >= run))
@@ -95,7 +99,9 @@ async fn a_damaged_note_is_not_taken_for_a_plain_table_and_the_next_run_mends_it
     for name in [MARK, SHAPES] {
         store.put(name, "[".into()).await.unwrap();
     }
-    assert!(last_run(&store).await.is_err() && is_replaced(&store, shape).await.is_err());
+    assert!(last_run(&store).await.is_err() && is_replaced(&store, shape, None).await.is_err());
     tokio::try_join!(mark(&store, RunId(2)), note_shape(&store, RunId(2), shape)).unwrap();
-    assert!(last_run(&store).await.unwrap() == Some(RunId(2)) && !is_replaced(&store, shape).await.unwrap());
+    assert!(
+        last_run(&store).await.unwrap() == Some(RunId(2)) && !is_replaced(&store, shape, None).await.unwrap()
+    );
 }

@@ -47,10 +47,10 @@ pub async fn read_batch<T: Send + 'static, E: From<Rejection> + Send + 'static>(
     let is_large = body.len() > MAX_SINGLE_BYTES;
     let parsed = account.work(is_large, move || {
         // Holding replies back does not slow a client that hangs up, so a token in debt is refused before parsing.
-        account.spend(Resource::Overhead, 0).map_err(Rejection::from)?;
-        parse(&body)
+        account.spend(Resource::Overhead, 0).map(|()| parse(&body))
     });
-    Ok((parsed.await?, share))
+    let parsed = parsed.await.inspect_err(|_| visit.note_refusal_for_debt()).map_err(Rejection::from)?;
+    Ok((parsed?, share))
 }
 
 /// Counts a large reply against its token until it has been sent.

@@ -34,11 +34,12 @@ pub struct Visit {
     /// The bytes of the body that have been read and not yet paid for.
     body_bytes: AtomicUsize,
     applications: AtomicUsize,
+    is_refused_for_debt: AtomicBool,
 }
 
 impl Visit {
     pub fn new(caller: Arc<Caller>, tokens: &Tokens) -> Self {
-        let (holder, is_unchecked, body_bytes, applications) = Default::default();
+        let (holder, is_unchecked, body_bytes, applications, is_refused_for_debt) = Default::default();
         Self {
             caller,
             can_fail_over: false,
@@ -47,6 +48,7 @@ impl Visit {
             strangers: tokens.strangers,
             body_bytes,
             applications,
+            is_refused_for_debt,
         }
     }
 
@@ -90,7 +92,7 @@ impl Visit {
         if self.applications.load(Relaxed) == 0 {
             overhead += REQUEST_OVERHEAD_BYTES + reply_bytes;
         }
-        let mut debt = self.account().charge(Resource::Overhead, overhead);
+        let mut debt = self.charge(overhead);
         if is_health_check {
             debt = debt.and_then(|_| self.caller.charge_health_check(HEALTH_CHECKS));
         }
@@ -98,6 +100,17 @@ impl Visit {
             Box::pin(sleep(debt)).await;
         }
         tracing::debug!(status = status.as_u16(), "replied");
+    }
+
+    pub fn note_refusal_for_debt(&self) {
+        self.is_refused_for_debt.store(true, Relaxed);
+    }
+
+    fn charge(&self, overhead: usize) -> Option<std::time::Duration> {
+        match self.is_refused_for_debt.load(Relaxed) {
+            true => self.account().charge_refusal(overhead),
+            false => self.account().charge(Resource::Overhead, overhead),
+        }
     }
 
     /// A body that is padded far beyond what its applications need is overhead too.
@@ -109,6 +122,6 @@ impl Visit {
 /// A client that hangs up before its reply still pays for what it sent.
 impl Drop for Visit {
     fn drop(&mut self) {
-        self.account().charge(Resource::Overhead, self.take_excess_bytes());
+        self.charge(self.take_excess_bytes());
     }
 }

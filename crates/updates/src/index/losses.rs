@@ -189,6 +189,12 @@ impl Index {
         Some(firsts.fold(self.gap()?.first, u64::min))
     }
 
+    /// Whether a submission that was acknowledged at this position is still in the log, though its ID has expired.
+    pub fn has_outlived_its_id(&self, position: u64) -> bool {
+        let mut losses = self.write_offs().into_iter().map(|it| it.loss).chain(self.gap());
+        (1..=self.forgotten).contains(&position) && !losses.any(|it| (it.first..=it.last).contains(&position))
+    }
+
     /// The highest position at which a submission's ID may have been lost before its time.
     pub(crate) fn ids_lost_through(&self) -> u64 {
         let recent = self.write_offs().into_iter().filter(|it| it.position > self.forgotten);

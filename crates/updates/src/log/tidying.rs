@@ -147,6 +147,11 @@ impl UpdateLog {
         (condemned, strangers)
     }
 
+    #[cfg(test)]
+    pub(crate) fn forget_through(&self, position: u64) {
+        self.reader.index.write().forget(position);
+    }
+
     async fn compact_index(&self, bytes: usize, forgotten: u64) {
         let index = self.reader.index.clone();
         work(bytes, move || {

@@ -148,3 +148,20 @@ async fn rows_that_were_withheld_for_a_loss_are_served_afresh_once_however_it_co
         assert_eq!(cursor(&member.embedder().await), settled, "it keeps writing notes");
     }
 }
+
+/// TN4.
+#[tokio::test]
+async fn a_submission_whose_id_has_expired_is_told_from_one_that_is_lost() {
+    let member = Member::default();
+    let first = member.embedder().await;
+    send(&first, rows("ann,1")).await;
+    let (kept, backup) = (cursor(&first).position(), member.backup());
+    send(&first, rows("bob,1")).await;
+    let lost = cursor(&first);
+    member.restore(&backup);
+    let log = member.embedder().await;
+    log.show(&lost);
+    assert!(!log.index().has_outlived_its_id(kept));
+    log.forget_through(lost.position());
+    assert!(log.index().has_outlived_its_id(kept) && !log.index().has_outlived_its_id(lost.position()));
+}

@@ -124,7 +124,15 @@ impl Describer {
     }
 
     async fn is_out_of_date(&self, description: &Description) -> Result<bool, Refusal> {
-        crate::described::is_replaced(&self.home.store, description.shape()).await.map_err(unavailable)
+        let is_replaced =
+            |served| crate::described::is_replaced(&self.home.store, description.shape(), served);
+        match (is_replaced(None).await.map_err(unavailable)?, self.home.served_version()) {
+            (true, Some(served)) => {
+                let run = self.home.versions.get(&served).await.map_err(unavailable)?.contents.run;
+                is_replaced(Some(run)).await.map_err(unavailable)
+            }
+            (is_replaced, _) => Ok(is_replaced),
+        }
     }
 
     async fn has_other_customer_id(&self, description: &Description) -> Result<bool, Refusal> {

@@ -80,8 +80,9 @@ impl Intake {
             self.home.log.look().await.map_err(unavailable)?;
         }
         let mut own_position = position;
-        if let Some(id) = id {
-            let known = self.home.log.index().submission(id);
+        let known = id.and_then(|id| self.home.log.index().submission(id));
+        // To have a submission sent again whose ID has merely expired would put its rows over newer ones.
+        if known.is_some() || id.is_some() && !self.home.log.index().has_outlived_its_id(position) {
             let Some(known) = known else {
                 self.require_served_version_in_store().await?;
                 let advice = "the member's log does not have that submission, as after a restore of its store; \

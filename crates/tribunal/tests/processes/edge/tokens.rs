@@ -197,3 +197,35 @@ async fn a_token_cannot_take_the_room_that_another_needs_in_the_log() {
     let is_answered = async || greedy.post(0, "/v1/score", single(customer, false)).await.unwrap().0 == 200;
     eventually("the store has made room for the greedy token", is_answered).await;
 }
+
+/// TN3.
+#[tokio::test]
+async fn a_tokens_ordinary_batches_are_answered_again_after_a_burst_although_they_never_pause() {
+    let mut consortium = serving(|_| ()).await;
+    consortium.flooder = Some("greedy");
+    add_tokens(&consortium, [token("overhead")]);
+    let (address, token) = (&consortium.nodes("gateway")[0].address, token("overhead").token);
+    let request = |body: String| String::from_utf8(post("/v1/score/batch", &token, body.as_bytes())).unwrap();
+    let (ordinary, malformed) =
+        (request(batch(&consortium.customers()[..1], false)), request("x".repeat(425_000)));
+    let is_answered = async || exchange(address, &ordinary).await.starts_with("HTTP/1.1 200");
+    eventually("the file is read", is_answered).await;
+
+    let (refusals, answers) = (std::cell::Cell::new(0), std::cell::Cell::new(0));
+    let keep_asking = async |_| {
+        while answers.get() < 16 {
+            match is_answered().await {
+                false => refusals.set(refusals.get() + 1),
+                true => answers.set(answers.get() + usize::from(refusals.get() > 0)),
+            }
+            // The debt lasts 10 s at most, in which 10 refusals a second are let through beyond a burst of 100.
+            assert!(refusals.get() < 500, "the refusals keep each other up");
+        }
+    };
+    let burst = async {
+        while refusals.get() == 0 {
+            join_all((0..3).map(|_| exchange(address, &malformed))).await;
+        }
+    };
+    tokio::join!(burst, join_all((0..8).map(keep_asking)));
+}

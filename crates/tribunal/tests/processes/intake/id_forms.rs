@@ -73,3 +73,21 @@ async fn no_change_of_the_banks_id_form_brings_an_erased_customer_back_under_ano
     success(consortium.command(&["rollback"]).await);
     assert!(!is_known(&written(1)).await && is_known(&written(2)).await);
 }
+
+/// TC7.
+#[tokio::test]
+async fn the_description_of_a_version_that_a_rollback_serves_again_is_not_out_of_date() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    let describe = |line: &str| {
+        let description = format!("source = 'bank.parquet'\ncontains_updates = 0\n{line}");
+        fs::write(consortium.settings.data.join("bank.toml"), description).unwrap();
+    };
+    let customers = consortium.customers();
+    describe("missing = [98765]");
+    consortium.train().await;
+    describe("missing = [56789]");
+    success(consortium.command(&["refresh"]).await);
+    success(consortium.command(&["rollback"]).await);
+    describe("missing = [98765]");
+    success(consortium.command(&["erase", customers[0].as_str()]).await);
+}

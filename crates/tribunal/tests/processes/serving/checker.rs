@@ -248,3 +248,54 @@ async fn a_refusal_for_want_of_the_bank_alone_is_fair_only_while_that_customers_
     assert_eq!(broken_by(returned, now).await, [Promise::Recomputed], "that erasure had been served");
     assert_eq!(broken_by(erased, earlier[0].received).await, [Promise::Recomputed], "it had yet to be made");
 }
+
+/// Records answers about these customers alone, and holds them to every promise.
+async fn check_answers_about(consortium: &Consortium, customers: &[charter::CustomerId]) -> Vec<Answer> {
+    let [trace, history] = ["trace.parquet", "history"].map(|name| consortium.cluster.dir.join(name));
+    let rows = local::Records::read(&consortium.file("bank")).unwrap();
+    let times = std::sync::Arc::new(arrow_array::Float64Array::from(vec![0.0; customers.len()]));
+    let rows = rows.borrowed(customers.iter().map(|&it| (it, it))).unwrap();
+    rows.with("time", times).unwrap().write(&trace).unwrap();
+    success(consortium.command(&["load", "--trace", text(&trace), "--history", text(&history)]).await);
+    success(consortium.command(&["check", text(&history)]).await);
+    fs::read_to_string(history)
+        .unwrap()
+        .lines()
+        .map(|line| answer(&serde_json::from_str(line).unwrap()))
+        .collect()
+}
+
+/// X100.
+#[tokio::test]
+async fn an_erased_customer_is_rightly_unknown_after_a_rollback_without_a_member() {
+    let consortium = Consortium::without_standbys().await;
+    consortium.train().await;
+    success(consortium.command(&["refresh"]).await);
+    let customers = consortium.customers();
+    success(consortium.command(&["erase", customers[0].as_str()]).await);
+    consortium.kill("payroll").await;
+    success(consortium.command(&["rollback"]).await);
+    let is_degraded =
+        async || consortium.client().score(customers[1], false).await.is_ok_and(|it| it.risk.is_some());
+    eventually("the others are answered", is_degraded).await;
+    let answers = check_answers_about(&consortium, &customers[..8]).await;
+    assert!(answers.iter().any(|it| it.reason.as_deref() == Some("unknown customer")));
+}
+
+/// TN5.
+#[tokio::test]
+async fn a_customer_is_rightly_refused_while_the_banks_withdrawal_waits() {
+    let consortium = Consortium::without_standbys().await;
+    consortium.train().await;
+    let (customers, file) = (consortium.customers(), consortium.cluster.dir.join("withdrawal.ndjson"));
+    fs::write(&file, json!({"customer_id": customers[0].as_str(), "__deleted": true}).to_string()).unwrap();
+    consortium.kill("coordinator").await;
+    let _withdrawing = tokio::spawn(consortium.command(&["update", "--member", "bank", text(&file)]));
+    eventually("the customer is refused", async || {
+        let answer = consortium.client().score(customers[0], false).await;
+        answer.is_ok_and(|it| it.version.is_some() && it.risk.is_none() && it.missing == ["bank"])
+    })
+    .await;
+    let answers = check_answers_about(&consortium, &customers[..8]).await;
+    assert!(answers.iter().any(|it| it.risk.is_none()));
+}
