@@ -8,4 +8,4 @@
 
 **Cost.** A customer who leaves the table and comes back no longer counts towards drift until the next training.
 
-**Test.** `training::forgetting`, which searches every store and disk, and knows no file names.
+**Test.** `training::forgetting`, which searches every store and disk, and knows only the folder of the noisy labels by name.

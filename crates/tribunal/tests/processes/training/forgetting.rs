@@ -1,4 +1,5 @@
-//! An erased customer's data leaves every store and disk on its timetable. The search knows no file's name.
+//! An erased customer's data leaves every store and disk on its timetable. The search knows only where the noisy labels
+//! are, which the manual says are kept for good.
 
 use std::{collections::BTreeSet, fmt::Write, fs, path::PathBuf};
 
@@ -57,11 +58,9 @@ fn names_an_erased_customer(file: &[u8]) -> bool {
         && (0..ERASED).map(id).any(|id| may_have(&id) || may_have(&format!("\"{}\":\"", sampled(&id))))
 }
 
-/// Whether it could hold a row for every customer, in a form that no search can read. Reports are JSON, and weights
-/// begin with a length and then JSON.
+/// Whether it could hold a row for every customer, in a form that no search can read. Reports are as large, but JSON.
 fn may_be_a_table(file: &[u8]) -> bool {
-    file.iter().filter(|&&byte| byte != 0).count() >= TABLE_BYTES
-        && [0, 8].iter().all(|&at| !file[at..].starts_with(b"{\""))
+    file.len() >= TABLE_BYTES && !file.starts_with(b"{\"")
 }
 
 /// X22 and X23.
@@ -89,7 +88,10 @@ async fn refreshes_beside_a_waiting_candidate_leave_nothing_of_an_erased_custome
     })
     .await;
     let candidate = status().await.candidate.unwrap().to_string();
-    let tables = files(&consortium).into_iter().filter(|(_, file)| may_be_a_table(file));
+    let labels = consortium.cluster.store("bank").join(cluster::folders::DRAWS);
+    let tables = files(&consortium)
+        .into_iter()
+        .filter(|(path, file)| may_be_a_table(file) && !path.starts_with(&labels));
     let tables = BTreeSet::from_iter(tables.map(|(path, file)| (path, Digest::of(&file))));
     assert!(tables.len() >= 3 && files(&consortium).iter().any(|(_, file)| names_an_erased_customer(file)));
 
