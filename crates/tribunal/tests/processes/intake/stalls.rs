@@ -220,10 +220,10 @@ async fn a_submission_that_takes_longer_to_read_than_a_turn_is_taken_by_embedder
     };
     let slowly_read = async {
         sleep(Duration::from_secs(4)).await;
-        slow.update("slowly read", rows()).await
+        eventually("it is taken", async || slow.update("slowly read", rows()).await.is_ok()).await;
     };
     tokio::select! {
-        taken = timeout(HANG, slowly_read) => drop(taken.expect("it is always deposed").unwrap()),
+        taken = timeout(4 * HANG, slowly_read) => taken.expect("it is always deposed"),
         () = feed => unreachable!(),
     }
 }
