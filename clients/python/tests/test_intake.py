@@ -98,7 +98,8 @@ def test_what_the_command_would_warn_of_is_a_warning_at_the_callers_line(member:
 
 
 def test_unmatched_rows_are_counted_by_another_embedder_if_the_first_cannot_tell(monkeypatch: pytest.MonkeyPatch) -> None:
-    counts = {"http://writer:1": None, "http://asked:1": 2}
+    writer, dead, asked = (f"http://127.0.0.1:{port}" for port in (1, 2, 3))
+    counts = {writer: None, asked: 2}
 
     def send(embedder: Gateway, *_: object) -> tuple[int, bytes]:
         if embedder.url not in counts:
@@ -106,7 +107,7 @@ def test_unmatched_rows_are_counted_by_another_embedder_if_the_first_cannot_tell
         return 200, json.dumps({"rows": 2, "position": 7, "revision": 17, "unmatched": counts[embedder.url]}).encode()
 
     monkeypatch.setattr(Gateway, "send", send)
-    with Intake(["http://writer:1", "http://dead:1", "http://asked:1"], "token") as member:
+    with Intake([writer, dead, asked], "token") as member:
         with pytest.warns(IntakeWarning, match="2 of 2 rows matched no customer"):
             member.update(b"rows", id="feed-1")
 
