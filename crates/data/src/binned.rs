@@ -54,9 +54,11 @@ impl Source {
         let has_outdated_rows = || self.latest_rows().map(|(latest, rows)| (latest.len() as u64) < rows);
         if self.feed().is_none()
             && (self.change_marks().next().is_none() || preprocessing.reads_only(&features))
-            && !(self.has_kinds_of_change() && has_outdated_rows()?)
+            && !(self.may_repeat_customers() && has_outdated_rows()?)
         {
-            let checked = self.refuse_undeclared_marks(preprocessing, Doubted::Update);
+            let checked = self
+                .refuse_rows_of_other_tables()
+                .and_then(|()| self.refuse_undeclared_marks(Doubted::Update(preprocessing)));
             let source =
                 if preprocessing.has_whole_ids == Some(true) { &self.with_whole_ids() } else { self };
             let binned = checked.and_then(|()| source.bin_each(preprocessing, Extent::Unknown, visit));
@@ -77,7 +79,7 @@ impl Source {
         preprocessing: &Preprocessing,
         visit: impl FnMut(Binned) -> Result<(), DataError> + Send,
     ) -> Result<Vec<Doubt>, DataError> {
-        self.refuse_log_of_changes(preprocessing)?;
+        self.refuse_log_of_changes()?;
         self.bin_each(preprocessing, Extent::WholeTable, visit)
     }
 

@@ -93,7 +93,7 @@ impl Binning {
         let preprocessing = &bins.preprocessing;
         let doubts = Binner::resume(bins, None, self.learnt).finish(&source.id_column());
         let mut doubts = doubts.map_err(|problem| source.error(problem))?;
-        source.refuse_log_of_changes(preprocessing)?;
+        source.refuse_log_of_changes()?;
         let unread = preprocessing.unread(&source.features(true));
         doubts.extend(Doubt::merge(unread.into_iter().map(|name| Concern::NewColumn.about(name))));
         doubts.extend(source.doubt_of_default(false));

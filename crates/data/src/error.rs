@@ -220,7 +220,7 @@ pub enum Problem {
     )]
     LoneOldImage { row: u64 },
     #[error(
-        "is a log of changes, since another row deletes the customer of row {row}; export the table as it stands, and \
+        "is a log of changes, since another row deletes the customer or the loan of row {row}; export the table as it stands, and \
          hand in changes with `tribunal update`"
     )]
     LogOfChanges { row: u64 },
@@ -228,6 +228,50 @@ pub enum Problem {
         "row {row} is nested like a change feed's event, but {fault}; send whole rows, each as one flat object"
     )]
     Envelope { row: u64, fault: &'static str },
+    #[error(
+        "column `{column}`, row {row}: cannot tell whether this change is later than the same customer's in row {first}; \
+         give both a whole number, hexadecimal or a time such as 2026-01-31T09:30:00Z there, send them apart, or name a \
+         better column in the table's TOML file, with `feed = {{ order = \"...\" }}`"
+    )]
+    UnclearOrder { column: String, row: u64, first: u64 },
+    #[error(
+        "column `{column}`, row {row}: duplicate of the ID in row {first}; keep one row for each customer, or name the \
+         column that gives their order in the table's TOML file, with `feed = {{ order = \"...\" }}`"
+    )]
+    Unordered { column: String, row: u64, first: u64 },
+    #[error(
+        "row {row} is a change to another table than row {first}; say which table's changes count in the table's TOML \
+         file, with `feed = {{ table = \"database.table\" }}`"
+    )]
+    SeveralTables { row: u64, first: u64 },
+    #[error(
+        "row {row} is a change to another table than `feed.table` names in the table's TOML file; leave such rows out, \
+         or send the changes as NDJSON"
+    )]
+    OtherTable { row: u64 },
+    #[error(
+        "column `{column}`, row {row}: the deletion has this column and lacks the table's own, so it may be from \
+         another table; send only its ID or, if the feed names its tables, name this one in the table's TOML file, with \
+         `feed = {{ table = \"...\" }}`"
+    )]
+    ForeignDeletion { column: String, row: u64 },
+    #[error(
+        "row {row} is a control record that truncates or drops the table; export the table and refresh or, if it is \
+         another table, name this one in the table's TOML file, with `feed = {{ table = \"...\" }}`"
+    )]
+    Emptied { row: u64 },
+    #[error(
+        "column `{column}`, row {row}: the cell is a nested object or array; write it as a string or a number"
+    )]
+    Nested { column: String, row: u64 },
+    #[error(
+        "row 1 seems to hold totals, but there is no other row; remove it or, if it is a customer's, send it as NDJSON"
+    )]
+    LoneTotals,
+    #[error(
+        "has more than {megabytes} MB of cells once it is unpacked; send its rows in several submissions"
+    )]
+    VastSubmission { megabytes: usize },
     #[error(
         "column `{column}`, row {row}: cannot tell which decimal mark a number such as 1.250 has, or which comes \
          first in a date such as 01/02/2026; {NOTATION_ADVICE}"
@@ -392,6 +436,8 @@ impl Problem {
     pub(crate) fn rows(&self) -> Vec<u64> {
         match *self {
             Self::DuplicateRow { row, first, .. }
+            | Self::UnclearOrder { row, first, .. }
+            | Self::Unordered { row, first, .. }
             | Self::RepeatedLoan { row, first, .. }
             | Self::TwiceAtOneDate { row, first }
             | Self::Overlap { row, first } => vec![row, first],
@@ -418,6 +464,10 @@ impl Problem {
             | Self::BadChange { row, .. }
             | Self::UndeclaredMark { row, .. }
             | Self::LoneOldImage { row }
+            | Self::ForeignDeletion { row, .. }
+            | Self::Nested { row, .. }
+            | Self::PartialRow { row, .. }
+            | Self::Placeholder { row, .. }
             | Self::LogOfChanges { row }
             | Self::Ambiguous { row, .. }
             | Self::OtherNotation { row, .. }

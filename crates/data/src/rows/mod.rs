@@ -91,8 +91,13 @@ impl Source {
         // A batch of wide rows ends early, so each piece is gathered from as many batches as it takes to fill it.
         let (mut pieces, mut room, mut bytes) = (Vec::<Vec<RecordBatch>>::new(), 0, 0);
         self.refuse_ambiguous_strings(&names, &binner.preprocessing)?;
-        let doubted = if reading == Reading::Apart { Doubted::EachRow } else { Doubted::Update };
-        self.refuse_undeclared_marks(&binner.preprocessing, doubted)?;
+        let bins = &binner.preprocessing;
+        self.refuse_rows_of_other_tables()?;
+        self.refuse_nested_cells(bins)?;
+        self.refuse_undeclared_marks(match reading {
+            Reading::Whole => Doubted::Update(bins),
+            Reading::Apart => Doubted::EachRow(bins),
+        })?;
         let last_rows = match self.feed().map(|feed| &feed.partial) {
             // One line's keys must not decide which of another's count.
             Some(gaps) if reading == Reading::Apart => {
@@ -110,7 +115,7 @@ impl Source {
                 }
                 Some(source.latest_rows()?.0)
             }
-            None if reading == Reading::Whole && self.has_kinds_of_change() => Some(source.latest_rows()?.0),
+            None if reading == Reading::Whole && self.may_repeat_customers() => Some(source.latest_rows()?.0),
             None => None,
         };
         let mut take = |batch: &Batch| {
@@ -143,7 +148,7 @@ impl Source {
             };
             bytes += rows.0.get_array_memory_size() + rows.len() * size_of::<charter::CustomerKey>();
             if bytes > MAX_MEGABYTES << 20 {
-                return Err(Problem::TooMany { what: "megabytes of cells", limit: MAX_MEGABYTES });
+                return Err(Problem::VastSubmission { megabytes: MAX_MEGABYTES });
             }
             let mut start = 0;
             while start < rows.len() {
@@ -161,6 +166,7 @@ impl Source {
             true => source.scan(&names, |batch| take(&batch).map_err(|problem| self.error(problem)))?,
             false => _ = source.scan_distinct(&names, Deletions::Count, take)?,
         }
+        self.refuse_deletions_from_other_tables(bins)?;
         let are_dependent = |rows: &RecordBatch| binner.depend_on_each_other(&Rows(rows.clone()), &shown);
         match reading {
             Reading::Apart if pieces.iter().flatten().any(are_dependent) => return Ok(Vec::new()),
@@ -171,6 +177,14 @@ impl Source {
             concat_batches(parts[0].schema_ref(), &parts).and_then(|it| Rows(it).settled(binner, &shown))
         };
         pieces.into_iter().map(join).collect::<Result<_, _>>().map_err(|_| self.error(Problem::Corrupt))
+    }
+
+    /// An object or an array in NDJSON would pass for the name of an unknown category.
+    fn refuse_nested_cells(&self, bins: &Preprocessing) -> Result<(), DataError> {
+        let mut nested = self.feed().into_iter().flat_map(|feed| &feed.nested);
+        nested
+            .find(|it| bins.unread(&[it.0]).is_empty())
+            .map_or(Ok(()), |(column, &row)| Err(self.error(Problem::Nested { column: column.clone(), row })))
     }
 
     /// A string in NDJSON may be a copy of the table's cell, or a feed's decimal, which has a point in every locale.

@@ -4,15 +4,12 @@
 //! member says that it has no record of a customer. A tool's own name, such as `_change_type`, is always obeyed. A name
 //! such as `Op` or `is_deleted` could be a feature's, so its owner must say which it is before it may delete a row.
 
-use std::{
-    cmp::Ordering,
-    collections::{HashMap, HashSet},
-};
+use std::collections::HashSet;
 
-use charter::{CustomerKey, column_key};
+use charter::column_key;
 
 use super::{Batch, Cells, Description, Doubted, Notation, Source, Value};
-use crate::{DataError, Preprocessing, Problem};
+use crate::{DataError, Problem};
 
 /// What one column says of its row.
 #[derive(Clone, Copy, PartialEq)]
@@ -25,9 +22,9 @@ pub(crate) enum Mark {
     Operation,
     /// Snowflake's word. Its streams are net changes in no order, so an insertion outranks a deletion.
     Action,
-    /// Whether Snowflake's deletion is the first half of an update.
+    /// Whether a deletion of Snowflake's or BigQuery's is the first half of an update.
     IsUpdate,
-    /// Where the row stands among its customer's changes.
+    /// It is no feature, since it gives only the row's place among its customer's changes. [`super::order`] reads that.
     Order,
 }
 
@@ -41,7 +38,7 @@ pub(crate) enum Change {
 
 /// Every release since 5.0.0 has obeyed these, so no description can turn them off.
 const FIRST_MARKS: [&str; 2] = ["__deleted", "_fivetran_deleted"];
-/// Names that only tools give. Those of [`Mark::Order`] come in the order in which they are compared.
+/// Names that only tools give. A [`Mark::IsUpdate`] comes after the mark that it qualifies.
 const MARKS: &[(&str, Mark)] = &[
     ("__deleted", Mark::Deleted),
     ("_fivetran_deleted", Mark::Deleted),
@@ -62,6 +59,7 @@ const MARKS: &[(&str, Mark)] = &[
     ("__$operation", Mark::Operation),
     ("metadata$action", Mark::Action),
     ("metadata$isupdate", Mark::IsUpdate),
+    ("_change_is_for_update", Mark::IsUpdate),
     ("_commit_version", Mark::Order),
     ("_change_ordinal", Mark::Order),
     ("sys_change_version", Mark::Order),
@@ -95,19 +93,21 @@ pub(crate) enum Deletions {
 /// What the marks of some rows say.
 pub(crate) struct Changes {
     pub kinds: Vec<Change>,
-    order: Vec<Cells>,
 }
 
 pub(crate) fn is_first_mark(column: &str) -> bool {
     FIRST_MARKS.iter().any(|mark| mark.eq_ignore_ascii_case(column))
 }
 
-/// A column's index in [`MARKS`], if any. Formats that allow no `$` in a name put `_` there.
-fn tools_mark(column: &str) -> Option<usize> {
+/// Whether a column has a tool's name, which is given in lower case. Formats that allow no `$` in a name put `_` there.
+pub(super) fn is_named(column: &str, name: &str) -> bool {
     let is_alike = |(ours, theirs): (u8, u8)| ours == theirs.to_ascii_lowercase() || [ours, theirs] == *b"$_";
-    MARKS
-        .iter()
-        .position(|(mark, _)| mark.len() == column.len() && mark.bytes().zip(column.bytes()).all(is_alike))
+    name.len() == column.len() && name.bytes().zip(column.bytes()).all(is_alike)
+}
+
+/// A column's index in [`MARKS`], if any.
+fn tools_mark(column: &str) -> Option<usize> {
+    MARKS.iter().position(|(mark, _)| is_named(column, mark))
 }
 
 /// Whether a tool gives this name to a column that describes the change, and not the customer.
@@ -119,6 +119,13 @@ pub(crate) fn is_tools_mark(column: &str) -> bool {
 pub(super) fn meaning_of(word: &str) -> Option<Option<Change>> {
     let has_it = |words: &str| words.split(' ').any(|it| it.eq_ignore_ascii_case(word));
     WORDS.iter().find(|(words, _)| has_it(words)).map(|&(_, change)| change)
+}
+
+/// Whether a feed's word is for a row that was read from the table, and not from its log.
+pub(super) fn is_snapshot(word: &str) -> bool {
+    ["r", "read", "load", "refresh", "snapshot", "bootstrap-insert"]
+        .iter()
+        .any(|it| it.eq_ignore_ascii_case(word))
 }
 
 impl Mark {
@@ -141,8 +148,10 @@ impl Mark {
         if cells.is_null(at) {
             return Some(Some(Change::Live));
         }
-        let cell = cells.value(at).trim().to_ascii_lowercase();
-        match (self, cell.strip_suffix(".0").unwrap_or(&cell)) {
+        let cell = cells.value(at);
+        // A flag may have been a float, or one of Oracle's decimals.
+        let whole = cell.trim().split_once('.').filter(|(_, fraction)| fraction.bytes().all(|it| it == b'0'));
+        match (self, whole.map_or(cell.trim(), |it| it.0).to_ascii_lowercase().as_str()) {
             (Self::Deleted | Self::IsUpdate, "true" | "t" | "yes" | "y" | "1") => Some(Some(Change::Deleted)),
             (Self::Deleted | Self::IsUpdate, "false" | "f" | "no" | "n" | "0") => Some(Some(Change::Live)),
             (Self::Deleted, _) => match { Notation::POINT }.read(cell.as_bytes()) {
@@ -189,16 +198,17 @@ impl Description {
 impl Changes {
     /// Reads some rows' marks. `columns` has the cells of each of the `marks`, of which there is at least one.
     pub(super) fn read(
-        marks: &[(String, Mark)],
+        (table, marks): (&Description, &[(String, Mark)]),
         columns: Vec<Cells>,
         first_row: u64,
     ) -> Result<Self, Problem> {
-        let mut changes = Self { kinds: vec![Change::Live; columns[0].len()], order: Vec::new() };
+        let mut changes = Self { kinds: vec![Change::Live; columns[0].len()] };
         for ((column, mark), cells) in marks.iter().zip(columns) {
-            if *mark == Mark::Order {
-                changes.order.push(cells);
-                continue;
-            }
+            let cells = match mark {
+                Mark::Order => continue,
+                Mark::Deleted => table.with_stated_dates(column, cells),
+                _ => cells,
+            };
             for (at, kind) in changes.kinds.iter_mut().enumerate() {
                 let unclear = || Problem::BadChange { column: column.clone(), row: first_row + at as u64 };
                 let said = mark.read(&cells, at).flatten().ok_or_else(unclear)?;
@@ -216,19 +226,10 @@ impl Changes {
     pub fn are_past(&self) -> Vec<bool> {
         self.kinds.iter().map(|&kind| kind != Change::Live).collect()
     }
-
-    /// A row's sort key in the feed's order. Whole numbers, and SQL Server's bytes, sort by length and then by bytes.
-    fn order_of(&self, at: usize) -> Vec<(usize, Vec<u8>)> {
-        let bytes = |cells: &Cells| match cells.text() {
-            Some(text) => text.value(at).to_vec(),
-            None => cells.value(at).into_bytes(),
-        };
-        self.order.iter().map(bytes).map(|bytes| (bytes.len(), bytes)).collect()
-    }
 }
 
 impl Batch {
-    fn change(&self, at: usize) -> Change {
+    pub(super) fn change(&self, at: usize) -> Change {
         self.changes.as_ref().map_or(Change::Live, |it| it.kinds[at])
     }
 
@@ -255,50 +256,44 @@ impl Source {
         self.marks.iter().any(|(_, mark)| matches!(mark, Mark::Kind | Mark::Operation | Mark::Action))
     }
 
-    /// For an update, the number of each customer's row that counts, and how many rows there are in all. That row is
-    /// the latest by the feed's own order, and failing that the last line of NDJSON. An old image never counts.
-    pub(crate) fn latest_rows(&self) -> Result<(HashMap<CustomerKey, u64>, u64), DataError> {
-        // Within one commit, a customer who is deleted and inserted has been rewritten.
-        let is_net = self.marks.iter().any(|(_, mark)| matches!(mark, Mark::Action | Mark::Order));
-        let (mut latest, mut old_images, mut rows) = (HashMap::new(), Vec::new(), 0);
+    /// Visits some of the file's columns, by their names there, with the values that deleted rows have in them.
+    pub(super) fn scan_unmarked(
+        &self,
+        names: &[&str],
+        mut visit: impl FnMut(Batch) + Send,
+    ) -> Result<(), DataError> {
+        let mut source = self.clone();
+        source.marks.clear();
+        source.columns.extend(names.iter().map(|&name| (name.into(), name.into())));
+        source.scan_rows(names, |batch| {
+            visit(batch);
+            Ok(())
+        })
+    }
+
+    /// Like [`Self::refuse_log_of_changes`], for a table whose rows are told apart by this column, as loans are.
+    pub(super) fn refuse_log_keyed_by(&self, column: &str) -> Result<(), DataError> {
+        self.refuse_undeclared_marks(Doubted::Table)?;
+        if !self.has_kinds_of_change() {
+            return Ok(());
+        }
+        let (mut kinds, mut keys, column) = (Vec::new(), Vec::new(), self.names_in_files(&[column])?);
         self.scan(&[], |batch| {
-            for (at, &customer) in batch.ids.keys.iter().enumerate() {
-                let (change, row) = (batch.change(at), batch.row_number(at));
-                let order = batch.changes.as_ref().map(|it| it.order_of(at));
-                rows = row;
-                if change == Change::OldImage {
-                    old_images.push((customer, order, row));
-                    continue;
-                }
-                let rank = (order, is_net && change == Change::Live);
-                let Some((best, first, tie)) = latest.get_mut(&customer) else {
-                    latest.insert(customer, (rank, row, None));
-                    continue;
-                };
-                match rank.cmp(best) {
-                    Ordering::Less => {}
-                    Ordering::Equal if self.feed().is_none() => _ = tie.get_or_insert(row),
-                    Ordering::Equal | Ordering::Greater => (*best, *first, *tie) = (rank, row, None),
-                }
-            }
+            kinds.extend((0..batch.ids.keys.len()).map(|at| batch.change(at)));
             Ok(())
         })?;
-        let ties = latest.values().filter_map(|&(_, first, tie)| Some((tie?, first)));
-        if let Some((row, first)) = ties.min() {
-            return Err(self.error(Problem::DuplicateRow { column: self.id_column(), row, first }));
-        }
-        // Refuse an old image that no new row follows. SQL Server gives both images the same place in the order.
-        let is_last =
-            |(customer, order, _): &&(_, _, _)| latest.get(customer).is_none_or(|it| it.0.0 < *order);
-        if let Some(&(.., row)) = old_images.iter().find(is_last) {
-            return Err(self.error(Problem::LoneOldImage { row }));
-        }
-        Ok((latest.into_iter().map(|(customer, (_, row, _))| (customer, row)).collect(), rows))
+        self.scan_unmarked(&column, |batch| {
+            keys.extend((0..batch.ids.keys.len()).map(|at| batch.columns[0].value(at)));
+        })?;
+        let with = |kind| (1..).zip(&keys).zip(&kinds).filter(move |it| *it.1 == kind).map(|it| it.0);
+        let deleted = HashSet::<_>::from_iter(with(Change::Deleted).map(|(_, key)| key));
+        let undone = with(Change::Live).find(|(_, key)| deleted.contains(key));
+        undone.map_or(Ok(()), |(row, _)| Err(self.error(Problem::LogOfChanges { row })))
     }
 
     /// Refuses a table whose rows would be misread, since it is a log of changes, or may be one.
-    pub(crate) fn refuse_log_of_changes(&self, bins: &Preprocessing) -> Result<(), DataError> {
-        self.refuse_undeclared_marks(bins, Doubted::Table)?;
+    pub(crate) fn refuse_log_of_changes(&self) -> Result<(), DataError> {
+        self.refuse_undeclared_marks(Doubted::Table)?;
         // A table may keep a deleted row beside its customer's new one. In a log, the deletion may as well be the newer,
         // unless dates tell.
         if !self.has_kinds_of_change() || self.is_dated() || self.change_marks().any(is_first_mark) {

@@ -195,6 +195,10 @@ impl Reader for CsvReader {
         while self.ready.is_empty() {
             let chunks = if self.ahead.is_empty() { self.text.several()? } else { take(&mut self.ahead) };
             if chunks.is_empty() {
+                // With no row to be the total of, it may be a customer whose name is such a word.
+                if row == 1 && self.seen.totals.is_named {
+                    return Err(Problem::LoneTotals);
+                }
                 return if self.unfinished.is_empty() { Ok(None) } else { Err(Problem::Endless { row }) };
             }
             let assumed = self.seen;
@@ -345,6 +349,8 @@ fn repeats(record: &ByteRecord, header: &ByteRecord) -> bool {
 #[derive(Clone, Copy, Default, PartialEq)]
 struct Totals {
     first_row: Option<u64>,
+    /// Whether such a row has had its word in the column of IDs.
+    is_named: bool,
     has_names_for_ids: bool,
 }
 
@@ -354,6 +360,7 @@ impl Totals {
         let id = record.get(id_column).unwrap_or_default().trim_ascii();
         if if id.is_empty() { record.iter().any(says_total) } else { says_total(id) } {
             self.first_row.get_or_insert(row);
+            self.is_named |= !id.is_empty();
             return Ok(true);
         }
         self.has_names_for_ids = is_name(id);

@@ -18,6 +18,7 @@ use super::{
     dated::{Loans, Valid},
     dates::DateOrder,
     declared::{ByColumn, DatePattern, NullCode},
+    feed_settings::FeedSettings,
     id_form::IdForm,
     notation::{DecimalMark, Notation},
     storage::{self, Storage},
@@ -43,6 +44,8 @@ pub struct Description {
     /// Whether each of these columns marks the kind of change, as `Op` may.
     #[serde(default)]
     pub(super) change_marks: BTreeMap<String, bool>,
+    #[serde(default)]
+    pub(super) feed: FeedSettings,
     pub(super) label: Option<Label>,
     #[serde(default)]
     pub s3: S3Access,
@@ -280,6 +283,11 @@ impl Description {
 
     fn date_patterns(&self) -> Option<&ByColumn<DatePattern>> {
         if let Some(Dates::Patterns(patterns)) = &self.csv.dates { Some(patterns) } else { None }
+    }
+
+    /// A mark's cells, with its dates in ISO 8601. No code for "no value" applies, since it could hide a deletion.
+    pub(super) fn with_stated_dates(&self, column: &str, cells: Cells) -> Cells {
+        self.date_patterns().and_then(|it| cells.with_dates_of(it.of(column)?)).unwrap_or(cells)
     }
 
     /// The columns that `missing` or `csv.dates` names.

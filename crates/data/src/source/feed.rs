@@ -9,7 +9,7 @@ use std::{
 };
 
 use arrow_array::{
-    BinaryArray,
+    Array, BinaryArray,
     builder::{ArrayBuilder, BinaryBuilder},
 };
 use serde::{
@@ -19,10 +19,14 @@ use serde::{
 use serde_json::value::RawValue;
 
 use super::{
-    BATCH_ROWS, Cells, DecimalMark, Description, MAX_COLUMNS, Notation, Reader, Value, changes::Changes,
-    envelope, notation::has_two_meanings, world::Batches,
+    BATCH_ROWS, Cells, DecimalMark, Description, MAX_COLUMNS, Notation, Reader, Value,
+    changes::Changes,
+    envelope::{Unwrapper, unwrapped},
+    named_tables::Tables,
+    notation::has_two_meanings,
+    world::Batches,
 };
-use crate::{ID_COLUMN, Problem};
+use crate::Problem;
 
 /// A cell that no line has takes memory too, so a few wide lines among many narrow ones could fill it.
 const MAX_CELLS: usize = 1 << 27;
@@ -40,6 +44,15 @@ pub(crate) struct Feed {
     pub doubtful: BTreeMap<String, u64>,
     /// The columns that have a string such as `"12.5"`.
     pointed: BTreeSet<String>,
+    /// The columns that have an object or an array, each with the first such line.
+    pub nested: BTreeMap<String, u64>,
+    /// What is no part of the rows, but may give their order: the partial columns, and the fields of envelopes.
+    aside: BTreeMap<String, BinaryArray>,
+    /// Each set of names that some deletion has, with the first such row. It leaves out the deletions that name the very
+    /// table that the description does.
+    deletions: Vec<(u64, Vec<String>)>,
+    /// For each line that gave no row, how many rows came before it.
+    skipped: Vec<u64>,
     rows: usize,
     /// What the description states.
     stated: Notation,
@@ -75,20 +88,30 @@ impl Feed {
     fn of<'a>(table: &Description, lines: impl Iterator<Item = &'a [u8]>) -> Result<Self, Problem> {
         let (mut columns, mut rows) = (BTreeMap::<String, Column>::new(), 0);
         let (mut doubtful, mut pointed) = (BTreeMap::new(), BTreeSet::new());
-        let id_keys = [table.id(), ID_COLUMN].map(charter::column_key);
-        let is_id = |name: &str| name == table.id() || id_keys.contains(&charter::column_key(name));
-        for line in lines {
+        let (mut fields, mut nested) = (BTreeMap::<String, Column>::new(), BTreeMap::new());
+        let (unwrapper, mut tables) = (Unwrapper::of(table), Tables::of(table));
+        let (mut skipped, mut are_vouched) = (Vec::new(), Vec::new());
+        for (number, line) in (1..).zip(lines) {
             let (row, mended) = (rows as u64 + 1, OnceCell::new());
             let members =
                 members_of(line).or_else(|| members_of(mended.get_or_init(|| in_strict_json(line))));
-            let members = envelope::unwrap(members.ok_or(Problem::NotJson { row })?, &is_id, row)?;
-            let Some(members) = members else { continue };
-            for (name, value) in members {
-                let cell = match value.get() {
+            let event = unwrapper.unwrap(members.ok_or(Problem::NotJson { row: number })?, number);
+            let name = event.as_ref().and_then(|it| it.table.as_deref());
+            let is_ours = name.map_or(Ok(true), |name| tables.is_ours(name, number))?;
+            let Some(event) = event.filter(|_| is_ours) else {
+                skipped.push(rows as u64);
+                continue;
+            };
+            are_vouched.push(event.table.is_some() && !table.feed.table.is_empty());
+            for (name, cell) in event.fields {
+                fields.entry(name).or_default().pad_to(rows).append_value(&*cell);
+            }
+            for (name, value) in event.row? {
+                let cell = match unwrapped(value).get() {
                     "null" => String::new(),
                     quoted if quoted.starts_with('"') => {
                         let text: String =
-                            serde_json::from_str(quoted).map_err(|_| Problem::NotJson { row })?;
+                            serde_json::from_str(quoted).map_err(|_| Problem::NotJson { row: number })?;
                         if !doubtful.contains_key(&name) && has_two_meanings(text.as_bytes()) {
                             doubtful.insert(name.clone(), row);
                         }
@@ -97,7 +120,17 @@ impl Feed {
                         }
                         text
                     }
-                    bare if table.id_form.confuses_bare(bare) && is_id(&name) => {
+                    inner if inner.starts_with(['{', '[']) => {
+                        if charter::column_key(&name) == charter::column_key(table.id()) {
+                            return Err(Problem::Nested { column: name, row: number });
+                        }
+                        // A placeholder is refused for what it is.
+                        if memchr::memmem::find(inner.as_bytes(), PLACEHOLDER).is_none() {
+                            nested.entry(name.clone()).or_insert(row);
+                        }
+                        inner.into()
+                    }
+                    bare if table.id_form.confuses_bare(bare) && unwrapper.is_id(&name) => {
                         return Err(Problem::Foreign(
                             "NDJSON with an ID that is a number like `42.0`, which its `id_form` would read as `420`",
                             "write the IDs as strings or integers",
@@ -124,18 +157,28 @@ impl Feed {
             return Err(Problem::Empty);
         }
         let finish = |(name, mut column): (_, Column)| (name, column.pad_to(rows).finish());
-        let (columns, stated) = (columns.into_iter().map(finish).collect(), table.csv.notation());
-        Self { columns, partial: BTreeMap::new(), doubtful, pointed, rows, stated }
-            .without_partial_columns(table)
+        let [columns, aside] = [columns, fields].map(|it| it.into_iter().map(finish).collect());
+        let (partial, deletions, stated) = (BTreeMap::new(), Vec::new(), table.csv.notation());
+        Self { columns, partial, doubtful, pointed, nested, aside, deletions, skipped, rows, stated }
+            .without_partial_columns(table, &are_vouched)
     }
 
-    fn without_partial_columns(mut self, table: &Description) -> Result<Self, Problem> {
+    fn without_partial_columns(mut self, table: &Description, are_vouched: &[bool]) -> Result<Self, Problem> {
         let marks = table.marks_among(self.columns.keys());
         let cells = marks.iter().map(|(name, _)| Cells::Text(self.columns[name].clone(), Notation::POINT));
         let deleted = match marks.is_empty() {
             true => vec![false; self.rows],
-            false => Changes::read(&marks, cells.collect(), 1)?.are_past(),
+            false => {
+                Changes::read((table, &marks), cells.collect(), 1).map_err(|it| self.locate(it))?.are_past()
+            }
         };
+        let mut shapes = BTreeSet::new();
+        for at in (0..self.rows).filter(|&at| deleted[at] && !are_vouched[at]) {
+            if shapes.insert(Vec::from_iter(self.columns.values().map(|cells| cells.is_valid(at)))) {
+                let names = self.columns.iter().filter(|it| it.1.is_valid(at)).map(|it| it.0.clone());
+                self.deletions.push((at as u64 + 1, names.collect()));
+            }
+        }
         // A line with no ID is refused by its row later.
         let features =
             self.columns.iter().filter(|it| charter::column_key(it.0) != charter::column_key(table.id()));
@@ -144,9 +187,38 @@ impl Feed {
                 cells.iter().zip(&deleted).position(|(cell, is_deleted)| cell.is_none() && !is_deleted);
             self.partial.extend(lacking.map(|at| (name.clone(), at as u64 + 1)));
         }
-        self.columns
-            .retain(|name, _| !self.partial.contains_key(name) || marks.iter().any(|it| it.0 == *name));
+        for name in self.partial.keys().filter(|&name| marks.iter().all(|it| it.0 != *name)) {
+            self.aside.extend(self.columns.remove_entry(name));
+        }
         Ok(self)
+    }
+
+    /// The names of its columns, and of all else that [`Self::cells`] has.
+    pub(super) fn every_name(&self) -> impl Iterator<Item = &str> {
+        self.columns.keys().chain(self.aside.keys()).map(String::as_str)
+    }
+
+    /// A whole column as it is written, even if some lines lack it.
+    pub(super) fn cells(&self, name: &str) -> Option<Cells> {
+        self.columns
+            .get(name)
+            .or(self.aside.get(name))
+            .map(|cells| Cells::Text(cells.clone(), Notation::POINT))
+    }
+
+    /// The rows and the names of the deletions that may be another table's, with only the first of each kind.
+    pub(super) fn unvouched_deletions(&self) -> Vec<(u64, Vec<&str>)> {
+        self.deletions.iter().map(|(row, names)| (*row, names.iter().map(String::as_str).collect())).collect()
+    }
+
+    /// Adds where in the file a problem's rows are, if events before them were skipped.
+    pub(super) fn locate(&self, problem: Problem) -> Problem {
+        let place = |row: u64| {
+            let skipped = self.skipped.partition_point(|&before| before < row) as u64;
+            (skipped > 0).then(|| format!("row {row} is event {}, since some were skipped", row + skipped))
+        };
+        let places = Vec::from_iter(problem.rows().into_iter().filter_map(place));
+        problem.within((!places.is_empty()).then(|| places.join(", and ")))
     }
 
     pub fn names(&self) -> Vec<String> {

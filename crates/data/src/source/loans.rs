@@ -130,6 +130,7 @@ fn every_loan(source: &Source, terms: &Loans) -> Result<(Vec<Loan>, CustomerList
         let found = find_columns(&[name], &theirs)[0].map(|at| ours[at]);
         found.ok_or_else(|| source.error(Problem::NoLoanColumn(name.clone())))
     };
+    source.refuse_log_keyed_by(find(&terms.id)?)?;
     let (mut loans, mut borrowers) = (Vec::new(), CustomerListBuilder::default());
     source.scan(&[find(&terms.id)?, find(&terms.date)?, LABEL_COLUMN], |batch| {
         (0..batch.ids.keys.len()).for_each(|at| borrowers.push(&batch.ids.customer(at)));

@@ -15,6 +15,7 @@ mod description;
 mod encoding;
 mod envelope;
 mod feed;
+mod feed_settings;
 mod fetched;
 mod file_ids;
 mod hashing;
@@ -28,8 +29,10 @@ mod loans;
 mod lone_id;
 mod lookup;
 mod lowest;
+mod named_tables;
 mod names;
 mod notation;
+mod order;
 mod outcomes;
 mod pages;
 mod parquet;
@@ -37,6 +40,7 @@ mod parts;
 mod piles;
 mod points;
 mod shape;
+mod stamp;
 mod storage;
 mod stretch;
 mod survey;
@@ -514,9 +518,9 @@ impl Source {
 
     /// Deleted rows count too.
     pub fn count_rows(&self) -> Result<usize, DataError> {
-        match self.feed() {
-            None if !self.has_kinds_of_change() => Ok(self.scan_distinct(&[], Deletions::Count, |_| Ok(()))?),
-            _ => Ok(self.latest_rows()?.0.len()),
+        match self.may_repeat_customers() {
+            false => self.scan_distinct(&[], Deletions::Count, |_| Ok(())),
+            true => Ok(self.latest_rows()?.0.len()),
         }
     }
 
@@ -634,8 +638,9 @@ impl Source {
         let ids = columns.pop().ok_or(Problem::Changed)?;
         let ids = if part.has_uuids() { ids::uuids_as_text(&ids) } else { ids };
         let marks = columns.split_off(columns.len().checked_sub(self.marks.len()).ok_or(Problem::Changed)?);
-        let changes =
-            (!marks.is_empty()).then(|| Changes::read(&self.marks, marks, first_row)).transpose()?;
+        let changes = (!marks.is_empty())
+            .then(|| Changes::read((&self.description, &self.marks), marks, first_row))
+            .transpose()?;
         let deleted = changes.as_ref().map(Changes::are_past);
         let dates = columns.len().checked_sub(self.date_columns().count()).ok_or(Problem::Changed)?;
         let periods = self.periods(part, columns.split_off(dates), deleted.as_deref(), first_row)?;
@@ -694,6 +699,9 @@ impl Source {
 
     /// Rows are numbered through all of a folder's files, so this says in which of them they are.
     pub(crate) fn error(&self, problem: Problem) -> DataError {
+        if let Some(feed) = self.feed() {
+            return feed.locate(problem).at(&self.description.source);
+        }
         let locate = |row: u64| {
             let (mut file, mut within) = (0, row);
             while let Some(&rows) = self.rows.get(file)?.get().filter(|&&rows| rows < within) {

@@ -47,7 +47,9 @@ pub(super) fn list(storage: &dyn Storage) -> Result<Vec<Entry>, Problem> {
         return Ok(files);
     }
     let has = |folder| files.iter().any(|file| file.name.split('/').any(|name| name == folder));
-    if has("_temporary") {
+    // S3 may keep the empty marker of that folder after Spark has emptied it.
+    let is_marker = |file: &Entry| file.len == 0 && file.name.trim_end_matches('/').ends_with("_temporary");
+    if files.iter().any(|file| !is_marker(file) && file.name.split('/').any(|name| name == "_temporary")) {
         return Err(Problem::Unfinished);
     }
     // Delta and Iceberg keep old versions' files in the same folder, and only their logs tell them apart.

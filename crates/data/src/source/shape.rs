@@ -11,6 +11,7 @@ use super::{
     description::{Dialect, is_toml},
     encoding::are_plain,
     feed::Feed,
+    feed_settings::FeedSettings,
     id_form::IdForm,
     notation::{DecimalMark, has_two_meanings},
     parts::Format,
@@ -32,6 +33,8 @@ pub struct Shape {
     missing: Option<ByColumn<Vec<NullCode>>>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     change_marks: BTreeMap<String, bool>,
+    #[serde(default, skip_serializing_if = "FeedSettings::is_empty")]
+    feed: FeedSettings,
 }
 
 impl Source {
@@ -46,8 +49,12 @@ impl Source {
         {
             csv.delimiter = Some(layout.delimiter.into());
         }
-        let Description { id, id_form, ignore, missing, change_marks, .. } = table;
-        Shape { id, id_form, ignore, csv, missing, change_marks }
+        let Description { id, id_form, ignore, missing, change_marks, feed, .. } = table;
+        Shape { id, id_form, ignore, csv, missing, change_marks, feed }
+    }
+
+    pub(super) fn may_be_submission(&self) -> bool {
+        matches!(&self.files[..], [file] if file.len <= MAX_ROWS_BYTES)
     }
 
     /// Whether the table has a `customer_id` that is not the column of its IDs, and so must never be taken for that.
@@ -90,7 +97,7 @@ impl Shape {
     }
 
     fn description(&self, source: &Path) -> Description {
-        let Self { id, id_form, ignore, csv, missing, change_marks } = self.clone();
+        let Self { id, id_form, ignore, csv, missing, change_marks, feed } = self.clone();
         Description {
             source: source.into(),
             id,
@@ -99,6 +106,7 @@ impl Shape {
             csv,
             missing,
             change_marks,
+            feed,
             ..Description::default()
         }
     }

@@ -119,7 +119,7 @@ impl Source {
         let (checked_rows, _) =
             self.scan_until(&names, deadline, rows, |batch| binner.bin(batch).map(drop))?;
         if has_every_id {
-            self.refuse_log_of_changes(&fitted)?;
+            self.refuse_log_of_changes()?;
         }
         let mut doubts = binner.finish(self.description.id()).map_err(|problem| self.error(problem))?;
         doubts.extend(self.doubt_of_default(false));

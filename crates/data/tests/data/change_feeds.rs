@@ -21,12 +21,12 @@ const FEEDS: [(&str, &str, &str, Option<&str>); 12] = [
     ("Op", "D", "U", Some("-U")),
 ];
 
-fn table(toml: &str) -> Export {
+pub fn table(toml: &str) -> Export {
     described(toml, text(',', ROWS, |id| (id % 3).to_string()))
 }
 
 /// CSV with no quotes, and the same rows as Parquet and as NDJSON.
-fn formats(csv: &str) -> [Vec<u8>; 3] {
+pub fn formats(csv: &str) -> [Vec<u8>; 3] {
     let lines = Vec::from_iter(csv.lines().map(|line| Vec::from_iter(line.split(','))));
     let (names, rows) = (&lines[0], &lines[1..]);
     let typed = |(at, name): (usize, &&str)| {
@@ -47,7 +47,7 @@ fn formats(csv: &str) -> [Vec<u8>; 3] {
 }
 
 /// Each customer with their cell, as an embedder takes them. A grader must read the same.
-fn served(table: &Export, rows: impl AsRef<[u8]>) -> Result<Vec<(String, u8)>, DataError> {
+pub fn served(table: &Export, rows: impl AsRef<[u8]>) -> Result<Vec<(String, u8)>, DataError> {
     let (binner, rows) = (RowBinner::new(table.fit()?), rows.as_ref().to_vec());
     let mut graded = Vec::new();
     let grade = |source: data::Source| {
@@ -68,7 +68,7 @@ fn served(table: &Export, rows: impl AsRef<[u8]>) -> Result<Vec<(String, u8)>, D
     Ok(served)
 }
 
-fn plain(table: &Export, rows: &str) -> Vec<(String, u8)> {
+pub fn plain(table: &Export, rows: &str) -> Vec<(String, u8)> {
     served(table, format!("customer_id,x,__deleted\n{rows}")).unwrap()
 }
 
@@ -132,7 +132,7 @@ fn a_plain_name_takes_no_row_away_until_its_owner_says_what_it_is() {
     assert_eq!(served(&table(""), "customer_id,x,Op\n7,2,U\n").unwrap(), plain(&table(""), "7,2,\n"));
 }
 
-fn with_column(toml: &str, name: &str, cells: &[&str]) -> Export {
+pub fn with_column(toml: &str, name: &str, cells: &[&str]) -> Export {
     let rows = (0..ROWS as usize).map(|id| format!("{id},{},{}\n", id % 3, cells[id % cells.len()]));
     described(toml, format!("customer_id,x,{name}\n{}", String::from_iter(rows)))
 }
@@ -217,7 +217,6 @@ fn an_envelope_gives_its_row_or_its_deletion() {
         );
     }
     for (event, fault) in [
-        (r#"{"before":null,"after":null,"op":"t"}"#.into(), "no insertion"),
         (r#"{"before":null,"after":null,"op":"d"}"#.into(), "no ID in `before`"),
         (format!(r#"{{"data":{new}}}"#), "no insertion"),
         (format!(r#"{{"_airbyte_data":{new}}}"#), "no insertion"),
@@ -225,6 +224,7 @@ fn an_envelope_gives_its_row_or_its_deletion() {
     ] {
         assert_refused(served(&table, event), &["row 1", "nested", fault]);
     }
+    assert_refused(served(&table, r#"{"before":null,"after":null,"op":"t"}"#), &["row 1", "truncates"]);
     assert!(served(&table, r#"{"schema":null,"payload":null}"#).unwrap_err().is_empty());
 }
 

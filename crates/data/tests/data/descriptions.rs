@@ -152,6 +152,9 @@ fn a_bad_partition_is_named_without_its_values() {
         put(&export, &format!("out/{name}"), "");
         assert_refused(read(&export), &[phrase]);
     }
+    let beside_a_marker = partitioned();
+    put(&beside_a_marker, "out/_temporary", "");
+    read(&beside_a_marker).unwrap();
 }
 
 #[test]

@@ -1,0 +1,316 @@
+//! Which of a customer's rows in one submission counts: the latest by the feed's own order.
+//!
+//! The columns of order are read only if a customer is repeated, so one that cannot be read harms no other file.
+
+use std::{
+    cmp::Ordering,
+    collections::{BTreeMap, HashMap},
+};
+
+use charter::{CustomerKey, column_key};
+
+use self::Role::{Position, Time, Transaction};
+use super::{
+    Cells, Source,
+    changes::{Change, Mark, is_named, is_snapshot},
+    envelope::{EVENT, EVENTS_KIND},
+    named_tables::GOLDENGATES_KIND,
+    stamp::Stamp,
+};
+use crate::{DataError, Problem};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Role {
+    /// A place in the database's log.
+    Position,
+    /// A time, or a plain number.
+    Time,
+    /// It has no order itself. The next column counts only between rows that agree in this one.
+    Transaction,
+}
+
+/// Columns with their roles, in the order in which they are compared.
+type Columns = &'static [(&'static str, Role)];
+
+/// What the envelopes of Debezium, GoldenGate, Maxwell and DMS say.
+const ENVELOPES: Columns = &[
+    ("event.xid", Transaction),
+    ("event.xoffset", Time),
+    ("event.metadata.transaction-id", Transaction),
+    ("event.metadata.transaction-record-id", Time),
+    ("event.source.commit_lsn", Position),
+    ("event.source.change_lsn", Position),
+    ("event.source.event_serial_no", Time),
+    ("event.source.lsn", Position),
+    ("event.source.file", Position),
+    ("event.source.pos", Position),
+    ("event.source.row", Time),
+    ("event.source.commit_scn", Position),
+    ("event.source.scn", Position),
+    ("event.pos", Position),
+    ("event.position", Position),
+    ("event.source.ts_ms", Time),
+    ("event.ts_ms", Time),
+    ("event.op_ts", Time),
+    ("event.ts", Time),
+    ("event.metadata.commit-timestamp", Time),
+    ("event.metadata.timestamp", Time),
+];
+/// These plain names count only beside GoldenGate's `op_type`.
+const GOLDENGATE: Columns = &[("pos", Position), ("op_ts", Time), ("current_ts", Time)];
+/// Each tool's columns. Only the first tool that a file shows counts, since a warehouse's feed may be of a table that
+/// a loader fills, and the loader's stamps are then mere cells.
+const TOOLS: &[Columns] = &[
+    ENVELOPES,
+    &[("_commit_version", Time), ("_change_ordinal", Time), ("_commit_timestamp", Time)],
+    &[("_change_sequence_number", Position), ("_change_timestamp", Time)],
+    &[("sys_change_version", Time)],
+    &[("__$start_lsn", Position), ("__$command_id", Time), ("__$seqval", Position)],
+    &[("header__change_seq", Position), ("header__timestamp", Time)],
+    &[("ar_h_change_seq", Position), ("ar_h_commit_timestamp", Time), ("ar_h_timestamp", Time)],
+    &[
+        ("_metadata_timestamp", Time),
+        ("_metadata_log_file", Position),
+        ("_metadata_log_position", Position),
+        ("_metadata_lsn", Position),
+        ("_metadata_scn", Position),
+        ("_metadata_rs_id", Position),
+        ("_metadata_ssn", Time),
+    ],
+    &[
+        ("__commit_lsn", Position),
+        ("__change_lsn", Position),
+        ("__event_serial_no", Time),
+        ("__lsn", Position),
+        ("__file", Position),
+        ("__pos", Position),
+        ("__row", Time),
+        ("__commit_scn", Position),
+        ("__scn", Position),
+        ("__source_ts_ms", Time),
+        ("__ts_ms", Time),
+    ],
+    GOLDENGATE,
+    &[("_hoodie_commit_time", Time), ("_hoodie_commit_seqno", Position)],
+    &[
+        ("_ab_cdc_lsn", Position),
+        ("_ab_cdc_log_file", Position),
+        ("_ab_cdc_log_pos", Position),
+        ("_ab_cdc_cursor", Position),
+        ("_ab_cdc_updated_at", Time),
+    ],
+    &[("_sdc_sequence", Time)],
+    &[("_fivetran_synced", Time)],
+    &[("_peerdb_version", Time), ("_peerdb_synced_at", Time)],
+    &[("__hevo__source_modified_at", Time), ("__hevo__ingested_at", Time)],
+    &[("_snowflake_updated_at", Time)],
+];
+/// Rows that tie in one of these are the net result of one commit or one load, and their lines are in no order. A
+/// customer who is deleted and inserted there has been rewritten.
+const OF_NET_CHANGES: [&str; 10] = [
+    "_commit_version",
+    "_change_ordinal",
+    "_commit_timestamp",
+    "_change_timestamp",
+    "sys_change_version",
+    "__$seqval",
+    "_fivetran_synced",
+    "_peerdb_synced_at",
+    "__hevo__ingested_at",
+    "_snowflake_updated_at",
+];
+
+/// The paths of the fields that give an envelope's order, each after [`EVENT`].
+pub(super) fn fields_of_envelopes() -> impl Iterator<Item = &'static str> {
+    ENVELOPES.iter().map(|it| it.0)
+}
+
+/// A submission's columns of order.
+struct Order {
+    columns: Vec<(String, Role)>,
+    is_net: bool,
+    /// Each batch's first row, with the cells of those columns, and then of those that give the kind of change.
+    batches: Vec<(u64, Vec<Cells>)>,
+}
+
+/// How a row stands to an earlier line of its customer.
+struct Standing {
+    ordering: Ordering,
+    /// A column that might have decided, had it been whole.
+    doubted: Option<usize>,
+}
+
+impl Order {
+    fn cells(&self, row: u64) -> (&[Cells], usize) {
+        let (first, columns) = &self.batches[self.batches.partition_point(|it| it.0 <= row) - 1];
+        (columns, (row - first) as usize)
+    }
+
+    fn is_of_snapshot(&self, row: u64) -> bool {
+        let (columns, at) = self.cells(row);
+        columns[self.columns.len()..].iter().any(|kinds| is_snapshot(kinds.value(at).trim()))
+    }
+
+    fn unclear(&self, column: usize, row: u64, first: u64) -> Problem {
+        Problem::UnclearOrder { column: self.columns[column].0.clone(), row, first }
+    }
+
+    /// Compares `row` with `first`, which is an earlier line.
+    fn compare(&self, row: u64, first: u64) -> Result<Standing, Problem> {
+        let (mut doubted, mut columns) = (None, self.columns.iter().enumerate());
+        let mut unless_decided = Ordering::Equal;
+        while let Some((column, &(_, role))) = columns.next() {
+            let [ours, theirs] = [row, first].map(|row| {
+                let (cells, at) = self.cells(row);
+                Stamp::read(&cells[column], at, role == Position)
+            });
+            match (&ours, &theirs) {
+                _ if role == Transaction => {
+                    _ = (ours != theirs || ours == Stamp::Absent).then(|| columns.next())
+                }
+                (Stamp::Absent, Stamp::Absent) => {}
+                // A first load has no place in the log, and comes before the changes.
+                (_, Stamp::Absent) => unless_decided = Ordering::Greater,
+                (Stamp::Absent, _) => doubted = Some(column),
+                _ => match ours.compare(&theirs).ok_or_else(|| self.unclear(column, row, first))? {
+                    Ordering::Equal if matches!(ours, Stamp::Rounded(_)) => doubted = Some(column),
+                    Ordering::Equal => {}
+                    // A snapshot is stamped as it is read, which may be after a change that it lacks.
+                    Ordering::Less if self.is_of_snapshot(first) && !self.is_of_snapshot(row) => {
+                        return Err(self.unclear(column, row, first));
+                    }
+                    ordering => return Ok(Standing { ordering, doubted: None }),
+                },
+            }
+        }
+        Ok(Standing { ordering: unless_decided, doubted })
+    }
+}
+
+impl Source {
+    /// Every column of the file, with the fields of any envelopes.
+    fn names_with_envelopes(&self) -> Vec<&str> {
+        match self.feed() {
+            Some(feed) => feed.every_name().collect(),
+            None => self.columns.values().chain(&self.ignored).map(String::as_str).collect(),
+        }
+    }
+
+    /// The columns that the description names, and then the tool's own.
+    fn columns_of_order(&self) -> Vec<(String, Role)> {
+        let names = self.names_with_envelopes();
+        let find =
+            |is_it: &dyn Fn(&str) -> bool| names.iter().find(|name| is_it(name)).map(|&it| it.to_owned());
+        let stated = self.description.feed.order.iter().filter_map(|stated| {
+            let by_key = |key: String| find(&|name| column_key(name) == key);
+            by_key(column_key(stated)).or_else(|| by_key(column_key(&format!("{EVENT}{stated}"))))
+        });
+        let tools_own = |&(ours, role): &(&str, Role)| {
+            // Debezium's fields are flattened with or without the name of their block.
+            let is_flattened = |name: &str| {
+                let fields = name.strip_prefix("__source_").zip(ours.strip_prefix("__"));
+                fields.is_some_and(|(theirs, ours)| theirs == ours)
+            };
+            find(&|name| is_named(name, ours)).or_else(|| find(&is_flattened)).map(|name| (name, role))
+        };
+        let is_goldengate = find(&|name| is_named(name, GOLDENGATES_KIND)).is_some();
+        // Snowflake's streams have no order, whatever stamps their table has.
+        let tools =
+            TOOLS.iter().filter(|&&tool| !self.is_snowflakes() && (is_goldengate || tool != GOLDENGATE));
+        let own =
+            tools.map(|tool| Vec::from_iter(tool.iter().filter_map(tools_own))).find(|it| !it.is_empty());
+        stated.map(|name| (name, Time)).chain(own.unwrap_or_default()).collect()
+    }
+
+    fn is_snowflakes(&self) -> bool {
+        self.marks.iter().any(|(_, mark)| *mark == Mark::Action)
+    }
+
+    pub(super) fn gives_order(&self, column: &str) -> bool {
+        self.columns_of_order().iter().any(|it| it.0 == column)
+    }
+
+    /// Whether it may have several rows for a customer, of which [the latest](Self::latest_rows) counts. A table has a
+    /// loader's stamps too, so those count only in a file that may be a submission.
+    pub(crate) fn may_repeat_customers(&self) -> bool {
+        self.feed().is_some()
+            || self.has_kinds_of_change()
+            || self.may_be_submission() && !self.columns_of_order().is_empty()
+    }
+
+    fn order(&self) -> Result<Order, DataError> {
+        let columns = self.columns_of_order();
+        let is_of_net_changes = |name: &str| OF_NET_CHANGES.iter().any(|ours| is_named(name, ours));
+        let is_net = self.is_snowflakes() || columns.iter().any(|it| is_of_net_changes(&it.0));
+        let kinds = self.marks.iter().filter(|it| it.1 == Mark::Kind).map(|it| it.0.as_str());
+        let (names, mut batches) =
+            (Vec::from_iter(columns.iter().map(|it| it.0.as_str()).chain(kinds)), Vec::new());
+        if let Some(feed) = self.feed() {
+            let cells = |&name: &&str| Some(self.description.interpret(name, feed.cells(name)?));
+            batches.push((1, names.iter().chain(&[EVENTS_KIND]).filter_map(cells).collect()));
+        } else if !columns.is_empty() {
+            self.scan_unmarked(&names, |batch| batches.push((batch.first_row, batch.columns)))?;
+        }
+        Ok(Order { columns, is_net, batches })
+    }
+
+    /// For an update, the number of each customer's row that counts, and how many rows there are in all.
+    pub(crate) fn latest_rows(&self) -> Result<(HashMap<CustomerKey, u64>, u64), DataError> {
+        let (mut latest, mut kinds) = (HashMap::new(), Vec::new());
+        // Each repeated customer with their rows, by the first of those.
+        let mut repeated = BTreeMap::<u64, (CustomerKey, Vec<u64>)>::new();
+        self.scan(&[], |batch| {
+            for (at, &customer) in batch.ids.keys.iter().enumerate() {
+                let (change, row) = (batch.change(at), batch.row_number(at));
+                let first = *latest.entry(customer).or_insert(row);
+                if first != row || change == Change::OldImage {
+                    let (_, rows) = repeated.entry(first).or_insert_with(|| (customer, vec![first]));
+                    rows.extend((first != row).then_some(row));
+                }
+                kinds.push(change);
+            }
+            Ok(())
+        })?;
+        if !repeated.is_empty() {
+            let order = self.order()?;
+            for (customer, rows) in repeated.into_values() {
+                let row = self.latest_of(&rows, &kinds, &order).map_err(|problem| self.error(problem))?;
+                latest.insert(customer, row);
+            }
+        }
+        Ok((latest, kinds.len() as u64))
+    }
+
+    /// Which of one customer's rows counts. An old image never does.
+    fn latest_of(&self, rows: &[u64], kinds: &[Change], order: &Order) -> Result<u64, Problem> {
+        let kind = |row: u64| kinds[row as usize - 1];
+        let (old_images, changes): (Vec<u64>, Vec<u64>) =
+            rows.iter().partition(|&&it| kind(it) == Change::OldImage);
+        let (mut best, mut tie) = (*changes.first().ok_or(Problem::LoneOldImage { row: rows[0] })?, None);
+        let lines_tell = self.feed().is_some() || !order.is_net && !order.columns.is_empty();
+        for &row in &changes[1..] {
+            if let Some(lacking) = self.description.feed.order.first().filter(|_| order.columns.is_empty()) {
+                return Err(Problem::UnclearOrder { column: lacking.clone(), row, first: best });
+            }
+            let Standing { ordering, doubted } = order.compare(row, best)?;
+            doubted.map_or(Ok(()), |column| Err(order.unclear(column, row, best)))?;
+            let [ours, theirs] = [row, best].map(|row| order.is_net && kind(row) == Change::Live);
+            match ordering.then(ours.cmp(&theirs)) {
+                Ordering::Less => {}
+                Ordering::Equal if !lines_tell => _ = tie.get_or_insert(row),
+                Ordering::Equal | Ordering::Greater => (best, tie) = (row, None),
+            }
+        }
+        if let Some(row) = tie {
+            return Err(Problem::Unordered { column: self.id_column(), row, first: best });
+        }
+        // Refuse an old image that no new row follows. Most tools give both images the same place in the order.
+        for row in old_images {
+            let later_line = order.compare(row.max(best), row.min(best))?.ordering;
+            if later_line == if row > best { Ordering::Greater } else { Ordering::Less } {
+                return Err(Problem::LoneOldImage { row });
+            }
+        }
+        Ok(best)
+    }
+}

@@ -1,0 +1,178 @@
+//! Which of a customer's rows counts, by each tool's own order.
+
+use arrow_array::{BinaryArray, Int64Array};
+
+use crate::{change_feeds::*, support::*};
+
+/// Each tool's columns, with their cells in an earlier change and in a later one.
+const ORDERS: [(&str, &str, &str); 24] = [
+    ("_ab_cdc_lsn,_ab_cdc_updated_at", "999,2026-11-03T10:00:00Z", "1000,2026-11-03T10:00:00Z"),
+    ("_ab_cdc_lsn,_ab_cdc_updated_at", ",2026-11-03T10:00:00Z", "1000,2026-11-03T10:00:01Z"),
+    ("_ab_cdc_lsn", "00000025:00000d98:0002", "00000025:00001000:0001"),
+    ("_ab_cdc_log_file,_ab_cdc_log_pos", "mysql-bin.999999,900", "mysql-bin.1000000,4"),
+    ("_ab_cdc_updated_at", "2026-11-03T11:30:00.123456+02:00", "2026-11-03T10:00:00Z"),
+    ("_sdc_sequence", "1799000000000000001", "1799000000000000002"),
+    ("__op,__lsn", "u,99", "u,100"),
+    ("__source_ts_ms,__ts_ms", "1799000000000,1799000009000", "1799000001000,1799000002000"),
+    ("_metadata_timestamp,_metadata_lsn", "1799000000,9/FF", "1799000000,10/A"),
+    ("_hoodie_commit_time", "20261103100000123", "20261103100001000"),
+    ("_CHANGE_TIMESTAMP", "2026-11-03 10:00:00.25 UTC", "2026-11-03 10:00:01 UTC"),
+    ("_CHANGE_SEQUENCE_NUMBER", "FFF/B", "FFF/ABC"),
+    ("_commit_timestamp", "2026-11-03T10:00:00.5Z", "2026-11-03T10:00:01Z"),
+    ("_commit_version", "9.0", "10"),
+    ("__$start_lsn,__$seqval", "0x2A0F,0x0B", "0x2a0f,0x0c"),
+    ("AR_H_CHANGE_SEQ", "20261103100000000000000000000000009", "20261103100000000000000000000000010"),
+    ("header__timestamp", "2026-11-03 09:00:00", "2026-11-03 10:00:00"),
+    ("op_type,pos", "U,00000000000000001444", "U,00000000010000000004"),
+    ("_fivetran_synced", "2026-11-03 09:00:00.5", "2026-11-03 10:00:00"),
+    ("_peerdb_version", "9", "10"),
+    ("__hevo__source_modified_at", "999", "1000"),
+    ("_snowflake_updated_at", "2026-11-03 09:00:00", "2026-11-03 10:00:00"),
+    ("__source_ts_ms", "1799000000.25", "1799000000.5"),
+    ("__lsn", "1.5e+20", "1e+21"),
+];
+
+#[test]
+fn every_tools_order_is_obeyed_in_every_format_and_order_of_lines() {
+    let table = table("");
+    for (names, earlier, later) in ORDERS {
+        let mut lines =
+            [format!("7,1,,{earlier}\n8,1,,{earlier}\n"), format!("7,2,,{later}\n8,1,true,{later}\n")];
+        for _ in 0..2 {
+            for rows in formats(&format!("customer_id,x,__deleted,{names}\n{}", lines.concat())) {
+                assert_eq!(served(&table, rows).expect(names), plain(&table, "7,2,\n8,1,true\n"), "{names}");
+            }
+            lines.reverse();
+        }
+    }
+}
+
+#[test]
+fn every_envelopes_order_is_obeyed_for_rows_and_deletions() {
+    let table = table("");
+    let debezium = r#"{"op":"KIND","before":ROW,"after":ROW,"source":{STAMP}}"#;
+    let maxwell = r#"{"type":"KIND","data":ROW,STAMP}"#;
+    let dms = r#"{"data":ROW,"metadata":{"operation":"KIND",STAMP}}"#;
+    for (event, earlier, later) in [
+        (debezium, r#""lsn":99,"ts_ms":5"#, r#""lsn":100,"ts_ms":5"#),
+        (debezium, r#""file":"bin.01","pos":900"#, r#""file":"bin.02","pos":4"#),
+        (
+            debezium,
+            r#""commit_lsn":"2a:0f:01","change_lsn":"2a:0a:01""#,
+            r#""commit_lsn":"2a:0f:01","change_lsn":"2a:0b:01""#,
+        ),
+        (debezium, r#""ts_ms":{"long":5}"#, r#""ts_ms":{"long":6}"#),
+        (r#"{"op_type":"KIND","before":ROW,"after":ROW,STAMP}"#, r#""pos":"0099""#, r#""pos":"0100""#),
+        (maxwell, r#""ts":5,"xid":9,"xoffset":3"#, r#""ts":6,"xid":8,"xoffset":0"#),
+        (maxwell, r#""ts":5,"xid":9,"xoffset":3"#, r#""ts":5,"xid":9,"commit":true"#),
+        (maxwell, r#""ts":5,"position":"master.06:900""#, r#""ts":5,"position":"master.06:1000""#),
+        (dms, r#""timestamp":"2026-11-03T10:00:00.25Z""#, r#""timestamp":"2026-11-03T10:00:00.5Z""#),
+    ] {
+        let line = |kind, (id, x), stamp| {
+            let row = format!(r#"{{"customer_id":{id},"x":{x}}}"#);
+            event.replace("KIND", kind).replace("ROW", &row).replace("STAMP", stamp)
+        };
+        let mut lines = [
+            line("update", (7, 1), earlier),
+            line("update", (7, 2), later),
+            line("update", (8, 1), earlier),
+            line("delete", (8, 1), later),
+            line("delete", (9, 1), earlier),
+            line("insert", (9, 2), later),
+        ];
+        for _ in 0..2 {
+            assert_eq!(
+                served(&table, lines.join("\n")).unwrap(),
+                plain(&table, "7,2,\n8,1,true\n9,2,\n"),
+                "{later}"
+            );
+            lines.reverse();
+        }
+    }
+}
+
+#[test]
+fn a_snapshots_later_stamp_does_not_outrank_the_change_that_follows_it() {
+    let table = table("");
+    let envelopes = r#"{"op":"r","after":{"customer_id":7,"x":1},"source":{"ts_ms":9}}
+        {"op":"u","after":{"customer_id":7,"x":2},"source":{"ts_ms":8}}"#;
+    for rows in
+        formats("customer_id,x,__op,__source_ts_ms\n7,1,r,9\n7,2,u,8\n").into_iter().chain([envelopes.into()])
+    {
+        assert_refused(served(&table, rows), &["ts_ms`, row 2", "row 1"]);
+    }
+}
+
+#[test]
+fn an_order_that_cannot_be_read_refuses_only_a_repeated_customer() {
+    let table = table("");
+    for (name, one, other) in [
+        ("__$start_lsn", "b'*0'", "b'*1 '"),
+        ("__$start_lsn", "AAAAKgAAAfAAAw==", "AAAAKgAAA+gAAw=="),
+        ("_commit_version", "3", ""),
+        ("_ab_cdc_updated_at", "01/02/2026", "02/01/2026"),
+        ("_ab_cdc_updated_at", "12/31/25", "1/31/26"),
+        ("_ab_cdc_log_file", "old-bin.000900", "new-bin.000001"),
+        ("header__change_seq", "2.02611E+34", "2.02611E+34"),
+    ] {
+        let file =
+            |second| formats(&format!("customer_id,x,__op,{name}\n7,1,u,{one}\n{second},2,u,{other}\n"));
+        for (repeated, sound) in file(7).into_iter().zip(file(8)) {
+            assert_refused(served(&table, repeated), &[&format!("`{name}`, row 2"), "row 1", "order = "]);
+            assert_eq!(served(&table, sound).unwrap(), plain(&table, "7,1,\n8,2,\n"));
+        }
+    }
+    let (row, gone) =
+        (r#"{"customer_id":7,"x":1,"_commit_version":3}"#, r#"{"customer_id":7,"__deleted":true}"#);
+    assert_refused(served(&table, format!("{row}\n{gone}")), &["`_commit_version`, row 2"]);
+    assert_eq!(served(&table, format!("{gone}\n{row}")).unwrap(), plain(&table, "7,1,\n"));
+    let loaded = "customer_id,x,__deleted,_commit_version\n7,1,,\n7,1,true,3\n";
+    assert_eq!(served(&table, loaded).unwrap(), plain(&table, "7,1,true\n"));
+}
+
+#[test]
+fn sql_servers_bytes_are_in_order_as_they_are() {
+    let (table, lsns) = (table(""), [b"\0\0\0*\0\0\x02 \0\x03", b"\0\0\0*\0\0\x01\xf0\0 "]);
+    let rows = vec![
+        column("customer_id", Int64Array::from(vec![7, 7])),
+        column("x", Int64Array::from(vec![2, 1])),
+        column("__$operation", Int64Array::from(vec![4, 4])),
+        column("__$start_lsn", BinaryArray::from_iter_values(lsns)),
+    ];
+    assert_eq!(served(&table, parquet_bytes(rows, 64)).unwrap(), plain(&table, "7,2,\n"));
+}
+
+#[test]
+fn equal_stamps_go_by_the_line_in_a_stream_and_to_the_live_row_among_net_changes() {
+    let table = table("");
+    for (name, expected) in [
+        ("__source_ts_ms", "7,1,true\n"),
+        ("header__change_seq", "7,1,true\n"),
+        ("_commit_version", "7,2,\n"),
+    ] {
+        for rows in formats(&format!("customer_id,x,__op,{name}\n7,2,c,5\n7,2,d,5\n")) {
+            assert_eq!(served(&table, rows).unwrap(), plain(&table, expected), "{name}");
+        }
+    }
+}
+
+#[test]
+fn the_description_may_name_the_column_of_order() {
+    let rows = "customer_id,x,__op,changed\n7,2,u,01/02/2026\n7,1,u,02/01/2026\n";
+    assert_refused(served(&table(""), rows), &["row 2", "duplicate", "order = "]);
+    let named = table("feed.order = 'Changed'\ncsv.dates = 'day-first'");
+    for rows in formats(rows) {
+        assert_eq!(served(&named, rows).unwrap(), plain(&named, "7,2,\n"));
+    }
+    let [.., misspelt] = formats(&rows.replace("changed", "altered"));
+    assert_refused(served(&named, misspelt), &["`Changed`, row 2"]);
+}
+
+#[test]
+fn bigquerys_deletion_for_an_update_is_an_old_image() {
+    let (table, header) = (table(""), "customer_id,x,_CHANGE_TYPE,_CHANGE_IS_FOR_UPDATE\n");
+    for rows in formats(&format!("{header}7,2,UPDATE,false\n7,1,DELETE,true\n8,1,DELETE,false\n")) {
+        assert_eq!(served(&table, rows).unwrap(), plain(&table, "7,2,\n8,1,true\n"));
+    }
+    assert_refused(served(&table, format!("{header}7,1,DELETE,true\n")), &["row 1", "before a change"]);
+}
