@@ -17,3 +17,12 @@
 Left out: DMS's `stream-position`, whose form varies by database, and Airbyte's `_ab_cdc_event_serial_no`, which counts only within one change.
 
 **Sources.** Names were checked against copies of the documents, code or issues of BigQuery, Datastream, Airbyte, DMS, Maxwell, GoldenGate, Debezium and Hevo. The others are from memory. No real tool was run.
+
+**Cost.** Processor time to read a submission of 50 columns, in a test build on a very busy machine, three runs each way in turn:
+
+| submission | before | after |
+|---|---|---|
+| one row of CSV | 0.76, 0.79, 1.43 ms | 0.94, 1.10, 1.45 ms |
+| one line of NDJSON | 0.63, 0.67, 1.34 ms | 0.65, 0.82, 1.21 ms |
+| 40,000 flat lines | 570, 560, 910 ms | 485, 675, 885 ms |
+| 40,000 of Debezium's envelopes, two for each customer | 1,125, 1,015, 1,800 ms | 1,330, 1,870, 2,000 ms |

@@ -217,19 +217,27 @@ fn flat(line: Members) -> Event {
     Event { table: full_name(&parts), row: Ok(line), fields: Vec::new() }
 }
 
-/// A value without Avro's wrapper. The name of a record or an enum has its namespace before it.
-pub(super) fn unwrapped(value: &RawValue) -> &RawValue {
-    if !value.get().starts_with('{') {
-        return value;
-    }
-    match members_of(value.get().as_bytes()).as_deref() {
-        Some([(name, inner)]) if AVRO_TYPES.contains(&name.as_str()) || name.contains('.') => inner,
-        _ => value,
+/// What Avro has wrapped in this object, if it is a wrapper. The name of a record or an enum begins with its namespace.
+fn wrapped_in<'a>(object: &Members<'a>) -> Option<&'a RawValue> {
+    match &object[..] {
+        [(name, inner)] if AVRO_TYPES.contains(&name.as_str()) || name.contains('.') => Some(inner),
+        _ => None,
     }
 }
 
+/// A value without Avro's wrapper.
+pub(super) fn unwrapped(value: &RawValue) -> &RawValue {
+    members_in(value).and_then(|it| wrapped_in(&it)).unwrap_or(value)
+}
+
+/// An object without Avro's wrapper.
 fn object(value: &RawValue) -> Option<Members<'_>> {
-    value.get().starts_with('{').then(|| members_of(unwrapped(value).get().as_bytes()))?
+    let outer = members_in(value)?;
+    wrapped_in(&outer).map_or(Some(outer), members_in)
+}
+
+fn members_in(value: &RawValue) -> Option<Members<'_>> {
+    value.get().starts_with('{').then(|| members_of(value.get().as_bytes()))?
 }
 
 /// A value as a cell, unless it is null.
