@@ -113,15 +113,15 @@ impl Source {
             let known =
                 table.ignore.iter().map(String::as_str).chain([table.id(), table.label_column(), ID_COLUMN]);
             let known = Vec::from_iter(known.map(column_key));
-            let is_foreign = |&&name: &&&str| {
-                !known.contains(&column_key(name))
-                    && !TOOLS_PREFIXES.iter().any(|it| name.to_lowercase().starts_with(it))
-                    && !(naming.contains(&name)
-                        || self.is_mark(name)
-                        || may_be_mark(name)
-                        || self.gives_order(name))
+            let is_expected = |name: &str| {
+                known.contains(&column_key(name))
+                    || TOOLS_PREFIXES.iter().any(|it| name.to_lowercase().starts_with(it))
+                    || naming.contains(&name)
+                    || self.is_mark(name)
+                    || may_be_mark(name)
+                    || self.gives_order(name)
             };
-            if let Some(&column) = bins.unread(&names).iter().find(is_foreign) {
+            if let Some(column) = bins.unread(&names).into_iter().find(|name| !is_expected(name)) {
                 return Err(self.error(Problem::ForeignDeletion { column: column.into(), row }));
             }
         }
