@@ -161,7 +161,9 @@ async fn a_submission_whose_id_has_expired_is_told_from_one_that_is_lost() {
     member.restore(&backup);
     let log = member.embedder().await;
     log.show(&lost);
-    assert!(!log.index().has_outlived_its_id(kept));
+    log.look().await.unwrap();
+    assert!(log.index().gap().is_some() && !log.index().has_outlived_its_id(kept));
     log.forget_through(lost.position());
-    assert!(log.index().has_outlived_its_id(kept) && !log.index().has_outlived_its_id(lost.position()));
+    assert!(log.index().has_outlived_its_id(kept), "{:?}", log.index().gap());
+    assert!(!log.index().has_outlived_its_id(lost.position()));
 }

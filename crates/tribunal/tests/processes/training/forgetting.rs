@@ -58,9 +58,10 @@ fn names_an_erased_customer(file: &[u8]) -> bool {
         && (0..ERASED).map(id).any(|id| may_have(&id) || may_have(&format!("\"{}\":\"", sampled(&id))))
 }
 
-/// Whether it could hold a row for every customer, in a form that no search can read. Reports are as large, but JSON.
+/// Whether it could hold a row for every customer, in a form that no search can read. Reports are as large, but JSON,
+/// and the decision log's segments begin as zeros.
 fn may_be_a_table(file: &[u8]) -> bool {
-    file.len() >= TABLE_BYTES && !file.starts_with(b"{\"")
+    file.iter().filter(|&&byte| byte != 0).count() >= TABLE_BYTES && !file.starts_with(b"{\"")
 }
 
 /// X22 and X23.
