@@ -42,6 +42,9 @@ pub struct Clearance {
     /// If set, no single alert is cleared. The alerts instead forget what the member's table showed in this run.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub voided_run: Option<RunId>,
+    /// The latest run, and the revision that was served, when the clearing was ordered. Only the alerts of that time end.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub as_of: Option<(RunId, Revision)>,
 }
 
 impl Clearance {

@@ -229,7 +229,7 @@ impl Heads {
         let width = self.layout.embedding_bytes(member);
         let row = |row: usize| embeddings[row * width..][..width].to_vec();
         let boundary = self.boundary(member, embeddings.len() / width, row, seed);
-        self.view(member, embeddings, records, boundary).with_outliers(embeddings)
+        self.view(member, embeddings, records, boundary).with_outliers()
     }
 
     /// `row` gives one of the `rows` in a member's seal. `seed` picks those that outliers are measured against, and must
@@ -252,15 +252,7 @@ impl Heads {
         records: Records,
         boundary: Boundary,
     ) -> Examined {
-        Examined::new(
-            &self.layout,
-            self.own_head(member),
-            self.base_log_odds,
-            member,
-            embeddings,
-            records,
-            boundary,
-        )
+        Examined::new(self, member, embeddings, records, boundary)
     }
 
     /// How risky the member's embeddings alone make each of their customers.

@@ -107,6 +107,10 @@ pub struct Serving {
     /// keeps its objects however few versions are kept.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub latest_run: Option<Publication>,
+    /// After a restore, the highest version that may have been served and that this record lacks. It stays until a new
+    /// run is served, since that run must make up for the alerts of the lost ones.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub forgotten: Option<Version>,
     /// For each member that is not a founder, or has been expelled since, the version that last brought it in.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub admitted: BTreeMap<String, Version>,
@@ -282,6 +286,14 @@ impl Record {
         self.run_mut().version = Some(self.numbered);
     }
 
+    /// Takes in the highest version that the members have `signed`, and the highest that any node knows was `served`.
+    pub fn recall_versions(&mut self, signed: Version, served: Version) {
+        let known = self.serving.wanted().map(|it| it.version).max().unwrap_or_default();
+        let beyond = [(signed > self.numbered).then_some(signed), (served > known).then_some(served)];
+        self.serving.forgotten = beyond.into_iter().fold(self.serving.forgotten, Option::max);
+        self.numbered = self.numbered.max(signed);
+    }
+
     /// Takes every number up to a gateway's floor as spent. Members never sign a lower number again, so one wild floor
     /// must not use them all up.
     pub fn skip_past(&mut self, floor: Version) {
@@ -321,6 +333,9 @@ impl Record {
         let next = self.serving.next.take().expect("a version was announced").publication;
         self.chain.push(Digest::of_json(&next));
         let latest = self.serving.runs(self.serving.active.as_ref()).into_iter().next();
+        let is_a_new_run =
+            latest.as_ref().is_none_or(|it| it.manifest.contents.run < next.manifest.contents.run);
+        self.serving.forgotten.take_if(|_| is_a_new_run);
         self.serving.latest_run = latest.filter(|it| it.manifest.contents.run > next.manifest.contents.run);
         if let Some(previous) = self.serving.active.replace(next.clone()) {
             let is_new = |it: &String| previous.manifest.contents.place(it).is_none();

@@ -45,6 +45,29 @@ pub struct Header {
     pub absent: Vec<Digest>,
     /// Each run and member whose table `tribunal repair void-run` has voided, for as long as that run is kept.
     pub voided: Vec<(RunId, String)>,
+    /// The run that was the latest when this one was examined.
+    #[serde(default)]
+    pub follows: Option<RunId>,
+    /// By member, the seed of the sample that its outliers were measured against.
+    #[serde(default)]
+    pub seeds: Vec<u64>,
+}
+
+/// The runs whose checkpoints and seals may be read.
+#[derive(Clone)]
+pub struct Line {
+    /// One version of each run, the latest first.
+    pub runs: Vec<Publication>,
+    pub beyond: Beyond,
+}
+
+/// What is known of versions that were served, and that a restored record lacks.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Beyond {
+    Nothing,
+    /// The last of them is the first of the line.
+    Named,
+    Unknown,
 }
 
 /// What it takes to read a checkpoint.
@@ -75,12 +98,16 @@ impl Sources {
         }
     }
 
+    /// The header of this version's checkpoint, or `None` if that is lost. An earlier release's is empty.
+    async fn header(&self, manifest: &Manifest) -> Result<Option<Header>, StoreError> {
+        let file = attachments::load(self.cache.store(), KIND, manifest).await?;
+        let header = |file| wire::document(&Index::from_bytes(&file)?.header).ok();
+        Ok(file.map(|file| header(file).unwrap_or_default()))
+    }
+
     /// The first revision whose facts this version's checkpoint lacks, or `None` if that is lost.
     pub async fn first_uncovered(&self, manifest: &Manifest) -> Result<Option<Revision>, StoreError> {
-        let file = attachments::load(self.cache.store(), KIND, manifest).await?;
-        let header =
-            |file| wire::document::<Header>(&Index::from_bytes(&file)?.header).ok()?.coverage.through;
-        Ok(file.map(|file| header(file).map_or(Revision(0), Revision::next)))
+        Ok(self.header(manifest).await?.map(|it| super::first_uncovered(&it.coverage)))
     }
 }
 
@@ -198,11 +225,13 @@ pub(super) async fn load_all(
 }
 
 /// The latest checkpoint that can be read, and the later versions whose own checkpoints are lost.
+#[derive(Clone)]
 pub struct Recollection {
     sources: Sources,
     pub target: Target,
     /// One version of each run, the latest first.
     line: Vec<Publication>,
+    beyond: Beyond,
     /// How many versions at the start of `line` have been passed over.
     lost: usize,
     checkpoint: Option<Arc<Checkpoint>>,
@@ -216,13 +245,14 @@ impl Recollection {
     pub async fn open(
         sources: Sources,
         target: Target,
-        line: Vec<Publication>,
+        Line { runs: line, beyond }: Line,
         skipped: usize,
     ) -> Result<Self, StoreError> {
         let mut found = Self {
             sources,
             target,
             line,
+            beyond,
             lost: 0,
             checkpoint: None,
             passed: Vec::new(),
@@ -249,7 +279,8 @@ impl Recollection {
 
     /// Falls back to an older checkpoint, once a shard of this one has turned out to be lost.
     pub async fn older(self) -> Result<Self, StoreError> {
-        Self::open(self.sources, self.target, self.line, self.lost + 1).await
+        Self::open(self.sources, self.target, Line { runs: self.line, beyond: self.beyond }, self.lost + 1)
+            .await
     }
 
     /// Ignores the chosen runs' seals. It also ignores other runs' sealed alerts, which may rest on those seals.
@@ -258,6 +289,22 @@ impl Recollection {
         self.counts_sealed_alerts = false;
         self.passed.retain(|(it, _)| !is_chosen(it.publication.manifest.contents.run));
         self
+    }
+
+    /// Whether the seals of every run that was served since the checkpoint are at hand. Rollbacks can keep an old run
+    /// while a later one drops out of the line.
+    pub async fn has_every_seal(&self) -> Result<bool, StoreError> {
+        if self.checkpoint.is_none() || self.passed.len() < self.lost {
+            return Ok(false);
+        }
+        for pair in self.line[..=self.lost].windows(2) {
+            let [later, earlier] = [0, 1].map(|at| &pair[at].manifest);
+            let follows = self.sources.header(later).await?.and_then(|it| it.follows);
+            if follows != Some(earlier.contents.run) && earlier.contents.run.next() != later.contents.run {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     pub fn is_latest(&self) -> bool {
@@ -287,7 +334,15 @@ impl Recollection {
 
     /// Whether the latest checkpoint is lost and nothing tells which alerts stood in it. Two things can tell: a
     /// coordinator's copy of those alerts, or an older checkpoint with the seals of every version since.
+    ///
+    /// If the record has lost versions too, it takes both that copy and the last one's seals, which have its peaks.
     pub fn is_blind(&self, journal: &Journal) -> bool {
+        let has_its_seals =
+            || self.passed.first().is_some_and(|it| it.0.publication.version == self.line[0].version);
+        if self.beyond == Beyond::Unknown || self.beyond == Beyond::Named && self.lost > 0 && !has_its_seals()
+        {
+            return true;
+        }
         let Some(latest) = self.line.first().filter(|_| self.lost > 0) else { return false };
         let has_a_start =
             self.checkpoint.is_some() || self.line.last().is_some_and(|it| it.version == Version(1));
@@ -381,11 +436,15 @@ impl Recollection {
         drop(parts);
         let (table, checkpoint) = (table.finish().await?, (Absent(absent.finish().await?), self.coverage()));
         let Target { customers, members, .. } = self.target.clone();
+        let own = own.or(self.checkpoint.clone().filter(|it| it.contents.run == manifest.contents.run));
         let finish = move || {
             let Bundle { publication, heads, roster, .. } = &*bundle;
-            // No member is told the nonce, so none can know which rows its outliers are measured against.
-            let seed = u64::from_le_bytes(std::array::from_fn(|at| publication.heads.nonce.0[at]));
+            // The run's own seed gives its very boundary, so a row that is sent again unchanged is no new outlier. Failing
+            // that the nonce serves, since no member is told it either.
+            let nonce = u64::from_le_bytes(std::array::from_fn(|at| publication.heads.nonce.0[at]));
             let boundary = |id: MemberId| {
+                let seed =
+                    own.as_ref().and_then(|it| it.header.seeds.get(id.index()).copied()).unwrap_or(nonce);
                 heads.boundary(id, roster.len(), |row| bundle.members[id.index()].values(row..row + 1), seed)
             };
             let watched = Watched {

@@ -86,7 +86,7 @@ pub async fn absent(
             .chain(anomalies.into_iter().map(|it| (Kind::Disputed, it)));
         for (kind, (Owner { member, stable, life }, Waiting { peak, versions })) in alerts {
             let memory = absent.entry((owner(&lives, stable, life), member)).or_insert(Memory::NONE);
-            let standing = |name| Some(Standing { kind, name, versions: age(versions) });
+            let standing = |name| Some(Standing { kind, name, versions: age(versions), threshold: 0 });
             match kind {
                 Kind::Replay => (memory.replay, memory.peak) = (standing(UNSEEN), peak.max(memory.peak)),
                 _ => memory.anomaly = standing(peak),
@@ -138,6 +138,7 @@ fn batch(
     Batch {
         revision,
         copy_of: None,
+        publication: None,
         version,
         members,
         logs: examined.map(step).collect(),
@@ -177,7 +178,7 @@ impl Peaks {
             };
             Some(Fact { customer, member, event: Event::Seen(seen) })
         });
-        let event = Event::Raised { kind: Kind::Replay, view: UNSEEN, peak: UNKNOWN_PEAK };
+        let event = Event::Raised { kind: Kind::Replay, view: UNSEEN, peak: UNKNOWN_PEAK, threshold: 0 };
         seen.chain(self.doubts.into_iter().filter(|it| it.1.1).map(move |((customer, member), _)| Fact {
             customer,
             member,
@@ -219,7 +220,7 @@ fn of_files(folder: &Path, (publication, before): (&Publication, u64), lives: &L
                     1 => facts.push(Fact {
                         customer,
                         member,
-                        event: Event::Raised { kind: Kind::Disputed, view: peak, peak: UNSEEN },
+                        event: Event::Raised { kind: Kind::Disputed, view: peak, peak: UNSEEN, threshold: 0 },
                     }),
                     // Peaks inherited from earlier versions have revision 0. They sort last, since no entry ended them.
                     kind => peaks.note((customer, member), peak, kind == 2, revision.wrapping_sub(1)),
@@ -312,7 +313,7 @@ async fn of_entries(
                 {
                     let event = match (is.contains(member), was.contains(member)) {
                         (true, was) if !was || kind == Kind::Replay && view.is_some() && !is_latest => {
-                            Event::Raised { kind, view: view.unwrap_or(UNSEEN), peak: UNSEEN }
+                            Event::Raised { kind, view: view.unwrap_or(UNSEEN), peak: UNSEEN, threshold: 0 }
                         }
                         (false, true) if is_latest && view.is_some() => {
                             Event::Ended { kind, name: UNSEEN, reason: Reason::TakenBack }

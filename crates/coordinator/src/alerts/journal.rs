@@ -17,7 +17,7 @@ use model::alerts::{Batch, BatchId, Coverage, Fact, Journal};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
 use super::{
-    checkpoint::Sources,
+    checkpoint::{Beyond, Line, Sources},
     copies::{Disk, Handover},
     former,
 };
@@ -182,15 +182,41 @@ impl Facts {
         Ok(())
     }
 
+    /// Takes in what the store's entries may lack, even if this coordinator cannot load the served version.
+    async fn gather(self: &Arc<Self>) -> Result<(), StoreError> {
+        if self.read.lock().await.is_none() {
+            self.insert(self.disk.read().await, true).await;
+        }
+        self.take_handed().await
+    }
+
+    /// The runs whose checkpoints the `wanted` version goes on from. They include one that a restored record has lost,
+    /// if some coordinator's copy of its alerts names it.
+    pub async fn line(
+        self: &Arc<Self>,
+        serving: &Serving,
+        wanted: Option<&Publication>,
+    ) -> Result<Line, StoreError> {
+        let run_of = |it: &Publication| it.manifest.contents.run;
+        let (mut runs, latest) =
+            (serving.runs(wanted), serving.runs(serving.active.as_ref()).first().map(run_of));
+        // A run that has come since the restore has made up for the loss.
+        let Some(forgotten) = serving.forgotten.filter(|_| runs.first().map(run_of) == latest) else {
+            return Ok(Line { runs, beyond: Beyond::Nothing });
+        };
+        self.gather().await?;
+        let copy = self.journal().iter().find_map(|it| it.1.publication.clone());
+        let copy = copy.filter(|it| it.version >= forgotten && Some(run_of(it)) > latest);
+        let beyond = if copy.is_some() { Beyond::Named } else { Beyond::Unknown };
+        runs.splice(..0, copy);
+        Ok(Line { runs, beyond })
+    }
+
     /// Trades facts with the other coordinators, and deletes the copies that no kept checkpoint needs. Returns whether it has
     /// put any back.
     pub async fn share(self: &Arc<Self>, serving: &Serving, head: &Head) -> Result<bool, StoreError> {
         let needed = self.needed_from(serving).await?;
-        // A coordinator that cannot load the served version still has its disk to give.
-        if self.read.lock().await.is_none() {
-            self.insert(self.disk.read().await, true).await;
-        }
-        self.take_handed().await?;
+        self.gather().await?;
         let ids = Vec::from_iter(
             self.journal().iter().map(|it| *it.0).filter(|it| it.revision >= needed || it.copy_of.is_some()),
         );

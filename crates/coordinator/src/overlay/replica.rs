@@ -7,7 +7,7 @@ use bundle::{
     entries::{ReadError, Reader, Stored},
 };
 use bytes::Bytes;
-use charter::{Manifest, Publication, Revision, Secret, Version};
+use charter::{Manifest, Publication, Revision, RunId, Secret, Version};
 use cluster::{blocking, retry};
 use commit::{
     Record,
@@ -74,7 +74,10 @@ impl Replica {
             let track = following.track.clone();
             self.facts.read((track.facts_from, head), &track.base.bank_keys, |_| ()).await?;
             if !following.is_copied && track.has_the_latest && Some(version) != self.next {
-                let copy = blocking(move || alerts::encode(&track.watch.lock().copy_of_checkpoint())).await;
+                let publication = serving.wanted().find(|it| it.version == version).cloned();
+                let copy =
+                    blocking(move || alerts::encode(&track.watch.lock().copy_of_checkpoint(publication)))
+                        .await;
                 self.facts.insert(vec![copy], false).await;
                 following.is_copied = true;
             }
@@ -108,9 +111,13 @@ impl Replica {
         }
         self.manifests.entry(version).or_insert_with(|| publication.manifest.clone());
         let loading = self.loading.entry(version).or_insert_with(|| {
-            let latest = record.serving.runs(Some(publication));
-            let needed = record.serving.wanted().chain(latest.first());
-            cache.keep_only(needed.map(|it| bundle::folder(it.manifest.contents.run)).collect());
+            let wanted = Vec::from_iter(record.serving.wanted().map(|it| it.manifest.contents.run));
+            let (latest, cache) =
+                (record.serving.runs(Some(publication))[0].manifest.contents.run, cache.clone());
+            // After a restore, this disk may have the only seals of a run that is later than any in the record.
+            let is_needed = move |run: RunId| run >= latest || wanted.contains(&run);
+            let run_of = |folder: &str| folder.split('/').nth(1)?.parse().ok().map(RunId);
+            tokio::spawn(async move { cache.retain(|folder| run_of(folder).is_some_and(&is_needed)).await });
             let (facts, publication, serving, head) =
                 (self.facts.clone(), publication.clone(), record.serving.clone(), head.clone());
             AbortOnDropHandle::new(tokio::spawn(async move {

@@ -88,7 +88,8 @@ impl Track {
             (Base::of(&bundle), sources.customers(contents, bundle.roster.clone()).await?);
         let target = Target { roster: contents.roster, customers, members: contents.members.clone() };
         let mut past =
-            Recollection::open(sources.clone(), target, serving.runs(Some(publication)), 0).await?;
+            Recollection::open(sources.clone(), target, facts.line(serving, Some(publication)).await?, 0)
+                .await?;
         let (mut watch, journal) = loop {
             let journal = facts.since(&past.coverage(), (serving, head), &base.bank_keys).await?;
             match past.watch(bundle.clone(), past.is_blind(&journal)).await? {
@@ -99,6 +100,13 @@ impl Track {
         let checkpoint_in = began.elapsed() - bundle_in;
         if !past.is_latest() {
             tracing::warn!(version = %publication.version, "the alert history is lost, so older facts stand in for it");
+        }
+        for member in watch.floods() {
+            tracing::warn!(
+                member,
+                "this rollback hides the member's many leaps from a later table, which must have been broken; see \
+                 `tribunal repair void-run`"
+            );
         }
         let next =
             serving.next.as_ref().map(|it| it.publication.version).filter(|&it| it != publication.version);

@@ -5,17 +5,17 @@
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
-use charter::{Contents, CustomerId, Digest, MemberId, MemberSet, Publication, RunId};
+use charter::{Contents, CustomerId, Digest, MemberId, MemberSet, Revision, RunId};
 use cluster::{blocking, folders, shards::AT_ONCE};
 use commit::{Clearance, Record, overlay::Head};
 use futures::{StreamExt, TryStreamExt, stream};
-use model::alerts::{Carried, Customer, Event, Fact, Reading};
+use model::alerts::{Carried, Customer, Fact, Journal, Reading};
 
 use super::{attempt::Attempt, labels::Pinned};
 use crate::{
     alerts::{
         RosterCustomers,
-        checkpoint::{self, Header, Recollection, Target},
+        checkpoint::{self, Beyond, Header, Line, Recollection, Target},
         life_tag,
     },
     error::RunError,
@@ -35,6 +35,14 @@ pub fn carried(run: RunId) -> String {
 
 /// A checkpoint, and the facts since in the order of their keys.
 struct Past(Recollection, Arc<[Fact]>);
+
+/// What a repair compares the history with.
+struct Reference {
+    /// For a clearing, the history that the operator has seen. For `void-run`, the history without the voided tables.
+    past: Past,
+    /// For a clearing, the facts that have come since it was ordered, in the order of their keys.
+    later: Arc<[Fact]>,
+}
 
 /// What a run does to each shard of the history, after the facts have been applied to it.
 struct Orders {
@@ -72,7 +80,8 @@ impl Attempt<'_> {
         if let Some(served) = serving.active.as_ref().filter(|_| known.is_none()) {
             sequencer::until_gaps_are_known(self.leader, served).await;
         }
-        let (head, line) = (hub.announced().await, serving.runs(serving.active.as_ref()));
+        let line = hub.overlay.facts.line(&serving, serving.active.as_ref()).await?;
+        let head = hub.announced().await;
         let through = known.as_ref().map_or(head.revision, |it| it.0);
         let customers = Arc::new(RosterCustomers::new(pinned.roster.clone(), &pinned.lives));
         let target = Target { roster: contents.roster, customers, members: contents.members.clone() };
@@ -85,32 +94,41 @@ impl Attempt<'_> {
                 .iter()
                 .filter_map(|it| Some((it.voided_run?, self.charter().name(it.member).to_owned()))),
         );
-        voided.retain(|(run, _)| line.iter().any(|it| it.manifest.contents.run == *run));
-        let without = match clearance.as_ref().filter(|it| it.voided_run.is_some()) {
-            Some(it) => self.without(&latest, (it.member, &voided), &line, (&head, through)).await?,
-            None => None,
-        };
-        let (shards, mut coverage, doubted) = loop {
-            let (past, mut reading, is_blind) = self.read_on(latest, (&head, through)).await?;
+        voided.retain(|(run, _)| line.runs.iter().any(|it| it.manifest.contents.run == *run));
+        let (shards, mut coverage, doubted, has_a_reference) = loop {
+            let (journal, mut reading) = self.read_on(&latest, &head).await?;
+            let is_blind = latest.is_blind(&journal);
+            let reference = match &clearance {
+                Some(it) if it.voided_run.is_some() => {
+                    self.without(&latest, (it.member, &voided), &line, (&head, through)).await?
+                }
+                Some(it) => self.as_seen(&latest, it, &line, (&head, through)).await?,
+                None => None,
+            };
+            let (facts, mut reading) = blocking(move || (reading.through(&journal, through), reading)).await;
+            let past = Past(latest, facts.into());
             let hides = |&(name, &table): &(&String, _)| {
                 is_blind || reading.coverage.falls_short_of(name, head.summary.floor(name), table)
             };
             let hiding =
                 contents.members.iter().zip(&contents.positions).filter(hides).map(|it| it.0.clone());
-            let doubted = known.as_ref().map_or_else(|| Vec::from_iter(hiding), |it| it.1.clone());
+            let doubted = known
+                .as_ref()
+                .filter(|_| !is_blind)
+                .map_or_else(|| Vec::from_iter(hiding), |it| it.1.clone());
             let orders = self.orders(&doubted, clearance.clone()).await;
-            let fold = async |rows| self.fold(rows, (&past, without.as_ref()), &orders).await;
+            let fold = async |rows| self.fold(rows, (&past, reference.as_ref()), &orders).await;
             let shards = stream::iter(Vec::from_iter(pinned.roster.shards().into_iter().map(fold)));
             let shards: Vec<_> = shards.buffered(AT_ONCE).try_collect().await?;
             let Some(shards) = shards.into_iter().collect::<Option<Vec<_>>>() else {
                 latest = past.0.older().await?;
                 continue;
             };
-            self.warn_of_a_loss(&past.0, is_blind).await;
+            self.warn_of_a_loss(&past.0, line.beyond, is_blind).await;
             for member in orders.doubted.iter().filter(|_| !is_blind) {
                 self.warn(member, ALL_IN_DOUBT).await;
             }
-            break (shards, std::mem::take(&mut reading.coverage), doubted);
+            break (shards, std::mem::take(&mut reading.coverage), doubted, reference.is_some());
         };
         if known.is_none() {
             let pin = move |record: &mut Record| {
@@ -119,64 +137,99 @@ impl Attempt<'_> {
             };
             self.leader.update(pin).await;
         }
-        if let Some(clearance) = clearance.filter(|it| it.voided_run.is_none()) {
-            self.warn_of_uncleared(&clearance, &shards.iter().flat_map(|it| &it.cleared).copied().collect())
+        if let Some(clearance) = clearance.as_ref().filter(|it| it.voided_run.is_none() && has_a_reference) {
+            self.warn_of_uncleared(clearance, &shards.iter().flat_map(|it| &it.cleared).copied().collect())
                 .await;
         }
         // A member that is expelled may come back with a new log.
         coverage.examined.retain(|name, _| contents.members.contains(name));
-        let coverage = coverage.for_run(self.run, through, self.charter().policy.alert_versions);
+        let mut coverage = coverage.for_run(self.run, through, self.charter().policy.alert_versions);
+        let voiding = clearance.filter(|it| it.voided_run.is_some() && has_a_reference);
+        coverage.voided_under =
+            voiding.map(|it| self.charter().name(it.member).to_owned()).zip(serving.version());
+        voided.retain(|it| {
+            has_a_reference || Some(it.0) != self.pinned(|run| run.cleared.as_ref()?.voided_run)
+        });
         let absent = shards.iter().filter_map(|it| it.absent).collect();
-        Ok((shards.iter().map(|it| it.history).collect(), Header { coverage, absent, voided }))
+        let follows = line.runs.first().map(|it| it.manifest.contents.run);
+        let header = Header { coverage, absent, voided, follows, seeds: Vec::new() };
+        Ok((shards.iter().map(|it| it.history).collect(), header))
     }
 
-    /// Reads the facts since a checkpoint. Also returns whether the recollection [is blind](Recollection::is_blind).
-    async fn read_on(
-        &self,
-        from: Recollection,
-        (head, through): (&Head, charter::Revision),
-    ) -> Result<(Past, Reading, bool), RunError> {
+    /// The facts since a checkpoint, and a reading of them that has yet to begin.
+    async fn read_on(&self, from: &Recollection, head: &Head) -> Result<(Journal, Reading), RunError> {
         let (serving, signers) =
             (self.leader.record().serving.clone(), sequencer::signers(self.leader).await);
         let facts = &self.leader.hub.overlay.facts;
         facts.take_handed().await?;
         let journal = facts.since(&from.coverage(), (&serving, head), &signers).await?;
-        let (mut reading, is_blind) =
-            (Reading::new(from.coverage(), from.target.members.clone(), &journal), from.is_blind(&journal));
-        let (facts, reading) = blocking(move || (reading.through(&journal, through), reading)).await;
-        Ok((Past(from, facts.into()), reading, is_blind))
+        let reading = Reading::new(from.coverage(), from.target.members.clone(), &journal);
+        Ok((journal, reading))
+    }
+
+    /// What was remembered when a clearing was ordered. If it has waited for approval, later runs may have been served.
+    async fn as_seen(
+        &self,
+        latest: &Recollection,
+        clearance: &Clearance,
+        line: &Line,
+        (head, through): (&Head, Revision),
+    ) -> Result<Option<Reference>, RunError> {
+        let (run, revision) = clearance.as_of.unzip();
+        let then = match line.runs.iter().position(|it| run.is_none_or(|run| run == it.manifest.contents.run))
+        {
+            Some(0) => latest.clone(),
+            Some(at) => {
+                let line = Line { runs: line.runs[at..].into(), beyond: Beyond::Nothing };
+                Recollection::open(
+                    self.leader.hub.overlay.facts.sources.clone(),
+                    latest.target.clone(),
+                    line,
+                    0,
+                )
+                .await?
+            }
+            None => {
+                let warning = "nothing was cleared, since the version that was served when that was ordered is no longer kept";
+                self.warn(clearance.member, warning).await;
+                return Ok(None);
+            }
+        };
+        let (journal, mut reading) = self.read_on(&then, head).await?;
+        let ends = [revision.map_or(through, |it| it.min(through)), through];
+        let [seen, later] = blocking(move || ends.map(|end| reading.through(&journal, end).into())).await;
+        Ok(Some(Reference { past: Past(then, seen), later }))
     }
 
     /// What would be remembered if the member's tables in the `voided` runs had never been sealed. That takes a checkpoint
-    /// from before them.
+    /// from before them, and every table since. A peak that a missing one had set would pass for a voided table's.
     async fn without(
         &self,
         latest: &Recollection,
         (member, voided): (MemberId, &[(RunId, String)]),
-        line: &[Publication],
-        at: (&Head, charter::Revision),
-    ) -> Result<Option<Past>, RunError> {
+        line: &Line,
+        (head, through): (&Head, Revision),
+    ) -> Result<Option<Reference>, RunError> {
         let is_voided = |run| voided.contains(&(run, self.charter().name(member).to_owned()));
+        let runs = &line.runs;
         let last =
-            line[..line.len().saturating_sub(1)].iter().rposition(|it| is_voided(it.manifest.contents.run));
+            runs[..runs.len().saturating_sub(1)].iter().rposition(|it| is_voided(it.manifest.contents.run));
         let (sources, target) = (self.leader.hub.overlay.facts.sources.clone(), latest.target.clone());
         let before =
-            Recollection::open(sources, target, line.into(), last.map_or(line.len(), |it| it + 1)).await?;
-        if before.version().is_none() {
-            self.warn(member, "nothing was voided, since no alert history from before that run is kept")
-                .await;
+            Recollection::open(sources, target, line.clone(), last.map_or(runs.len(), |it| it + 1)).await?;
+        if !before.has_every_seal().await? {
+            let warning = "nothing was voided, since the bank no longer keeps all that shows the peaks before that run; \
+                           end its alerts with `tribunal repair clear-alerts`";
+            self.warn(member, warning).await;
             return Ok(None);
         }
-        let (Past(before, facts), ..) = self.read_on(before.without(is_voided), at).await?;
-        // Only updates count. An alert repeats the peak that it broke, and a seal's fact may be of a voided table.
-        Ok(Some(Past(
-            before,
-            facts
-                .iter()
-                .filter(|it| matches!(it.event, Event::Seen(seen) if seen.is_update))
-                .copied()
-                .collect(),
-        )))
+        let (before, record) = (before.without(is_voided), self.leader.record());
+        let versions = record.serving.kept().chain(runs).filter(|it| is_voided(it.manifest.contents.run));
+        let versions = BTreeSet::from_iter(versions.map(|it| it.version));
+        let (journal, mut reading) = self.read_on(&before, head).await?;
+        let facts =
+            blocking(move || reading.peaks_through(&journal, through, |it| versions.contains(&it))).await;
+        Ok(Some(Reference { past: Past(before, facts.into()), later: Arc::default() }))
     }
 
     async fn orders(&self, doubted: &[String], clearance: Option<Clearance>) -> Arc<Orders> {
@@ -197,7 +250,7 @@ impl Attempt<'_> {
     async fn fold(
         &self,
         rows: Range<usize>,
-        (past, without): (&Past, Option<&Past>),
+        (past, reference): (&Past, Option<&Reference>),
         orders: &Arc<Orders>,
     ) -> Result<Option<FoldedShard>, RunError> {
         let with_facts = async |Past(checkpoint, facts): &Past| {
@@ -209,26 +262,31 @@ impl Attempt<'_> {
             Ok::<_, RunError>(blocking(move || carried.map(take_in)).await)
         };
         let Some(mut carried) = with_facts(past).await? else { return Ok(None) };
-        let (mut voided, orders) = (None, orders.clone());
-        if let Some((without, clearance)) = without.zip(orders.clearance.as_ref()) {
-            voided = with_facts(without).await?;
-            if voided.is_none() {
-                self.warn(
-                    clearance.member,
-                    "some peaks were not voided, since an older alert history is lost",
-                )
-                .await;
+        let (mut compared, orders) = (None, orders.clone());
+        if let Some((reference, clearance)) = reference.zip(orders.clearance.as_ref()) {
+            compared = with_facts(&reference.past).await?.map(|it| (it, reference.later.clone()));
+            if compared.is_none() {
+                let what = if clearance.voided_run.is_some() {
+                    "peaks were not voided"
+                } else {
+                    "alerts were not cleared"
+                };
+                self.warn(clearance.member, format!("some {what}, since an older alert history is lost"))
+                    .await;
             }
         }
         let (cleared, absent, history) = blocking(move || {
             let mut cleared = Vec::new();
             orders.doubted.iter().for_each(|member| carried.doubt(member));
-            match &orders.clearance {
-                Some(Clearance { member, voided_run: Some(_), .. }) => {
-                    voided.iter().for_each(|it| carried.void(*member, it))
+            match orders.clearance.as_ref().zip(compared) {
+                Some((Clearance { member, voided_run: Some(_), .. }, (without, _))) => {
+                    carried.void(*member, &without)
                 }
-                Some(Clearance { member, customers, withdrawals, .. }) => {
-                    cleared = carried.clear(*member, *withdrawals, |it| {
+                Some((Clearance { member, customers, withdrawals, .. }, (mut seen, later))) => {
+                    // A gate may reject every run that doubts everyone, so the same run must be able to clear that.
+                    orders.doubted.iter().for_each(|member| seen.doubt(member));
+                    seen.disregard(&later);
+                    cleared = carried.clear(*member, *withdrawals, &seen, |it| {
                         customers.is_empty() || orders.chosen.contains(&it)
                     });
                 }
@@ -250,11 +308,16 @@ impl Attempt<'_> {
         }))
     }
 
-    async fn warn_of_a_loss(&self, used: &Recollection, is_blind: bool) {
+    async fn warn_of_a_loss(&self, used: &Recollection, beyond: Beyond, is_blind: bool) {
         let outcome = match used.version() {
-            _ if used.is_latest() => return,
             _ if is_blind => {
                 "every customer has a `replay` on every member until `tribunal repair clear-alerts` ends it"
+                    .into()
+            }
+            _ if used.is_latest() => return,
+            _ if beyond == Beyond::Named => {
+                "replays are sought against the last one's seals and standing alerts, which a \
+                coordinator's disk had"
                     .into()
             }
             Some(older) => {
@@ -263,7 +326,12 @@ impl Attempt<'_> {
             None => "replays are sought against the versions that are kept, and the alerts that stood go on"
                 .into(),
         };
-        let warning = format!("its store has lost the served version's alert history, so {outcome}");
+        let lost = if beyond == Beyond::Nothing {
+            "the served version's alert history"
+        } else {
+            "versions that were served, and their alert history"
+        };
+        let warning = format!("its store has lost {lost}, so {outcome}");
         tracing::warn!(warning, "the alert history is lost");
         self.warn(self.charter().bank(), warning).await;
     }

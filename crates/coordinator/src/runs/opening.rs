@@ -190,9 +190,10 @@ pub async fn recall(leader: &Arc<Leader>, memories: Vec<Memory>) {
         draws::believed_notes(&leader.hub.secret, &notes),
     );
     notes.extend(leader.hub.spent.get().note);
+    let served = leader.hub.highest_floor.get();
     let recall = move |record: &mut Record| {
         record.reconcile_draws(&notes, has_heard_everyone);
-        record.numbered = record.numbered.max(spent);
+        record.recall_versions(spent, served);
     };
     let before = leader.record();
     let mut after = Record::clone(&before);

@@ -10,7 +10,7 @@ use charter::{MemberId, Row};
 
 use super::{
     History,
-    facts::{Customer, Event, Fact, Memory, Reason, UNKNOWN_PEAK, UNSEEN},
+    facts::{Customer, Event, Fact, Memory, Reason, Standing, UNKNOWN_PEAK, UNSEEN},
     own_head::Steps,
 };
 
@@ -40,6 +40,7 @@ impl Absent {
 }
 
 /// All that is remembered of the customers in one range of keys, which one shard of a roster covers.
+#[derive(Clone)]
 pub struct Carried {
     pub history: History,
     /// The customer in each of the shard's rows, in the order of their stable keys.
@@ -126,7 +127,7 @@ impl Carried {
             if has_a_replay && memory.replay.is_none() {
                 let is_known = threshold > 0 && memory.peak.saturating_sub(view) > threshold;
                 let peak = if is_known { memory.peak } else { UNKNOWN_PEAK };
-                memory.apply(Event::Raised { kind: super::Kind::Replay, view, peak });
+                memory.apply(Event::Raised { kind: super::Kind::Replay, view, peak, threshold });
             }
         });
         for Row(row) in Vec::from_iter(self.rows_of(customer)) {
@@ -141,12 +142,16 @@ impl Carried {
         // still served. The latest views are kept meanwhile, since a row that is only sent again does not repeat one.
         let notes = self.history.members.iter_mut().flat_map(|it| it.all.notes.values_mut());
         notes.chain(self.absent.values_mut()).for_each(|memory| memory.is_updated = false);
-        let first = facts.partition_point(|it| it.customer.stable < *self.keys.start());
-        let end = facts.partition_point(|it| it.customer.stable <= *self.keys.end());
-        facts[first..end]
+        self.among(facts)
             .iter()
             .for_each(|it| self.change(it.customer, it.member, |memory| memory.apply(it.event)));
         self.change_all(Memory::confirm_doubt);
+    }
+
+    /// The facts in this range of keys, out of some that are in the order of their keys.
+    fn among<'a>(&self, facts: &'a [Fact]) -> &'a [Fact] {
+        let first = facts.partition_point(|it| it.customer.stable < *self.keys.start());
+        &facts[first..facts.partition_point(|it| it.customer.stable <= *self.keys.end())]
     }
 
     fn change_all(&mut self, change: impl Fn(&mut Memory)) {
@@ -166,25 +171,36 @@ impl Carried {
         self.absent.iter_mut().filter(|it| it.0.1 == member).for_each(|(_, it)| *it = doubted(*it));
     }
 
-    /// For the chosen stable keys, ends the member's alerts or, with `withdrawals`, forgets its withdrawn records.
+    /// Leaves out the alerts that these `later` facts have raised anew. They are in the order of their keys.
+    pub fn disregard(&mut self, later: &[Fact]) {
+        for fact in self.among(later) {
+            if let Event::Raised { kind, .. } = fact.event {
+                self.change(fact.customer, fact.member, |memory| *memory.slot(kind) = None);
+            }
+        }
+    }
+
+    /// For the chosen stable keys, ends the member's alerts or, with `withdrawals`, accepts its withdrawn records. It
+    /// does so only for those that the operator has `seen`, which is this range as it was when the order was given.
     /// Returns the keys for which there was something to clear.
     pub fn clear(
         &mut self,
         member: MemberId,
         withdrawals: bool,
+        seen: &Self,
         is_chosen: impl Fn(u64) -> bool,
     ) -> Vec<u64> {
         let stable = |row: Row| self.customers[row.0 as usize].stable;
         let rows = match withdrawals {
-            true => self.history.clear_withdrawals(member, |row| is_chosen(stable(row))),
-            false => self.history.clear_alerts(member, |row| is_chosen(stable(row))),
+            true => self.history.clear_withdrawals(member, &seen.history, |row| is_chosen(stable(row))),
+            false => self.history.clear_alerts(member, &seen.history, |row| is_chosen(stable(row))),
         };
         let mut cleared = Vec::from_iter(rows.into_iter().map(stable));
         let chosen = |(customer, of): &(Customer, MemberId)| {
             *of == member && is_chosen(customer.stable) && !withdrawals
         };
-        for ((customer, _), memory) in self.absent.iter_mut().filter(|it| chosen(it.0)) {
-            cleared.extend(memory.end(Reason::Cleared, |_| true).then_some(customer.stable));
+        for (key, memory) in self.absent.iter_mut().filter(|it| chosen(it.0)) {
+            cleared.extend(seen.absent.get(key).is_some_and(|it| memory.clear(it)).then_some(key.0.stable));
         }
         cleared
     }
@@ -197,19 +213,22 @@ impl Carried {
         (past.troughs, past.threshold, past.fade) = (theirs.troughs.clone(), theirs.threshold, theirs.fade);
         // A peak that is unknown was set by no table.
         let lowered = |own: Steps, other: Steps| if own == UNKNOWN_PEAK { own } else { own.min(other) };
-        let end = |memory: &mut Memory| {
-            let (peak, view) = (memory.peak, memory.view);
-            let is_explained =
-                |name| peak.saturating_sub(if view == UNSEEN { name } else { view }) <= theirs.threshold;
-            memory.end(Reason::Voided, |it| it.kind == super::Kind::Replay && is_explained(it.name));
+        let void = |memory: &mut Memory, other: Steps| {
+            let (peak, view) = (lowered(memory.peak, other), memory.view);
+            let is_explained = |it: Standing| {
+                peak.saturating_sub(if view == UNSEEN { it.name } else { view })
+                    <= it.held_to(theirs.threshold)
+            };
+            if std::mem::replace(&mut memory.peak, peak) != peak {
+                memory.end(Reason::Voided, |it| it.kind == super::Kind::Replay && is_explained(it));
+            }
         };
         for (own, other) in [(&mut past.all, &theirs.all), (&mut past.of_seals, &theirs.of_seals)] {
+            own.change_notes(|row, memory| void(memory, other.peaks[row.0 as usize]));
             own.peaks.iter_mut().zip(&other.peaks).for_each(|(own, &other)| *own = lowered(*own, other));
-            own.change_notes(|_, memory| end(memory));
         }
         for (key, memory) in self.absent.iter_mut().filter(|it| it.0.1 == member) {
-            memory.peak = lowered(memory.peak, without.absent.get(key).map_or(UNSEEN, |it| it.peak));
-            end(memory);
+            void(memory, without.absent.get(key).map_or(UNSEEN, |it| it.peak));
         }
     }
 

@@ -40,6 +40,14 @@ pub enum Event {
         kind: Kind,
         view: Steps,
         peak: Steps,
+        /// See [`Standing::threshold`].
+        threshold: Steps,
+    },
+    /// Stands for a `Raised` whose peak may have been voided since. It starts a `replay` only if the view is a leap from
+    /// the peak that is left. Each reader works this out for itself, and it is in no journal.
+    Suspected {
+        view: Steps,
+        threshold: Steps,
     },
     /// Ends the alert of this kind and name. The `name` [`UNSEEN`] fits any alert of the kind.
     Ended {
@@ -99,6 +107,23 @@ pub struct Standing {
     pub name: Steps,
     /// How many versions have had it.
     pub versions: u16,
+    /// The threshold that a `replay` broke, so that its member cannot end it by lifting that. It is 0 for an `anomaly`,
+    /// and if it is not known.
+    pub threshold: Steps,
+}
+
+impl Standing {
+    /// A stored memory has 14 bits for a threshold. A lower one than was broken ends no alert sooner.
+    const MAX_THRESHOLD: Steps = (1 << 14) - 1;
+
+    /// The threshold that the alert is held to, given its member's `present` one.
+    pub(super) fn held_to(self, present: Steps) -> Steps {
+        if self.threshold == 0 { present } else { self.threshold.min(present) }
+    }
+
+    pub(super) fn with_threshold(self, threshold: Steps) -> Self {
+        Self { threshold: threshold.min(Self::MAX_THRESHOLD), ..self }
+    }
 }
 
 /// What the facts say of one member and one customer.
@@ -118,6 +143,8 @@ pub struct Memory {
     pub has_held: bool,
     /// Whether the member held a record of the customer in the latest view.
     pub holds: bool,
+    /// The bank has accepted that the member withdrew the record by an update, though the member's table still has it.
+    pub is_released: bool,
     /// An update has been served since the last run. The next table may lack it, so that table's row counts only
     /// once it is known to be served.
     pub is_updated: bool,
@@ -135,6 +162,7 @@ impl Memory {
         idle: 0,
         has_held: false,
         holds: false,
+        is_released: false,
         is_updated: false,
         is_doubted: false,
     };
@@ -145,22 +173,29 @@ impl Memory {
             Event::Seen(seen) => {
                 self.has_held |= seen.has_record;
                 self.peak = self.peak.saturating_sub(seen.drift);
-                // A member that does not know a new customer yet has no view to leap from.
-                if self.has_held || !seen.is_update {
+                if seen.has_record || !self.has_held && !seen.is_update {
+                    // An empty row is no view of the customer, so a record that comes back is no leap from it. But a
+                    // first record is compared with a sealed lack of one, since a liar could vouch for a stranger.
                     self.peak = self.peak.max(seen.view);
                 }
                 if seen.is_latest {
                     (self.view, self.holds) = (seen.view, seen.has_record);
+                    self.is_released &= !seen.has_record;
                 }
                 if seen.is_update {
                     (self.is_updated, self.towers, self.idle) = (true, seen.towers, 0);
                 }
             }
             Event::Withheld { .. } => (self.is_updated, self.idle) = (true, 0),
-            Event::Raised { kind, view, peak } => {
-                *self.slot(kind) = Some(Standing { kind, name: view, versions: 1 });
+            Event::Raised { kind, view, peak, threshold } => {
+                let alert = Standing { kind, name: view, versions: 1, threshold: 0 };
+                *self.slot(kind) = Some(alert.with_threshold(threshold));
                 (self.peak, self.accepted) = (self.peak.max(peak), UNSEEN);
             }
+            Event::Suspected { view, threshold } if self.peak.saturating_sub(view) > threshold => {
+                self.apply(Event::Raised { kind: Kind::Replay, view, peak: UNSEEN, threshold });
+            }
+            Event::Suspected { .. } => {}
             Event::Ended { kind, name, reason } => {
                 let ended = self.slot(kind).take_if(|it| it.name == name || name == UNSEEN);
                 let Some(ended) = ended.filter(|_| matches!(reason, Reason::Aged | Reason::Cleared)) else {
@@ -169,14 +204,15 @@ impl Memory {
                 let is_of_another_row = self.view == UNSEEN || ended.kind == Kind::Ranked && self.is_updated;
                 self.accepted = if is_of_another_row { ended.name } else { self.view };
                 if kind == Kind::Replay {
-                    self.peak = self.accepted;
+                    // Only the view that raised it has stood for a lifetime, so steps beyond that still add up.
+                    self.peak = self.accepted.max(if reason == Reason::Aged { ended.name } else { UNSEEN });
                 }
             }
             Event::Doubted => self.is_doubted = true,
         }
     }
 
-    fn slot(&mut self, kind: Kind) -> &mut Option<Standing> {
+    pub(super) fn slot(&mut self, kind: Kind) -> &mut Option<Standing> {
         if kind == Kind::Replay { &mut self.replay } else { &mut self.anomaly }
     }
 
@@ -194,7 +230,7 @@ impl Memory {
 
     /// Whether a checkpoint needs no more of it than the peak, and who has held a record.
     pub(super) fn is_plain(&self) -> bool {
-        !self.is_alerted() && self.accepted == UNSEEN && !self.is_updated
+        !self.is_alerted() && self.accepted == UNSEEN && !self.is_updated && !self.is_released
     }
 
     /// Ends the alerts that are chosen, and returns whether there were any.
@@ -203,11 +239,29 @@ impl Memory {
         chosen.map(|it| self.apply(Event::Ended { kind: it.kind, name: it.name, reason })).count() > 0
     }
 
+    /// Clears the alerts that stood when the operator had `seen` this memory, and accepts the view of that time. Returns
+    /// whether there were any.
+    pub(super) fn clear(&mut self, seen: &Self) -> bool {
+        let (latest, had_a_replay) = (std::mem::replace(&mut self.view, seen.view), self.replay.is_some());
+        let was_seen = |it: Standing| seen.alerts().any(|was| (was.kind, was.name) == (it.kind, it.name));
+        let has_cleared = self.end(Reason::Cleared, was_seen);
+        self.view = latest;
+        if had_a_replay && self.replay.is_none() && self.holds {
+            self.peak = self.peak.max(latest);
+        }
+        has_cleared
+    }
+
     /// Turns a doubt into a `replay` like any other. A run does so because its checkpoint is final, even if the lost
     /// facts turn up later.
     pub(super) fn confirm_doubt(&mut self) {
         if std::mem::take(&mut self.is_doubted) {
-            self.apply(Event::Raised { kind: Kind::Replay, view: self.view, peak: UNKNOWN_PEAK });
+            self.apply(Event::Raised {
+                kind: Kind::Replay,
+                view: self.view,
+                peak: UNKNOWN_PEAK,
+                threshold: 0,
+            });
             self.replay.iter_mut().for_each(|it| it.versions = 0);
         }
     }
@@ -219,8 +273,14 @@ impl Memory {
     }
 
     pub(super) fn write(&self, file: &mut Vec<u8>) {
-        let flags =
-            [self.has_held, self.holds, self.is_updated, self.replay.is_some(), self.anomaly.is_some()];
+        let flags = [
+            self.has_held,
+            self.holds,
+            self.is_updated,
+            self.replay.is_some(),
+            self.anomaly.is_some(),
+            self.is_released,
+        ];
         file.put_u8(bits(&flags));
         [self.peak, self.view, self.accepted].into_iter().for_each(|it| file.put_i16_le(it));
         for alert in [self.replay, self.anomaly] {
@@ -228,17 +288,19 @@ impl Memory {
             file.put_u16_le(alert.map_or(0, |it| it.versions));
         }
         let (kind, boundary) = self.anomaly.map_or(Kind::Ranked, |it| it.kind).numbers();
-        [kind.into(), boundary, self.towers, self.idle].into_iter().for_each(|it| file.put_u16_le(it));
+        let kind_and_threshold = u16::from(kind) | self.replay.map_or(0, |it| it.threshold as u16) << 2;
+        [kind_and_threshold, boundary, self.towers, self.idle].into_iter().for_each(|it| file.put_u16_le(it));
     }
 
     pub(super) fn read(mut bytes: &[u8]) -> Self {
-        let [has_held, holds, is_updated, has_replay, has_anomaly] = flags(bytes.get_u8());
+        let [has_held, holds, is_updated, has_replay, has_anomaly, is_released] = flags(bytes.get_u8());
         let [peak, view, accepted] = [(); 3].map(|()| bytes.get_i16_le());
         let [replay, anomaly] = [(); 2].map(|()| (bytes.get_i16_le(), bytes.get_u16_le()));
-        let [kind, boundary, towers, idle] = [(); 4].map(|()| bytes.get_u16_le());
-        let standing = |kind, (name, versions)| Standing { kind, name, versions };
-        let replay = has_replay.then(|| standing(Kind::Replay, replay));
-        let anomaly = has_anomaly.then(|| standing(Kind::of(kind as u8, boundary), anomaly));
+        let [kind_and_threshold, boundary, towers, idle] = [(); 4].map(|()| bytes.get_u16_le());
+        let standing = |kind, (name, versions)| Standing { kind, name, versions, threshold: 0 };
+        let (kind, threshold) = (Kind::of(kind_and_threshold as u8, boundary), kind_and_threshold >> 2);
+        let replay = has_replay.then(|| standing(Kind::Replay, replay).with_threshold(threshold as Steps));
+        let anomaly = has_anomaly.then(|| standing(kind, anomaly));
         Self {
             peak,
             view,
@@ -249,6 +311,7 @@ impl Memory {
             idle,
             has_held,
             holds,
+            is_released,
             is_updated,
             ..Self::NONE
         }
@@ -293,9 +356,13 @@ impl Fact {
                 (0, (flags, it.towers), [it.view, it.drift])
             }
             Event::Withheld { is_catching_up } => (1, (is_catching_up.into(), 0), [0; 2]),
-            Event::Raised { kind, view, peak } => (2, kind.numbers(), [view, peak]),
+            Event::Raised { kind: Kind::Replay, view, peak, threshold } => {
+                (2, (0, threshold as u16), [view, peak])
+            }
+            Event::Raised { kind, view, peak, .. } => (2, kind.numbers(), [view, peak]),
             Event::Ended { kind, name, reason } => (3, kind.numbers(), [name, reason as Steps]),
             Event::Doubted => (4, (0, 0), [0; 2]),
+            Event::Suspected { view, threshold } => (5, (0, 0), [view, threshold]),
         };
         self.customer.write(file);
         file.extend([self.member.0, tag, small]);
@@ -324,9 +391,13 @@ impl Fact {
                     drift,
                 }),
                 1 => Event::Withheld { is_catching_up: small != 0 },
-                2 => Event::Raised { kind, view, peak: second },
+                2 => {
+                    let threshold = if kind == Kind::Replay { number as Steps } else { 0 };
+                    Event::Raised { kind, view, peak: second, threshold }
+                }
                 3 => Event::Ended { kind, name: view, reason: *Self::REASONS.get(second as usize)? },
                 4 => Event::Doubted,
+                5 => Event::Suspected { view, threshold: second },
                 _ => return None,
             };
             Some(Self { customer, member: MemberId(member), event })

@@ -36,7 +36,7 @@ pub fn read(
         for (row, age) in list(&format!("{prefix}aged"), &format!("{prefix}ages"), 2)? {
             let (mut memory, versions, view) =
                 (Memory { view: age[1], ..memories.get(row) }, age[0] as u16, age[1]);
-            let standing = |kind| Some(Standing { kind, name: view, versions });
+            let standing = |kind| Some(Standing { kind, name: view, versions, threshold: 0 });
             // A stored age did not name its alert. A row that had both gets its `anomaly` back from the next run.
             match versions {
                 0 => memory.accepted = view,
@@ -51,7 +51,10 @@ pub fn read(
         let versions = memory.alerts().next().map_or(1, |it| it.versions);
         all.put(
             row,
-            Memory { anomaly: Some(Standing { kind: Kind::Disputed, name: view[0], versions }), ..memory },
+            Memory {
+                anomaly: Some(Standing { kind: Kind::Disputed, name: view[0], versions, threshold: 0 }),
+                ..memory
+            },
         );
     }
     // The alerts on these rows were those of a seal that their member withheld.

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 
 use super::{
     Records,
-    facts::{Memory, Reason, UNSEEN},
+    facts::{Memory, UNSEEN},
     former,
     own_head::Steps,
 };
@@ -83,8 +83,19 @@ impl Memories {
 
 impl MemberHistory {
     pub fn get(&self, row: Row) -> Memory {
-        let at = row.0 as usize;
-        Memory { has_held: self.records.holds(at) || self.withdrawn.holds(at), ..self.all.get(row) }
+        let (at, memory) = (row.0 as usize, self.all.get(row));
+        let holds = if memory.view == UNSEEN { self.records.holds(at) } else { memory.holds };
+        Memory { has_held: self.records.holds(at) || self.withdrawn.holds(at), holds, ..memory }
+    }
+
+    /// The records that the member is known to have held at any time.
+    pub fn held(&self) -> Records {
+        Records(self.records.0.iter().zip(&self.withdrawn.0).map(|(now, once)| now | once).collect())
+    }
+
+    /// The rows whose records the member has withdrawn, in its table or by update.
+    fn denied(&self) -> Records {
+        super::records::with_updates(self, &self.records, &self.held()).1
     }
 
     pub fn put(&mut self, row: Row, memory: Memory) {
@@ -119,25 +130,39 @@ impl History {
         self.first..self.first + self.members[0].all.peaks.len()
     }
 
-    /// Ends the member's `replay` and `anomaly` alerts on the rows that are chosen, and returns those that had one.
-    pub fn clear_alerts(&mut self, member: MemberId, is_chosen: impl Fn(Row) -> bool) -> Vec<Row> {
-        let (past, mut cleared) = (&mut self.members[member.index()], Vec::new());
-        let clear = |row, memory: &mut Memory| is_chosen(row) && memory.end(Reason::Cleared, |_| true);
-        past.of_seals.change_notes(|row, memory| _ = clear(row, memory));
-        past.all.change_notes(|row, memory| cleared.extend(clear(row, memory).then_some(row)));
+    /// On the rows that are chosen, ends the member's `replay` and `anomaly` alerts that also stood in the history that
+    /// the operator has `seen`. Returns the rows that had one.
+    pub fn clear_alerts(
+        &mut self,
+        member: MemberId,
+        seen: &Self,
+        is_chosen: impl Fn(Row) -> bool,
+    ) -> Vec<Row> {
+        let (past, seen, mut cleared) =
+            (&mut self.members[member.index()], &seen.members[member.index()], Vec::new());
+        past.of_seals.change_notes(|row, memory| _ = is_chosen(row) && memory.clear(&seen.of_seals.get(row)));
+        past.all.change_notes(|row, memory| {
+            cleared.extend((is_chosen(row) && memory.clear(&seen.all.get(row))).then_some(row));
+        });
         cleared
     }
 
-    /// Forgets that the member ever held the records that it has withdrawn, on the rows that are chosen.
-    /// Returns those that had one.
-    pub fn clear_withdrawals(&mut self, member: MemberId, is_chosen: impl Fn(Row) -> bool) -> Vec<Row> {
-        let past = &mut self.members[member.index()];
-        let (held, denied) = super::records::with_updates(past, &past.records);
-        let rows = (0..past.all.peaks.len()).filter(|&at| denied.holds(at) && !held.holds(at));
+    /// On the rows that are chosen, accepts the member's withdrawals that the operator has `seen`. Returns the rows that
+    /// had one.
+    pub fn clear_withdrawals(
+        &mut self,
+        member: MemberId,
+        seen: &Self,
+        is_chosen: impl Fn(Row) -> bool,
+    ) -> Vec<Row> {
+        let (past, seen) = (&mut self.members[member.index()], seen.members[member.index()].denied());
+        let denied = past.denied();
+        let rows = denied.rows().filter(|&at| at < past.all.peaks.len() && seen.holds(at));
         let rows = Vec::from_iter(rows.map(|at| Row(at as u32)).filter(|&row| is_chosen(row)));
-        for row in &rows {
+        for &row in &rows {
             past.withdrawn.set(row.0 as usize, false);
-            past.records.set(row.0 as usize, false);
+            // The next table may still have a record that an update has withdrawn.
+            past.all.notes.entry(row).and_modify(|it| it.is_released = it.is_updated);
         }
         rows
     }

@@ -9,12 +9,12 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use charter::{CursorSet, Digest, LogCursor, MemberId, MemberSet, Revision, RunId, Version};
+use charter::{CursorSet, Digest, LogCursor, MemberId, MemberSet, Publication, Revision, RunId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{
     Boundary,
-    facts::{Event, Fact, Seen},
+    facts::{Event, Fact, Kind, Seen},
 };
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -22,6 +22,9 @@ pub struct Batch {
     pub revision: Revision,
     /// Set if it only repeats the alerts that stand in this run's checkpoint, in case that is lost.
     pub copy_of: Option<RunId>,
+    /// With such a copy: that run's version. If the bank's record loses it too, this finds its seals on a disk.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub publication: Option<Publication>,
     pub version: Version,
     /// The members' names, in the order by which the facts' `MemberId`s count.
     pub members: Vec<String>,
@@ -64,6 +67,10 @@ pub struct Coverage {
     /// How much of each member's log has been examined, by the member's name.
     pub examined: BTreeMap<String, LogCursor>,
     pub boundaries: Vec<BrokenBoundary>,
+    /// If the run has voided a table: its member, and the version that was served meanwhile. That version went on
+    /// judging the member's rows by the voided peaks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub voided_under: Option<(String, Version)>,
 }
 
 impl Coverage {
@@ -96,7 +103,7 @@ impl Coverage {
     pub fn for_run(mut self, run: RunId, through: Revision, lifetime: u16) -> Self {
         self.boundaries.iter_mut().for_each(|it| it.runs = it.runs.saturating_add(1));
         self.boundaries.retain(|it| it.runs <= lifetime);
-        Self { run, through: Some(through), ..self }
+        Self { run, through: Some(through), voided_under: None, ..self }
     }
 }
 
@@ -201,8 +208,18 @@ impl Reading {
             self.coverage.boundaries.retain(|it| (&it.member, it.number) != (&broken.member, broken.number));
             self.coverage.boundaries.push(broken.clone());
         }
-        let reseated =
-            move |fact: &Fact| Some(Fact { member: (*places.get(fact.member.index())?)?, ..*fact });
+        let voided = self.coverage.voided_under.as_ref().filter(|it| batch.version <= it.1);
+        let voided = voided.and_then(|it| place(&it.0));
+        let reseated = move |fact: &Fact| {
+            let member = (*places.get(fact.member.index())?)?;
+            let event = match fact.event {
+                Event::Raised { kind: Kind::Replay, view, threshold, .. } if voided == Some(member) => {
+                    Event::Suspected { view, threshold }
+                }
+                event => event,
+            };
+            Some(Fact { member, event, ..*fact })
+        };
         batch.facts.iter().filter_map(reseated).flat_map(move |fact| {
             let may_hide = matches!(
                 fact.event,
@@ -216,9 +233,35 @@ impl Reading {
 
     /// Reads every fact up to this revision. They come sorted by customer, and each customer's in the journal's order.
     pub fn through(&mut self, journal: &Journal, revision: Revision) -> Vec<Fact> {
+        self.chosen_through(journal, revision, |_, _| true)
+    }
+
+    /// Like [`Self::through`], but only the facts that would have set peaks if some tables had never been sealed.
+    /// `is_voided` says which versions serve those.
+    pub fn peaks_through(
+        &mut self,
+        journal: &Journal,
+        revision: Revision,
+        is_voided: impl Fn(Version) -> bool,
+    ) -> Vec<Fact> {
+        self.chosen_through(journal, revision, |batch, event| match event {
+            // A checkpoint leaves out the sealed view of an updated customer, so only such a fact may have it.
+            Event::Seen(seen) => seen.is_update || !is_voided(batch.version),
+            Event::Doubted => true,
+            // An alert repeats the peak that it broke, which may be a voided table's.
+            _ => false,
+        })
+    }
+
+    fn chosen_through(
+        &mut self,
+        journal: &Journal,
+        revision: Revision,
+        is_chosen: impl Fn(&Batch, Event) -> bool,
+    ) -> Vec<Fact> {
         let mut facts = Vec::new();
         for (id, batch) in self.unread(journal).iter().filter(|it| it.0.revision <= revision) {
-            facts.extend(self.read(*id, batch));
+            facts.extend(self.read(*id, batch).filter(|it| is_chosen(batch, it.event)));
         }
         rayon::slice::ParallelSliceMut::par_sort_by_key(&mut facts[..], |it| it.customer.stable);
         facts

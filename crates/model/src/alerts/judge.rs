@@ -40,30 +40,35 @@ pub struct Thresholds {
 
 /// The facts that a row adds to a `memory`, in order: its `Seen`, and then any alerts that it raises or ends.
 pub fn judge(mut memory: Memory, row: &Evidence, thresholds: Thresholds) -> ArrayVec<Event, 3> {
-    let (Seen { view, is_latest, .. }, threshold) = (row.seen, thresholds.sealed);
-    let has_leapt_again = is_latest && memory.view != UNSEEN && memory.view.saturating_sub(view) > threshold;
+    let (Seen { view, is_latest, has_record, .. }, last_view) = (row.seen, memory.view);
+    let threshold = memory.replay.map_or(thresholds.sealed, |it| it.held_to(thresholds.sealed));
     memory.apply(Event::Seen(row.seen));
     let (fall, has_news) = (memory.peak.saturating_sub(view), row.has_news && is_latest);
-    let raised = |kind, peak| Event::Raised { kind, view, peak };
+    let leap = Event::Raised { kind: Kind::Replay, view, peak: memory.peak, threshold };
     let ended = |it: Standing, reason| Event::Ended { kind: it.kind, name: it.name, reason };
 
     let replay = match memory.replay {
-        None => (!row.is_excused && is_leap(fall, row.borne_out, thresholds.lifted))
-            .then(|| raised(Kind::Replay, memory.peak)),
+        // A rollback may serve an empty row from before the record existed. That is nothing that the member has done.
+        None if !has_record && !is_latest => None,
+        None => (!row.is_excused && is_leap(fall, row.borne_out, thresholds.lifted)).then_some(leap),
         Some(alert) if fall <= threshold => row.is_new.then(|| ended(alert, Reason::TakenBack)),
         Some(alert) if !is_leap(fall, row.borne_out, threshold) => {
             has_news.then(|| ended(alert, Reason::BorneOut))
         }
-        // A second leap raises the alert anew, so that a lie cannot ride on one that is about to age out.
-        Some(_) => has_leapt_again.then(|| raised(Kind::Replay, memory.peak)),
+        // A second leap raises the alert anew, so that a lie cannot ride on one that is about to age out. It counts from
+        // the view that raised the alert, so small steps add up, or from the last view if that was riskier.
+        Some(alert) => {
+            (is_latest && alert.name.max(last_view).saturating_sub(view) > threshold).then_some(leap)
+        }
     };
 
+    let threshold = thresholds.sealed;
     let is_accepted =
         memory.accepts(view, threshold) && replay.is_none_or(|it| matches!(it, Event::Ended { .. }));
     let anomaly = match (memory.anomaly, row.anomaly.filter(|_| !is_accepted)) {
         (standing, Some(kind)) => {
             let is_graver = |it: Standing| it.kind < kind && !matches!(it.kind, Kind::Outlying(_));
-            standing.is_none_or(is_graver).then(|| raised(kind, UNSEEN))
+            standing.is_none_or(is_graver).then_some(Event::Raised { kind, view, peak: UNSEEN, threshold: 0 })
         }
         (Some(alert), None) => {
             let is_disputed = is_still_disputed((view, row.others), alert.name, threshold);

@@ -10,20 +10,20 @@
 //! Falls, rises and so the threshold come from the member's own values. The other members' values can only
 //! excuse a leap, so the most that a liar can do to an honest member is to withhold an excuse.
 
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::cmp::Reverse;
 
 use charter::Row;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ByMember, Counts, Examined, Terms,
-    facts::{UNKNOWN_PEAK, UNSEEN},
+    ByMember, Counts, Examined, Records, Terms,
+    crowds::Crowds,
+    facts::{Memory, UNKNOWN_PEAK, UNSEEN},
     history::{MemberHistory, Memories},
     others_view,
     own_head::{Scale, Steps, deviations},
 };
-use crate::privacy::log_odds;
 
 /// The share of honest customers expected to have a leap at any one time, at all members together.
 const HONEST_SHARE: f64 = 0.006;
@@ -35,9 +35,6 @@ const CEILING: Distance = Distance { deviations: 1.5, log_odds: 0.5 };
 const CEILING_OVER_OTHERS: f32 = 1.5;
 /// At each version, peaks fade by this share of the threshold's height above the floor.
 const FADE: f32 = 0.03;
-/// Leaps count as a crowd once they cover more than this share of the roster.
-const CROWD_SHARE: f64 = 0.002;
-const RISKY_IN_A_CROWD: Steps = deviations(0.6);
 /// The share of the roster whose new leaps are kept in an overhaul.
 const OVERHAUL_SHARE: f64 = 0.004;
 
@@ -51,6 +48,11 @@ impl Distance {
     fn on(&self, scale: Scale) -> Steps {
         deviations(self.deviations).max(scale.steps(self.log_odds))
     }
+}
+
+/// How far peaks fade at each version under this threshold.
+fn fade_under(threshold: Steps, scale: Scale) -> Steps {
+    (FADE * f32::from(threshold - FLOOR.on(scale)).max(0.0)) as Steps
 }
 
 /// How far a view is known to have fallen. Only that can bear out another member's fall.
@@ -104,6 +106,8 @@ pub struct Leaps {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Limits {
     pub threshold: Steps,
+    /// As much of the `threshold` as the other members' data calls for too. Only that much can end a standing `replay`.
+    shared_threshold: Steps,
     pub may_be_overhauled: bool,
     pub crowds: Crowds,
     /// In an overhaul, the first of the new leaps that is excused.
@@ -113,8 +117,17 @@ pub struct Limits {
 /// A new leap's rank in an overhaul. Large falls for customers whom the others find risky come first. Ties go by row.
 pub type Rank = (Reverse<Steps>, usize);
 
-/// One shard's input: each member's examination, its memories after [`remember`], and the shard's first row.
-pub type Shard<'a> = (&'a [Examined], &'a [Memories], usize);
+/// One shard's input. Each list is by member.
+#[derive(Clone, Copy)]
+pub struct Shard<'a> {
+    pub members: &'a [Examined],
+    /// As [`Limits::remember`] has left them.
+    pub memories: &'a [Memories],
+    /// The records that the member once held, and that this table lacks.
+    pub withdrawn: &'a [Records],
+    /// The roster's row at which the shard begins.
+    pub first: usize,
+}
 
 impl Limits {
     pub fn of_all(rises: &[Rises], terms: Terms) -> Vec<Self> {
@@ -125,9 +138,11 @@ impl Limits {
             // Rises that an earlier table brought are no work of the new towers, so only new peaks show an overhaul.
             let moves_both_ways = rare.steps[at].min(rises.broad()) > rises.ceiling
                 && rare_among(&rises.new_peaks, rare.members) > rises.ceiling;
+            // Rises that are taken back become falls, so the threshold fades no faster than the peaks that they set.
+            let threshold = rare.steps[at].max(rises.faded_threshold).clamp(rises.floor, ceiling);
             Self {
-                // Rises that are taken back become falls, so the threshold fades no faster than the peaks that they set.
-                threshold: rare.steps[at].max(rises.faded_threshold).clamp(rises.floor, ceiling),
+                threshold,
+                shared_threshold: threshold.min(like_others),
                 may_be_overhauled: terms.new_towers && moves_both_ways,
                 crowds: Crowds::default(),
                 first_excused: None,
@@ -137,7 +152,11 @@ impl Limits {
     }
 
     /// Counts one member's leaps in a shard by view and peak, for [`Crowds::among`].
-    pub(super) fn leaps_by_place(&self, (members, history, _): Shard, at: usize) -> Counts<(Steps, Steps)> {
+    pub(super) fn leaps_by_place(
+        &self,
+        Shard { members, memories: history, .. }: Shard,
+        at: usize,
+    ) -> Counts<(Steps, Steps)> {
         let rows = leaps_of(members, history, at, self.threshold).into_iter();
         Counts::of(rows.map(|row| (members[at].views[row], history[at].peaks[row])).collect())
     }
@@ -145,50 +164,73 @@ impl Limits {
     /// Ranks one member's leaps in a shard that have no alert yet, for [`first_excused`].
     pub fn new_leaps(&self, shard: Shard, at: usize, terms: Terms) -> Vec<Rank> {
         let rows = if self.may_be_overhauled { self.outside_crowds(shard, at, terms) } else { Vec::new() };
-        let new = rows.into_par_iter().filter(|&row| !shard.1[at].is_alerted(row));
+        let new = rows.into_par_iter().filter(|&row| !shard.memories[at].is_alerted(row));
         new.map(|row| rank(shard, at, row)).collect()
     }
 
-    fn outside_crowds(&self, (members, history, _): Shard, at: usize, terms: Terms) -> Vec<usize> {
-        let (mut rows, past) = (leaps_of(members, history, at, self.threshold), &history[at]);
-        rows.retain(|&row| {
-            past.is_alerted(row) || !self.crowds.excuse(row, members, (at, past), terms.cutoff)
-        });
-        rows
+    fn outside_crowds(&self, shard: Shard, at: usize, terms: Terms) -> Vec<usize> {
+        let rows = leaps_of(shard.members, shard.memories, at, self.threshold).into_par_iter();
+        let counts = |&row: &usize| {
+            shard.memories[at].is_alerted(row) || !self.crowds.excuse(shard, at, row, terms.cutoff)
+        };
+        rows.filter(counts).collect()
     }
 }
 
 /// Each member's leaps in a shard that nothing excuses.
-pub fn find(shard @ (_, history, _): Shard, limits: &[Limits], terms: Terms) -> Vec<Leaps> {
+pub fn find(shard: Shard, limits: &[Limits], terms: Terms) -> Vec<Leaps> {
     let of_member = |(at, limits): (usize, &Limits)| {
         let mut rows = limits.outside_crowds(shard, at, terms);
         let before = rows.len();
         if let Some(excused) = limits.first_excused {
-            rows.retain(|&row| history[at].is_alerted(row) || rank(shard, at, row) < excused);
+            rows.retain(|&row| shard.memories[at].is_alerted(row) || rank(shard, at, row) < excused);
         }
         Leaps { excused: before - rows.len(), rows }
     };
     limits.iter().enumerate().map(of_member).collect()
 }
 
-/// Takes one member's memories into a new version: its alerts age, its peaks fade, and its sealed views set new ones.
-pub fn remember(views: &[Steps], memories: &mut Memories, fade: Steps, terms: Terms) {
-    memories.change_notes(|_, memory| memory.age(terms.lifetime));
-    let faded = |peak: Steps| if peak == UNKNOWN_PEAK { peak } else { peak.saturating_sub(fade) };
-    let updated = memories.notes.iter().filter(|it| it.1.is_updated).map(|it| it.0.0 as usize);
-    let unserved = Vec::from_iter(updated.map(|row| (row, faded(memories.peaks[row]))));
-    memories.peaks.iter_mut().zip(views).for_each(|(peak, &view)| *peak = faded(*peak).max(view));
-    unserved.into_iter().for_each(|(row, peak)| memories.peaks[row] = peak);
-}
-
 impl Limits {
+    /// Takes some of a member's `past` memories into a new version: its alerts age, its peaks fade, and its sealed views
+    /// set new ones, unless their records are `withdrawn`.
+    pub(super) fn remember(
+        &self,
+        (member, withdrawn): (&Examined, &Records),
+        memories: &mut Memories,
+        past: &MemberHistory,
+        terms: Terms,
+    ) {
+        let faded = |peak: Steps, fade| if peak == UNKNOWN_PEAK { peak } else { peak.saturating_sub(fade) };
+        memories.change_notes(|_, memory| {
+            memory.age(terms.lifetime);
+            // Honest rows drift further as the nights pass, so early alerts would pile up if none were ever eased. But
+            // it takes the other members' data to do so, since a member could make its own say anything.
+            memory.replay = memory.replay.map(|it| {
+                let broken = if it.threshold == 0 { past.threshold } else { it.threshold };
+                it.with_threshold(broken.max(self.shared_threshold).max(FLOOR.on(member.scale)))
+            });
+        });
+        let of_note = |(&Row(row), memory): (&Row, &Memory)| {
+            let row = row as usize;
+            let fade =
+                memory.replay.map_or(past.fade, |it| past.fade.min(fade_under(it.threshold, member.scale)));
+            let is_served = !memory.is_updated && !withdrawn.holds(row);
+            (row, faded(memories.peaks[row], fade).max(if is_served { member.views[row] } else { UNSEEN }))
+        };
+        let noted = Vec::from_iter(memories.notes.iter().map(of_note));
+        for (row, (peak, &view)) in memories.peaks.iter_mut().zip(&member.views).enumerate() {
+            *peak = faded(*peak, past.fade).max(if withdrawn.holds(row) { UNSEEN } else { view });
+        }
+        noted.into_iter().for_each(|(row, peak)| memories.peaks[row] = peak);
+    }
+
     /// Readies a member's history for the next version. After an overhaul its peaks start again from today's views,
     /// except for customers who have a `replay` or have `leapt`. That has the leaps of `of_seals`, and then of `all`.
     pub(super) fn close(&self, member: &Examined, past: &mut MemberHistory, leapt: [&Leaps; 2]) {
         let troughs = past.troughs.iter_mut().zip(&member.views);
         troughs.for_each(|(trough, &view)| *trough = trough.saturating_add(past.fade).min(view));
         past.threshold = self.threshold;
-        past.fade = (FADE * f32::from(self.threshold - FLOOR.on(member.scale))) as Steps;
+        past.fade = fade_under(self.threshold, member.scale);
         if self.first_excused.is_none() {
             return;
         }
@@ -287,55 +329,7 @@ pub fn keep_foremost(new_leaps: &mut Vec<Rank>, rows: usize) {
     }
 }
 
-fn rank((members, history, first): Shard, member: usize, row: usize) -> Rank {
+fn rank(Shard { members, memories: history, first, .. }: Shard, member: usize, row: usize) -> Rank {
     let fall = history[member].peaks[row].saturating_sub(members[member].views[row]);
     (Reverse(fall.saturating_add(others_view(members, member, row))), first + row)
-}
-
-/// Customers with much the same columns, such as all whom a member does not know, move together when the
-/// weights change, and no rise mirrors them. A liar could imitate such a crowd, so only those in it who
-/// have little to gain from a lie are excused, and no alert that has been raised ends in this way.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Crowds {
-    many_leap: bool,
-    /// The view and the peak of each crowd of identical customers.
-    identical: BTreeSet<(Steps, Steps)>,
-}
-
-impl Crowds {
-    /// Finds the crowds in a roster of so many `rows`, given its `leaps` counted by view and peak.
-    pub(super) fn among(leaps: &Counts<(Steps, Steps)>, rows: usize) -> Self {
-        let are_many = |count: usize| count as f64 > CROWD_SHARE * rows as f64;
-        let mut identical = BTreeSet::new();
-        for arrivals in Vec::from_iter(leaps.iter()).chunk_by(|(a, _), (b, _)| a.0 == b.0) {
-            let all: usize = arrivals.iter().map(|&(_, count)| count).sum();
-            // Identical customers start from one peak, where the victims of a replay start from many.
-            let crowds = arrivals.iter().filter(|&&(_, count)| are_many(count) && 2 * count > all);
-            identical.extend(crowds.map(|&(place, _)| place));
-        }
-        Self { many_leap: are_many(leaps.rows()), identical }
-    }
-
-    fn excuse(
-        &self,
-        row: usize,
-        members: &[Examined],
-        (member, past): (usize, &Memories),
-        cutoff: f64,
-    ) -> bool {
-        let (Examined { views, scale, base_log_odds, .. }, peak) = (&members[member], past.peaks[row]);
-        // Even without the leap, this customer would be safer than average, and that is enough for approval.
-        let is_safe_anyway = || {
-            let others = (0..members.len()).filter(|&at| at != member);
-            let mut others: Vec<_> =
-                others.map(|at| members[at].scale.log_odds(members[at].views[row])).collect();
-            // Each of the others counts as their median, which a liar cannot move beyond the honest opinions.
-            others.sort_unstable_by(f32::total_cmp);
-            let median = others[(others.len() - 1) / 2].midpoint(others[others.len() / 2]);
-            *base_log_odds < log_odds(cutoff) && scale.log_odds(peak) + others.len() as f32 * median < 0.0
-        };
-        self.many_leap && is_safe_anyway()
-            || self.identical.contains(&(views[row], peak))
-                && others_view(members, member, row) <= RISKY_IN_A_CROWD
-    }
 }

@@ -7,7 +7,7 @@
 //!
 //! | alert | raised when | module |
 //! |---|---|---|
-//! | `replay` | a member's view of a customer has leapt towards approval, and the others' have not | `leaps` |
+//! | `replay` | a member's view of a customer has leapt towards approval, and the others' have not | `leaps`, `crowds` |
 //! | `anomaly` | the others find a member's safest customers risky | `favourites` |
 //! | `anomaly` | an embedding is far from all the member's others | `spread` |
 //! | `no_record` | too few members know the customer; it names those that used to | `records` |
@@ -19,6 +19,7 @@
 
 mod bitmap;
 mod carry;
+mod crowds;
 mod facts;
 mod favourites;
 mod former;
@@ -51,7 +52,7 @@ pub use self::{
     watch::{Arrival, Change, Customers, Watch, WatchBuilder, WatchPart, Watched},
 };
 pub(crate) use self::{own_head::OwnHead, records::RecordRule};
-use crate::Layout;
+use crate::{Heads, Layout};
 
 /// Why one customer's application must be referred, whatever the panels say.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -108,32 +109,31 @@ impl Alerts {
 pub struct Examined {
     views: Vec<Steps>,
     scale: Scale,
-    /// The log-odds of default among all customers.
-    base_log_odds: f32,
+    heads: Heads,
+    embeddings: Vec<u8>,
     records: Records,
     record_rule: RecordRule,
     boundary: Boundary,
     outliers: Vec<Row>,
-    /// The numbered boundaries that standing alerts have broken, and the embeddings to test against them.
-    broken: (Vec<(u16, Boundary)>, Vec<u8>),
+    /// The numbered boundaries that standing alerts have broken.
+    broken: Vec<(u16, Boundary)>,
 }
 
 impl Examined {
     pub(crate) fn new(
-        layout: &Layout,
-        own_head: &OwnHead,
-        base_log_odds: f32,
+        heads: &Heads,
         member: MemberId,
         embeddings: &[u8],
         records: Records,
         boundary: Boundary,
     ) -> Self {
         Self {
-            views: own_head.views(layout, member, embeddings),
-            scale: own_head.scale,
-            base_log_odds,
+            views: heads.views(member, embeddings),
+            scale: heads.own_head(member).scale,
+            heads: heads.clone(),
+            embeddings: embeddings.into(),
             records,
-            record_rule: layout.record_rule(),
+            record_rule: heads.layout().record_rule(),
             outliers: Vec::new(),
             broken: <_>::default(),
             boundary,
@@ -142,27 +142,30 @@ impl Examined {
 
     /// Finds the outlying embeddings. That takes longer than the views, and only [`Rules::raise`] needs it.
     #[must_use]
-    pub fn with_outliers(self, embeddings: &[u8]) -> Self {
-        let outliers = self.boundary.outliers(embeddings).into_iter().map(|row| Row(row as u32)).collect();
+    pub fn with_outliers(self) -> Self {
+        let outliers =
+            self.boundary.outliers(&self.embeddings).into_iter().map(|row| Row(row as u32)).collect();
         Self { outliers, ..self }
     }
 
     /// Lets a sealed row end an `anomaly` that broke one of these boundaries. Only [`Rules::raise`] needs them.
     #[must_use]
-    pub fn held_to(self, boundaries: Vec<(u16, Boundary)>, embeddings: &[u8]) -> Self {
-        let embeddings = if boundaries.is_empty() { Vec::new() } else { embeddings.into() };
-        Self { broken: (boundaries, embeddings), ..self }
+    pub fn held_to(self, broken: Vec<(u16, Boundary)>) -> Self {
+        Self { broken, ..self }
     }
 
     pub fn boundary(&self) -> &Boundary {
         &self.boundary
     }
 
+    fn embedding(&self, row: usize) -> &[u8] {
+        let width = self.embeddings.len() / self.views.len();
+        &self.embeddings[row * width..][..width]
+    }
+
     fn passes(&self, row: Row, number: u16) -> bool {
-        let ((boundaries, embeddings), rows) = (&self.broken, self.views.len());
-        let embedding =
-            || &embeddings[row.0 as usize * (embeddings.len() / rows)..][..embeddings.len() / rows];
-        boundaries.iter().any(|(of, boundary)| *of == number && boundary.outliers(embedding()).is_empty())
+        let embedding = self.embedding(row.0 as usize);
+        self.broken.iter().any(|(of, boundary)| *of == number && boundary.outliers(embedding).is_empty())
     }
 }
 
@@ -178,7 +181,7 @@ pub struct Terms {
 }
 
 impl Terms {
-    pub fn new(charter: &Charter, heads: &crate::Heads, new_towers: bool) -> Self {
+    pub fn new(charter: &Charter, heads: &Heads, new_towers: bool) -> Self {
         Self { cutoff: heads.strictest_cutoff(charter), lifetime: charter.policy.alert_versions, new_towers }
     }
 }

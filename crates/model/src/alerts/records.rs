@@ -3,7 +3,7 @@
 //! A member can force referrals by denying the records that it holds. So the bank remembers each record that
 //! a member has *withdrawn*, for as long as it stays away, and small denials add up from night to night.
 
-use charter::{Charter, MAX_MEMBERS, MemberId, MemberSet, TopLayer};
+use charter::{Charter, MAX_MEMBERS, MemberId, MemberSet, Row, TopLayer};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -78,15 +78,29 @@ impl Denials {
     }
 }
 
+/// For each member, the records that it once held and that its new table lacks.
+pub fn withdrawn(members: &[Examined], history: &History) -> Vec<Records> {
+    let of_member = |(member, past): (&Examined, &MemberHistory)| {
+        Records(past.held().0.iter().zip(&member.records.0).map(|(held, now)| held & !now).collect())
+    };
+    members.iter().zip(&history.members).map(of_member).collect()
+}
+
 /// Compares each member's records with the checkpoint's, and raises `no_record`.
 pub fn compare(members: &[Examined], history: &mut History) -> (Vec<Alerts>, Vec<Denials>) {
     let (mut held, mut denied, mut by_update) = (Vec::new(), Vec::new(), Vec::new());
-    for (member, past) in members.iter().zip(&mut history.members) {
+    for ((member, withdrawn), past) in
+        members.iter().zip(withdrawn(members, history)).zip(&mut history.members)
+    {
+        let ever_held = past.held();
         let before = std::mem::replace(&mut past.records, member.records.clone());
-        for ((withdrawn, before), now) in past.withdrawn.0.iter_mut().zip(&before.0).zip(&member.records.0) {
-            *withdrawn = (*withdrawn | before) & !now;
+        past.withdrawn = withdrawn;
+        // Once the table has caught up with a withdrawal that the bank has accepted, the record is forgotten.
+        for (row, note) in past.all.notes.iter_mut().filter(|it| it.1.is_released) {
+            past.withdrawn.set(row.0 as usize, false);
+            note.is_released = member.records.holds(row.0 as usize);
         }
-        let (holds, denies) = with_updates(past, &before);
+        let (holds, denies) = with_updates(past, &before, &ever_held);
         by_update.push(updates(past).any(|(row, holds)| !holds && denies.holds(row)));
         held.push(holds);
         denied.push(denies);
@@ -124,11 +138,19 @@ fn updates(past: &MemberHistory) -> impl Iterator<Item = (usize, bool)> {
 
 /// The records that a member holds, and those that it has withdrawn, once its updates count. Otherwise it could keep
 /// them all in its table, and withdraw them again after each run. An update of a record that was sealed `before` says
-/// nothing new, so a table may still withdraw that.
-pub(super) fn with_updates(past: &MemberHistory, before: &Records) -> (Records, Records) {
+/// nothing new, so a table may still withdraw that. Nor does an empty row for a customer who was not `ever_held`, which is
+/// how a member answers for one whom the bank has just added.
+pub(super) fn with_updates(
+    past: &MemberHistory,
+    before: &Records,
+    ever_held: &Records,
+) -> (Records, Records) {
     let (mut held, mut denied) = (past.records.clone(), past.withdrawn.clone());
-    for (row, holds) in updates(past).filter(|&(row, holds)| !holds || !before.holds(row)) {
-        denied.set(row, !holds && (held.holds(row) || denied.holds(row)));
+    let is_news =
+        |&(row, holds): &(usize, bool)| if holds { !before.holds(row) } else { ever_held.holds(row) };
+    for (row, holds) in updates(past).filter(is_news) {
+        let is_released = past.all.get(Row(row as u32)).is_released;
+        denied.set(row, !holds && !is_released && (held.holds(row) || denied.holds(row)));
         held.set(row, holds);
     }
     (held, denied)

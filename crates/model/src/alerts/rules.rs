@@ -10,12 +10,13 @@ use charter::{MemberId, MemberSet, Row};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Alerts, Counts, Examined, History, Raised, Steps, Terms, Warning,
+    Alerts, Counts, Examined, History, Raised, Records, Steps, Terms, Warning,
+    crowds::Crowds,
     facts::{Event, Kind, Memory, Seen, UNSEEN},
     favourites::{Disputes, Favourites},
     history::{Memories, TROUGH_ROWS},
     judge::{Evidence, Thresholds, judge},
-    leaps::{self, Crowds, Leaps, Limits, Rank, Rises, Shard},
+    leaps::{self, Leaps, Limits, Rank, Rises, Shard},
     others_view,
     records::{self, Denials},
 };
@@ -83,9 +84,12 @@ impl Rules {
 
     /// One shard's part in the next pass, given each member's examination in order, and the latest checkpoint.
     pub fn survey(&self, members: &[Examined], history: &History) -> Survey {
+        let withdrawn = records::withdrawn(members, history);
         let sealed = history.members.iter().filter(|_| !matches!(self.next, Some(Pass::Rises)));
-        let sealed = self.remembered(members, sealed.map(|it| (it.of_seals.clone(), it.fade)));
-        let (mut survey, shard) = (Survey::default(), (members, &sealed[..], history.first));
+        let sealed =
+            self.remembered((members, &withdrawn), history, sealed.map(|it| it.of_seals.clone()).collect());
+        let shard = Shard { members, memories: &sealed, withdrawn: &withdrawn, first: history.first };
+        let mut survey = Survey::default();
         for (at, (member, past)) in members.iter().zip(&history.members).enumerate() {
             match self.next {
                 Some(Pass::Rises) => survey.rises.push(Rises::of(member, past)),
@@ -141,15 +145,21 @@ impl Rules {
     /// If there are rows left to survey.
     pub fn raise(&self, members: &[Examined], history: &mut History) -> (Vec<Alerts>, Tally) {
         assert!(self.next.is_none(), "the rules are incomplete");
+        let withdrawn = records::withdrawn(members, history);
         let (mut alerts, denials) = records::compare(members, history);
         let take = |memories: &mut Memories| Memories {
             peaks: std::mem::take(&mut memories.peaks),
             notes: std::mem::take(&mut memories.notes),
         };
-        let sealed =
-            self.remembered(members, history.members.iter_mut().map(|it| (take(&mut it.of_seals), it.fade)));
-        let all = self.remembered(members, history.members.iter_mut().map(|it| (take(&mut it.all), it.fade)));
-        let shards = [&sealed, &all].map(|it| (members, &it[..], history.first));
+        let (sealed, all) =
+            history.members.iter_mut().map(|it| (take(&mut it.of_seals), take(&mut it.all))).unzip();
+        let [sealed, all] = [sealed, all].map(|it| self.remembered((members, &withdrawn), history, it));
+        let shards = [&sealed, &all].map(|memories| Shard {
+            members,
+            memories,
+            withdrawn: &withdrawn,
+            first: history.first,
+        });
         let leaps = shards.map(|shard| leaps::find(shard, &self.limits, self.terms));
         let mut verdicts = Vec::new();
         for (at, member) in members.iter().enumerate() {
@@ -174,23 +184,28 @@ impl Rules {
         (alerts, Tally { denials, excused: leaps[1].iter().map(|it| it.excused).collect() })
     }
 
-    /// Applies [`leaps::remember`] to each member's memories, which `pasts` gives with that member's fade.
+    /// Applies [`Limits::remember`] to each member's `memories`, which are from this `history`.
     fn remembered(
         &self,
-        members: &[Examined],
-        pasts: impl Iterator<Item = (Memories, Steps)>,
+        (members, withdrawn): (&[Examined], &[Records]),
+        history: &History,
+        mut memories: Vec<Memories>,
     ) -> Vec<Memories> {
-        let remember = |(member, (mut memories, fade)): (&Examined, _)| {
-            leaps::remember(&member.views, &mut memories, fade, self.terms);
-            memories
-        };
-        members.iter().zip(pasts).map(remember).collect()
+        for (at, memories) in memories.iter_mut().enumerate() {
+            self.limits[at].remember(
+                (&members[at], &withdrawn[at]),
+                memories,
+                &history.members[at],
+                self.terms,
+            );
+        }
+        memories
     }
 
     /// Judges each of one member's rows that a test has found, or of which more is remembered than a peak.
     fn judge_seals(
         &self,
-        (members, history, _): Shard,
+        Shard { members, memories: history, withdrawn, .. }: Shard,
         at: usize,
         leaps: &Leaps,
         anomalies: &BTreeSet<Row>,
@@ -198,7 +213,8 @@ impl Rules {
         let (member, threshold) = (&members[at], self.limits[at].threshold);
         let found = leaps.rows.iter().map(|&row| Row(row as u32)).chain(anomalies.iter().copied());
         let verdict = |row: Row| {
-            let (memory, index) = (history[at].get(row), row.0 as usize);
+            let index = row.0 as usize;
+            let memory = Memory { has_held: withdrawn[at].holds(index), ..history[at].get(row) };
             let (view, has_record) = (member.views[index], member.records.holds(index));
             let evidence = Evidence {
                 seen: Seen { view, has_record, is_latest: true, ..Seen::default() },

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, mem, sync::Arc};
 
 use arrayvec::ArrayVec;
 use bytes::Bytes;
-use charter::{MAX_MEMBERS, MemberId, MemberSet, Revision, Row, Version};
+use charter::{MAX_MEMBERS, MemberId, MemberSet, Publication, Revision, Row, Version};
 use foldhash::HashMap;
 use rayon::prelude::*;
 
@@ -72,12 +72,10 @@ pub struct Watch {
 }
 
 struct Member {
-    /// The records that the member has sealed in this version. `held` adds all that it is known to have held before.
-    records: Records,
-    held: Records,
-    /// The checkpoint's memories that say more than a peak, in the order of the rows.
-    notes: Notes,
-    /// The rows that are in `notes`. Most are not, and this spares them a search.
+    base: Base,
+    /// So many of this version's rows are leaps from the latest run's peaks that that run's table must have been broken.
+    has_a_flood: bool,
+    /// The rows that are in the base's `notes`. Most are not, and this spares them a search.
     noted: Records,
     /// The memories that the journal has changed.
     memories: ShardedMap<Customer, Memory>,
@@ -90,6 +88,20 @@ struct Member {
     has_recorded_its_boundary: bool,
     threshold: Threshold,
     safest: Safest,
+}
+
+/// What the version's seal and the latest checkpoint say of one member's rows.
+#[derive(Clone)]
+struct Base {
+    /// The records that the member has sealed in this version.
+    records: Records,
+    /// Those that it has sealed in the latest run, and those that it is known to have held at any time.
+    latest_records: Records,
+    held: Records,
+    /// The rows whose peaks are no higher than when this version's own run judged them.
+    settled: Records,
+    /// The checkpoint's memories that say more than a peak, in the order of the rows.
+    notes: Vec<(Row, Memory)>,
 }
 
 /// The row that a member has sent in place of the sealed one.
@@ -105,7 +117,7 @@ struct Sent {
     passes: bool,
     /// See [`Evidence::is_new`]. It is cleared once the row has been judged.
     is_new: bool,
-    /// Some update was safer than the sealed row, or much riskier. Any excuse that the run gave the seal is then lost.
+    /// Some updated record was safer than the sealed row, or much riskier. Any excuse that the run gave the seal is then lost.
     has_departed: bool,
 }
 
@@ -145,15 +157,13 @@ pub struct WatchPart {
     pub table: Vec<u8>,
     history: History,
     records: Vec<Records>,
+    settled: Vec<Records>,
     views: Vec<Counts<Steps>>,
 }
 
-type Notes = Vec<(Row, Memory)>;
-
 /// Makes a [`Watch`] from a version's shards, in order.
 pub struct WatchBuilder {
-    /// For each member, the `records`, `held` and `notes` of its [`Member`].
-    members: Vec<(Records, Records, Notes)>,
+    members: Vec<Base>,
     views: Vec<Counts<Steps>>,
     thresholds: Vec<Steps>,
     rows: usize,
@@ -163,6 +173,8 @@ pub struct WatchBuilder {
 const ROWS_IN_A_SHARE: usize = 4096;
 /// The journal's small batches are applied together, up to about this many facts.
 const FACTS_AT_ONCE: usize = 1 << 18;
+/// A rollback shows none of a member's leaps if they cover more than this share of the roster, and more than this count.
+const FLOOD: (f64, usize) = (0.02, 100);
 const MARKS_BYTES: usize = 2 * size_of::<Steps>();
 
 impl WatchPart {
@@ -192,16 +204,24 @@ impl WatchPart {
             }
             table.extend(alerts(row));
         }
+        let settled = |(at, views): (usize, &Vec<Steps>)| {
+            let peak = |history: &History, row: usize| history.members[at].all.peaks[row];
+            Records::from_fn(rows, |row| {
+                own.is_some_and(|own| peak(&latest, row) <= peak(own, row).max(views[row]))
+            })
+        };
+        let settled = views.iter().enumerate().map(settled).collect();
         let (records, views) =
             (layout.members().iter().map(records), views.iter().map(|it| Counts::of_views(it)));
-        Self { table, history: latest, records: records.collect(), views: views.collect() }
+        Self { table, history: latest, records: records.collect(), settled, views: views.collect() }
     }
 }
 
 impl WatchBuilder {
     /// A builder for a roster of so many `rows`.
     pub fn new(members: usize, rows: usize) -> Self {
-        let member = (Records::none(rows), Records::none(rows), Vec::new());
+        let [records, latest_records, held, settled] = [rows; 4].map(Records::none);
+        let member = Base { records, latest_records, held, settled, notes: Vec::new() };
         Self {
             members: vec![member; members],
             views: vec![Counts::default(); members],
@@ -217,9 +237,11 @@ impl WatchBuilder {
         for (at, ((past, sealed), views)) in
             part.history.members.iter().zip(part.records).zip(part.views).enumerate()
         {
-            let (records, held, notes) = &mut self.members[at];
+            let Base { records, latest_records, held, settled, notes } = &mut self.members[at];
             records.place(rows.clone(), &sealed.0);
-            [&sealed, &past.records, &past.withdrawn].iter().for_each(|it| held.place(rows.clone(), &it.0));
+            latest_records.place(rows.clone(), &past.records.0);
+            held.place(rows.clone(), &past.held().0);
+            settled.place(rows.clone(), &part.settled[at].0);
             notes.extend(past.all.notes.iter().map(|(row, &note)| (Row(rows.start as u32 + row.0), note)));
             self.thresholds[at] = self.thresholds[at].max(past.threshold);
             self.views[at].add(views);
@@ -236,14 +258,13 @@ impl WatchBuilder {
         (absent, checkpoint): (Absent, Coverage),
     ) -> Watch {
         let (count, everyone) = (self.views.len(), heads.layout().members());
-        let member = |(id, (records, held, notes)): (MemberId, (_, _, Notes))| Member {
-            records,
-            held,
-            noted: notes.iter().fold(Records::none(self.rows), |mut noted, (row, _)| {
+        let member = |(id, base): (MemberId, Base)| Member {
+            has_a_flood: false,
+            noted: base.notes.iter().fold(Records::none(self.rows), |mut noted, (row, _)| {
                 noted.set(row.0 as usize, true);
                 noted
             }),
-            notes,
+            base,
             memories: ShardedMap::default(),
             sent: ShardedMap::default(),
             withheld: BTreeSet::new(),
@@ -259,7 +280,7 @@ impl WatchBuilder {
             safest: Safest::among(&self.views[id.index()], count),
         };
         let members = Vec::from_iter(everyone.iter().zip(self.members).map(member));
-        let notes = members.iter().flat_map(|it| &it.notes);
+        let notes = members.iter().flat_map(|it| &it.base.notes);
         let mut due = RowSet::default();
         due.extend(notes.filter(|(_, it)| it.is_updated || of.is_rollback && it.is_alerted()).map(|it| it.0));
         let (added, places, shown) = Default::default();
@@ -280,11 +301,9 @@ impl WatchBuilder {
             behind: everyone,
             catching_up: everyone,
         };
-        let has_a_replay =
-            |row: &Row| watch.sealed(MemberId(0), *row).is_some_and(|it| !it.2.replay.is_empty());
-        let rows = if watch.of.is_rollback { 0..watch.sealed_rows as u32 } else { 0..0 };
-        let sealed_replays: Vec<_> = rows.into_par_iter().map(Row).filter(has_a_replay).collect();
-        watch.due.extend(sealed_replays);
+        if watch.of.is_rollback {
+            watch.review_the_seals();
+        }
         watch
     }
 }
@@ -293,6 +312,41 @@ impl Watch {
     /// How many rows there are: the version's roster, and the customers who have been added since.
     pub fn rows(&self) -> usize {
         self.sealed_rows + self.added.len()
+    }
+
+    /// Marks the rows of a rollback on which the latest checkpoint may disagree with the sealed alerts.
+    fn review_the_seals(&mut self) {
+        let rows = || (0..self.sealed_rows as u32).into_par_iter().map(Row);
+        let names_a_member =
+            |row: &Row| self.sealed(MemberId(0), *row).is_some_and(|it| !it.2.named().is_empty());
+        let mut due: Vec<_> = rows().filter(names_a_member).collect();
+        let most = FLOOD.1.max((FLOOD.0 * self.sealed_rows as f64) as usize);
+        for (id, at) in (0..).map(MemberId).zip(0..self.members.len()) {
+            let Member { base, threshold, .. } = &self.members[at];
+            let is_a_leap = |&row: &Row| {
+                !base.settled.holds(row.0 as usize)
+                    && self
+                        .sealed(id, row)
+                        .is_some_and(|(view, peak, _)| peak.saturating_sub(view) > threshold.sealed)
+            };
+            let leaps = (0..self.sealed_rows as u32).into_par_iter().map(Row).filter(is_a_leap);
+            let leaps: Vec<_> = leaps.take_any(most + 1).collect();
+            match leaps.len() > most {
+                true => self.members[at].has_a_flood = true,
+                false => due.extend(leaps),
+            }
+        }
+        self.due.extend(due);
+    }
+
+    /// The members of whose leaps a rollback shows none, since they are so many that a later table must have been broken.
+    pub fn floods(&self) -> impl Iterator<Item = &str> {
+        self.of.members.iter().zip(&self.members).filter(|it| it.1.has_a_flood).map(|it| it.0.as_str())
+    }
+
+    /// Whether a run of this release has recorded how alerts ended. An earlier release's checkpoint has not.
+    fn has_facts(&self) -> bool {
+        self.checkpoint.through.is_some() && !self.of.is_blind
     }
 
     /// Makes room for a customer whom the bank has added.
@@ -325,13 +379,16 @@ impl Watch {
         let Some((row, (view, peak, _))) = row.and_then(|row| Some((row, self.sealed(id, row)?))) else {
             return self.absent.get(customer, id);
         };
-        let (member, at) = (&self.members[id.index()], row.0 as usize);
-        let note =
-            member.noted.holds(at).then(|| member.notes[member.notes.partition_point(|it| it.0 < row)].1);
+        let (Member { base, noted, .. }, at) = (&self.members[id.index()], row.0 as usize);
+        let note = noted.holds(at).then(|| base.notes[base.notes.partition_point(|it| it.0 < row)].1);
         // The latest run's view is known only if that run sealed this version.
-        let view = if self.of.is_rollback { UNSEEN } else { view };
-        let memory = note.unwrap_or(Memory { view, holds: member.records.holds(at), ..Memory::NONE });
-        Memory { peak, has_held: member.held.holds(at), towers: self.of.towers[id.index()], ..memory }
+        let (view, records) =
+            if self.of.is_rollback { (UNSEEN, &base.latest_records) } else { (view, &base.records) };
+        let memory = note.unwrap_or(Memory { view, holds: records.holds(at), ..Memory::NONE });
+        // If a later checkpoint has forgotten one of this version's records, the bank has accepted its withdrawal.
+        let has_held =
+            base.held.holds(at) || base.records.holds(at) && !(self.of.is_rollback && self.has_facts());
+        Memory { peak, has_held, towers: self.of.towers[id.index()], ..memory }
     }
 
     fn remembered(&self, id: MemberId, customer: Customer, row: Option<Row>) -> Memory {
@@ -472,7 +529,7 @@ impl Watch {
                 (views.next().expect("each embedding has a view"), has_record, embedding)
             }
             (Change::Seal, Some((view, ..))) if before.is_some() => {
-                ((view, false), member.records.holds(row.0 as usize), &[][..])
+                ((view, false), member.base.records.holds(row.0 as usize), &[][..])
             }
             (Change::Seal, _) => return Weighed::default(),
             (Change::Withheld, _) => {
@@ -482,16 +539,28 @@ impl Watch {
         let (threshold, towers) = (member.threshold.sealed, self.of.towers[id.index()]);
         let highest =
             before.map(|it| it.highest).or(sealed.map(|(view, peak, _)| view.max(peak))).unwrap_or(UNSEEN);
-        let rise = (highest != UNSEEN).then(|| view.saturating_sub(highest));
-        let is_as_sealed =
-            sealed.is_some_and(|(sealed, ..)| (0..=threshold).contains(&view.saturating_sub(sealed)));
-        let has_departed = !is_as_sealed || before.is_some_and(|it| it.has_departed);
+        let rise = (highest != UNSEEN && has_record).then(|| view.saturating_sub(highest));
+        let has_departed =
+            has_record && !self.is_as_sealed(id, row, view) || before.is_some_and(|it| it.has_departed);
         let highest = if has_record { highest.max(view) } else { highest };
         let mut sent = Sent { view, highest, has_record, is_outlying, passes: false, is_new, has_departed };
         if !will_judge {
             return Weighed { sent: Some(sent), rise, fact: None };
         }
         let memory = self.remembered(id, customer, Some(row));
+        sent.is_new = match (self.of.is_rollback, before, sealed) {
+            // A member answers for a customer whom this version's table lacks with an empty row. That withdraws nothing.
+            (true, None, None) => is_new && has_record,
+            (true, ..) => is_new,
+            // A row may lie early in its log and yet never have been served, since it has waited for its customer. It is
+            // new unless the facts have it. New towers see the same row differently, but only by so much.
+            (false, None, None) => {
+                let is_riskier = view.saturating_sub(memory.view) > threshold;
+                let differs = if memory.towers == towers { view != memory.view } else { is_riskier };
+                is_new || is_logged && memory.view != UNSEEN && differs
+            }
+            (false, ..) => is_new || is_logged && !memory.is_updated,
+        };
         // Release 1's entries cannot be read, so nothing has recorded the rows that it served.
         sent.is_new |= self.checkpoint.through.is_none() && !memory.is_updated && !self.of.is_rollback;
         sent.passes = self.passes(id, memory, embedding);
@@ -503,10 +572,26 @@ impl Watch {
             UNSEEN => threshold,
             last => last.saturating_sub(view).clamp(0, threshold),
         };
-        // `is_latest` is filled in when the row is judged.
-        let seen =
-            Seen { view, has_record, is_update: true, is_latest: false, is_catching_up, towers, drift };
+        // Whether a changed row is the latest is filled in when it is judged. An added customer's unchanged row says so
+        // here, since the run that puts them on the roster keeps no earlier view.
+        let is_latest =
+            sealed.is_none() && (memory.view, memory.holds, memory.towers) == (view, has_record, towers);
+        let seen = Seen { view, has_record, is_update: true, is_latest, is_catching_up, towers, drift };
         Weighed { sent: Some(sent), rise, fact: fact(Event::Seen(seen)) }
+    }
+
+    /// Whether a view is the sealed one, or only a little riskier.
+    fn is_as_sealed(&self, id: MemberId, row: Row, view: Steps) -> bool {
+        let rises = 0..=self.members[id.index()].threshold.sealed;
+        self.sealed(id, row).is_some_and(|(sealed, ..)| rises.contains(&view.saturating_sub(sealed)))
+    }
+
+    /// Whether the row and its peak are as this version's own run judged them, so that any excuse that it gave holds.
+    fn is_as_examined(&self, id: MemberId, row: Row, memory: &Memory) -> bool {
+        let Member { base, sent, .. } = &self.members[id.index()];
+        self.sealed(id, row).is_some_and(|(view, peak, _)| memory.peak <= peak.max(view))
+            && sent.get(&row).is_none_or(|it| !it.has_departed && self.is_as_sealed(id, row, it.view))
+            && (!self.of.is_rollback || base.settled.holds(row.0 as usize))
     }
 
     fn passes(&self, id: MemberId, memory: Memory, embedding: &[u8]) -> bool {
@@ -632,7 +717,8 @@ impl Watch {
             }
         }
         self.finish_with(&due);
-        let batch = Batch { revision, copy_of: None, version, members, logs, boundaries, facts };
+        let batch =
+            Batch { revision, copy_of: None, publication: None, version, members, logs, boundaries, facts };
         let doubts = self.reading().read(identify(&batch), &batch).filter(|it| it.event == Event::Doubted);
         self.apply(doubts.map(|fact| (None, fact)));
         let found = due.into_par_iter().with_min_len(ROWS_IN_A_SHARE).map(|row| (row, self.findings(row)));
@@ -652,7 +738,7 @@ impl Watch {
             }
             None => {
                 let (view, ..) = self.sealed(id, row)?;
-                Some(Seen { view, has_record: member.records.holds(row.0 as usize), is_latest, ..seen })
+                Some(Seen { view, has_record: member.base.records.holds(row.0 as usize), is_latest, ..seen })
             }
         }
     }
@@ -696,24 +782,27 @@ impl Watch {
             let (sent, sealed) = (member.sent.get(&row), self.sealed(id, row));
             let Some(seen) = *seen else { continue };
             let (sealed_alerts, others) = (sealed.map(|it| it.2).unwrap_or_default(), views.others_view(at));
-            let is_as_examined = sealed.is_some_and(|(view, peak, _)| memory.peak <= peak.max(view))
-                && sent.is_none_or(|it| !it.has_departed)
-                && !self.of.is_rollback;
             // A sealed row can end only alerts that its own run saw. It is older than any raised since.
             let is_new = is_new(id)
                 || sent.is_none()
                     && seen.is_latest
                     && self.checkpointed(id, customer, Some(row)).alerts().eq(memory.alerts());
-            let outlying = sent.filter(|it| it.is_outlying).map(|_| Kind::Outlying(self.of.boundary_number));
-            let disputed =
-                sent.filter(|it| member.safest.is_disputed(it.view, others)).map(|_| Kind::Disputed);
+            // The run has ranked the sealed view among all the others, and its verdict on that view stands. It has also
+            // held the sealed embedding to this same boundary.
+            let is_unchanged = sealed.is_some_and(|(view, ..)| view == seen.view);
+            let is_known = is_unchanged && sealed_alerts.anomaly.contains(id);
+            let outlying = sent
+                .filter(|it| it.is_outlying && !is_known)
+                .map(|_| Kind::Outlying(self.of.boundary_number));
+            let disputed = sent.filter(|it| !is_unchanged && member.safest.is_disputed(it.view, others));
+            let disputed = disputed.map(|_| Kind::Disputed);
             let evidence = Evidence {
                 seen,
                 is_new,
                 has_news: is_new || has_news,
                 borne_out: falls.middle_of_others(at)[1],
                 others,
-                is_excused: is_as_examined && !sealed_alerts.replay.contains(id),
+                is_excused: self.is_as_examined(id, row, &memory) && !sealed_alerts.replay.contains(id),
                 anomaly: outlying.or(disputed),
                 is_ranked: false,
                 passes: sent.map_or(!sealed_alerts.anomaly.contains(id), |it| it.passes),
@@ -730,16 +819,21 @@ impl Watch {
         facts
     }
 
-    /// Whether a `replay` that was sealed with this row still counts. After a rollback, a later run may have ended it.
-    /// It then returns with its row, unless that row is no leap by today's peak and threshold. Each run finds about as
-    /// many honest leaps as the last, so without that exception the two runs' alerts would add up.
-    fn keeps_its_sealed_replay(&self, id: MemberId, row: Row, memory: &Memory) -> bool {
-        let Some((view, _, alerts)) = self.sealed(id, row) else { return false };
-        // A checkpoint from before there were facts has recorded no ending.
-        let has_facts = self.checkpoint.through.is_some() && !self.of.is_blind;
-        let is_known = self.of.is_rollback && has_facts && memory.peak != UNSEEN && memory.accepted == UNSEEN;
-        let is_a_leap = memory.peak.saturating_sub(view) > self.members[id.index()].threshold.sealed;
-        alerts.replay.contains(id) && (is_a_leap || !is_known)
+    /// Whether the row has a `replay` that is no fact, and so lasts only while the row is served.
+    ///
+    /// That is one that was sealed with it, or one for an old row that a rollback has brought back. Either way a rollback
+    /// goes by today's peak and threshold. A clearing has lowered that peak, so it is not undone.
+    fn is_an_old_leap(&self, id: MemberId, row: Row, memory: &Memory, has_no_record: bool) -> bool {
+        let (member, Some(seen)) = (&self.members[id.index()], self.seen(id, row, memory)) else {
+            return false;
+        };
+        let is_a_leap = memory.peak.saturating_sub(seen.view) > member.threshold.sealed;
+        if !seen.is_update && self.sealed(id, row).is_some_and(|it| it.2.replay.contains(id)) {
+            return is_a_leap || !(self.of.is_rollback && self.has_facts() && memory.peak != UNSEEN);
+        }
+        // An updated record has been judged. An empty row gains nothing for a customer who is referred for the lack of one.
+        let is_old = !seen.is_latest && if seen.has_record { !seen.is_update } else { !has_no_record };
+        is_old && is_a_leap && !member.has_a_flood && !self.is_as_examined(id, row, memory)
     }
 
     /// The alerts that the facts call for.
@@ -747,8 +841,8 @@ impl Watch {
         let (customer, at) = (self.customer(row), row.0 as usize);
         let sealed = self.sealed(MemberId(0), row).map(|it| it.2);
         let holds = |member: usize| {
-            let Member { sent, records, .. } = &self.members[member];
-            sent.get(&row).map_or_else(|| sealed.is_some() && records.holds(at), |it| it.has_record)
+            let Member { sent, base, .. } = &self.members[member];
+            sent.get(&row).map_or_else(|| sealed.is_some() && base.records.holds(at), |it| it.has_record)
         };
         let mut alerts = self.heads.layout().record_rule().alerts(holds);
         // A new customer needs an answer from all members but one. That one counts as missing instead.
@@ -762,33 +856,43 @@ impl Watch {
             let add =
                 |named: &mut MemberSet, is_named| *named = if is_named { named.with(id) } else { *named };
             add(&mut alerts.replay, memory.replay.is_some() || is_doubted);
-            add(
-                &mut alerts.replay,
-                !is_sent && !is_withheld && self.keeps_its_sealed_replay(id, row, &memory),
-            );
-            add(&mut alerts.anomaly, memory.anomaly.is_some() || sealed.anomaly.contains(id) && !is_withheld);
-            add(&mut alerts.withdrawn, alerts.no_record && memory.has_held && !holds(id.index()));
+            add(&mut alerts.replay, !is_withheld && self.is_an_old_leap(id, row, &memory, alerts.no_record));
+            let is_accepted =
+                |(view, _, _)| self.of.is_rollback && memory.accepts(view, member.threshold.sealed);
+            let is_sealed =
+                sealed.anomaly.contains(id) && !is_withheld && !self.sealed(id, row).is_some_and(is_accepted);
+            add(&mut alerts.anomaly, memory.anomaly.is_some() || is_sealed);
+            // A rollback may go back to before a record that the member still holds.
+            let is_too_early = self.of.is_rollback && memory.holds && !sealed.withdrawn.contains(id);
+            let has_withdrawn = memory.has_held && !holds(id.index()) && !memory.is_released && !is_too_early;
+            add(&mut alerts.withdrawn, alerts.no_record && has_withdrawn);
         }
         alerts
     }
 
-    /// The alerts that stand in the checkpoint, as a batch that can replace it if it is lost.
-    pub fn copy_of_checkpoint(&self) -> Batch {
+    /// The alerts that stand in the checkpoint, as a batch that can replace it if it is lost. It names the
+    /// `publication` that is watched, unless that is a rollback.
+    pub fn copy_of_checkpoint(&self, publication: Option<Publication>) -> Batch {
         let sealed = (0..).map(MemberId).zip(&self.members).flat_map(|(id, member)| {
             let alerted =
-                member.notes.iter().filter(|it| it.1.is_alerted()).map(|it| (self.customer(it.0), it.0));
+                member.base.notes.iter().filter(|it| it.1.is_alerted()).map(|it| (self.customer(it.0), it.0));
             alerted.map(move |(customer, row)| (customer, id, self.checkpointed(id, customer, Some(row))))
         });
         let raised = |(customer, member, memory): (_, _, Memory)| {
-            let event =
-                move |it: super::Standing| Event::Raised { kind: it.kind, view: it.name, peak: memory.peak };
+            let event = move |it: super::Standing| Event::Raised {
+                kind: it.kind,
+                view: it.name,
+                peak: memory.peak,
+                threshold: it.threshold,
+            };
             memory.alerts().map(move |it| Fact { customer, member, event: event(it) })
         };
-        let Coverage { run, through, examined, boundaries } = self.checkpoint.clone();
+        let Coverage { run, through, examined, boundaries, .. } = self.checkpoint.clone();
         let step = |(member, until)| LogStep { member, floor: <_>::default(), until, has_caught_up: true };
         Batch {
             revision: through.unwrap_or_default(),
             copy_of: Some(run),
+            publication: publication.filter(|_| !self.of.is_rollback),
             version: self.of.version,
             members: self.of.members.clone(),
             logs: examined.into_iter().map(step).collect(),

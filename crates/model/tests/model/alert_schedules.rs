@@ -134,6 +134,7 @@ impl Bank {
             customers: vec![Customer { stable: 0, life: 0 }],
             embeddings: Vec::new(),
             alerts: vec![<_>::default()],
+            own: None,
             towers: 1,
             run: 0,
         };
@@ -251,7 +252,8 @@ impl Bank {
         {
             carried.doubt(LIAR);
         }
-        carried.clear(LIAR, false, |it| cleared.is_some_and(|cleared| cleared.stable == it));
+        carried
+            .clear(LIAR, false, &carried.clone(), |it| cleared.is_some_and(|cleared| cleared.stable == it));
         carried.age_the_absent(TERMS.lifetime, |it| it.stable < ACTORS && it != self.actor(it.stable));
         let run = self.runs.len() as u16 + 1;
         let mut coverage = reading.coverage.for_run(RunId(run.into()), through, TERMS.lifetime);
@@ -262,13 +264,13 @@ impl Bank {
             if self.flaw == Some(Flaw::NewNormCounts) {
                 broken.iter_mut().for_each(|it| it.1 = examined.boundary().clone());
             }
-            examined.held_to(broken, all)
+            examined.held_to(broken)
         };
         let examined = Vec::from_iter(self.heads.layout().members().iter().zip(&embeddings).map(examine));
         let (absent, mut history) = (Absent(carried.absent().into()), carried.history);
         let alerts = raise(&examined, TERMS, &mut history).alerts;
         let (sealed, checkpoint) = (
-            Sealed { customers, embeddings, alerts, towers: 1, run },
+            Sealed { customers, embeddings, alerts, own: Some(history.clone()), towers: 1, run },
             Some((history.into_bytes(), absent, coverage)),
         );
         let cleared = cleared.map(|it| (it, self.owed.get(&it).copied().unwrap_or_default()));
@@ -311,7 +313,7 @@ impl Bank {
         self.watch =
             sealed.watch(self.heads, (carried.history, absent, coverage), version, [is_rollback, false]);
         if checkpoint.is_some() && run + 1 == self.runs.len() {
-            served::keep(&mut self.journal, self.watch.copy_of_checkpoint());
+            served::keep(&mut self.journal, self.watch.copy_of_checkpoint(None));
         }
         self.watch.follow(&self.journal, None);
         self.added.clear();

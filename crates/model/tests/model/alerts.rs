@@ -1,6 +1,8 @@
 //! The alerts, on made-up embeddings. Every member sees one hidden risk, through noise of its own.
 
-use std::sync::LazyLock;
+mod edges;
+
+use std::{collections::BTreeSet, sync::LazyLock};
 
 use charter::{Disclosure, MemberId, MemberSet, Revision, Row, RunId, Version};
 use model::{
@@ -58,6 +60,8 @@ struct World<'a> {
     heads: &'a Heads,
     /// How risky each member finds each customer, as a standard normal.
     opinions: Vec<Vec<f32>>,
+    /// The rows of which a member's table has no record.
+    lacking: BTreeSet<(MemberId, usize)>,
     history: History,
     /// What the history has taken in, and whether that was for the next run.
     coverage: Coverage,
@@ -76,6 +80,7 @@ impl<'a> World<'a> {
         Self {
             heads,
             opinions,
+            lacking: BTreeSet::new(),
             history: History::empty(MEMBERS, ROWS),
             coverage: Coverage::default(),
             has_taken_in: false,
@@ -117,9 +122,9 @@ impl<'a> World<'a> {
             self.fold(&[]);
         }
         let examine = |(member, embeddings): (u8, &Vec<u8>)| {
-            let examined =
-                self.heads.examine(MemberId(member), embeddings, Records::from_fn(rows, |_| true), 1);
-            examined.held_to(self.coverage.boundaries_of(&member.to_string(), self.towers), embeddings)
+            let records = Records::from_fn(rows, |row| !self.lacking.contains(&(MemberId(member), row)));
+            let examined = self.heads.examine(MemberId(member), embeddings, records, 1);
+            examined.held_to(self.coverage.boundaries_of(&member.to_string(), self.towers))
         };
         let raised =
             raise(&(0..).zip(embeddings).map(examine).collect::<Vec<_>>(), self.terms, &mut self.history);
@@ -131,8 +136,8 @@ impl<'a> World<'a> {
     fn watch(&mut self) -> Served {
         let (alerts, version) = (self.publish(), Version(served::next_number()));
         let (customers, towers) = ((0..ROWS).map(customer).collect(), self.towers);
-        let sealed =
-            Sealed { customers, embeddings: self.embeddings(), alerts, towers, run: version.0 as u16 };
+        let (embeddings, own) = (self.embeddings(), Some(self.history.clone()));
+        let sealed = Sealed { customers, embeddings, alerts, own, towers, run: version.0 as u16 };
         let checkpoint = (self.history.clone(), <_>::default(), self.coverage.clone());
         let mut watch = sealed.watch(self.heads, checkpoint, version, [false; 2]);
         watch.follow(&Journal::default(), None);
@@ -208,6 +213,11 @@ impl<'a> World<'a> {
     fn set(&mut self, member: MemberId, rows: &[usize], opinion: impl Fn(usize) -> f32) {
         rows.iter().for_each(|&row| self.opinions[member.index()][row] = opinion(row));
     }
+}
+
+/// Clears the liar's alerts, all of which the operator has seen.
+fn clear(history: &mut History, is_chosen: impl Fn(Row) -> bool) {
+    history.clear_alerts(LIAR, &history.clone(), is_chosen);
 }
 
 fn customer(row: usize) -> Customer {
@@ -504,7 +514,7 @@ fn clearing_an_alert_accepts_only_what_the_bank_saw() {
         let [cleared, deepened, others] = [0, 6, 12].map(|start| &victims[start..start + 6]);
         world.set(LIAR, &victims, |_| GOOD);
         world.publish();
-        world.history.clear_alerts(LIAR, |row| !others.contains(&(row.0 as usize)));
+        clear(&mut world.history, |row| !others.contains(&(row.0 as usize)));
         world.set(LIAR, deepened, |_| STRONGEST);
         for _ in 0..2 {
             let alerts = world.publish();
@@ -589,10 +599,11 @@ fn a_liar_that_lowers_every_customer_does_not_shift_the_scale() {
 }
 
 #[test]
-fn a_crowd_that_moves_as_one_is_excused_except_where_the_others_find_it_risky() {
+fn a_crowd_of_strangers_that_moves_as_one_is_excused_except_where_the_others_find_it_risky() {
     for heads in &*HEADS {
         let (mut world, victims) = (World::new(heads), victims(100));
         let crowd: Vec<_> = everyone_but(&victims).into_iter().step_by(25).collect();
+        world.lacking.extend(crowd.iter().chain(&victims).map(|&row| (LIAR, row)));
         for opinion in [0.0, -2.0] {
             world.set(LIAR, &[&crowd[..], &victims].concat(), |_| opinion);
             world.publish();
@@ -734,9 +745,7 @@ impl World<'_> {
                 let width = all.len() / ROWS;
                 let boundary = heads.boundary(member, ROWS, |row| all[row * width..][..width].into(), 1);
                 let own = &all[cut[0] * width..cut[1] * width];
-                heads
-                    .view(member, own, Records::from_fn(cut[1] - cut[0], |_| true), boundary)
-                    .with_outliers(own)
+                heads.view(member, own, Records::from_fn(cut[1] - cut[0], |_| true), boundary).with_outliers()
             };
             let mut history = History::empty_shard(MEMBERS, cut[0]..cut[1]);
             history
@@ -850,7 +859,7 @@ fn a_cleared_alert_on_an_update_stays_cleared_while_the_file_lags_and_once_it_ha
             world.send(&mut watch, LIAR, &victims, true);
             assert_eq!(replayed(&watched(&watch), &victims), f64::from(version == 0), "version {version}");
             world.take_in(&watch);
-            world.history.clear_alerts(LIAR, |_| version == 0);
+            clear(&mut world.history, |_| version == 0);
             if version < 3 {
                 world.opinions = table.clone();
             }
@@ -880,7 +889,7 @@ fn a_new_alert_on_a_customer_who_was_once_cleared_outlasts_a_switch() {
     let mut first = world.watch();
     leap(&mut world, &mut first);
     world.take_in(&first);
-    world.history.clear_alerts(LIAR, |_| true);
+    clear(&mut world.history, |_| true);
     let mut active = world.watch();
     let mut rolled_back = world.roll_back(&first);
     world.switch(&first, &mut active, &safe);
@@ -894,7 +903,7 @@ fn a_new_alert_on_a_customer_who_was_once_cleared_outlasts_a_switch() {
     }
 
     world.take_in(&active);
-    world.history.clear_alerts(LIAR, |_| true);
+    clear(&mut world.history, |_| true);
     let mut cleared = world.watch();
     world.switch(&active, &mut cleared, &safe);
     assert_eq!(replayed(&watched(&cleared), &safe), 0.0, "the switch has undone the second clearing");
@@ -1075,7 +1084,7 @@ fn customers_whom_no_update_touches_have_the_alerts_of_a_world_without_updates()
             twin.terms.new_towers = draw(1) > -0.3;
             (world.opinions, world.terms) = (twin.opinions.clone(), twin.terms);
             for history in [&mut world.history, &mut twin.history] {
-                history.clear_alerts(LIAR, |row| draw(2) > 0.5 && row.0 % 2 == 0);
+                clear(history, |row| draw(2) > 0.5 && row.0 % 2 == 0);
             }
         }
     }
@@ -1189,7 +1198,7 @@ fn an_anomaly_on_an_update_outlasts_a_table_with_the_same_rows() {
     world.history = stored.reordered(&Vec::from_iter((0..ROWS as u32).map(|row| Some(Row(row)))));
     world.take_in(&watch);
     let [mut cleared, mut taken_back, mut borne_out] = [(); 3].map(|()| world.clone());
-    cleared.history.clear_alerts(LIAR, |_| true);
+    clear(&mut cleared.history, |_| true);
     taken_back.set(LIAR, &forged, |_| GOOD);
     [0, 1, 3, 4].into_iter().for_each(|member| borne_out.set(MemberId(member), &forged, |_| 0.0));
     assert_eq!([cleared, taken_back, borne_out].map(|mut it| anomalies(&it.publish())), [0.0; 3]);
@@ -1206,7 +1215,7 @@ fn a_switch_starts_the_count_again_only_for_a_leap_that_the_history_has_not_hear
     world.take_in(&active);
     let switch = |world: &World, active: &Served, clears: bool| {
         let mut world = world.clone();
-        world.history.clear_alerts(LIAR, |_| clears);
+        clear(&mut world.history, |_| clears);
         world.history = History::from_bytes(&world.history.into_bytes(), MEMBERS, ROWS).unwrap();
         let mut next = world.watch();
         world.switch(active, &mut next, &victims);
@@ -1253,7 +1262,7 @@ fn an_anomaly_on_an_update_outlasts_a_table_that_lacks_it_until_it_is_cleared() 
         if is_heard_of {
             world.take_in(&active);
         }
-        world.history.clear_alerts(LIAR, |_| is_cleared);
+        clear(&mut world.history, |_| is_cleared);
         let mut next = world.watch();
         world.set(LIAR, &forged, |_| -2.4);
         world.switch(&active, &mut next, &forged);

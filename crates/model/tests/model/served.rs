@@ -43,6 +43,8 @@ pub struct Sealed {
     pub customers: Vec<Customer>,
     pub embeddings: Vec<Vec<u8>>,
     pub alerts: Vec<Alerts>,
+    /// The history in the run's own checkpoint, unless that is lost.
+    pub own: Option<History>,
     pub towers: u16,
     pub run: u16,
 }
@@ -58,7 +60,7 @@ impl Sealed {
     ) -> Watch {
         let (members, rows) = (self.embeddings.len(), self.customers.len());
         let alerts = Vec::from_iter(self.alerts.iter().flat_map(|it| it.to_bytes(heads.layout())));
-        let mut part = WatchPart::new(heads, &self.embeddings, &alerts, history, None);
+        let mut part = WatchPart::new(heads, &self.embeddings, &alerts, history, self.own.as_ref());
         let boundary = |(member, all): (MemberId, &Vec<u8>)| {
             let width = all.len() / rows;
             heads.boundary(member, rows, |row| all[row * width..][..width].into(), 2)

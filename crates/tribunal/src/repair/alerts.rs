@@ -44,6 +44,9 @@ impl ClearAlerts {
                 run.id
             );
         }
+        let (runs, revision) =
+            (record.serving.runs(record.serving.active.as_ref()), operator.head().await?.revision);
+        let as_of = runs.first().map(|it| (it.manifest.contents.run, revision));
         if !customers.is_empty() {
             let roster = operator.roster().await?;
             let mut unknown = Vec::from_iter(customers.iter().filter(|&&it| roster.row(it).is_none()));
@@ -59,7 +62,7 @@ impl ClearAlerts {
                 bail!("the served version has no customer {customer}, so nothing was cleared; check the ID");
             }
         }
-        let cleared = Some(Clearance { member, customers, withdrawals, voided_run: None });
+        let cleared = Some(Clearance { member, customers, withdrawals, voided_run: None, as_of });
         let published = follow(&operator, Job::Refresh, Waivers { cleared, ..Waivers::default() }).await?;
         target.print(&published, summary(&published))
     }
@@ -98,8 +101,13 @@ impl VoidRun {
                 Vec::from_iter(voidable.iter().map(RunId::to_string)).join(", ")
             }
         );
-        let cleared =
-            Some(Clearance { member, customers: Vec::new(), withdrawals: false, voided_run: Some(run) });
+        let cleared = Some(Clearance {
+            member,
+            customers: Vec::new(),
+            withdrawals: false,
+            voided_run: Some(run),
+            as_of: None,
+        });
         let published = follow(&operator, Job::Refresh, Waivers { cleared, ..Waivers::default() }).await?;
         self.target.print(&published, summary(&published))
     }
@@ -112,7 +120,8 @@ pub fn advise_on_voiding(serving: &commit::Serving) {
     for run in runs.take_while(|&it| it > served.manifest.contents.run) {
         eprintln!(
             "The alerts still remember the tables of run {run}. If a member's was broken, mend it and then run \
-             `tribunal repair void-run --member MEMBER --run {run}`, or the mended rows may get a `replay`."
+             `tribunal repair void-run --member MEMBER --run {run}`. Otherwise the mended rows may get a `replay` in \
+             the next run or update, even if they have none now."
         );
     }
 }

@@ -49,6 +49,8 @@ struct Sent {
     records: Records,
     sealer: Sealer,
     boundary: Boundary,
+    /// Picks the sample that the `boundary` is measured on.
+    seed: u64,
     blank: Bytes,
     lookalikes: Option<Digest>,
 }
@@ -82,8 +84,9 @@ impl Attempt<'_> {
             let sealed: Vec<_> = self.spread(shards.iter().map(bundling).collect()).try_collect().await?;
             Ok((sent, sealed))
         };
-        let ((sent, sealed), (histories, header)) =
+        let ((sent, sealed), (histories, mut header)) =
             tokio::try_join!(bundle, self.alert_history(contents, pinned))?;
+        header.seeds = sent.iter().map(|it| it.seed).collect();
         let mut seals = Vec::new();
         for (at, member) in sent.iter().enumerate() {
             let (index, seal) = member.sealer.finish(sealed.iter().map(|shard| shard[at].0.clone()));
@@ -214,7 +217,7 @@ impl Attempt<'_> {
             let lookalikes = (rows.len() <= Lookalikes::MOST)
                 .then(|| Lookalikes::of(rows.into_iter().map(|row| customers.key(row))));
             (
-                Sent { embeddings, width, records, sealer, boundary, blank, lookalikes: None },
+                Sent { embeddings, width, records, sealer, boundary, seed, blank, lookalikes: None },
                 digest,
                 warnings,
                 lookalikes,

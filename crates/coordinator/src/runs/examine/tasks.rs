@@ -121,11 +121,7 @@ impl Evidence {
                     let viewed =
                         heads.view(member, &embeddings, Records::from_bytes(records.into(), rows)?, boundary);
                     let Some(broken) = &broken else { return Some(viewed) };
-                    Some(
-                        viewed
-                            .with_outliers(&embeddings)
-                            .held_to(broken[member.index()].clone(), &embeddings),
-                    )
+                    Some(viewed.with_outliers().held_to(broken[member.index()].clone()))
                 };
             let members =
                 layout.members().iter().zip(values).zip(self.records.into_iter().zip(self.boundaries));
