@@ -18,7 +18,7 @@ impl Consortium {
             .for_each(|it| fs::remove_dir_all(it.data_dir.join("peaks")).unwrap());
     }
 
-    async fn replays_of<const N: usize>(&self, customers: [CustomerId; N]) -> Vec<bool> {
+    pub(super) async fn replays_of<const N: usize>(&self, customers: [CustomerId; N]) -> Vec<bool> {
         futures::future::join_all(customers.map(|it| self.has_a_replay(it))).await
     }
 }

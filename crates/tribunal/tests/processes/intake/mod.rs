@@ -1,6 +1,7 @@
 //! A member's side of updates: handing rows in, new customers, erasure, and faults on the way.
 
 mod absences;
+mod alert_repairs;
 mod backlogs;
 mod candidates;
 mod cited_rows;

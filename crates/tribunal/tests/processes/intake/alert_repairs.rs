@@ -1,0 +1,198 @@
+//! A clearing, `void-run` and a restore each end only the alerts that they should.
+
+use control::operator::Published;
+use lab::campaign::disk;
+use rustix::process::Signal;
+
+use super::*;
+
+const EXACT: &str = "privacy.label_epsilon = 'off'";
+
+impl Consortium {
+    async fn leap_by_update(&self, customer: CustomerId, risky: CustomerId) {
+        self.update_with("payroll", customer, risky).await;
+        self.update_with("payroll", customer, customer).await;
+        assert!(self.has_a_replay(customer).await);
+    }
+
+    /// Runs a command while payroll's table gives these customers the `risky` row. The table is then as it was.
+    async fn with_risky_rows<T>(
+        &self,
+        customers: &[CustomerId],
+        risky: CustomerId,
+        run: impl Future<Output = T>,
+    ) -> T {
+        let table = fs::read(self.file("payroll")).unwrap();
+        self.export("payroll", &Vec::from_iter(customers.iter().map(|&it| (it, risky))));
+        let output = run.await;
+        fs::write(self.file("payroll"), table).unwrap();
+        output
+    }
+
+    async fn refresh_with_risky_rows(&self, customers: &[CustomerId], risky: CustomerId) {
+        self.with_risky_rows(customers, risky, async { success(self.command(&["refresh"]).await) }).await;
+    }
+
+    async fn until_the_record(&self, what: &str, holds: impl Fn(&commit::Record) -> bool) {
+        eventually(what, async || self.operator().record().await.is_ok_and(|it| holds(&it))).await
+    }
+
+    /// Orders a run, and approves it once it has waited for as long as `meanwhile` takes.
+    async fn approved(&self, command: &[&str], meanwhile: impl Future<Output = ()>) {
+        let run = tokio::spawn(self.command(command));
+        self.until_the_record("the candidate waits", |it| it.waiting().is_some()).await;
+        meanwhile.await;
+        success(self.command(&["approve"]).await);
+        success(run.await.unwrap());
+    }
+
+    async fn void(&self, run: &str) -> String {
+        let published: Published =
+            self.json(&["repair", "void-run", "--member", "payroll", "--run", run]).await;
+        published.warning.unwrap_or_default()
+    }
+}
+
+#[tokio::test]
+async fn a_clearing_ends_no_leap_that_comes_while_its_run_is_under_way() {
+    let consortium = Consortium::under(world(), &[EXACT]).await;
+    consortium.train().await;
+    let ([seen, again, unseen], risky) = consortium.safe_and_risky().await;
+    consortium.leap_by_update(seen, risky).await;
+    consortium.leap_by_update(again, risky).await;
+    let trainers = consortium.nodes("telecom-trainer");
+    trainers.iter().for_each(|it| it.signal(Signal::STOP));
+    let clearing =
+        tokio::spawn(consortium.command(&["repair", "clear-alerts", "--member", "payroll", "--all"]));
+    consortium.until_the_record("the run has begun", |it| it.active_run().is_some()).await;
+    consortium.leap_by_update(again, risky).await;
+    consortium.leap_by_update(unseen, risky).await;
+    trainers.iter().for_each(|it| it.signal(Signal::CONT));
+    success(clearing.await.unwrap());
+    assert_eq!(consortium.replays_of([seen, again, unseen]).await, [false, true, true]);
+}
+
+#[tokio::test]
+async fn a_clearing_that_is_approved_after_a_night_ends_no_later_alert() {
+    let hour = (std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() / 3600 + 12) % 24;
+    let schedule = format!("schedule.at_utc = '{hour:02}:00'");
+    let mut consortium = Consortium::under(world(), &[EXACT, "gates.approval = true", &schedule]).await;
+    consortium.restart_with_a_movable_clock("coordinator").await;
+    consortium.until_the_record("the schedule begins", |it| !it.nights.done().is_empty()).await;
+    consortium.approved(&["train"], async {}).await;
+    let ([seen, before_the_night, after_it], risky) = consortium.safe_and_risky().await;
+    consortium.leap_by_update(seen, risky).await;
+    let meanwhile = async {
+        consortium.leap_by_update(before_the_night, risky).await;
+        consortium.go_to_day(1);
+        consortium
+            .until_the_record("the night is served", |it| it.serving.version() == Some(charter::Version(2)))
+            .await;
+        consortium.leap_by_update(after_it, risky).await;
+    };
+    consortium.approved(&["repair", "clear-alerts", "--member", "payroll", "--all"], meanwhile).await;
+    assert_eq!(consortium.replays_of([seen, before_the_night, after_it]).await, [false, true, true]);
+}
+
+#[tokio::test]
+async fn voiding_a_run_keeps_the_peak_that_an_earlier_table_set_for_an_updated_customer() {
+    let consortium = Consortium::under(world(), &[EXACT]).await;
+    consortium.train().await;
+    let ([leaper, honest, _], risky) = consortium.safe_and_risky().await;
+    consortium.update_with("payroll", leaper, leaper).await;
+    consortium.state_all_updates("payroll").await;
+    consortium.refresh_with_risky_rows(&[leaper], risky).await;
+    consortium.update_with("payroll", leaper, leaper).await;
+    consortium.refresh_with_risky_rows(&[honest], risky).await;
+    success(consortium.command(&["rollback"]).await);
+    consortium.void("3").await;
+    assert_eq!(consortium.replays_of([leaper, honest]).await, [true, false]);
+}
+
+#[tokio::test]
+async fn a_run_is_not_voided_if_the_one_before_it_is_no_longer_kept() {
+    let consortium = Consortium::under(world(), &[EXACT, "keep_versions = 2"]).await;
+    consortium.train().await;
+    let ([leaper, honest, _], risky) = consortium.safe_and_risky().await;
+    consortium.refresh_with_risky_rows(&[leaper], risky).await;
+    success(consortium.command(&["rollback"]).await);
+    consortium.refresh_with_risky_rows(&[honest], risky).await;
+    success(consortium.command(&["rollback"]).await);
+    let warning = consortium.void("4").await;
+    assert!(consortium.has_a_replay(leaper).await, "the alert rested on run 2");
+    assert!(warning.contains("nothing was voided"), "{warning}");
+}
+
+#[tokio::test]
+async fn rows_that_come_while_a_run_is_being_voided_keep_only_the_replays_that_they_deserve() {
+    let consortium = Consortium::under(world(), &[EXACT, "gates.approval = true"]).await;
+    consortium.approved(&["train"], async {}).await;
+    let ([leaper, honest, _], risky) = consortium.safe_and_risky().await;
+    consortium.with_risky_rows(&[honest], risky, consortium.approved(&["refresh"], async {})).await;
+    success(consortium.command(&["rollback"]).await);
+    let meanwhile = async {
+        consortium.update_with("payroll", honest, honest).await;
+        assert!(consortium.has_a_replay(honest).await);
+        consortium.leap_by_update(leaper, risky).await;
+    };
+    consortium.approved(&["repair", "void-run", "--member", "payroll", "--run", "2"], meanwhile).await;
+    assert_eq!(consortium.replays_of([leaper, honest]).await, [true, false]);
+    consortium.approved(&["refresh"], async {}).await;
+    assert_eq!(consortium.replays_of([leaper, honest]).await, [true, false]);
+}
+
+/// The bank's store goes back to before version 2, which alone found the first customer risky, and the ledger is lost.
+/// Returns who has a `replay` after the next training, of that customer and an honest one, and the training's warning.
+async fn after_a_restore_that_loses_a_version(keeps_the_disk: bool) -> (Vec<bool>, String) {
+    let mut consortium = Consortium::up_with(world(), |it| {
+        it.replicas = 1;
+        it.amendments.extend([EXACT, "serving.lease_seconds = 8"].map(String::from));
+    })
+    .await;
+    consortium.train().await;
+    let ([leaper, honest, _], risky) = consortium.safe_and_risky().await;
+    let (store, disk) =
+        (consortium.cluster.store("bank"), consortium.nodes("coordinator")[0].data_dir.clone());
+    consortium.stop("coordinator").await;
+    disk::snapshot(&store).unwrap();
+    consortium.start("coordinator");
+    consortium.refresh_with_risky_rows(&[leaper], risky).await;
+    let is_the_copy = |it: fs::DirEntry| it.file_name().to_string_lossy().starts_with("standing-2-");
+    eventually("the alerts are copied", async || {
+        fs::read_dir(disk.join("peaks")).unwrap().flatten().any(is_the_copy)
+    })
+    .await;
+
+    consortium.stop("").await;
+    disk::Damage::Old.befall(&store).unwrap();
+    fs::remove_file(consortium.cluster.store("ledger.redb")).unwrap();
+    MEMBERS.iter().for_each(|it| _ = fs::remove_dir_all(consortium.cluster.store(it).join("chain")));
+    if !keeps_the_disk {
+        fs::remove_dir_all(disk).unwrap();
+    }
+    consortium.start("");
+    let restore = async || consortium.command(&["repair", "restore-ledger"]).await.status.success();
+    eventually("the ledger is restored", restore).await;
+    let train = ["train", "--accept-data-change", "bank", "--json"];
+    let mut trained = consortium.command(&train).await;
+    // As the manual says, the first may only find out which numbers are spent.
+    if !trained.status.success() {
+        trained = consortium.command(&train).await;
+    }
+    let published: Published = serde_json::from_str(&success(trained)).unwrap();
+    (consortium.replays_of([leaper, honest]).await, published.warning.unwrap_or_default())
+}
+
+#[tokio::test]
+async fn a_coordinators_disk_gives_back_the_peaks_of_a_version_that_the_record_has_lost() {
+    let (replays, warning) = after_a_restore_that_loses_a_version(true).await;
+    assert_eq!(replays, [true, false]);
+    assert!(warning.contains("which a coordinator's disk had"), "{warning}");
+}
+
+#[tokio::test]
+async fn everyone_is_doubted_if_no_disk_has_a_version_that_the_record_has_lost() {
+    let (replays, warning) = after_a_restore_that_loses_a_version(false).await;
+    assert_eq!(replays, [true, true]);
+    assert!(warning.contains("every customer has a `replay`"), "{warning}");
+}
