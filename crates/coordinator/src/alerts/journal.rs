@@ -123,20 +123,29 @@ impl Facts {
         bank: &[PublicKey],
     ) -> Result<Journal, StoreError> {
         self.read((first_uncovered(coverage), head), bank, |_| ()).await?;
-        if coverage.through.is_none() {
-            let first = serving.kept().position(|it| it.manifest.contents.run == coverage.run).unwrap_or(0);
-            for publication in Vec::from_iter(serving.kept().skip(first)) {
-                let name = Digest::of_json(&(publication.version, publication.manifest.digest()));
-                if !self.converted.lock().contains(&name) {
-                    let batches =
-                        former::batches(&self.sources, self.disk.folder(), (publication, coverage.run), head)
-                            .await?;
-                    self.insert(batches.iter().map(encode).collect(), false).await;
-                    self.converted.lock().insert(name);
-                }
+        self.convert(coverage, (serving, head)).await?;
+        self.read((first_uncovered(coverage), head), bank, Journal::clone).await
+    }
+
+    /// If an earlier release made the checkpoint with this `coverage`, takes in what that release stored since.
+    pub async fn convert(
+        self: &Arc<Self>,
+        coverage: &Coverage,
+        (serving, head): (&Serving, &Head),
+    ) -> Result<(), StoreError> {
+        let first = serving.kept().position(|it| it.manifest.contents.run == coverage.run).unwrap_or(0);
+        for publication in Vec::from_iter(serving.kept().skip(first).filter(|_| coverage.through.is_none())) {
+            let name = Digest::of_json(&(publication.version, publication.manifest.digest()));
+            if !self.converted.lock().contains(&name) {
+                let batches =
+                    former::batches(&self.sources, self.disk.folder(), (publication, coverage.run), head)
+                        .await?;
+                self.insert(batches.iter().map(encode).collect(), false).await;
+                // A restored ledger has no head until a leader has found it in the store, and only a head leads to entries.
+                self.converted.lock().extend((head.revision > Revision(0)).then_some(name));
             }
         }
-        self.read((first_uncovered(coverage), head), bank, Journal::clone).await
+        Ok(())
     }
 
     /// Frees the memory of the facts before this revision. They can be read again.

@@ -72,7 +72,12 @@ impl Replica {
         }
         for (&version, following) in &mut self.loaded {
             let track = following.track.clone();
-            self.facts.read((track.facts_from, head), &track.base.bank_keys, |_| ()).await?;
+            if head.revision > Revision(0) {
+                self.facts.convert(&track.checkpoint, (serving, head)).await?;
+            }
+            self.facts
+                .read((alerts::first_uncovered(&track.checkpoint), head), &track.base.bank_keys, |_| ())
+                .await?;
             if !following.is_copied && track.has_the_latest && Some(version) != self.next {
                 let publication = serving.wanted().find(|it| it.version == version).cloned();
                 let copy =
@@ -95,8 +100,12 @@ impl Replica {
             }
         })
         .await;
-        if let Some(from) =
-            self.loaded.values().map(|it| it.track.facts_from).min().filter(|_| self.loading.is_empty())
+        if let Some(from) = self
+            .loaded
+            .values()
+            .map(|it| alerts::first_uncovered(&it.track.checkpoint))
+            .min()
+            .filter(|_| self.loading.is_empty())
         {
             self.facts.forget_before(from);
         }

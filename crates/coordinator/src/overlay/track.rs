@@ -21,7 +21,7 @@ use commit::{
     Serving,
     overlay::{Head, Summary},
 };
-use model::alerts::{Alerts, Arrival, Batch, BatchId, Change, LogStep, Watch};
+use model::alerts::{Alerts, Arrival, Batch, BatchId, Change, Coverage, LogStep, Watch};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 
@@ -45,8 +45,8 @@ pub struct Track {
     pub customers: u64,
     /// Each member's signature on the version. It is `None` if the charter has since replaced that member's key.
     pub signed: Vec<Option<SignedVersion>>,
-    /// The first revision whose facts its checkpoint lacks.
-    pub(super) facts_from: Revision,
+    /// Which facts its checkpoint has.
+    pub(super) checkpoint: Coverage,
     /// Whether the checkpoint in use is the latest run's, and not an older one that replaces a lost one.
     pub(super) has_the_latest: bool,
     alert_bytes: usize,
@@ -128,7 +128,7 @@ impl Track {
             base: base.into(),
             customers: publication.manifest.customers.into(),
             signed: signed.map(|(place, signed)| place.map(|_| signed)).collect(),
-            facts_from: alerts::first_uncovered(&past.coverage()),
+            checkpoint: past.coverage(),
             has_the_latest: past.is_latest(),
             alert_bytes: bundle.layout.alert_bytes(),
             tally: RwLock::default(),

@@ -196,6 +196,10 @@ impl Attempt<'_> {
             }
         };
         let (journal, mut reading) = self.read_on(&then, head).await?;
+        // The copy of a later checkpoint repeats its alerts as if they were raised then, so it must not be read.
+        if run.is_some_and(|run| run != line.runs[0].manifest.contents.run) {
+            reading.coverage.run = self.run;
+        }
         let ends = [revision.map_or(through, |it| it.min(through)), through];
         let [seen, later] = blocking(move || ends.map(|end| reading.through(&journal, end).into())).await;
         Ok(Some(Reference { past: Past(then, seen), later }))

@@ -733,7 +733,8 @@ impl Watch {
         let seen = Seen { towers: self.of.towers[id.index()], ..Seen::default() };
         match member.sent.get(&row) {
             Some(&Sent { view, has_record, is_new, .. }) => {
-                let is_latest = is_latest || is_new || (memory.view, memory.towers) == (view, seen.towers);
+                let is_known = (memory.view, memory.holds, memory.towers) == (view, has_record, seen.towers);
+                let is_latest = is_latest || is_new || is_known;
                 Some(Seen { view, has_record, is_update: true, is_latest, ..seen })
             }
             None => {

@@ -1,6 +1,9 @@
 //! Seeded schedules of the shipped judge, watch, journal and checkpoint, with a pretend store and one liar.
 //!
-//! The oracle knows nothing of peaks or facts. It notes what each customer was served, and from that who is owed an alert.
+//! The oracle knows nothing of peaks or facts. It notes what each customer was served, and from that who is owed an alert,
+//! and who deserves none.
+
+mod repairs;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,6 +19,7 @@ use model::{
     },
 };
 
+use self::repairs::Order;
 use crate::{
     alerts::{HEADS, LIAR, MEMBERS, noise},
     served::{self, Sealed},
@@ -40,6 +44,20 @@ enum Flaw {
     FactsGoWithTheVersion,
     /// K12. Nobody looks for gaps.
     NoGaps,
+    /// X54, X55. A clearing ends whatever stands when its run is examined.
+    ClearsWhatItFinds,
+    /// X56. `void-run` drops the sealed views that are in facts.
+    VoidDropsSeals,
+    /// X57. `void-run` does not notice that a run is missing.
+    VoidSkipsARun,
+    /// X58. Alerts that voided peaks have raised meanwhile stand.
+    VoidedPeaksReturn,
+    /// X59, X60. A restored record is taken for the whole story.
+    RestoreDoubtsNobody,
+    /// X62. A rollback takes its rows for judged.
+    OldRowsPass,
+    /// X65. An empty row sets a peak.
+    EmptyRowsCount,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -48,6 +66,8 @@ enum Said {
     Risky,
     /// The towers contradict each other, and the view is as risky as that.
     Odd,
+    /// What another member says of an actor, if it finds them only a little risky.
+    Mild,
 }
 
 #[derive(Clone)]
@@ -58,14 +78,16 @@ struct Run {
     contains: u64,
     /// `None` if it is lost.
     checkpoint: Option<(Vec<u8>, Absent, Coverage)>,
-    /// Whom it has cleared, and how many leaps and odd rows they had had by then.
-    cleared: Option<(Customer, Owed)>,
+    order: Option<Order>,
 }
 
 /// How many times a customer has earned each alert, since it last ended.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 struct Owed {
-    has_been_risky: bool,
+    /// What has been served as risky: the first bit is for updates, and each other for a run's table.
+    risky: u128,
+    /// How many leaps updates have made in all.
+    leaps: u32,
     replay: u32,
     anomaly: u32,
 }
@@ -81,6 +103,13 @@ struct Bank {
     /// The served version's rows for added customers.
     added: BTreeMap<Customer, Row>,
     waiting: Option<Run>,
+    /// What the next run is to do, and the runs that have been voided.
+    order: Option<Order>,
+    voided: BTreeSet<usize>,
+    /// The run that each version serves.
+    versions: BTreeMap<Version, usize>,
+    /// The others find the actors only a little risky, so that a crowd might excuse their leaps.
+    others_are_mild: bool,
     journal: Journal,
     /// The facts on the disk of a coordinator that is down.
     away: Journal,
@@ -94,6 +123,8 @@ struct Bank {
     owed: BTreeMap<Customer, Owed>,
     /// Whether a gap may have referred anyone.
     has_doubted: bool,
+    /// Like [`Owed::risky`], for all that the bank may remember, whether or not it was served.
+    suspect: BTreeMap<Customer, u128>,
 }
 
 fn embedding(heads: &Heads, member: MemberId, customer: Customer, said: Option<Said>) -> Vec<u8> {
@@ -106,7 +137,8 @@ fn embedding(heads: &Heads, member: MemberId, customer: Customer, said: Option<S
         _ if customer.stable >= ACTORS && said.is_none() => HONEST[customer.stable as usize][member.index()],
         Some(Said::Risky | Said::Odd) => 2.0,
         Some(Said::Safe) => -0.5,
-        // In so small a roster one leap is a crowd, which excuses those whom the others do not find risky.
+        // In so small a roster one leap is a crowd.
+        Some(Said::Mild) => 0.5,
         None => 1.2,
     };
     let value = |at: usize| match said {
@@ -125,7 +157,7 @@ fn floor(position: u64) -> CursorSet {
 }
 
 impl Bank {
-    fn new(flaw: Option<Flaw>) -> Self {
+    fn new(flaw: Option<Flaw>, others_are_mild: bool) -> Self {
         let heads = &HEADS[0];
         let present = BTreeSet::from_iter(
             (0..CUSTOMERS).filter(|&it| it != ACTORS - 1).map(|stable| Customer { stable, life: 0 }),
@@ -163,6 +195,11 @@ impl Bank {
             watch,
             added,
             waiting: None,
+            order: None,
+            voided: BTreeSet::new(),
+            versions: BTreeMap::new(),
+            others_are_mild,
+            suspect: BTreeMap::new(),
             journal,
             away,
             present,
@@ -190,6 +227,10 @@ impl Bank {
     fn recall(&self, customers: &[Customer]) -> (Carried, Coverage) {
         let latest =
             if self.flaw == Some(Flaw::CheckpointGoesWithTheVersion) { self.served + 1 } else { usize::MAX };
+        self.recall_before(latest, customers)
+    }
+
+    fn recall_before(&self, latest: usize, customers: &[Customer]) -> (Carried, Coverage) {
         let runs = &self.runs[..latest.min(self.runs.len())];
         let (mut carried, mut coverage) =
             (Carried::new(MEMBERS, 0, customers.into(), 0..=u64::MAX), Coverage::default());
@@ -208,24 +249,24 @@ impl Bank {
         }
         for (at, Run { sealed, contains, .. }) in runs.iter().enumerate().skip(kept.map_or(0, |it| it + 1)) {
             coverage.advance(&LIAR.0.to_string(), &LogCursor::converted(*contains));
-            for (member, embeddings) in self.heads.layout().members().iter().zip(&sealed.embeddings) {
-                for ((&customer, view), alerts) in
-                    sealed.customers.iter().zip(self.heads.views(member, embeddings)).zip(&sealed.alerts)
-                {
-                    carried.take_in_seal(
-                        customer,
-                        member,
-                        view,
-                        at + 1 == runs.len() && alerts.replay.contains(member),
-                    );
-                }
-            }
+            self.take_in_seals(&mut carried, sealed, at + 1 == runs.len());
         }
         (carried, coverage)
     }
 
+    fn take_in_seals(&self, carried: &mut Carried, sealed: &Sealed, with_alerts: bool) {
+        for (member, embeddings) in self.heads.layout().members().iter().zip(&sealed.embeddings) {
+            for ((&customer, view), alerts) in
+                sealed.customers.iter().zip(self.heads.views(member, embeddings)).zip(&sealed.alerts)
+            {
+                carried.take_in_seal(customer, member, view, with_alerts && alerts.replay.contains(member));
+            }
+        }
+    }
+
     /// Makes a candidate. The liar's table is a `fresh` export, or else the last run's.
     fn examine(&mut self, fresh: bool, cleared: Option<Customer>) {
+        let order = self.order.take().or(cleared.map(|it| self.clearing(it)));
         let (customers, through) =
             (Vec::from_iter(self.present.iter().copied()), Revision(served::next_number()));
         let (mut table, contains) = match self.runs.last().filter(|_| !fresh) {
@@ -239,7 +280,10 @@ impl Bank {
         let seal = |member| {
             let odd =
                 |it: &Customer| (self.odd_is_the_norm && it.stable.is_multiple_of(3)).then_some(Said::Odd);
-            let said = |it| table.get(it).copied().or(odd(it)).filter(|_| member == LIAR);
+            let said = |it: &Customer| match member == LIAR {
+                true => table.get(it).copied().or(odd(it)),
+                false => (self.others_are_mild && it.stable < ACTORS).then_some(Said::Mild),
+            };
             Vec::from_iter(customers.iter().flat_map(|it| embedding(self.heads, member, *it, said(it))))
         };
         let embeddings = Vec::from_iter(self.heads.layout().members().iter().map(seal));
@@ -247,17 +291,19 @@ impl Bank {
         let mut reading = Reading::new(coverage, served::names(MEMBERS), &self.journal);
         carried.take_in(&reading.through(&self.journal, through));
         let name = LIAR.0.to_string();
-        if self.flaw != Some(Flaw::NoGaps)
-            && reading.coverage.falls_short_of(&name, &floor(self.log.len() as u64), contains)
-        {
+        let doubts = self.flaw != Some(Flaw::NoGaps)
+            && reading.coverage.falls_short_of(&name, &floor(self.log.len() as u64), contains);
+        if doubts {
             carried.doubt(LIAR);
         }
-        carried
-            .clear(LIAR, false, &carried.clone(), |it| cleared.is_some_and(|cleared| cleared.stable == it));
+        let order = order.filter(|&it| self.carry_out(it, (&mut carried, &customers), through, doubts));
         carried.age_the_absent(TERMS.lifetime, |it| it.stable < ACTORS && it != self.actor(it.stable));
         let run = self.runs.len() as u16 + 1;
         let mut coverage = reading.coverage.for_run(RunId(run.into()), through, TERMS.lifetime);
         coverage.advance(&name, &LogCursor::converted(contains));
+        if matches!(order, Some(Order::Void(_))) && self.flaw != Some(Flaw::VoidedPeaksReturn) {
+            coverage.voided_under = Some((name, self.version));
+        }
         let examine = |(member, all): (MemberId, &Vec<u8>)| {
             let examined = self.heads.examine(member, all, Records::from_fn(customers.len(), |_| true), 1);
             let mut broken = coverage.boundaries_of(&member.0.to_string(), 1);
@@ -273,18 +319,12 @@ impl Bank {
             Sealed { customers, embeddings, alerts, own: Some(history.clone()), towers: 1, run },
             Some((history.into_bytes(), absent, coverage)),
         );
-        let cleared = cleared.map(|it| (it, self.owed.get(&it).copied().unwrap_or_default()));
-        self.waiting = Some(Run { sealed, table, contains, checkpoint, cleared });
+        self.waiting = Some(Run { sealed, table, contains, checkpoint, order });
     }
 
     fn publish(&mut self) {
         let Some(run) = self.waiting.take() else { return };
-        if let Some((customer, then)) = run.cleared {
-            // Only what the bank saw is accepted, and the oracle does not try to say what later rows then earn.
-            let owed = self.owed.entry(customer).or_default();
-            let has_leapt_again = owed.replay > then.replay && then.replay == 0 && then.anomaly == 0;
-            *owed = Owed { replay: u32::from(has_leapt_again), ..Owed::default() };
-        }
+        run.order.into_iter().for_each(|it| self.note_order(it));
         if self.flaw == Some(Flaw::FactsGoWithTheVersion) {
             self.journal = Journal::default();
         }
@@ -306,8 +346,15 @@ impl Bank {
     /// The one step of a switch, a rollback and a restart: a new watch reads the journal, and the liar catches up in it.
     fn serve(&mut self, run: usize, version: Version) {
         (self.served, self.version) = (run, version);
-        let Run { sealed, contains, checkpoint, .. } = self.runs[run].clone();
+        self.versions.insert(version, run);
+        let Run { mut sealed, table, contains, checkpoint, .. } = self.runs[run].clone();
+        for (customer, _) in table.into_iter().filter(|it| it.1 != Said::Safe) {
+            *self.suspect.entry(customer).or_default() |= 2 << run;
+        }
         let (carried, coverage) = self.recall(&sealed.customers);
+        if self.flaw == Some(Flaw::OldRowsPass) {
+            sealed.own = Some(carried.history.clone());
+        }
         let is_rollback = run + 1 < self.runs.len() && self.flaw != Some(Flaw::CheckpointGoesWithTheVersion);
         let absent = Absent(carried.absent().into());
         self.watch =
@@ -339,13 +386,20 @@ impl Bank {
 
     /// Writes the liar's rows in an entry, given how much of its log had been `served` before.
     fn send(&mut self, rows: &BTreeMap<Customer, Said>, served: u64, is_new: bool) {
+        for (&customer, _) in rows.iter().filter(|it| *it.1 != Said::Safe) {
+            *self.suspect.entry(customer).or_default() |= 1;
+        }
+        self.send_as(rows, served, [is_new, true]);
+    }
+
+    fn send_as(&mut self, rows: &BTreeMap<Customer, Said>, served: u64, [is_new, has_record]: [bool; 2]) {
         let rows = Vec::from_iter(
             rows.iter()
                 .map(|(&it, &said)| (self.row(it).unwrap(), embedding(self.heads, LIAR, it, Some(said)))),
         );
         let arrivals = Vec::from_iter(rows.iter().map(|(row, embedding)| Arrival {
             row: *row,
-            sent: Change::Row { embedding, has_record: true },
+            sent: Change::Row { embedding, has_record },
             is_new,
             is_logged: true,
         }));
@@ -367,9 +421,15 @@ impl Bank {
         let is_the_norm = self.sealed_the_norm();
         let owed = self.owed.entry(customer).or_default();
         match said {
-            Said::Safe if owed.has_been_risky => owed.replay += 1,
-            Said::Safe => {}
-            Said::Risky | Said::Odd => (owed.has_been_risky, owed.replay) = (true, 0),
+            Said::Safe if owed.risky != 0 => {
+                owed.leaps += u32::from(is_update && owed.replay == 0);
+                owed.replay += 1;
+            }
+            Said::Safe | Said::Mild => {}
+            Said::Risky | Said::Odd => {
+                owed.risky |= if is_update { 1 } else { 2 << self.served };
+                owed.replay = 0;
+            }
         }
         match said {
             // A boundary that was fitted to odd rows has no quarrel with another.
@@ -388,13 +448,13 @@ impl Bank {
             == embedding(self.heads, LIAR, witness, Some(Said::Odd))
     }
 
-    fn step(&mut self, draw: &mut impl FnMut(u64) -> u64) -> String {
+    fn step(&mut self, draw: &mut impl FnMut(u64) -> u64, has_losses: bool) -> String {
         let (customer, said) = (
             self.actor(draw(ACTORS)),
             [Said::Safe, Said::Safe, Said::Risky, Said::Risky, Said::Odd][draw(5) as usize],
         );
         let is_present = self.present.contains(&customer);
-        let action = draw(24);
+        let action = draw(if has_losses { 24 } else { 19 });
         match action {
             0..7 if is_present => {
                 self.source.insert(customer, said);
@@ -405,7 +465,10 @@ impl Bank {
             7..10 if said != Said::Odd => _ = self.source.insert(customer, said),
             10..13 => self.examine(draw(4) > 0, (draw(6) == 0).then_some(customer)),
             13..16 => self.publish(),
-            16 => self.serve(draw(self.runs.len() as u64) as usize, Version(served::next_number())),
+            16 => {
+                self.waiting.take_if(|it| matches!(it.order, Some(Order::Void(_))));
+                self.serve(draw(self.runs.len() as u64) as usize, Version(served::next_number()));
+            }
             17 if is_present => _ = self.present.remove(&customer),
             0..7 | 17 => {
                 self.present.insert(customer);
@@ -446,7 +509,12 @@ impl Bank {
                 self.watch.alerts(self.row(customer).unwrap()),
                 self.owed.get(&customer).copied().unwrap_or_default(),
             );
-            if owed.replay > 0 && !alerts.replay.contains(LIAR) {
+            let Run { sealed, table, contains, .. } = &self.runs[self.served];
+            let is_an_old_leap = owed.risky >> (self.served + 2) != 0
+                && sealed.customers.contains(&customer)
+                && table.get(&customer) == Some(&Said::Safe)
+                && !self.sent_since(*contains).contains_key(&customer);
+            if (owed.replay > 0 || is_an_old_leap) && !alerts.replay.contains(LIAR) {
                 return Err(format!("{customer:?} has lost a `replay`"));
             }
             // A gap gives a `replay` in place of whatever it hides.
@@ -457,9 +525,8 @@ impl Bank {
                 return Err(format!("{customer:?} has lost an `anomaly`"));
             }
             let is_untouched = customer.stable >= ACTORS && !customer.stable.is_multiple_of(3);
-            let was_only_safe = customer.stable < ACTORS
-                && self.log.iter().all(|it| it.0 != customer || it.1 == Said::Safe)
-                && self.runs.iter().all(|it| it.table.get(&customer).is_none_or(|&it| it == Said::Safe));
+            let was_only_safe =
+                customer.stable < ACTORS && self.suspect.get(&customer).is_none_or(|&it| it == 0);
             if !alerts.replay.without(LIAR).is_empty()
                 || (is_untouched || was_only_safe) && alerts.replay.contains(LIAR) && !self.has_doubted
             {
@@ -470,8 +537,17 @@ impl Bank {
     }
 }
 
-fn run(seed: u64, flaw: Option<Flaw>) -> Result<(), String> {
-    let (mut bank, mut story) = (Bank::new(flaw), Vec::new());
+/// Each seed has three schedules.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Faults {
+    Losses,
+    /// With no loss nobody is doubted, so the oracle can tell every false alert.
+    Repairs,
+    Both,
+}
+
+fn run((seed, faults): (u64, Faults), flaw: Option<Flaw>) -> Result<(), String> {
+    let (mut bank, mut story) = (Bank::new(flaw, faults != Faults::Losses), Vec::new());
     let mut bytes = blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof();
     let mut draw = |below: u64| {
         let mut drawn = [0; 8];
@@ -479,15 +555,20 @@ fn run(seed: u64, flaw: Option<Flaw>) -> Result<(), String> {
         u64::from_le_bytes(drawn) % below
     };
     for _ in 0..STEPS {
-        story.push(bank.step(&mut draw));
-        bank.check().map_err(|error| format!("seed {seed}: {error}, after {}", story.join(", ")))?;
+        story.push(match faults != Faults::Losses && draw(4) == 0 {
+            true => bank.repair(&mut draw, faults == Faults::Both),
+            false => bank.step(&mut draw, faults != Faults::Repairs),
+        });
+        bank.check()
+            .map_err(|error| format!("seed {seed}, {faults:?}: {error}, after {}", story.join(", ")))?;
     }
     Ok(())
 }
 
 /// `ALERT_SCHEDULES` asks for more.
-fn seeds() -> std::ops::Range<u64> {
-    0..std::env::var("ALERT_SCHEDULES").map_or(150, |it| it.parse().unwrap())
+fn seeds() -> impl Iterator<Item = (u64, Faults)> {
+    let count = std::env::var("ALERT_SCHEDULES").map_or(150, |it| it.parse().unwrap());
+    (0..count).flat_map(|seed| [Faults::Losses, Faults::Repairs, Faults::Both].map(|it| (seed, it)))
 }
 
 /// The rosters are too small to be worth dividing.
@@ -505,9 +586,24 @@ fn no_schedule_ends_an_alert_or_raises_a_false_one() {
 #[test]
 fn the_schedules_find_each_planted_flaw() {
     use Flaw::*;
-    for flaw in [CheckpointGoesWithTheVersion, LostIsEmpty, NewNormCounts, FactsGoWithTheVersion, NoGaps] {
+    let losing = [
+        CheckpointGoesWithTheVersion,
+        LostIsEmpty,
+        NewNormCounts,
+        FactsGoWithTheVersion,
+        NoGaps,
+        ClearsWhatItFinds,
+        VoidDropsSeals,
+        VoidSkipsARun,
+        RestoreDoubtsNobody,
+        OldRowsPass,
+    ];
+    let accusing = [VoidedPeaksReturn, EmptyRowsCount].map(|it| (it, "a false"));
+    let is_missed = |&(flaw, symptom): &(Flaw, &str)| {
         let is_found =
-            |seed| run(seed, Some(flaw)).is_err_and(|it| it.contains("has lost")) && run(seed, None).is_ok();
-        assert!(on_one_thread(|| seeds().any(is_found)), "{flaw:?} was not found");
-    }
+            |seed| run(seed, Some(flaw)).is_err_and(|it| it.contains(symptom)) && run(seed, None).is_ok();
+        !on_one_thread(|| seeds().any(is_found))
+    };
+    let flaws = losing.map(|it| (it, "has lost")).into_iter().chain(accusing);
+    assert_eq!(Vec::from_iter(flaws.filter(is_missed)), []);
 }

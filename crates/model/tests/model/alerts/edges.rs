@@ -29,15 +29,22 @@ impl World<'_> {
         let customers = Vec::from_iter((0..ROWS).map(customer));
         let mut carried = Carried::new(MEMBERS, 0, customers[..ROWS - 1].into(), 0..=u64::MAX);
         carried.take_over(&self.history, &customers, &[self.towers; MEMBERS]);
-        let mut sealed = Sealed { own: None, ..earlier.sealed.clone() };
-        sealed.embeddings.iter_mut().for_each(|it| it.truncate(it.len() / ROWS * (ROWS - 1)));
-        _ = (sealed.customers.pop(), sealed.alerts.pop());
+        self.watch_of(&carried, earlier, is_rollback)
+    }
+
+    /// Watches the first rows of what an `earlier` version sealed, with the other customers added since.
+    fn watch_of(&self, carried: &Carried, earlier: &Served, is_rollback: bool) -> Served {
+        let (mut sealed, rows) =
+            (Sealed { own: None, ..earlier.sealed.clone() }, carried.history.rows().len());
+        sealed.embeddings.iter_mut().for_each(|it| it.truncate(it.len() / ROWS * rows));
+        sealed.customers.truncate(rows);
+        sealed.alerts.truncate(rows);
         let coverage = Coverage { through: Some(Revision(0)), ..self.coverage.clone() };
         let checkpoint = (carried.history.clone(), Absent(carried.absent().into()), coverage);
         let mut watch =
             sealed.watch(self.heads, checkpoint, Version(served::next_number()), [is_rollback, false]);
         watch.follow(&Journal::default(), None);
-        watch.add_row(customer(ROWS - 1));
+        (rows..ROWS).for_each(|row| watch.add_row(customer(row)));
         Served { watch, journal: Journal::default(), sealed }
     }
 
@@ -220,7 +227,10 @@ fn a_rollback_to_before_a_customers_records_accuses_no_member() {
     let (mut world, last) = (first_night(), [ROWS - 1]);
     let first = world.watch();
     world.set(LIAR, &last, |_| 2.0);
-    world.night(&first);
+    let mut second = world.night(&first);
+    // This member's record happens to look just like an empty row.
+    world.send(&mut second, HONEST, &last, true);
+    world.night(&second);
     let mut rollback = world.watch_without_the_last(&first, true);
     world.set(LIAR, &last, |_| 0.0);
     for member in (0..MEMBERS as u8).map(MemberId) {
@@ -240,6 +250,31 @@ fn members_that_answer_for_new_customers_before_they_have_records_have_withdrawn
     }
     world.lacking.clear();
     world.night(&served);
+    assert_eq!(world.warnings, []);
+}
+
+#[test]
+fn records_that_are_served_by_update_are_not_withdrawn_once_their_customers_are_on_the_roster() {
+    let (mut world, added) = (World::new(&HEADS[0]), Vec::from_iter(ROWS - 200..ROWS));
+    let everyone = Vec::from_iter((0..ROWS).map(customer));
+    world.lacking.extend(added.iter().map(|&row| (LIAR, row)));
+    let first = world.watch();
+    let mut carried = Carried::new(MEMBERS, 0, everyone[..added[0]].into(), 0..=u64::MAX);
+    carried.take_over(&world.history, &everyone, &[world.towers; MEMBERS]);
+    // Two versions lack the customers, and are sent the same rows.
+    for roster in [&everyone[..added[0]], &everyone] {
+        let mut served = world.watch_of(&carried, &first, false);
+        world.send(&mut served, LIAR, &added, true);
+        let mut next = Carried::new(MEMBERS, 0, roster.into(), 0..=u64::MAX);
+        next.take_over(&carried.history, &everyone[..added[0]], &[world.towers; MEMBERS]);
+        next.take_over_absent(&Absent(carried.absent().into()), Some);
+        let mut reading = Reading::new(Coverage::default(), served::names(MEMBERS), &served.journal);
+        next.take_in(&reading.through(&served.journal, Revision(u64::MAX)));
+        next.age_the_absent(TERMS.lifetime, |_| false);
+        carried = next;
+    }
+    (world.history, world.has_taken_in) = (carried.history, true);
+    world.publish();
     assert_eq!(world.warnings, []);
 }
 

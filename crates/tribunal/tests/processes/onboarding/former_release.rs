@@ -109,6 +109,25 @@ async fn what_release_1_stored_gives_the_same_answers() {
     upgrade_from("1.0.0", 0, &[], 0).await;
 }
 
+/// A backup has neither the ledger nor a coordinator's disk.
+#[tokio::test]
+async fn an_upgrade_from_backups_converts_the_alerts_in_the_entries() {
+    let _turn = turn().await;
+    let mut upgraded = Upgraded::unpack("6.0.0");
+    fs::remove_file(upgraded.cluster.store("ledger.redb")).unwrap();
+    for node in upgraded.cluster.nodes.iter().filter(|it| it.role == Role::Coordinator) {
+        fs::remove_dir_all(&node.data_dir).unwrap();
+    }
+    upgraded.start("6.0.0").await;
+    let alerts = async || {
+        let answer = success(upgraded.command(&["score", "late-added"]).await);
+        serde_json::from_str::<Value>(&answer).unwrap()["alerts"].take()
+    };
+    let before = alerts().await;
+    success(upgraded.command(&["refresh"]).await);
+    assert_eq!(alerts().await, before);
+}
+
 /// The upgrade has the members send their updates again, under later revisions than these decisions name.
 #[tokio::test]
 async fn decisions_of_release_4_on_updated_customers_get_receipts() {

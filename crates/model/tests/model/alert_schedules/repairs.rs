@@ -1,0 +1,151 @@
+//! The schedules' clearings, voided runs, restores of the ledger and withdrawn records.
+
+use super::*;
+
+/// What a run is to do, besides examining its tables.
+#[derive(Clone, Copy)]
+pub(super) enum Order {
+    /// With how many runs there were, the revision, and what the customer was owed, when it was ordered.
+    Clear {
+        customer: Customer,
+        runs: usize,
+        revision: Revision,
+        then: Owed,
+    },
+    Void(usize),
+    /// The record has lost a version, and no disk has it.
+    DoubtEveryone,
+}
+
+impl Bank {
+    pub(super) fn clearing(&self, customer: Customer) -> Order {
+        let then = self.owed.get(&customer).copied().unwrap_or_default();
+        Order::Clear { customer, runs: self.runs.len(), revision: Revision(served::next_number()), then }
+    }
+
+    /// Does as a run does to the history of these `customers`. Returns whether it could.
+    pub(super) fn carry_out(
+        &self,
+        order: Order,
+        (carried, customers): (&mut Carried, &[Customer]),
+        through: Revision,
+        doubts: bool,
+    ) -> bool {
+        let reading = |coverage| Reading::new(coverage, served::names(MEMBERS), &self.journal);
+        match order {
+            Order::Clear { customer, runs, revision, .. } => {
+                let (mut seen, coverage) = self.recall_before(runs, customers);
+                let mut reading = reading(coverage);
+                seen.take_in(&reading.through(&self.journal, revision));
+                if doubts {
+                    seen.doubt(LIAR);
+                }
+                seen.disregard(&reading.through(&self.journal, through));
+                if self.flaw == Some(Flaw::ClearsWhatItFinds) {
+                    seen = carried.clone();
+                }
+                carried.clear(LIAR, false, &seen, |it| it == customer.stable);
+            }
+            Order::Void(run) => {
+                let is_voided = |it: usize| it == run || self.voided.contains(&it);
+                let first = self.voided.first().map_or(run, |&it| it.min(run));
+                let start = (first - usize::from(self.flaw == Some(Flaw::VoidSkipsARun))).max(1);
+                if self.runs[start - 1].checkpoint.is_none() {
+                    return false;
+                }
+                let (mut without, mut coverage) = self.recall_before(start, customers);
+                for (at, later) in self.runs.iter().enumerate().skip(first) {
+                    coverage.advance(&LIAR.0.to_string(), &LogCursor::converted(later.contains));
+                    if !is_voided(at) {
+                        self.take_in_seals(&mut without, &later.sealed, false);
+                    }
+                }
+                let drops_its_seals = |version| {
+                    self.flaw == Some(Flaw::VoidDropsSeals)
+                        || self.versions.get(&version).is_some_and(|&it| is_voided(it))
+                };
+                without.take_in(&reading(coverage).peaks_through(&self.journal, through, drops_its_seals));
+                carried.void(LIAR, &without);
+            }
+            Order::DoubtEveryone if self.flaw == Some(Flaw::RestoreDoubtsNobody) => {}
+            Order::DoubtEveryone => carried.doubt(LIAR),
+        }
+        true
+    }
+
+    /// The oracle: a run with this order is published.
+    pub(super) fn note_order(&mut self, order: Order) {
+        match order {
+            // Only what the bank saw is accepted, and the oracle does not try to say what later rows then earn.
+            Order::Clear { customer, then, .. } => {
+                let owed = self.owed.entry(customer).or_default();
+                let is_unseen =
+                    owed.leaps > then.leaps || then.replay == 0 && then.anomaly == 0 && then.risky == 0;
+                *owed = Owed {
+                    replay: u32::from(owed.replay > 0 && is_unseen),
+                    leaps: owed.leaps,
+                    ..Owed::default()
+                };
+            }
+            Order::Void(run) => {
+                self.voided.insert(run);
+                self.suspect.values_mut().for_each(|it| *it &= !(2 << run));
+                for owed in self.owed.values_mut() {
+                    owed.risky &= !(2 << run);
+                    owed.replay *= u32::from(owed.risky != 0);
+                }
+            }
+            Order::DoubtEveryone => {}
+        }
+    }
+
+    fn update(&mut self, customer: Customer, said: Said) {
+        self.source.insert(customer, said);
+        self.log.push((customer, said));
+        self.send(&[(customer, said)].into(), self.log.len() as u64 - 1, true);
+        self.note(customer, said, true);
+    }
+
+    pub(super) fn repair(&mut self, draw: &mut impl FnMut(u64) -> u64, has_losses: bool) -> String {
+        let (customer, action, runs) =
+            (self.actor(draw(ACTORS)), draw(8 + u64::from(has_losses)), self.runs.len());
+        let is_present = self.present.contains(&customer);
+        match action {
+            0 => self.order = Some(self.clearing(customer)),
+            1 | 2 if runs > 1 => {
+                self.order = Some(Order::Void(runs - 1 - draw(2).min(runs as u64 - 2) as usize));
+                self.source.insert(customer, Said::Safe);
+                self.examine(true, None);
+            }
+            3 if is_present => {
+                // An empty row looks as risky as any. The record then comes back.
+                let has_record = self.flaw == Some(Flaw::EmptyRowsCount);
+                self.update(customer, Said::Safe);
+                self.send_as(&[(customer, Said::Risky)].into(), self.log.len() as u64, [true, has_record]);
+                self.update(customer, Said::Safe);
+            }
+            4 if is_present => [Said::Risky, Said::Safe].into_iter().for_each(|it| self.update(customer, it)),
+            5..8 if is_present => {
+                // A table has newer news than the update that it contains, and the next update takes that back.
+                self.update(customer, Said::Safe);
+                self.source.insert(customer, Said::Risky);
+                self.examine(true, None);
+                self.publish();
+                self.source.insert(customer, Said::Safe);
+            }
+            8 if runs > 1 => {
+                // The store and the ledger lose the latest run. The members hand the coordinator nothing of their logs.
+                let lost = self.runs.pop().unwrap();
+                self.runs.push(Run { checkpoint: None, ..self.runs[runs - 2].clone() });
+                self.runs[runs - 1].contains = lost.contains.max(self.log.len() as u64);
+                (self.journal, self.away) = Default::default();
+                (self.order, self.has_doubted) = (Some(Order::DoubtEveryone), true);
+                self.examine(true, None);
+                self.runs[runs - 1] = lost;
+                self.publish();
+            }
+            _ => {}
+        }
+        format!("repair {action} {}", customer.stable)
+    }
+}

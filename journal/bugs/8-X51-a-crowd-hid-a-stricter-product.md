@@ -1,0 +1,13 @@
+# X51. A crowd excused customers whom a product would have declined
+
+A tester, a model, found it in 7.0.0.
+
+**Trigger.** With two products, payroll made 600 of 10,000 customers look safer. Some declines became approvals with no alert.
+
+**Cause.** The excuse counted each other member as their median, which hides one or two who find the customer risky.
+
+**Fix.** `crowds::risk_without` asks the heads. With the fall added back to the member's own panels, every panel must meet the strictest cut-off. The panels that lack the member then approve, so the answer does whatever it sends.
+
+**Cost.** One scoring for each leap in a crowd, and a copy of each shard's embeddings while it is examined.
+
+**Test.** `alerts::edges::a_loose_crowd_excuses_nobody_whom_the_leap_turns_into_an_approval`.
