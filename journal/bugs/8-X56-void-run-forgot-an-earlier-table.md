@@ -6,8 +6,8 @@ A tester, a model, found it in 7.0.0.
 
 **Cause.** A checkpoint leaves an updated customer's sealed view to a later fact, and `void-run` dropped every fact that was not an update.
 
-**Fix.** `Reading::peaks_through` drops only the sealed views of versions that served a voided table. It keeps doubts too, so a gap in the facts lowers no peak.
+**Fix.** `void-run` also reads the seals of the run whose checkpoint it starts from. The first fix kept those facts instead, and the schedules showed that a loss of entries then brought the bug back. If any update since that checkpoint is lost, nothing is voided and the run warns.
 
-**Cost.** None.
+**Cost.** One more bundle is read.
 
 **Test.** `intake::alert_repairs::voiding_a_run_keeps_the_peak_that_an_earlier_table_set_for_an_updated_customer`, and the flaw `VoidDropsSeals`.

@@ -283,28 +283,32 @@ impl Recollection {
             .await
     }
 
-    /// Ignores the chosen runs' seals. It also ignores other runs' sealed alerts, which may rest on those seals.
-    #[must_use]
-    pub fn without(mut self, is_chosen: impl Fn(RunId) -> bool) -> Self {
-        self.counts_sealed_alerts = false;
-        self.passed.retain(|(it, _)| !is_chosen(it.publication.manifest.contents.run));
-        self
-    }
-
-    /// Whether the seals of every run that was served since the checkpoint are at hand. Rollbacks can keep an old run
-    /// while a later one drops out of the line.
-    pub async fn has_every_seal(&self) -> Result<bool, StoreError> {
-        if self.checkpoint.is_none() || self.passed.len() < self.lost {
-            return Ok(false);
-        }
+    /// Ignores the chosen runs' seals. It also ignores other runs' sealed alerts, which may rest on those seals. Returns
+    /// the coverage of the checkpoint alone too, so that no later table hides a gap in the facts.
+    ///
+    /// `None` unless the seals of every run since the checkpoint are at hand. Rollbacks can keep an old run while a later
+    /// one drops out of the line, and a peak that it set would then pass for a chosen run's.
+    pub async fn without(
+        mut self,
+        is_chosen: impl Fn(RunId) -> bool,
+    ) -> Result<Option<(Self, Coverage)>, StoreError> {
+        let Some(checkpoint) = self.checkpoint.clone().filter(|_| self.passed.len() == self.lost) else {
+            return Ok(None);
+        };
         for pair in self.line[..=self.lost].windows(2) {
             let [later, earlier] = [0, 1].map(|at| &pair[at].manifest);
             let follows = self.sources.header(later).await?.and_then(|it| it.follows);
             if follows != Some(earlier.contents.run) && earlier.contents.run.next() != later.contents.run {
-                return Ok(false);
+                return Ok(None);
             }
         }
-        Ok(true)
+        // A checkpoint leaves out the sealed views of updated customers, so its own run's seals are read too.
+        let Some(own) = self.sources.bundle(&self.line[self.lost]).await? else { return Ok(None) };
+        self.passed.push((own, checkpoint.customers.clone()));
+        self.counts_sealed_alerts = false;
+        self.passed.retain(|(it, _)| !is_chosen(it.publication.manifest.contents.run));
+        let coverage = self.coverage_from(self.lost);
+        Ok(Some((self, coverage)))
     }
 
     pub fn is_latest(&self) -> bool {
@@ -323,9 +327,18 @@ impl Recollection {
     /// Which facts and updates the checkpoint accounts for. The updates that a run's table contains count too, since
     /// that run has already doubted every customer whose leap they could hide.
     pub fn coverage(&self) -> Coverage {
+        self.coverage_from(0)
+    }
+
+    /// Like [`Self::coverage`], but without the tables of the `skipped` latest runs.
+    fn coverage_from(&self, skipped: usize) -> Coverage {
         let mut coverage = self.checkpoint.as_ref().map(|it| it.header.coverage.clone()).unwrap_or_default();
-        for origin in
-            self.line.iter().take(self.lost + 1).map(|it| Origin::of(it, &self.sources.charter.label_holder))
+        for origin in self
+            .line
+            .iter()
+            .take(self.lost + 1)
+            .skip(skipped)
+            .map(|it| Origin::of(it, &self.sources.charter.label_holder))
         {
             origin.members.iter().zip(&origin.cursors).for_each(|(name, it)| coverage.advance(name, &it.log));
         }

@@ -206,7 +206,7 @@ impl Attempt<'_> {
     }
 
     /// What would be remembered if the member's tables in the `voided` runs had never been sealed. That takes a checkpoint
-    /// from before them, and every table since. A peak that a missing one had set would pass for a voided table's.
+    /// from before them, and every table and update since.
     async fn without(
         &self,
         latest: &Recollection,
@@ -221,19 +221,21 @@ impl Attempt<'_> {
         let (sources, target) = (self.leader.hub.overlay.facts.sources.clone(), latest.target.clone());
         let before =
             Recollection::open(sources, target, line.clone(), last.map_or(runs.len(), |it| it + 1)).await?;
-        if !before.has_every_seal().await? {
-            let warning = "nothing was voided, since the bank no longer keeps all that shows the peaks before that run; \
-                           end its alerts with `tribunal repair clear-alerts`";
-            self.warn(member, warning).await;
-            return Ok(None);
+        if let Some((before, coverage)) = before.without(is_voided).await? {
+            let (journal, mut reading) = self.read_on(&before, head).await?;
+            let floor = head.summary.floor(self.charter().name(member)).clone();
+            reading.coverage = coverage;
+            // Only updates count. An alert repeats the peak that it broke, and a seal's fact may be of a voided table.
+            if let Some(facts) =
+                blocking(move || reading.updates_through(&journal, through, (member, &floor))).await
+            {
+                return Ok(Some(Reference { past: Past(before, facts.into()), later: Arc::default() }));
+            }
         }
-        let (before, record) = (before.without(is_voided), self.leader.record());
-        let versions = record.serving.kept().chain(runs).filter(|it| is_voided(it.manifest.contents.run));
-        let versions = BTreeSet::from_iter(versions.map(|it| it.version));
-        let (journal, mut reading) = self.read_on(&before, head).await?;
-        let facts =
-            blocking(move || reading.peaks_through(&journal, through, |it| versions.contains(&it))).await;
-        Ok(Some(Reference { past: Past(before, facts.into()), later: Arc::default() }))
+        let warning = "nothing was voided, since the bank no longer keeps all that shows the peaks before that run; \
+                       end its alerts with `tribunal repair clear-alerts`";
+        self.warn(member, warning).await;
+        Ok(None)
     }
 
     async fn orders(&self, doubted: &[String], clearance: Option<Clearance>) -> Arc<Orders> {

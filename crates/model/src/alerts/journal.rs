@@ -168,11 +168,13 @@ pub struct Reading {
     pub coverage: Coverage,
     last: Option<BatchId>,
     late: usize,
+    /// The members in whose facts it has met a gap.
+    gaps: MemberSet,
 }
 
 impl Reading {
     pub fn new(coverage: Coverage, members: Vec<String>, journal: &Journal) -> Self {
-        Self { members, coverage, last: None, late: journal.late.len() }
+        Self { members, coverage, last: None, late: journal.late.len(), gaps: MemberSet::EMPTY }
     }
 
     fn wants(&self, id: &BatchId) -> bool {
@@ -204,6 +206,7 @@ impl Reading {
                 self.coverage.advance(member, until);
             }
         }
+        self.gaps = gaps.iter().fold(self.gaps, MemberSet::with);
         for broken in &batch.boundaries {
             self.coverage.boundaries.retain(|it| (&it.member, it.number) != (&broken.member, broken.number));
             self.coverage.boundaries.push(broken.clone());
@@ -233,37 +236,34 @@ impl Reading {
 
     /// Reads every fact up to this revision. They come sorted by customer, and each customer's in the journal's order.
     pub fn through(&mut self, journal: &Journal, revision: Revision) -> Vec<Fact> {
-        self.chosen_through(journal, revision, |_, _| true)
-    }
-
-    /// Like [`Self::through`], but only the facts that would have set peaks if some tables had never been sealed.
-    /// `is_voided` says which versions serve those.
-    pub fn peaks_through(
-        &mut self,
-        journal: &Journal,
-        revision: Revision,
-        is_voided: impl Fn(Version) -> bool,
-    ) -> Vec<Fact> {
-        self.chosen_through(journal, revision, |batch, event| match event {
-            // A checkpoint leaves out the sealed view of an updated customer, so only such a fact may have it.
-            Event::Seen(seen) => seen.is_update || !is_voided(batch.version),
-            Event::Doubted => true,
-            // An alert repeats the peak that it broke, which may be a voided table's.
-            _ => false,
-        })
-    }
-
-    fn chosen_through(
-        &mut self,
-        journal: &Journal,
-        revision: Revision,
-        is_chosen: impl Fn(&Batch, Event) -> bool,
-    ) -> Vec<Fact> {
         let mut facts = Vec::new();
         for (id, batch) in self.unread(journal).iter().filter(|it| it.0.revision <= revision) {
-            facts.extend(self.read(*id, batch).filter(|it| is_chosen(batch, it.event)));
+            facts.extend(self.read(*id, batch));
         }
         rayon::slice::ParallelSliceMut::par_sort_by_key(&mut facts[..], |it| it.customer.stable);
         facts
+    }
+
+    /// The facts of one member's updates up to this revision, as [`Self::through`] gives them. `None` if some that its
+    /// `floor` says were served are lost.
+    pub fn updates_through(
+        mut self,
+        journal: &Journal,
+        revision: Revision,
+        (member, floor): (MemberId, &CursorSet),
+    ) -> Option<Vec<Fact>> {
+        let mut facts = self.through(journal, revision);
+        facts.retain_mut(|fact| match &mut fact.event {
+            Event::Seen(seen) if seen.is_update && fact.member == member => {
+                // These are laid over the seals of later runs, whose peaks must not drift with an earlier row.
+                seen.drift = 0;
+                true
+            }
+            _ => false,
+        });
+        // The floor may be from after that revision.
+        self.through(journal, Revision(u64::MAX));
+        (!self.gaps.contains(member) && self.coverage.covers(&self.members[member.index()], floor))
+            .then_some(facts)
     }
 }

@@ -568,7 +568,7 @@ impl Watch {
         // bank cannot tell whether the row is unchanged, so the peak follows the view down by at most the threshold.
         let may_drift = sealed.is_none() && before.is_none() && memory.towers != towers;
         let drift = match memory.view {
-            _ if !may_drift || memory.replay.is_some() || memory.peak == UNKNOWN_PEAK => 0,
+            _ if !may_drift || memory.replay.is_some() || matches!(memory.peak, UNKNOWN_PEAK | UNSEEN) => 0,
             UNSEEN => threshold,
             last => last.saturating_sub(view).clamp(0, threshold),
         };
@@ -814,7 +814,9 @@ impl Watch {
             for event in judge(memory, &evidence, Thresholds { sealed, lifted }) {
                 let before = after;
                 after.apply(event);
-                facts.extend((after != before).then_some(Fact { customer, member: id, event }));
+                // A second leap may leave the memory as it was, and a clearing that was ordered before must still hear of it.
+                let is_news = after != before || matches!(event, Event::Raised { .. });
+                facts.extend(is_news.then_some(Fact { customer, member: id, event }));
             }
         }
         facts

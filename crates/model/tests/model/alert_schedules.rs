@@ -46,7 +46,7 @@ enum Flaw {
     NoGaps,
     /// X54, X55. A clearing ends whatever stands when its run is examined.
     ClearsWhatItFinds,
-    /// X56. `void-run` drops the sealed views that are in facts.
+    /// X56. `void-run` forgets the sealed views of updated customers, which a checkpoint leaves out.
     VoidDropsSeals,
     /// X57. `void-run` does not notice that a run is missing.
     VoidSkipsARun,
@@ -90,6 +90,8 @@ struct Owed {
     leaps: u32,
     replay: u32,
     anomaly: u32,
+    /// The bank has cleared an odd row, and so has accepted its view.
+    is_odd_accepted: bool,
 }
 
 struct Bank {
@@ -106,8 +108,6 @@ struct Bank {
     /// What the next run is to do, and the runs that have been voided.
     order: Option<Order>,
     voided: BTreeSet<usize>,
-    /// The run that each version serves.
-    versions: BTreeMap<Version, usize>,
     /// The others find the actors only a little risky, so that a crowd might excuse their leaps.
     others_are_mild: bool,
     journal: Journal,
@@ -197,7 +197,6 @@ impl Bank {
             waiting: None,
             order: None,
             voided: BTreeSet::new(),
-            versions: BTreeMap::new(),
             others_are_mild,
             suspect: BTreeMap::new(),
             journal,
@@ -346,7 +345,6 @@ impl Bank {
     /// The one step of a switch, a rollback and a restart: a new watch reads the journal, and the liar catches up in it.
     fn serve(&mut self, run: usize, version: Version) {
         (self.served, self.version) = (run, version);
-        self.versions.insert(version, run);
         let Run { mut sealed, table, contains, checkpoint, .. } = self.runs[run].clone();
         for (customer, _) in table.into_iter().filter(|it| it.1 != Said::Safe) {
             *self.suspect.entry(customer).or_default() |= 2 << run;
@@ -368,7 +366,8 @@ impl Bank {
             self.place(customer);
         }
         let mut rows = self.sent_since(contains);
-        rows.retain(|it, _| self.present.contains(it));
+        // A sealed place outlasts the bank's withdrawal of its record, so the members' rows for it are sent again.
+        rows.retain(|&it, _| self.row(it).is_some() && it == self.actor(it.stable));
         self.send(&rows, self.log.len() as u64, false);
     }
 
@@ -433,7 +432,7 @@ impl Bank {
         }
         match said {
             // A boundary that was fitted to odd rows has no quarrel with another.
-            Said::Odd if is_update && !is_the_norm => owed.anomaly += 1,
+            Said::Odd if is_update && !is_the_norm && !owed.is_odd_accepted => owed.anomaly += 1,
             Said::Odd => {}
             _ => owed.anomaly = 0,
         }
@@ -494,7 +493,10 @@ impl Bank {
                 self.send(&BTreeMap::new(), self.log.len() as u64, false);
             }
             21 => {
-                self.runs.last_mut().unwrap().checkpoint = None;
+                let last = self.runs.last_mut().unwrap();
+                last.checkpoint = None;
+                // Only a run's own checkpoint says what it has voided, so the voided peaks come back.
+                self.has_doubted |= matches!(last.order, Some(Order::Void(_)));
                 self.serve(self.served, self.version);
             }
             22 => self.odd_is_the_norm = true,
@@ -580,6 +582,7 @@ fn on_one_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
 fn no_schedule_ends_an_alert_or_raises_a_false_one() {
     let failures = on_one_thread(|| Vec::from_iter(seeds().filter_map(|seed| run(seed, None).err())));
     let shortest = failures.iter().min_by_key(|it| it.len());
+    failures.iter().for_each(|it| eprintln!("{it}"));
     assert!(failures.is_empty(), "{} failed, such as {shortest:?}", failures.len());
 }
 

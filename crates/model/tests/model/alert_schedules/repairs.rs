@@ -53,18 +53,17 @@ impl Bank {
                 if self.runs[start - 1].checkpoint.is_none() {
                     return false;
                 }
-                let (mut without, mut coverage) = self.recall_before(start, customers);
-                for (at, later) in self.runs.iter().enumerate().skip(first) {
-                    coverage.advance(&LIAR.0.to_string(), &LogCursor::converted(later.contains));
-                    if !is_voided(at) {
-                        self.take_in_seals(&mut without, &later.sealed, false);
-                    }
+                let (mut without, coverage) = self.recall_before(start, customers);
+                let is_flawed = matches!(self.flaw, Some(Flaw::VoidSkipsARun | Flaw::VoidDropsSeals));
+                let sealed = self.runs.iter().enumerate().skip(if is_flawed { first } else { first - 1 });
+                for (_, Run { sealed, .. }) in sealed.filter(|it| !is_voided(it.0)) {
+                    self.take_in_seals(&mut without, sealed, false);
                 }
-                let drops_its_seals = |version| {
-                    self.flaw == Some(Flaw::VoidDropsSeals)
-                        || self.versions.get(&version).is_some_and(|&it| is_voided(it))
+                let served = (LIAR, &floor(self.log.len() as u64));
+                let Some(updates) = reading(coverage).updates_through(&self.journal, through, served) else {
+                    return false;
                 };
-                without.take_in(&reading(coverage).peaks_through(&self.journal, through, drops_its_seals));
+                without.take_in(&updates);
                 carried.void(LIAR, &without);
             }
             Order::DoubtEveryone if self.flaw == Some(Flaw::RestoreDoubtsNobody) => {}
@@ -83,7 +82,7 @@ impl Bank {
                     owed.leaps > then.leaps || then.replay == 0 && then.anomaly == 0 && then.risky == 0;
                 *owed = Owed {
                     replay: u32::from(owed.replay > 0 && is_unseen),
-                    leaps: owed.leaps,
+                    leaps: owed.leaps, is_odd_accepted: owed.is_odd_accepted || then.anomaly > 0,
                     ..Owed::default()
                 };
             }
@@ -112,7 +111,18 @@ impl Bank {
         let is_present = self.present.contains(&customer);
         match action {
             0 => self.order = Some(self.clearing(customer)),
-            1 | 2 if runs > 1 => {
+            2 if is_present => {
+                // A broken table is voided, and a true row comes while that run waits.
+                self.source.insert(customer, Said::Risky);
+                self.examine(true, None);
+                self.publish();
+                self.source.insert(customer, Said::Safe);
+                self.order = Some(Order::Void(runs));
+                self.examine(true, None);
+                self.update(customer, Said::Safe);
+                self.publish();
+            }
+            1 if runs > 1 => {
                 self.order = Some(Order::Void(runs - 1 - draw(2).min(runs as u64 - 2) as usize));
                 self.source.insert(customer, Said::Safe);
                 self.examine(true, None);

@@ -294,30 +294,35 @@ impl Upgraded {
 
     /// Former releases took the alerts' history back in a rollback. Today its updates are judged by the latest run's peaks and
     /// records, which changes these answers from the first rollback on. None loses an alert that the served version had.
+    /// The empty rows that a rollback serves for a returned customer raise no lasting `replay`, and name no member.
     fn expect_rollbacks_to_go_by_the_latest_run(&mut self, release: &str) {
-        const WITHDRAWN: &str = "no_record:payroll no_record:retailer no_record:insurer";
-        const TWICE_WITHDRAWN: &str = "no_record:payroll no_record:telecom no_record:insurer";
         // The steps are the two rollbacks, the refresh and the last updates.
         let own: &[(std::ops::Range<usize>, &str, &[&str])] = match release {
             "4.0.0" => &[
                 (0..1, "middle-updated", &["replay:payroll"]),
-                (0..1, "middle-returned", &["replay:payroll replay:insurer", WITHDRAWN]),
-                (1..2, "middle-returned", &["replay:payroll replay:insurer"]),
-                (0..1, "middle-returned-twice", &["replay:bank replay:payroll", TWICE_WITHDRAWN]),
-                (1..2, "middle-returned-twice", &["replay:bank replay:payroll"]),
-                (2..4, "middle-returned-twice", &["replay:payroll"]),
+                (0..1, "middle-returned", &["no_record:"]),
+                (1..2, "middle-returned", &[]),
+                (0..1, "middle-returned-twice", &["replay:bank no_record:"]),
+                (1..2, "middle-returned-twice", &["replay:bank"]),
+                (2..4, "middle-returned-twice", &["replay:bank replay:payroll"]),
             ],
             "5.0.0" => &[
-                (0..1, "middle-returned", &["replay:payroll", WITHDRAWN]),
-                (1..2, "middle-returned", &["replay:payroll replay:retailer"]),
-                (2..4, "middle-returned", &["replay:retailer"]),
-                (0..1, "middle-returned-twice", &[TWICE_WITHDRAWN]),
+                (0..1, "middle-returned", &["no_record:"]),
+                (1..4, "middle-returned", &[]),
+                (0..1, "middle-returned-twice", &["no_record:"]),
             ],
             "6.0.0" => &[
                 (0..1, "late-updated", &[]),
-                (0..1, "middle-returned", &["replay:payroll", WITHDRAWN]),
-                (1..2, "middle-returned", &["replay:payroll"]),
-                (0..1, "middle-returned-twice", &[TWICE_WITHDRAWN]),
+                (0..1, "middle-returned", &["no_record:"]),
+                (1..2, "middle-returned", &[]),
+                (0..1, "middle-returned-twice", &["no_record:telecom"]),
+            ],
+            "7.0.0" => &[
+                (0..1, "middle-returned", &["no_record:"]),
+                (1..4, "middle-returned", &[]),
+                (0..1, "middle-returned-twice", &["no_record:telecom"]),
+                (2..4, "middle-returned-twice", &[]),
+                (2..4, "early-updated", &["replay:payroll replay:retailer"]),
             ],
             _ => return,
         };
@@ -326,12 +331,14 @@ impl Upgraded {
             let answers = self.steps.iter_mut().find(|it| it.what.starts_with(what)).unwrap().prints.as_mut();
             change(answers.unwrap().iter_mut().find(|it| it["customer_id"] == customer).unwrap());
         };
-        for (steps, customer, alerts) in
-            own.iter().chain([&(0..4, "early-updated", &["replay:payroll replay:insurer"][..])])
-        {
+        let before_7: &[(_, _, &[&str])] = &[
+            (0..2, "early-updated", &["replay:payroll replay:insurer"]),
+            (2..4, "early-updated", &["replay:payroll replay:retailer replay:insurer"]),
+        ];
+        for (steps, customer, alerts) in own.iter().chain(before_7.iter().filter(|_| release != "7.0.0")) {
             let alerts = alerts.iter().flat_map(|it| it.split(' ')).filter_map(|it| it.split_once(':'));
             let alerts = Vec::from_iter(
-                alerts.map(|(kind, member)| serde_json::json!({"member": member, "kind": kind})),
+                alerts.map(|(kind, member)| serde_json::json!({"member": (!member.is_empty()).then_some(member), "kind": kind})),
             );
             answer("the served version", customer, &mut |served| {
                 let mut replays =
