@@ -135,6 +135,8 @@ pub struct Memory {
     pub view: Steps,
     /// The view at which an alert was cleared or aged out. Views near it raise no new `anomaly`.
     pub accepted: Steps,
+    /// That view was accepted for its age alone. Nobody has looked into it, so a rollback may show its alert again.
+    pub has_aged: bool,
     pub replay: Option<Standing>,
     pub anomaly: Option<Standing>,
     pub towers: u16,
@@ -156,6 +158,7 @@ impl Memory {
         peak: UNSEEN,
         view: UNSEEN,
         accepted: UNSEEN,
+        has_aged: false,
         replay: None,
         anomaly: None,
         towers: 0,
@@ -203,9 +206,10 @@ impl Memory {
                 };
                 let is_of_another_row = self.view == UNSEEN || ended.kind == Kind::Ranked && self.is_updated;
                 self.accepted = if is_of_another_row { ended.name } else { self.view };
+                self.has_aged = reason == Reason::Aged;
                 if kind == Kind::Replay {
                     // Only the view that raised it has stood for a lifetime, so steps beyond that still add up.
-                    self.peak = self.accepted.max(if reason == Reason::Aged { ended.name } else { UNSEEN });
+                    self.peak = self.accepted.max(if self.has_aged { ended.name } else { UNSEEN });
                 }
             }
             Event::Doubted => self.is_doubted = true,
@@ -280,6 +284,7 @@ impl Memory {
             self.replay.is_some(),
             self.anomaly.is_some(),
             self.is_released,
+            self.has_aged,
         ];
         file.put_u8(bits(&flags));
         [self.peak, self.view, self.accepted].into_iter().for_each(|it| file.put_i16_le(it));
@@ -293,7 +298,8 @@ impl Memory {
     }
 
     pub(super) fn read(mut bytes: &[u8]) -> Self {
-        let [has_held, holds, is_updated, has_replay, has_anomaly, is_released] = flags(bytes.get_u8());
+        let [has_held, holds, is_updated, has_replay, has_anomaly, is_released, has_aged] =
+            flags(bytes.get_u8());
         let [peak, view, accepted] = [(); 3].map(|()| bytes.get_i16_le());
         let [replay, anomaly] = [(); 2].map(|()| (bytes.get_i16_le(), bytes.get_u16_le()));
         let [kind_and_threshold, boundary, towers, idle] = [(); 4].map(|()| bytes.get_u16_le());
@@ -305,6 +311,7 @@ impl Memory {
             peak,
             view,
             accepted,
+            has_aged,
             replay,
             anomaly,
             towers,

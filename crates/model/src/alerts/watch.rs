@@ -832,7 +832,10 @@ impl Watch {
         };
         let is_a_leap = memory.peak.saturating_sub(seen.view) > member.threshold.sealed;
         if !seen.is_update && self.sealed(id, row).is_some_and(|it| it.2.replay.contains(id)) {
-            return is_a_leap || !(self.of.is_rollback && self.has_facts() && memory.peak != UNSEEN);
+            let has_aged = memory.has_aged && memory.accepted != UNSEEN;
+            return is_a_leap
+                || has_aged
+                || !(self.of.is_rollback && self.has_facts() && memory.peak != UNSEEN);
         }
         // An updated record has been judged. An empty row gains nothing for a customer who is referred for the lack of one.
         let is_old = !seen.is_latest && if seen.has_record { !seen.is_update } else { !has_no_record };
@@ -860,8 +863,9 @@ impl Watch {
                 |named: &mut MemberSet, is_named| *named = if is_named { named.with(id) } else { *named };
             add(&mut alerts.replay, memory.replay.is_some() || is_doubted);
             add(&mut alerts.replay, !is_withheld && self.is_an_old_leap(id, row, &memory, alerts.no_record));
-            let is_accepted =
-                |(view, _, _)| self.of.is_rollback && memory.accepts(view, member.threshold.sealed);
+            let is_accepted = |(view, _, _)| {
+                self.of.is_rollback && !memory.has_aged && memory.accepts(view, member.threshold.sealed)
+            };
             let is_sealed =
                 sealed.anomaly.contains(id) && !is_withheld && !self.sealed(id, row).is_some_and(is_accepted);
             add(&mut alerts.anomaly, memory.anomaly.is_some() || is_sealed);

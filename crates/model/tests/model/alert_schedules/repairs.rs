@@ -82,7 +82,8 @@ impl Bank {
                     owed.leaps > then.leaps || then.replay == 0 && then.anomaly == 0 && then.risky == 0;
                 *owed = Owed {
                     replay: u32::from(owed.replay > 0 && is_unseen),
-                    leaps: owed.leaps, is_odd_accepted: owed.is_odd_accepted || then.anomaly > 0,
+                    leaps: owed.leaps,
+                    is_odd_accepted: owed.is_odd_accepted || then.anomaly > 0,
                     ..Owed::default()
                 };
             }
