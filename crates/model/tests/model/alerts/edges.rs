@@ -310,3 +310,17 @@ fn sending_every_sealed_row_again_changes_no_alert() {
         assert_eq!(watched(&served).iter().zip(&sealed).filter(|(a, b)| a != b).count(), 0);
     }
 }
+
+/// K12. The members' floors were restored too, so no gap shows.
+#[test]
+#[should_panic(expected = "open bug: ")]
+fn facts_that_come_back_after_the_next_run_still_count() {
+    let mut world = first_night();
+    let (mut lost, rows) = (world.watch(), world.safe_rows(5));
+    world.clone().send_each(&mut lost, &rows, &[2.5]);
+    let disk = std::mem::take(&mut lost.journal);
+    let mut next = world.night(&lost);
+    served::merge(&mut next.journal, &disk);
+    world.take_in(&next);
+    assert_eq!(replayed(&world.publish(), &rows), 1.0, "open bug: the peaks on the disk are forgotten");
+}
