@@ -7,7 +7,7 @@ use bundle::{
     entries::{ReadError, Reader, Stored},
 };
 use bytes::Bytes;
-use charter::{Manifest, Publication, Revision, Secret, Version};
+use charter::{Manifest, Publication, Revision, RunId, Secret, Version};
 use cluster::{blocking, retry};
 use commit::{
     Record,
@@ -72,9 +72,17 @@ impl Replica {
         }
         for (&version, following) in &mut self.loaded {
             let track = following.track.clone();
-            self.facts.read((track.facts_from, head), &track.base.bank_keys, |_| ()).await?;
+            if head.revision > Revision(0) {
+                self.facts.convert(&track.checkpoint, (serving, head)).await?;
+            }
+            self.facts
+                .read((alerts::first_uncovered(&track.checkpoint), head), &track.base.bank_keys, |_| ())
+                .await?;
             if !following.is_copied && track.has_the_latest && Some(version) != self.next {
-                let copy = blocking(move || alerts::encode(&track.watch.lock().copy_of_checkpoint())).await;
+                let publication = serving.wanted().find(|it| it.version == version).cloned();
+                let copy =
+                    blocking(move || alerts::encode(&track.watch.lock().copy_of_checkpoint(publication)))
+                        .await;
                 self.facts.insert(vec![copy], false).await;
                 following.is_copied = true;
             }
@@ -92,8 +100,12 @@ impl Replica {
             }
         })
         .await;
-        if let Some(from) =
-            self.loaded.values().map(|it| it.track.facts_from).min().filter(|_| self.loading.is_empty())
+        if let Some(from) = self
+            .loaded
+            .values()
+            .map(|it| alerts::first_uncovered(&it.track.checkpoint))
+            .min()
+            .filter(|_| self.loading.is_empty())
         {
             self.facts.forget_before(from);
         }
@@ -108,9 +120,13 @@ impl Replica {
         }
         self.manifests.entry(version).or_insert_with(|| publication.manifest.clone());
         let loading = self.loading.entry(version).or_insert_with(|| {
-            let latest = record.serving.runs(Some(publication));
-            let needed = record.serving.wanted().chain(latest.first());
-            cache.keep_only(needed.map(|it| bundle::folder(it.manifest.contents.run)).collect());
+            let wanted = Vec::from_iter(record.serving.wanted().map(|it| it.manifest.contents.run));
+            let (latest, cache) =
+                (record.serving.runs(Some(publication))[0].manifest.contents.run, cache.clone());
+            // After a restore, this disk may have the only seals of a run that is later than any in the record.
+            let is_needed = move |run: RunId| run >= latest || wanted.contains(&run);
+            let run_of = |folder: &str| folder.split('/').nth(1)?.parse().ok().map(RunId);
+            tokio::spawn(async move { cache.retain(|folder| run_of(folder).is_some_and(&is_needed)).await });
             let (facts, publication, serving, head) =
                 (self.facts.clone(), publication.clone(), record.serving.clone(), head.clone());
             AbortOnDropHandle::new(tokio::spawn(async move {

@@ -21,7 +21,7 @@ use commit::{
     Serving,
     overlay::{Head, Summary},
 };
-use model::alerts::{Alerts, Arrival, Batch, BatchId, Change, LogStep, Watch};
+use model::alerts::{Alerts, Arrival, Batch, BatchId, Change, Coverage, LogStep, Watch};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 
@@ -45,8 +45,8 @@ pub struct Track {
     pub customers: u64,
     /// Each member's signature on the version. It is `None` if the charter has since replaced that member's key.
     pub signed: Vec<Option<SignedVersion>>,
-    /// The first revision whose facts its checkpoint lacks.
-    pub(super) facts_from: Revision,
+    /// Which facts its checkpoint has.
+    pub(super) checkpoint: Coverage,
     /// Whether the checkpoint in use is the latest run's, and not an older one that replaces a lost one.
     pub(super) has_the_latest: bool,
     alert_bytes: usize,
@@ -88,7 +88,8 @@ impl Track {
             (Base::of(&bundle), sources.customers(contents, bundle.roster.clone()).await?);
         let target = Target { roster: contents.roster, customers, members: contents.members.clone() };
         let mut past =
-            Recollection::open(sources.clone(), target, serving.runs(Some(publication)), 0).await?;
+            Recollection::open(sources.clone(), target, facts.line(serving, Some(publication)).await?, 0)
+                .await?;
         let (mut watch, journal) = loop {
             let journal = facts.since(&past.coverage(), (serving, head), &base.bank_keys).await?;
             match past.watch(bundle.clone(), past.is_blind(&journal)).await? {
@@ -99,6 +100,13 @@ impl Track {
         let checkpoint_in = began.elapsed() - bundle_in;
         if !past.is_latest() {
             tracing::warn!(version = %publication.version, "the alert history is lost, so older facts stand in for it");
+        }
+        for member in watch.floods() {
+            tracing::warn!(
+                member,
+                "this rollback hides the member's many leaps from a later table, which must have been broken; see \
+                 `tribunal repair void-run`"
+            );
         }
         let next =
             serving.next.as_ref().map(|it| it.publication.version).filter(|&it| it != publication.version);
@@ -120,7 +128,7 @@ impl Track {
             base: base.into(),
             customers: publication.manifest.customers.into(),
             signed: signed.map(|(place, signed)| place.map(|_| signed)).collect(),
-            facts_from: alerts::first_uncovered(&past.coverage()),
+            checkpoint: past.coverage(),
             has_the_latest: past.is_latest(),
             alert_bytes: bundle.layout.alert_bytes(),
             tally: RwLock::default(),
