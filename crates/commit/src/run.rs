@@ -107,6 +107,9 @@ pub struct Run {
     /// How many of the roster's customers each member has a record of.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub records: BTreeMap<String, u64>,
+    /// With a dated history, how many loans found a row at each member, and how many loans there were.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub loans_found: BTreeMap<String, (u64, u64)>,
     /// The last few commits, oldest first.
     pub commits: Vec<Commit>,
     /// By member: the digest of each reply, as it was first received.
@@ -261,6 +264,7 @@ impl Run {
             lacking_the_table: Vec::new(),
             ingested: vec![None; members],
             records: BTreeMap::new(),
+            loans_found: BTreeMap::new(),
             commits: Vec::new(),
             replies: vec![BTreeMap::new(); members],
             examined_through: None,
@@ -317,6 +321,12 @@ impl Run {
         let roster = self.inputs.as_ref().map_or(1, |inputs| inputs.customers.max(1));
         let share = |records: u64| records.min(roster) as f64 / roster as f64;
         self.records.iter().map(|(member, &records)| (member.clone(), share(records))).collect()
+    }
+
+    /// The share of the loans that found a row in each member's dated history.
+    pub fn matched_loans(&self) -> BTreeMap<String, f64> {
+        let share = |&(found, loans): &(u64, u64)| found.min(loans) as f64 / loans.max(1) as f64;
+        self.loans_found.iter().map(|(member, counts)| (member.clone(), share(counts))).collect()
     }
 
     /// Notes a warning about a member's data, unless it is empty or an earlier term has noted it.

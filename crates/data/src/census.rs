@@ -80,6 +80,8 @@ impl Census {
             cohort: Cohort::default(),
             has_others_rows: false,
             is_of_periods: false,
+            is_still: false,
+            is_copy: false,
             tolerance,
             breaks: Vec::new(),
         }

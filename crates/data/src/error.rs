@@ -24,6 +24,12 @@ pub enum DataError {
          run the command once with `--accept-data-change {member}`. What changed: {changes}"
     )]
     Collapsed { member: String, changes: String },
+    /// For what is found with no earlier version to compare with.
+    #[error(
+        "its data looks broken. Mend the file or, if it is right, run the command once with \
+         `--accept-data-change {member}`. What was found: {findings}"
+    )]
+    Suspect { member: String, findings: String },
     #[error("cannot make that world: {0}")]
     Settings(String),
     #[error("cannot write to {}: {cause}; check the disk's free space and permissions", path.display())]
@@ -41,7 +47,10 @@ impl DataError {
     pub fn is_bad_input(&self) -> bool {
         match self {
             Self::File { problem, .. } => !problem.may_pass(),
-            _ => matches!(self, Self::Damaged { .. } | Self::Collapsed { .. } | Self::Settings(_)),
+            _ => matches!(
+                self,
+                Self::Damaged { .. } | Self::Collapsed { .. } | Self::Suspect { .. } | Self::Settings(_)
+            ),
         }
     }
 
@@ -297,6 +306,11 @@ pub enum Problem {
          in the table's TOML file"
     )]
     BadDate { column: String, row: u64 },
+    #[error(
+        "column `{0}` has a time zone that is neither an offset nor a name such as Europe/Berlin; export it with one of \
+         those, or as plain dates"
+    )]
+    UnknownZone(String),
     #[error("column `{column}`, row {row}: the period ends before it begins; correct it, or remove the row")]
     EndsFirst { column: String, row: u64 },
     #[error(
@@ -330,6 +344,11 @@ pub enum Problem {
          too or, if it lists only matured ones, set `matures_months = 0`"
     )]
     NoneMatured { latest: String, months: u16 },
+    #[error(
+        "column `{column}`, row {row}: the loan is one of a few that come after a month with none, and its date would make \
+         younger loans count as matured; correct the date or, if it is right, leave the label null until more loans follow"
+    )]
+    StrayLoan { column: String, row: u64 },
     #[error("has no column `{0}`; an update replaces whole rows, so give every column of the table")]
     NotWhole(String),
     #[error(
@@ -424,6 +443,7 @@ impl Problem {
             | Self::OtherScale { row, .. }
             | Self::UnlistedLabel { row, .. }
             | Self::NoLoanId { row, .. }
+            | Self::StrayLoan { row, .. }
             | Self::KindChanged { row, .. } => vec![row],
             _ => Vec::new(),
         }

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     DataError, Doubt, KeyRange, MISSING, Preprocessing, Profile, Roster, RosterSlice, SHARD_ROWS, Search,
-    Shelf, Sifted, has_record,
+    Shelf, Sifted, has_record, join,
     roster_slice::Finder,
     source::first_error,
     spill::{Entry, PARTS, part_of},
@@ -40,7 +40,7 @@ pub struct SortedFile {
     pub(crate) rows: KeyRange,
     pub(crate) profile: Profile,
     pub(crate) doubts: Vec<Doubt>,
-    /// Whether it has kept only the rows that a [`Join`](crate::Join) has picked, one for each loan. Its profile and its
+    /// Whether it has kept only the rows that a [`Join`](crate::Join) has picked for the loans. Its profile and its
     /// doubts still cover every row.
     pub(crate) is_joined: bool,
 }
@@ -186,13 +186,17 @@ impl Merge {
         let (finder, mut places) = (Finder::new(roster), Vec::with_capacity(self.keys.rows()));
         let loan =
             |it: &Entry| rows.contains(&(it.row() as usize)).then(|| it.row() as u32 - rows.start as u32);
-        let mut place = |entry: &Entry, row: Option<u32>| {
-            places.push(row.filter(|_| entry.is_live()).unwrap_or(NOWHERE));
-        };
+        let mut joined = Vec::new();
         self.keys.for_entries(|entries| match self.is_joined {
-            true => entries.iter().for_each(|entry| place(entry, loan(entry))),
-            false => finder.find(entries, &mut place),
+            true => entries.iter().for_each(|entry| {
+                joined.extend(loan(entry).map(|loan| (loan, join::span_in(entry), places.len() as u32)));
+                places.push(NOWHERE);
+            }),
+            false => finder.find(entries, |entry, row| {
+                places.push(row.filter(|_| entry.is_live()).unwrap_or(NOWHERE));
+            }),
         })?;
+        join::choose(&mut joined).for_each(|(loan, at)| places[at as usize] = loan);
         let heights = rows.clone().step_by(SHARD_ROWS).map(|first| SHARD_ROWS.min(rows.end - first));
         let mut shards: Vec<_> =
             heights.map(|height| SHARD.zeros_in_memory(&[height, width])).collect::<Result<_, _>>()?;

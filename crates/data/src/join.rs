@@ -1,12 +1,12 @@
-//! Giving each loan the row that held just before its month began.
+//! Giving each loan the row that held just before its month began. A customer's rows may lie anywhere in the table, so
+//! each that [may bear](Calendar::months) on a loan is sorted, and [one is chosen](choose) as the shards are made.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::collections::BTreeMap;
 
 use charter::{CustomerKey, Row};
-use serde::{Deserialize, Serialize};
 
 use crate::{
-    DataError, Moment, Month, Months, Period, Roster,
+    Calendar, DataError, Moment, Month, Months, Period, Roster, Span,
     known_keys::KnownKeys,
     source::{
         Batch,
@@ -19,33 +19,6 @@ use crate::{
 const KNOWN_PER_LOAN: usize = 2;
 /// How many rows before its turn a customer's key is fetched from memory.
 const AHEAD: usize = 16;
-
-/// How long each row of a dated table held, which only the whole table shows.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Calendar {
-    /// The snapshots' days, in order. Each holds until the next, whether or not that has the same customers.
-    Snapshots(Vec<Moment>),
-    /// A period ends so many microseconds after its `to`: none if that is the next one's `from`, and a day if it is the
-    /// period's own last day.
-    Periods { last_step: i64 },
-}
-
-impl Calendar {
-    /// The first moment at which a row no longer held.
-    pub(crate) fn end_of(&self, Period { from, to }: Period) -> Moment {
-        match self {
-            Self::Snapshots(days) => {
-                days.get(days.partition_point(|&day| day <= from)).copied().unwrap_or(Period::NO_END)
-            }
-            Self::Periods { last_step } => Moment(to.0.saturating_add(*last_step)),
-        }
-    }
-
-    /// The months whose loans learn from a row. One that is dated on a month's first day is too late for that month.
-    pub fn months(&self, period: Period) -> RangeInclusive<Month> {
-        Month::of(period.from).plus(1)..=Month::of(self.end_of(period))
-    }
-}
 
 /// The bank's loans, as a member seeks them in its history.
 pub struct Join {
@@ -101,9 +74,8 @@ impl Join {
         Ok(Self { calendar, roster, months, sieves, known })
     }
 
-    /// The batch's rows that loans learn from, each as its position, its customer and the loan. A table that has passed
-    /// its [check](crate::Source::check_dates) gives no loan twice.
-    pub(crate) fn matches(&self, batch: &Batch) -> Vec<(usize, CustomerKey, Row)> {
+    /// The batch's rows that may bear on loans, each as its position, the loan's month and the entry to sort it under.
+    pub(crate) fn matches(&self, batch: &Batch) -> Vec<(usize, Month, Entry)> {
         if batch.periods.shared().is_some_and(|period| self.sieves_of(period).is_empty()) {
             return Vec::new();
         }
@@ -127,29 +99,56 @@ impl Join {
         }
         let confirm = |(at, row)| {
             let customer = batch.ids.customers_key(at);
-            (self.roster.fingerprint(row) == customer.fingerprint(&self.roster.salt()))
-                .then_some((at, customer, row))
+            (self.roster.fingerprint(row) == customer.fingerprint(&self.roster.salt())).then(|| {
+                let month = self.months.of(row);
+                (
+                    at,
+                    month,
+                    entry_of(customer, self.calendar.span(batch.periods[at]).since(month.start()), row),
+                )
+            })
         };
         loans.into_iter().filter_map(confirm).collect()
     }
 
-    /// The binned rows whose customers' hashes are at most `highest`, each with that hash and the months that would
-    /// learn from it. The loans play no part.
+    /// The binned rows whose customers' hashes are at most `highest`, each with that hash and its span.
+    /// The loans play no part.
     pub(crate) fn rows_up_to<'a>(
         &self,
         highest: u64,
         entries: &'a [Entry],
         cells: &'a [u8],
-    ) -> impl Iterator<Item = (u64, RangeInclusive<Month>, &'a [u8])> {
+    ) -> impl Iterator<Item = (u64, Span, &'a [u8])> {
         let rows = entries.iter().zip(cells.chunks((cells.len() / entries.len().max(1)).max(1)));
         rows.filter(move |(it, _)| customers_part(&it.key()) <= highest && it.is_live())
-            .map(|(it, cells)| (customers_part(&it.key()), self.calendar.months(period_in(&it.key())), cells))
+            .map(|(it, cells)| (customers_part(&it.key()), self.calendar.span(period_in(&it.key())), cells))
     }
 
-    /// The sieves of the months that learn from a row with this period.
+    /// The sieves of the months on which a row with this period may bear.
     fn sieves_of(&self, period: Period) -> &[(Month, Sieve)] {
-        let months = self.calendar.months(period);
+        let months = self.calendar.months(self.calendar.span(period));
         let onwards = &self.sieves[self.sieves.partition_point(|it| it.0 < *months.start())..];
         &onwards[..onwards.partition_point(|it| it.0 <= *months.end())]
     }
+}
+
+/// Sorting needs only the start of the customer's key. The rest holds the row's span, counted from the loan's month.
+fn entry_of(customer: CustomerKey, Span { from, to, end }: Span, Row(loan): Row) -> Entry {
+    let [from, to, end] = [from, to, end].map(|it| it.0.to_le_bytes());
+    Entry::new(CustomerKey(bytemuck::cast([customer.prefix().to_be_bytes(), from, to, end])), loan, false)
+}
+
+/// The span in an entry that a [`Join`] has made.
+pub(crate) fn span_in(entry: &Entry) -> Span {
+    let [from, to, end] = [1, 2, 3].map(|at| Moment(i64::from_le_bytes(entry.key().0.as_chunks().0[at])));
+    Span { from, to, end }
+}
+
+/// Takes entries as their loan, their [span](span_in) and their position. Gives each loan with the position of its row.
+pub(crate) fn choose(entries: &mut [(u32, Span, u32)]) -> impl Iterator<Item = (u32, u32)> {
+    entries.sort_unstable();
+    entries.chunk_by(|a, b| a.0 == b.0).filter_map(|own| {
+        let (loan, _, position) = own[Span::holding(own.iter().map(|it| it.1), Moment(0))?];
+        Some((loan, position))
+    })
 }

@@ -8,6 +8,7 @@
 
 mod binned;
 mod binning;
+mod calendar;
 mod census;
 mod checks;
 mod customer_list;
@@ -38,13 +39,14 @@ mod transpose;
 
 pub use binned::Binned;
 pub use binning::{BinStretch, Binning, UncheckedFile};
+pub use calendar::{Calendar, Ending, Span};
 pub use census::Census;
 pub use checks::{Change, Fall, Far, Finding, Snapshot, Succession, Tables, Tolerance};
 pub use customer_list::{CustomerList, CustomerListBuilder};
 pub use doubt::Doubt;
 pub use error::{DataError, Problem};
 pub use ingest::{KeyedRows, MAX_RANGES_AT_ONCE, Merge, SortedFile, carry_on};
-pub use join::{Calendar, Join};
+pub use join::Join;
 pub use labelled::Labelled;
 pub use loan_terms::{FieldProfile, LoanTerms};
 pub use month::{Moment, Month, Months};

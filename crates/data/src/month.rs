@@ -22,6 +22,35 @@ pub struct Month(u16);
 
 impl Moment {
     pub const MICROS_PER_DAY: i64 = 86_400_000_000;
+    pub(crate) const MICROS_PER_MINUTE: i64 = 60_000_000;
+
+    pub(crate) fn of_seconds(seconds: f64) -> Self {
+        Self((seconds * 1e6).round() as i64)
+    }
+
+    pub(crate) fn seconds(self) -> f64 {
+        self.0 as f64 / 1e6
+    }
+
+    #[must_use]
+    pub(crate) fn plus(self, micros: i64) -> Self {
+        Self(self.0.saturating_add(micros))
+    }
+
+    /// Whether it lies between 1901 and 2099. Writers use other years, such as 1900 and 9999, for "never".
+    pub(crate) fn is_likely(self) -> bool {
+        (-25_202 * Self::MICROS_PER_DAY..47_482 * Self::MICROS_PER_DAY).contains(&self.0)
+    }
+
+    /// Whether it is at 23:59, which is how a day's end is written, with as many nines as the database has.
+    pub(crate) fn is_in_last_minute(self) -> bool {
+        self.0.rem_euclid(Self::MICROS_PER_DAY) >= Self::MICROS_PER_DAY - Self::MICROS_PER_MINUTE
+    }
+
+    /// The start of the next month, if this is the start of one.
+    pub(crate) fn end_of_named_month(self) -> Option<Self> {
+        Some(Month::of(self)).filter(|it| it.start() == self).map(|it| it.plus(1).start())
+    }
 
     /// The start of its day.
     #[must_use]

@@ -31,6 +31,12 @@ pub struct Profile {
     /// Whether its rows are periods, of which a customer who often changes has more than one who does not.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_of_periods: bool,
+    /// Whether it is of a dated history in which no sampled customer's row ever changes, ages aside.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_still: bool,
+    /// What [`Self::note_copy`] found.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_copy: bool,
     #[serde(default, skip_serializing_if = "Tolerance::is_default")]
     pub(crate) tolerance: Tolerance,
     /// In a dated history, how each month differs from the one before.
@@ -81,6 +87,8 @@ impl Profile {
             cohort: counts.cohort.clone(),
             has_others_rows: false,
             is_of_periods: false,
+            is_still: false,
+            is_copy: false,
             tolerance,
             breaks: Vec::new(),
         }

@@ -2,7 +2,7 @@
 
 use std::{path::Path, time::Instant};
 
-use data::{Calendar, DataError, DateSurvey, Description, LoanBook, Moment, Source, members_in};
+use data::{Calendar, DataError, DateSurvey, Description, Ending, LoanBook, Source, members_in};
 
 use crate::{Check, Finding};
 
@@ -45,12 +45,15 @@ pub fn of_table(
     let [first, last] =
         [days.first(), days.last()].map(|it| it.map(|it| it.date().to_string()).unwrap_or_default());
     let covers = match calendar {
-        Calendar::Snapshots(_) => format!("{rows} rows in {} snapshots, from {first} to {last}", days.len()),
-        Calendar::Periods { last_step } => {
-            let end = match last_step {
-                0 => "where the next begins",
-                Moment::MICROS_PER_DAY => "with the day that it names",
-                _ => "just before the next begins",
+        Calendar::Snapshots(months) => {
+            format!("{rows} rows in {} snapshots, from {first} to {last}", months.len())
+        }
+        Calendar::Periods(ending) => {
+            let end = match ending {
+                Ending::NextStart => "where the next begins",
+                Ending::LastInstant => "just before the next begins",
+                Ending::LastDay => "with the day that it names",
+                Ending::LastMonth => "with the month that it names",
             };
             format!("{rows} periods that begin from {first} to {last}, each ending {end}")
         }

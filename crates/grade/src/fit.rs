@@ -62,7 +62,7 @@ pub fn fit(table: Source, labels: &Source, settings: &Settings) -> Result<(Grade
     }
     let table = table.without(is_banned);
     gauges.add(&table, &customers)?;
-    let preprocessing = Preprocessing::fit(&table, true)?;
+    let (table, preprocessing) = fit_bins(table, &mut warnings)?;
     ensure!(preprocessing.inputs() > 0, "the table has no column that varies and that a grader may read");
 
     let mut lesson = learn(&table, &preprocessing, labels, settings.label_epsilon)?;
@@ -110,6 +110,24 @@ pub fn fit(table: Source, labels: &Source, settings: &Settings) -> Result<(Grade
         warnings,
     };
     Ok((grader, findings))
+}
+
+/// A dated history's dates mean something only as the time before a loan's month. A row gets one grade, whichever loans it
+/// serves and whenever it is scored, so a grader leaves them out.
+fn fit_bins(table: Source, warnings: &mut Vec<String>) -> Result<(Source, Preprocessing)> {
+    let bins = Preprocessing::fit(&table, true)?;
+    let dates = Vec::from_iter(bins.columns_of_dates().filter(|_| table.is_dated()).map(String::from));
+    if dates.is_empty() {
+        return Ok((table, bins));
+    }
+    warnings.push(format!(
+        "the dates in `{}` are left out, since a grade cannot depend on its loan's month; export the time since each \
+         instead, in days or months",
+        dates.join("`, `")
+    ));
+    let table = table.without(|name| dates.iter().any(|it| it == name));
+    let bins = Preprocessing::fit(&table, true)?;
+    Ok((table, bins))
 }
 
 const ONE_GRADE: &str = "every row gets the same grade, so this grader adds nothing to the model; \

@@ -1,7 +1,7 @@
 //! The rows that are held in memory.
 
 use charter::CustomerKey;
-use data::{CheckedDates, DataError, Doubt, Month, Preprocessing, Source};
+use data::{CheckedDates, DataError, Doubt, Month, Preprocessing, Source, Span};
 
 const MAX_ROWS: usize = 1 << 22;
 const MAX_CELLS: usize = 1 << 30;
@@ -42,18 +42,27 @@ pub fn cells_as_of(
 ) -> Result<Vec<u8>, DataError> {
     let (width, calendar) =
         (preprocessing.columns().len(), table.check_dates(&CheckedDates::default(), &|| Ok(()))?.calendar());
-    let mut cells = vec![data::MISSING; customers.len() * width];
+    let (mut found, mut rows) = (Vec::<(usize, Span, usize)>::new(), Vec::new());
     table.for_each_of_table(preprocessing, |binned| {
         for (position, (period, row)) in binned.periods.iter().zip(binned.cells.chunks(width)).enumerate() {
             if let Ok(at) = customers.binary_search(&binned.customers_key(position))
-                && period
-                    .zip(months[at])
-                    .is_some_and(|(period, month)| calendar.months(period).contains(&month))
+                && let Some((span, month)) = period.map(|it| calendar.span(it)).zip(months[at])
+                && calendar.months(span).contains(&month)
             {
-                cells[at * width..][..width].copy_from_slice(row);
+                found.push((at, span, rows.len()));
+                rows.extend_from_slice(row);
             }
         }
         Ok(())
     })?;
+    found.sort_unstable();
+    let mut cells = vec![data::MISSING; customers.len() * width];
+    for own in found.chunk_by(|a, b| a.0 == b.0) {
+        let holding =
+            months[own[0].0].and_then(|month| Span::holding(own.iter().map(|it| it.1), month.start()));
+        if let Some((at, _, start)) = holding.map(|it| own[it]) {
+            cells[at * width..][..width].copy_from_slice(&rows[start..][..width]);
+        }
+    }
     Ok(cells)
 }

@@ -83,6 +83,9 @@ pub struct Report {
     /// The share of the roster that each member has a record of.
     #[serde(default)]
     pub matched: BTreeMap<String, f64>,
+    /// The share of the loans that found a row in each member's dated history.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub matched_loans: BTreeMap<String, f64>,
     /// Each product's figures, by name, if the charter has products.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub products: BTreeMap<String, ProductReport>,

@@ -43,6 +43,9 @@ pub struct Published {
     pub stage_seconds: BTreeMap<Stage, f64>,
     /// The share of the roster that each member has a record of. A rollback reads no table, and has none.
     pub matched: BTreeMap<String, f64>,
+    /// The share of the loans that found a row in each member's dated history.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub matched_loans: BTreeMap<String, f64>,
     pub warning: Option<String>,
     pub approval: Option<Approval>,
 }
@@ -297,6 +300,7 @@ fn published(run: &Run) -> anyhow::Result<Published> {
         model_digest: candidate.model_digest(),
         stage_seconds,
         matched: run.matched(),
+        matched_loans: run.matched_loans(),
         warning: run.warning(),
         approval: run.approval.clone(),
     })

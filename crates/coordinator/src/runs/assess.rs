@@ -353,6 +353,7 @@ impl Attempt<'_> {
             label_privacy: self.leader.record().label_privacy(),
             columns: self.columns.lock().await.clone(),
             matched: self.pinned(|run| run.matched()),
+            matched_loans: self.pinned(|run| run.matched_loans()),
             checks,
             history,
             dated,

@@ -5,8 +5,8 @@
 //! It is in the store, and pinned in the ledger, before any member hears of it. A coordinator that
 //! crashes or is deposed before that has spent nothing.
 //!
-//! In a dated history a customer may have many loans, and still has one noisy label. It is of one loan, whose month is kept
-//! with it. If that loan is no longer listed, the towers do without the customer.
+//! In a dated history a customer may have many loans, and still has one noisy label. It is of one loan, which it
+//! follows whatever its date. If that loan is no longer listed, the towers do without the customer.
 //!
 //! A kept label goes out of date when the true one changes. Drawing again for just those customers, or leaving them
 //! out, would show the members who has defaulted. So [`review`] only notices, and a new draw has to be asked for.
@@ -43,16 +43,15 @@ const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
 pub const IS_STALE: &str = "its noisy labels are stale, since many true labels have changed. Nights refit the heads and \
     keep the towers, until `tribunal repair redraw-labels` spends more label privacy on a new draw";
-pub const LOANS_ARE_GONE: &str = "most of its noisy labels are of loans that it no longer lists, so the towers do without \
-    those customers. Run `tribunal repair redraw-labels`, which spends more label privacy, and then `tribunal train`";
 const LOOKS_STALE: &str = "its noisy labels agree poorly with its true ones, so the towers learn less than they \
     could. Run `tribunal repair redraw-labels`, which spends more label privacy, and then `tribunal train`";
 
 /// A row for each customer ever drawn for, in order: the 32 bytes of their key, then the noisy label. If any of a file's
-/// labels is of a loan, its rows have two bytes more, for the month.
+/// labels is of a loan, its rows go on with the [`Loan`]. Before release 8.0.0 they had only its month.
 const DRAW: Tensor = Tensor { name: "draw", dtype: Dtype::U8 };
 const UNDATED_BYTES: usize = 33;
-const DATED_BYTES: usize = 35;
+const MONTH_BYTES: usize = 35;
+const DATED_BYTES: usize = 44;
 /// In place of both labels of a loan that is not the one whose label was drawn.
 const PASSED_OVER: [u8; 2] = [2; 2];
 
@@ -60,26 +59,62 @@ const PASSED_OVER: [u8; 2] = [2; 2];
 #[derive(Clone, Copy, Debug, PartialEq)]
 struct Entry {
     customer: CustomerKey,
-    /// The [`month_number`] of its loan, or 0 if it has no date.
-    month: u16,
+    loan: Loan,
     label: bool,
 }
 
+/// All zeros if a label is of no loan.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Loan {
+    /// Its [`month_number`].
+    month: u16,
+    /// A [hash](data::LoanBook::ids) of its ID, or 0 if that was not kept.
+    id: u64,
+    /// Whether its customer had another in that month.
+    has_sibling: bool,
+}
+
 impl Entry {
-    /// Which of its customer's loans this noisy label is of, if any. With no month, it is of the [`choice`].
+    /// Which of its customer's loans this noisy label is of, if any: the one with its ID, whatever its date is now. Failing
+    /// that it goes by the month, since a bank may number its loans anew. With no month, it is of the [`choice`].
     fn loan_among(self, loans: &[Self]) -> Option<usize> {
-        match self.month == 0 || loans[0].month == 0 {
-            true => Some(choice(loans)),
-            false => loans.iter().position(|loan| loan.month == self.month),
+        let Loan { month, id, has_sibling } = self.loan;
+        if month == 0 || loans[0].loan.month == 0 {
+            return Some(choice(loans));
         }
+        let by_month = || loans.iter().position(|it| it.loan.month == month).filter(|_| !has_sibling);
+        loans.iter().position(|it| it.loan.id == id).or_else(by_month)
+    }
+
+    /// This noisy label as it is kept from now on: with its loan's ID, if it had another or none.
+    fn tied_to(self, loans: &[Self]) -> Self {
+        let own = self.loan_among(loans).map(|at| loans[at].loan);
+        Self { loan: own.filter(|it| it.month > 0 && it.id != self.loan.id).unwrap_or(self.loan), ..self }
     }
 }
 
 /// Which of a customer's loans a label is drawn for. Members see it, so it goes by the key and the months alone.
 fn choice(loans: &[Entry]) -> usize {
     let [.., high, low] = loans[0].customer.0;
-    let month = loans[usize::from(u16::from_be_bytes([high, low])) % loans.len()].month;
-    loans.partition_point(|loan| loan.month < month)
+    let month = loans[usize::from(u16::from_be_bytes([high, low])) % loans.len()].loan.month;
+    loans.partition_point(|it| it.loan.month < month)
+}
+
+/// The warning about so many customers whose noisy label's loan is not among today's training loans.
+pub fn loans_are_gone(customers: usize) -> String {
+    format!(
+        "{customers} of its noisy labels are of loans that it no longer lists for training, so the towers do without those \
+         customers. If they are many, run `tribunal repair redraw-labels`, which spends more label privacy, and then \
+         `tribunal train`"
+    )
+}
+
+/// Marks the loans that share their customer and their month.
+fn with_siblings(mut known: Vec<Entry>) -> Vec<Entry> {
+    let months =
+        known.chunk_by_mut(|one, next| (one.customer, one.loan.month) == (next.customer, next.loan.month));
+    months.filter(|it| it.len() > 1).flatten().for_each(|it| it.loan.has_sibling = true);
+    known
 }
 
 fn by_customer(known: &[Entry]) -> impl Iterator<Item = &[Entry]> {
@@ -89,22 +124,26 @@ fn by_customer(known: &[Entry]) -> impl Iterator<Item = &[Entry]> {
 /// The rows of one of a draw's files.
 #[derive(Clone, Default)]
 struct DrawFile {
-    is_dated: bool,
+    width: usize,
     rows: Bytes,
 }
 
 impl DrawFile {
     fn read(file: &Bytes) -> Result<Self, DataError> {
-        DRAW.read(file).map(|([_, width], rows)| Self { is_dated: width == DATED_BYTES, rows })
+        DRAW.read(file).map(|([_, width], rows)| Self { width, rows })
     }
 
     fn write(entries: &[Entry]) -> Result<Bytes, DataError> {
-        let width = if entries.iter().any(|it| it.month > 0) { DATED_BYTES } else { UNDATED_BYTES };
+        let width = if entries.iter().any(|it| it.loan.month > 0) { DATED_BYTES } else { UNDATED_BYTES };
         let mut rows = vec![0; entries.len() * width];
         for (row, entry) in rows.chunks_exact_mut(width).zip(entries) {
-            let ([low, high], (key, rest)) = (entry.month.to_le_bytes(), row.split_at_mut(32));
-            key.copy_from_slice(&entry.customer.0);
-            rest.copy_from_slice(&[entry.label.into(), low, high][..width - 32]);
+            row[..32].copy_from_slice(&entry.customer.0);
+            row[32] = entry.label.into();
+            if width == DATED_BYTES {
+                row[UNDATED_BYTES..MONTH_BYTES].copy_from_slice(&entry.loan.month.to_le_bytes());
+                row[MONTH_BYTES..DATED_BYTES - 1].copy_from_slice(&entry.loan.id.to_le_bytes());
+                row[DATED_BYTES - 1] = entry.loan.has_sibling.into();
+            }
         }
         DRAW.write(&[entries.len(), width], &rows)
     }
@@ -114,7 +153,14 @@ impl DrawFile {
         fn of_width<const BYTES: usize>(rows: &[u8], sharding: Sharding, shard: usize) -> Vec<Entry> {
             let entry = |row: &[u8; BYTES]| Entry {
                 customer: CustomerKey(*row.first_chunk().expect("a row begins with a key")),
-                month: row[UNDATED_BYTES..].try_into().map_or(0, u16::from_le_bytes),
+                loan: Loan {
+                    month: row[UNDATED_BYTES..].first_chunk().map_or(0, |&it| u16::from_le_bytes(it)),
+                    id: row
+                        .get(MONTH_BYTES..)
+                        .and_then(<[u8]>::first_chunk)
+                        .map_or(0, |&it| u64::from_le_bytes(it)),
+                    has_sibling: row.get(DATED_BYTES - 1) == Some(&1),
+                },
                 label: row[32] == 1,
             };
             let rows = rows.as_chunks().0;
@@ -123,7 +169,11 @@ impl DrawFile {
                 .map(entry)
                 .collect()
         }
-        let read = if self.is_dated { of_width::<DATED_BYTES> } else { of_width::<UNDATED_BYTES> };
+        let read = match self.width {
+            DATED_BYTES => of_width::<DATED_BYTES>,
+            MONTH_BYTES => of_width::<MONTH_BYTES>,
+            _ => of_width::<UNDATED_BYTES>,
+        };
         read(&self.rows, sharding, shard)
     }
 }
@@ -133,16 +183,20 @@ pub struct Known {
     pub customers: CustomerList,
     /// By row.
     pub labels: Vec<Option<bool>>,
-    /// Each row's month, if the rows are loans.
-    pub months: Option<Months>,
+    /// Each row's month and the [hash of its ID](data::LoanBook::ids), if the rows are loans.
+    pub loans: Option<(Months, Arc<[u64]>)>,
     /// How many customers have any.
     pub count: usize,
 }
 
 impl Known {
-    pub fn new(customers: CustomerList, labels: Vec<Option<bool>>, months: Option<Months>) -> Self {
-        let mut known = Self { count: labels.iter().flatten().count(), customers, labels, months };
-        if known.months.is_some() {
+    pub fn new(
+        customers: CustomerList,
+        labels: Vec<Option<bool>>,
+        loans: Option<(Months, Arc<[u64]>)>,
+    ) -> Self {
+        let mut known = Self { count: labels.iter().flatten().count(), customers, labels, loans };
+        if known.loans.is_some() {
             known.count = by_customer(&known.among(0..known.labels.len())).count();
         }
         known
@@ -150,7 +204,7 @@ impl Known {
 
     /// Keeps only the loan of each customer that the towers learn from, here and in what [`add_noise`] has `drawn`.
     pub fn one_of_each(self: Arc<Self>, drawn: Option<Vec<u8>>) -> (Arc<Self>, Option<Vec<u8>>) {
-        if self.months.is_none() {
+        if self.loans.is_none() {
             return (self, drawn);
         }
         let chosen: Vec<_> = match &drawn {
@@ -166,7 +220,7 @@ impl Known {
         let drawn = drawn.map(|both| {
             both.as_chunks().0.iter().copied().filter(|&it| it != PASSED_OVER).flatten().collect()
         });
-        (Self::new(self.customers.clone(), labels, self.months.clone()).into(), drawn)
+        (Self::new(self.customers.clone(), labels, self.loans.clone()).into(), drawn)
     }
 
     /// The rows that have one.
@@ -186,11 +240,15 @@ impl Known {
 
     fn among(&self, rows: Range<usize>) -> Vec<Entry> {
         let rows = rows.filter_map(|row| Some((Row(row as u32), self.labels[row]?)));
-        let entry = |((row, label), customer)| {
-            let month = self.months.as_ref().map_or(0, |months| month_number(months.of(row)));
-            Entry { customer, month, label }
+        let entry = |((row, label), customer): ((Row, bool), _)| {
+            let loan = |(months, ids): &(Months, Arc<[u64]>)| Loan {
+                month: month_number(months.of(row)),
+                id: ids[row.0 as usize],
+                has_sibling: false,
+            };
+            Entry { customer, loan: self.loans.as_ref().map(loan).unwrap_or_default(), label }
         };
-        rows.clone().zip(self.customers.keys_of(rows.map(|it| it.0))).map(entry).collect()
+        with_siblings(rows.clone().zip(self.customers.keys_of(rows.map(|it| it.0))).map(entry).collect())
     }
 }
 
@@ -323,7 +381,7 @@ fn compare(stored: &[Entry], known: &[Entry]) -> Compared {
     for loans in by_customer(known) {
         while stored.next_if(|it| it.customer < loans[0].customer).is_some() {}
         let Some(noisy) = stored.next_if(|it| it.customer == loans[0].customer) else { continue };
-        compared.settled += usize::from(noisy.month > 0 || loans[0].month == 0);
+        compared.settled += usize::from(noisy.tied_to(loans) == *noisy);
         if let Some(at) = noisy.loan_among(loans) {
             compared.counts[usize::from(loans[at].label)][usize::from(noisy.label)] += 1;
         }
@@ -488,15 +546,12 @@ fn extend(
         let chosen @ Entry { customer, label, .. } = loans[choice(loans)];
         // Those who have left keep their draw, in case they come back.
         drawn.extend(std::iter::from_fn(|| stored.next_if(|it| it.customer < customer)));
-        let mut noisy = stored.next_if(|it| it.customer == customer).unwrap_or_else(|| {
+        let noisy = stored.next_if(|it| it.customer == customer).unwrap_or_else(|| {
             let tossed = randomised_response(coins, epsilon, customer, label);
             as_drawn[usize::from(label)][usize::from(tossed)] += 1;
             Entry { label: tossed, ..chosen }
         });
-        if noisy.month == 0 {
-            noisy.month = chosen.month;
-        }
-        drawn.push(noisy);
+        drawn.push(noisy.tied_to(loans));
         let own = noisy.loan_among(loans);
         let both = |(at, loan): (usize, &Entry)| match Some(at) == own {
             true => [loan.label.into(), noisy.label.into()],
@@ -572,8 +627,15 @@ mod tests {
     fn known(customers: Range<u64>, months: &[u16], label: impl Fn(u16) -> bool) -> Vec<Entry> {
         let mut keys = Vec::from_iter(customers.map(|id| CustomerId::from(id).key()));
         keys.sort();
-        let loans = keys.into_iter().flat_map(|customer| months.iter().map(move |&month| (customer, month)));
-        loans.map(|(customer, month)| Entry { customer, month, label: label(month) }).collect()
+        let loan = |at: usize| {
+            let (month, earlier) = (months[at], months[..at].iter().filter(|&&it| it == months[at]).count());
+            Loan { month, id: 10 * u64::from(month) + earlier as u64, has_sibling: false }
+        };
+        let loans =
+            keys.into_iter().flat_map(|customer| (0..months.len()).map(move |at| (customer, loan(at))));
+        with_siblings(
+            loans.map(|(customer, loan)| Entry { customer, loan, label: label(loan.month) }).collect(),
+        )
     }
 
     /// Returns the draw as it is read back, and the month and both labels of each row that the towers learn from.
@@ -581,7 +643,7 @@ mod tests {
         let coins = random_coin_key().unwrap();
         let (drawn, labels) = extend(stored, known, &coins, Epsilon::Of(1.0), &mut <_>::default());
         let file = DrawFile::read(&DrawFile::write(&drawn).unwrap()).unwrap();
-        let rows = known.iter().map(|it| it.month).zip(labels.as_chunks().0.iter().copied());
+        let rows = known.iter().map(|it| it.loan.month).zip(labels.as_chunks().0.iter().copied());
         (file.entries(Sharding::with_count(1), 0), rows.filter(|it| it.1 != PASSED_OVER).collect())
     }
 
@@ -619,6 +681,42 @@ mod tests {
         let compared = compare(&drawn, &fewer);
         assert_eq!((compared.counts.as_flattened().iter().sum(), compared.settled), (kept.len() as u64, 300));
         assert_eq!(night(&drawn, &fewer), (drawn, kept));
+    }
+
+    fn with(known: &[Entry], change: impl Fn(&mut Loan)) -> Vec<Entry> {
+        let mut known = known.to_vec();
+        known.iter_mut().for_each(|it| change(&mut it.loan));
+        known.sort_by_key(|it| (it.customer, it.loan.month));
+        known
+    }
+
+    #[test]
+    fn a_noisy_label_follows_its_loan_to_another_month_even_if_another_loan_takes_its_place() {
+        let loans = known(0..300, &[5, 6, 6, 9], |month| month == 6);
+        let (drawn, first) = night(&[], &loans);
+        let later = Vec::from_iter(first.iter().map(|&(month, labels)| (month + 1, labels)));
+        assert_eq!(night(&drawn, &with(&loans, |loan| loan.month += 1)), (drawn, later));
+    }
+
+    #[test]
+    fn a_noisy_label_outlasts_new_numbers_but_never_passes_to_another_loan_of_its_month() {
+        let loans = known(0..300, &[5, 7, 7], |month| month == 7);
+        let (drawn, first) = night(&[], &loans);
+        let alone = Vec::from_iter(first.iter().copied().filter(|it| it.0 == 5));
+        assert_eq!(night(&drawn, &with(&loans, |loan| loan.id += 1000)).1, alone);
+        assert_eq!(night(&drawn, &Vec::from_iter(loans.into_iter().filter(|it| it.loan.id != 70))).1, alone);
+    }
+
+    #[test]
+    fn a_label_that_was_kept_with_only_a_month_learns_its_loan() {
+        let loans = known(0..300, &[5, 7, 7, 9], |month| month == 7);
+        let (drawn, first) = night(&[], &loans);
+        let rows = DrawFile::read(&DrawFile::write(&drawn).unwrap()).unwrap().rows;
+        let rows = Vec::from_iter(rows.chunks(DATED_BYTES).flat_map(|row| &row[..MONTH_BYTES]).copied());
+        let former = DrawFile::read(&DRAW.write(&[300, MONTH_BYTES], &rows).unwrap()).unwrap();
+        let former = former.entries(Sharding::with_count(1), 0);
+        assert_eq!(compare(&former, &loans).settled, 0);
+        assert_eq!(night(&former, &loans), (drawn, first));
     }
 
     #[test]

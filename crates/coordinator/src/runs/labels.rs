@@ -119,7 +119,7 @@ pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, RunError> {
     // While these are held, `load` need not fetch them.
     let _mapped = Vec::from_iter(file.books().map(|book| book.files.clone()));
     let tags = file.books().next().map(|scored| scored.tags.clone());
-    let (mut inputs, draw, doubt) = read(leader, run, file).await?;
+    let (mut inputs, draw, doubts) = read(leader, run, file).await?;
     // Other files may make up for lost inputs, if they give the same ones.
     inputs.sources = run.inputs.as_ref().map_or(inputs.sources, |pinned| pinned.sources);
     if let Some(pinned) = run.inputs.as_ref().filter(|&pinned| *pinned != inputs) {
@@ -136,11 +136,11 @@ pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, RunError> {
     let pinned = load(&hub.cache, run.id, &inputs, (tags, &hub.secret)).await?;
     let (bank, warning) = (hub.charter().label_holder.clone(), cluster::quote(warnings.join("; ")));
     let is_stale = draw.is_none() && draws::is_stale_and_in_force(hub, &leader.record()).await?;
-    let doubt = if is_stale { Some(draws::IS_STALE) } else { doubt };
+    let doubts = if is_stale { vec![draws::IS_STALE.into()] } else { doubts };
     let pin = move |record: &mut Record| {
         record.run_mut().inputs = Some(inputs);
         record.run_mut().warn(&bank, &warning);
-        record.run_mut().warn(&bank, doubt.unwrap_or_default());
+        doubts.iter().for_each(|doubt| record.run_mut().warn(&bank, doubt));
         record.draw = draw.or(record.draw.take());
     };
     leader.update(pin).await;
@@ -277,6 +277,8 @@ struct LabelledBook {
     loan_terms: LoanTerms,
     /// Each row's month, if the rows are loans.
     months: Option<Months>,
+    /// And then also the hash of its ID.
+    loan_ids: Vec<u64>,
     warnings: Vec<String>,
 }
 
@@ -296,7 +298,7 @@ impl LabelledBook {
         let copies = source.label_copies(true, &book.roster, &outcomes)?;
         let mut warnings = loan_terms.check_products(source, &products, &outcomes)?;
         warnings.extend(copies.iter().map(ToString::to_string));
-        Ok(Self { book, outcomes, loan_terms, months: None, warnings })
+        Ok(Self { book, outcomes, loan_terms, months: None, loan_ids: Vec::new(), warnings })
     }
 
     fn of_loans(
@@ -315,7 +317,7 @@ impl LabelledBook {
         let months = Months::new(&Vec::from_iter(loans.matured().map(|(_, month)| month)));
         let loan_terms = loans.terms(&charter.application, &charter.product_names())?;
         let warnings = loan_terms.check_products(loans.source(), &charter.product_names(), &outcomes)?;
-        Ok(Self { book, outcomes, loan_terms, months: Some(months), warnings })
+        Ok(Self { book, outcomes, loan_terms, months: Some(months), loan_ids: loans.ids(), warnings })
     }
 }
 
@@ -405,7 +407,7 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
 fn require_lesson(charter: &Charter, known: &Known, loan_terms: &LoanTerms) -> Result<(), RunError> {
     let bank = charter.label_holder.clone();
     let Some(&outcome) = known.labels.iter().flatten().next() else {
-        return Err(if known.months.is_some() {
+        return Err(if known.loans.is_some() {
             RunError::AllHeldOut { bank }
         } else {
             RunError::NoLabels { bank }
@@ -419,13 +421,13 @@ fn require_lesson(charter: &Charter, known: &Known, loan_terms: &LoanTerms) -> R
     loan_terms.unrecorded(known.rows()).map(unrecorded).map_or(Ok(()), Err)
 }
 
-/// Also returns the draw, if the run needs noisy labels, and any warning about the last one.
+/// Also returns the draw, if the run needs noisy labels, and any warnings about the last one.
 async fn read(
     leader: &Arc<Leader>,
     run: &Run,
     BankFile { current, labels, lives, sources, .. }: BankFile,
-) -> Result<(Inputs, Option<Draw>, Option<&'static str>), RunError> {
-    let LabelledBook { mut book, outcomes, loan_terms, months, .. } = labels;
+) -> Result<(Inputs, Option<Draw>, Vec<String>), RunError> {
+    let LabelledBook { mut book, outcomes, loan_terms, months, loan_ids, .. } = labels;
     let (hub, charter) = (&leader.hub, leader.hub.charter());
     let (held, rows) = (std::mem::take(&mut book.held_out), book.customers.len());
     let (dates, count) = (months.clone(), charter.held_out_months.unwrap_or_default());
@@ -439,7 +441,7 @@ async fn read(
         (book.customers.clone(), if run.job == Job::Refresh { Vec::new() } else { training });
     let of_node = hub.node.charter.clone();
     let (known, taught, loans) = blocking(move || {
-        let known = Known::new(everyone, training, months.clone());
+        let known = Known::new(everyone, training, months.clone().map(|it| (it, loan_ids.into())));
         let (taught, loans) =
             (known.rows().count(), months.map(|it| Loans::new(&of_node, it, &known, out_of_time)));
         (Arc::new(known), taught, loans)
@@ -486,7 +488,8 @@ async fn read(
         Job::Train { epochs } => Some(Plan::new(charter, count, epochs)),
         _ => None,
     };
-    let doubt = doubt.or((2 * count < borrowers).then_some(draws::LOANS_ARE_GONE));
+    let gone = (count < borrowers).then(|| draws::loans_are_gone(borrowers - count));
+    let doubts = Vec::from_iter(doubt.map(String::from).into_iter().chain(gone));
     let save = async |file, shards: &[Range<usize>], width| {
         let shards = shards.to_vec();
         blocking(move || Cut::even(file, &shards, width)).await.cache(&hub.cache, &folder).await
@@ -517,7 +520,7 @@ async fn read(
             None => None,
         },
     };
-    Ok((inputs, draw, doubt))
+    Ok((inputs, draw, doubts))
 }
 
 #[cfg(test)]

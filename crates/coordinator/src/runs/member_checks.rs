@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 
 use charter::{MemberId, RunId};
-use cluster::{folders, wire};
+use cluster::{folders, store::unless_lost, wire};
 use data::{CustomerList, DataError, Fall};
 use model::alerts::Records;
 
@@ -24,6 +24,26 @@ pub enum Table {
     History,
 }
 
+impl Table {
+    /// Where the bank's store has how many of a run's rows a member had a record of, and how many there were.
+    fn counts_of(self, run: RunId, member: &str) -> String {
+        let kind = match self {
+            Self::Current => "coverage",
+            Self::History => "history-coverage",
+        };
+        format!("{}/{member}", folders::sealed(run, kind))
+    }
+}
+
+fn share((part, whole): (u64, u64)) -> f64 {
+    part.min(whole) as f64 / whole.max(1) as f64
+}
+
+/// Whether the share of the loans that `found` a row is under half of the member's share of `today`'s customers.
+fn are_too_few(found: (u64, u64), today: (u64, u64)) -> bool {
+    2.0 * share(found) < share(today)
+}
+
 impl Attempt<'_> {
     /// Files how many of the roster's customers a member has a record of, and compares that with the served
     /// version's. Returns any warning, or halts the run on a collapse that it does not accept. This finds IDs that no longer
@@ -37,11 +57,11 @@ impl Attempt<'_> {
     ) -> Result<Option<String>, RunError> {
         let (hub, records) = (&self.leader.hub, records.min(roster));
         let (store, name) = (hub.store(), hub.charter().name(member));
-        let (kind, subject) = match table {
-            Table::Current => ("coverage", "it"),
-            Table::History => ("history-coverage", "its history"),
+        let subject = match table {
+            Table::Current => "it",
+            Table::History => "its history",
         };
-        let file = |run: RunId| format!("{}/{name}", folders::sealed(run, kind));
+        let file = |run| table.counts_of(run, name);
         let (own, served) = (file(self.run), self.served_run_of(member).map(file));
         // It retries by itself, so that the bank's own trouble is not put down to the member.
         let before = self.leader.with_store(|| async {
@@ -75,6 +95,41 @@ impl Attempt<'_> {
             return Err(DataError::Collapsed { member: name.into(), changes }.into());
         }
         Ok(Some(changes))
+    }
+
+    /// Halts the run if far fewer loans have `found` a row in a member's dated history than customers have one `today`,
+    /// unless that is accepted now, or was so in the served version. It then only warns. Each count comes with its whole.
+    pub async fn check_loans_found(
+        &self,
+        member: MemberId,
+        found: (u64, u64),
+        today: (u64, u64),
+    ) -> Result<Option<String>, RunError> {
+        let (store, name) = (self.leader.hub.store(), self.charter().name(member));
+        if !are_too_few(found, today) {
+            return Ok(None);
+        }
+        let served = self.served_run_of(member);
+        let counts = async |table: Table| {
+            let Some(run) = served else { return Ok(None) };
+            unless_lost(store.read_json::<(u64, u64)>(&table.counts_of(run, name)).await).map(Option::flatten)
+        };
+        let before = self
+            .leader
+            .with_store(|| async { Ok((counts(Table::History).await?, counts(Table::Current).await?)) });
+        let was_accepted = matches!(before.await, (Some(found), Some(today)) if are_too_few(found, today));
+        let [of_loans, of_customers] = [found, today].map(|it| 100.0 * share(it));
+        let findings = format!(
+            "only {of_loans:.1}% of the loans find a row in its history, although it has {of_customers:.1}% of today's \
+             customers"
+        );
+        if was_accepted || self.pinned(|run| run.accepted_changes.contains(member)) {
+            return Ok(Some(findings));
+        }
+        let findings = format!(
+            "{findings} (export its rows from before the first loan on; if they are only changes, describe them with `valid`)"
+        );
+        Err(DataError::Suspect { member: name.into(), findings }.into())
     }
 }
 

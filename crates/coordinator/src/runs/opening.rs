@@ -141,6 +141,8 @@ impl Attempt<'_> {
         }
         let history = history_records.zip(pinned.history.as_ref());
         let history = history.map(|(records, (roster, _))| (Table::History, records, roster.len()));
+        let loans_found =
+            history.filter(|_| pinned.loans.is_some()).map(|(_, found, loans)| (found, loans as u64));
         let mut coverage = Vec::new();
         // A member with no columns takes part without data.
         if !columns.is_empty() {
@@ -150,10 +152,16 @@ impl Attempt<'_> {
                 coverage
                     .extend(self.check_coverage(member, table, (records, roster as u64), has_shrunk).await?);
             }
+            if let Some(found) = loans_found {
+                coverage.extend(
+                    self.check_loans_found(member, found, (records, pinned.roster.len() as u64)).await?,
+                );
+            }
         }
         let pin = move |record: &mut Record| {
             record.run_mut().ingested[at] = Some(ingested);
             record.run_mut().records.insert(name.clone(), records);
+            record.run_mut().loans_found.extend(loans_found.map(|it| (name.clone(), it)));
             record.run_mut().warn(&name, &cluster::quote(warning));
             record.run_mut().warn(&name, &coverage.join("; "));
         };

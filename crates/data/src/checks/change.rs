@@ -48,6 +48,10 @@ pub enum Change {
     OthersRows,
     #[error("its history is a copy of today's table, which may show the outcomes")]
     CopiedHistory,
+    #[error("its history has dates, but its rows never differ from today's, which may show the outcomes")]
+    DatedCopy,
+    #[error("values in column `{0}` have changed a hundredfold or more, as between cents and whole units")]
+    Hundredfold(String),
     #[error("its history has under a tenth as many rows as today's table")]
     ShortHistory,
     #[error("by the end of {0}, {1}")]
@@ -80,6 +84,9 @@ impl Finding {
 }
 
 impl Change {
+    const ONE_UNIT: &str =
+        "export every month in the same unit; or accept the change, and that month then passes for good";
+
     /// What ends this halt for good if the table is sound, since a scheduled night accepts nothing.
     pub fn remedy(&self) -> &'static str {
         match self {
@@ -114,6 +121,11 @@ impl Change {
             Self::CopiedHistory | Self::ShortHistory => {
                 "a history that was accepted once passes until it changes"
             }
+            Self::DatedCopy => {
+                "export the rows as they stood on their dates; if they truly never change, accept that once"
+            }
+            Self::InMonth(_, change) if matches!(**change, Self::Hundredfold(_)) => Self::ONE_UNIT,
+            Self::Hundredfold(_) => Self::ONE_UNIT,
             Self::InMonth(..) => {
                 "export that month's rows again; or accept the change, and that month then passes for good; if it will \
                  come again, set `volatile` or `max_loss` in the table's TOML file"
@@ -133,6 +145,7 @@ impl Change {
             | Self::ShiftedInPart(column)
             | Self::DatesMoved(column)
             | Self::Drifted(column)
+            | Self::Hundredfold(column)
             | Self::Apart(column) => Some(column),
             _ => None,
         }

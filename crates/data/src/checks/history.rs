@@ -4,13 +4,18 @@
 //! A history is older, and a year moves honest columns, so the test between the two is more lenient. Whatever was true
 //! of the served version's pair has been accepted, and halts no later night.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::atomic::AtomicBool,
+};
 
 use charter::CustomerKey;
 use serde::{Deserialize, Serialize};
 
 use super::{Change, Finding, Snapshot, Succession};
-use crate::{Kind, MISSING, Preprocessing, Profile, preprocessing::Spread};
+use crate::{
+    DataError, Kind, MISSING, Preprocessing, Profile, Source, carry_on, has_record, preprocessing::Spread,
+};
 
 /// See [`columns_apart`].
 const APART_PERCENT: u64 = 10;
@@ -49,8 +54,9 @@ impl Tables {
             (current.remembered(), history.map(|it| it.remembered()).or(self.history.clone()));
         if let Some((history, earlier)) = self.history.as_mut().zip(earlier.history.as_ref()) {
             history.keep_accepted_months(earlier);
+            history.is_copy |= history.is_still && earlier.is_copy;
         }
-        self.origin = (keeps_origin && earlier.preprocessing == self.preprocessing)
+        self.origin = (keeps_origin && earlier.preprocessing.as_fitted() == self.preprocessing.as_fitted())
             .then(|| earlier.origin.as_ref().unwrap_or(&earlier.current).clone());
     }
 
@@ -101,6 +107,10 @@ impl Tables {
     /// Finds a history that is far too short or is a copy of today's table, unless the served version had the same one.
     pub fn doubt_of_history(&self, earlier: Option<&Self>) -> Option<Finding> {
         let history = self.history.as_ref()?;
+        // A history that never changes gains a snapshot each month, and stays what was accepted.
+        if history.is_copy && earlier.and_then(|it| it.history.as_ref()).is_none_or(|it| !it.is_copy) {
+            return Some(Change::DatedCopy.halting());
+        }
         let is_known = earlier.and_then(|it| self.successions(it, false).1).is_some_and(|it| {
             // A checksum is of cells, so it holds only under the same bins.
             it.earlier.profile.customers == history.customers
@@ -175,6 +185,36 @@ impl Tables {
         }
         columns.retain(|it| !accepted.contains(it) && !self.current.tolerance.is_volatile(it));
         columns
+    }
+}
+
+impl Profile {
+    /// Notes whether the dated `history` that this is the profile of has nothing but `todays` rows. Its rows go by other
+    /// keys than their customers', so it is read again, but only if it is still, and only until a row differs.
+    pub fn note_copy(
+        &mut self,
+        (history, bins): (&Source, &Preprocessing),
+        todays: &Self,
+        cancelled: &AtomicBool,
+    ) -> Result<(), DataError> {
+        if !self.is_still {
+            return Ok(());
+        }
+        let (sampled, width) =
+            (HashMap::<_, _>::from_iter(todays.cohort.rows()), bins.columns().len().max(1));
+        let (mut alike, mut differs) = (BTreeSet::new(), false);
+        let read = history.for_each_of_table(bins, |binned| {
+            for (at, row) in binned.cells.chunks(width).enumerate().filter(|(_, row)| has_record(row)) {
+                let customer = binned.customers_key(at).prefix();
+                match sampled.get(&customer) {
+                    Some(&today) if today == row => _ = alike.insert(customer),
+                    today => differs |= today.is_some(),
+                }
+            }
+            if differs { Err(DataError::Cancelled) } else { carry_on(cancelled) }
+        });
+        self.is_copy = !differs && read.map(|_| alike.len() >= MIN_ALIKE.min(sampled.len()).max(1))?;
+        Ok(())
     }
 }
 

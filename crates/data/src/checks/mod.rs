@@ -5,7 +5,7 @@
 //! - [identity]: rows do not resemble the same customers' last ones.
 //! - [shift]: a column's distribution has moved.
 //!
-//! [months] applies them within a dated history.
+//! [months] applies them within a dated history, and seeks a hundredfold change of [unit] there.
 //!
 //! A [`Change`] is told to the bank, so it names a column but gives no value of it, and no count either. A profile
 //! covers the member's whole file: if it covered the roster, the bank could ask about one customer's cells.
@@ -17,6 +17,7 @@ mod loss;
 mod months;
 mod range;
 mod shift;
+mod unit;
 
 use std::collections::{BTreeSet, HashMap};
 

@@ -2,6 +2,7 @@
 //!
 //! It follows a sample of customers through the rows that loans would learn from, whichever loans the bank names. A history
 //! also shows what a night cannot: whether such a change comes every year, or in most months, and so is in a column's nature.
+//! A hundredfold change is neither.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,8 +13,8 @@ use std::{
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::{Change, Finding, Succession, Tolerance, identity};
-use crate::{Month, Preprocessing, Profile, profile::Counts, spill::Entry, transpose::transpose};
+use super::{Change, Finding, Succession, Tolerance, identity, unit};
+use crate::{Month, Preprocessing, Profile, Span, profile::Counts, spill::Entry, transpose::transpose};
 
 /// How many customers are followed. It is twice a night's sample, since some have left or are yet to come.
 const CUSTOMERS: usize = 2048;
@@ -29,15 +30,18 @@ const MAX_GAPS: f64 = 3.0;
 const YOUNG: i32 = 3;
 /// Rows that usually resemble their last ones less than this may seem shuffled by chance.
 const STEADY: f64 = 0.5;
+/// A month in which a column has lost less than this share of its usual values only draws a warning, since a payment
+/// holiday or a late supplier truly leaves them empty.
+const GRAVE_LOSS: f64 = 0.2;
 
-/// A sample of a dated history: all the rows of the customers whose IDs hash lowest, by that hash.
+/// A sample of a dated history: the customers whose IDs hash lowest, by that hash, with the last of their rows to begin
+/// in each month.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Followed(BTreeMap<u64, Vec<HeldRow>>);
+pub(crate) struct Followed(BTreeMap<u64, BTreeMap<Month, HeldRow>>);
 
 #[derive(Serialize, Deserialize)]
 struct HeldRow {
-    /// The months whose loans learn from this row.
-    months: RangeInclusive<Month>,
+    span: Span,
     #[serde(with = "hex")]
     cells: Vec<u8>,
 }
@@ -82,7 +86,8 @@ impl Step {
             }
             // The month before may have been the odd one, as when a bonus is null for the rest of the year.
             (Change::FewerValues(_), Some(at)) => {
-                self.filled[at] >= (1.0 - tolerance.max_loss()) * median(steps.iter().map(|it| it.filled[at]))
+                let usual = median(steps.iter().map(|it| it.filled[at]));
+                usual == 0.0 || (usual - self.filled[at]) / usual < GRAVE_LOSS.max(tolerance.max_loss())
             }
             (_, Some(at)) => {
                 let began = steps.iter().find(|it| it.varies[at]);
@@ -110,22 +115,38 @@ impl Followed {
         self.0.keys().next_back().filter(|_| self.0.len() >= CUSTOMERS).copied().unwrap_or(u64::MAX)
     }
 
-    /// Takes rows, each with its customer's hash and the months that it serves.
-    pub fn add<'a>(&mut self, rows: impl Iterator<Item = (u64, RangeInclusive<Month>, &'a [u8])>) {
-        let mut rows = Vec::from_iter(rows.filter(|(_, months, _)| !months.is_empty()));
+    /// Takes rows, each with its customer's hash.
+    pub fn add<'a>(&mut self, rows: impl Iterator<Item = (u64, Span, &'a [u8])>) {
+        let mut rows = Vec::from_iter(rows.filter(|(_, span, _)| span.from < span.end));
         rows.sort_unstable_by_key(|&(customer, ..)| customer);
-        for (customer, months, cells) in rows.chunk_by(|a, b| a.0 == b.0).take(CUSTOMERS).flatten() {
-            self.0
-                .entry(*customer)
-                .or_default()
-                .push(HeldRow { months: months.clone(), cells: cells.to_vec() });
+        for &(customer, span, cells) in rows.chunk_by(|a, b| a.0 == b.0).take(CUSTOMERS).flatten() {
+            self.keep(customer, HeldRow { span, cells: cells.to_vec() });
         }
         self.trim();
     }
 
     pub fn join(&mut self, other: Self) {
-        other.0.into_iter().for_each(|(customer, rows)| self.0.entry(customer).or_default().extend(rows));
+        for (customer, rows) in other.0 {
+            rows.into_values().for_each(|row| self.keep(customer, row));
+        }
         self.trim();
+    }
+
+    fn keep(&mut self, customer: u64, row: HeldRow) {
+        let (own, month) = (self.0.entry(customer).or_default(), Month::of(row.span.from));
+        if own.get(&month).is_none_or(|kept| kept.span < row.span) {
+            own.insert(month, row);
+        }
+    }
+
+    /// Whether nobody's row ever changes. Ages change by themselves, so they do not count.
+    pub fn is_still(&self, bins: &Preprocessing) -> bool {
+        let columns = Vec::from_iter((0..bins.columns().len()).filter(|&at| bins.column(at).ages.is_none()));
+        let is_still = |own: &BTreeMap<Month, HeldRow>| {
+            let mut pairs = own.values().zip(own.values().skip(1));
+            pairs.all(|(row, next)| columns.iter().all(|&at| row.cells[at] == next.cells[at]))
+        };
+        !self.0.is_empty() && self.0.values().all(is_still)
     }
 
     fn trim(&mut self) {
@@ -136,7 +157,7 @@ impl Followed {
 
     /// All that the tests find from each month to the next.
     pub fn breaks(&self, bins: &Preprocessing, tolerance: &Tolerance) -> Vec<Break> {
-        let months = BTreeSet::from_iter(self.0.values().flatten().map(|row| *row.months.start()));
+        let months = BTreeSet::from_iter(self.0.values().flat_map(BTreeMap::keys).map(|it| it.plus(1)));
         let months = Vec::from_iter(months.into_iter().rev().take(MAX_MONTHS).rev());
         // Dates move on with time.
         let dates = bins.columns().enumerate().filter(|&(at, _)| bins.column(at).has_dates());
@@ -170,28 +191,59 @@ impl Followed {
         let judge = |own: Vec<(&Step, &Finding)>| {
             let is_yearly =
                 |step: &Step| own.iter().any(|other| A_YEAR.contains(&other.0.month.since(step.month).abs()));
-            let are_few = own.iter().filter(|(step, it)| it.halts && !is_yearly(step)).count() <= most;
+            let may_be_honest =
+                |step: &Step, it: &Finding| step.may_be_honest(&it.change, &steps, (bins, &tolerance));
+            // However often a column loses a few of its values, it does not lose many by nature.
+            let counts = |&&(step, it): &&(&Step, &Finding)| {
+                it.halts
+                    && !is_yearly(step)
+                    && !(matches!(it.change, Change::FewerValues(_)) && may_be_honest(step, it))
+            };
+            let are_few = own.iter().filter(counts).count() <= most;
             let judged = own.iter().map(|&(step, finding)| Break {
                 month: step.month,
                 is_unusual: finding.halts && are_few && !is_yearly(step) && months.len() > 2,
-                may_be_honest: step.may_be_honest(&finding.change, &steps, (bins, &tolerance)),
+                may_be_honest: may_be_honest(step, finding),
                 finding: finding.clone(),
             });
             Vec::from_iter(judged)
         };
-        let mut breaks = Vec::from_iter(by_column.into_values().flat_map(judge));
+        let mut breaks = self.changes_of_unit(&months, bins);
+        let is_new =
+            |it: &Break| breaks.iter().all(|unit| unit.month != it.month || unit.subject() != it.subject());
+        breaks.extend(Vec::from_iter(by_column.into_values().flat_map(judge).filter(is_new)));
         breaks.sort_by_key(|it| it.month);
         breaks
+    }
+
+    /// The hundredfold changes between any two of these months that follow each other. Nothing excuses one.
+    fn changes_of_unit(&self, months: &[Month], bins: &Preprocessing) -> Vec<Break> {
+        let columns = bins.columns().enumerate().filter_map(|(at, name)| Some((at, name, bins.amounts(at)?)));
+        let columns = Vec::from_iter(columns);
+        let find = |pair: &[Month]| {
+            let both = |own| Some([row_of(own, pair[0])?, row_of(own, pair[1])?]);
+            let rows = Vec::from_iter(self.0.values().filter_map(both));
+            let changed = columns.iter().filter(|(at, _, amounts)| {
+                unit::has_changed_hundredfold(rows.iter().map(|both| both.map(|row| row[*at])), amounts)
+            });
+            Vec::from_iter(changed.map(|&(_, name, _)| Break {
+                month: pair[1].plus(-1),
+                finding: Change::Hundredfold(name.into()).halting(),
+                is_unusual: true,
+                may_be_honest: false,
+            }))
+        };
+        months.par_windows(2).flat_map_iter(find).collect()
     }
 
     /// The profile of the sampled rows that a loan of this month would learn from.
     fn profile(&self, month: Month, bins: &Preprocessing, tolerance: &Tolerance) -> Profile {
         let (mut entries, mut rows, width) = (Vec::new(), Vec::new(), bins.columns().len());
         for (customer, own) in &self.0 {
-            if let Some(row) = own.iter().find(|row| row.months.contains(&month)) {
+            if let Some(row) = row_of(own, month) {
                 let key = charter::CustomerKey(bytemuck::cast([customer.to_be_bytes(); 4]));
                 entries.push(Entry::new(key, 0, false));
-                rows.push(&row.cells[..]);
+                rows.push(row);
             }
         }
         let (mut counts, columns) = (Counts::new(width), transpose(&rows, width));
@@ -199,6 +251,13 @@ impl Followed {
         // A row with no value counts, or a table of one column could lose it all and seem only to have fewer customers.
         Profile { customers: rows.len() as u64, ..Profile::of(bins, &counts, tolerance.clone()) }
     }
+}
+
+/// The cells that a customer's loan of this month would learn from.
+fn row_of(own: &BTreeMap<Month, HeldRow>, month: Month) -> Option<&[u8]> {
+    let (&latest, row) = own.range(..month).next_back()?;
+    let spans = own.range(latest..).take(2).map(|(_, row)| row.span);
+    Span::holding(spans, month.start()).map(|_| &row.cells[..])
 }
 
 /// What a finding is about: one column, or the number of rows, or whose rows they are.
@@ -217,12 +276,21 @@ fn can_break_a_month(change: &Change, bins: &Preprocessing, months: [&Profile; 2
 }
 
 impl Break {
-    /// Whether a version that had this break has thereby accepted the other.
+    fn subject(&self) -> (Option<&str>, bool) {
+        subject(&self.finding.change)
+    }
+
+    /// Whether a version that had this break has thereby accepted the other. One that passed unasked has not accepted a
+    /// change of unit, or a grave loss.
     fn covers(&self, other: &Self) -> bool {
-        let (old, new) = (&self.finding, &other.finding);
+        let is_alike = discriminant(&self.finding.change) == discriminant(&other.finding.change);
+        let is_grave = matches!(other.finding.change, Change::Hundredfold(_) | Change::FewerValues(_));
         self.month == other.month
-            && subject(&old.change) == subject(&new.change)
-            && (old.halts || discriminant(&old.change) == discriminant(&new.change))
+            && self.subject() == other.subject()
+            && match is_grave && !other.may_be_honest {
+                true => self.finding.halts && !self.may_be_honest && (self.is_unusual || is_alike),
+                false => self.finding.halts || is_alike,
+            }
     }
 }
 

@@ -11,12 +11,13 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Column, MISSING, Preprocessing, Shown,
+    ages::real_dates,
     column::Refusal,
     numbers::NumberIndex,
     tally::{IdTally, Tally},
 };
 use crate::{
-    Doubt, Far, ID_COLUMN, Problem, Rows, Source,
+    Doubt, Far, ID_COLUMN, Month, Period, Problem, Rows, Source,
     source::{Batch, Cells, Coded, Stored, first_error, first_placeholder},
     transpose::transpose,
 };
@@ -54,6 +55,8 @@ pub(crate) struct ColumnBinner<'a> {
     pub far: Far,
     /// What it has made since this was last emptied.
     pub bytes: Vec<u8>,
+    /// For each of those bytes its [date](real_dates), if it [keeps](Self::keep_dates) them.
+    dates: Option<Vec<f64>>,
 }
 
 /// All that a binner knows of some consecutive rows.
@@ -104,6 +107,7 @@ impl<'a> Binner<'a> {
             far_marks: None,
             far: Far::default(),
             bytes: Vec::new(),
+            dates: None,
         };
         Self { columns: preprocessing.columns.iter().map(start).collect(), ids: IdTally::default(), extent }
     }
@@ -161,6 +165,7 @@ impl ColumnBinner<'_> {
     pub fn add(&mut self, stored: Stored, first_row: u64) -> Result<(), Problem> {
         let (start, far) = (self.bytes.len(), self.far);
         if let Stored::Coded(pieces) = stored
+            && self.dates.is_none()
             && (!self.is_tallied() || self.tally.needs_only_bytes(self.column))
         {
             if pieces.iter().all(|piece| self.add_coded(piece).is_some()) {
@@ -179,8 +184,48 @@ impl ColumnBinner<'_> {
             self.tally.add(self.column, &cells, (&bytes, numbers.as_ref()), first_row);
         }
         self.far.add(&self.column.far_marks(numbers.as_ref()).unwrap_or_default());
+        self.dates.iter_mut().zip(&numbers).for_each(|(dates, numbers)| dates.extend(real_dates(numbers)));
         self.bytes.extend(bytes);
         Ok(())
+    }
+
+    /// Makes it keep the dates that it reads as ages, since a dated row's depend on the month that they are seen from.
+    pub fn keep_dates(&mut self) {
+        self.dates = self.column.ages.map(|_| Vec::new());
+    }
+
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.dates.iter_mut().for_each(Vec::clear);
+    }
+
+    /// Sees each kept date from its own row's month, given the rows' periods.
+    pub fn age_dates(&mut self, periods: impl Iterator<Item = Period>) {
+        let Some(ages) = self.column.ages.filter(|_| self.dates.is_some()) else { return };
+        let (mut bytes, mut last) = (std::mem::take(&mut self.bytes), None);
+        let months = periods.map(|period| {
+            last.take_if(|(known, _)| *known != period);
+            last.get_or_insert_with(|| (period, ages.month_of(period))).1
+        });
+        self.see_dates_from(months.enumerate(), bytes.iter_mut());
+        self.bytes = bytes;
+    }
+
+    /// Takes some positions, each with a month and a cell. Where it has kept a date, the cell gets its age in that month.
+    pub fn see_dates_from<'a>(
+        &self,
+        rows: impl Iterator<Item = (usize, Month)>,
+        cells: impl Iterator<Item = &'a mut u8>,
+    ) {
+        let (Some(ages), Some(dates), Some(index)) = (self.column.ages, &self.dates, self.index.get()) else {
+            return;
+        };
+        let mut last = None;
+        let moved = Vec::from_iter(rows.map(|(at, month)| {
+            last.take_if(|(known, _)| *known != month);
+            dates[at] + last.get_or_insert_with(|| (month, ages.shift_from(month))).1
+        }));
+        cells.zip(index.bin(&moved)).filter(|&(_, age)| age != MISSING).for_each(|(cell, age)| *cell = age);
     }
 
     /// A whole table's numbers are compared with the last table's instead.

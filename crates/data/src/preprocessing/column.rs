@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Bins, CategoryBins, MIN_TO_LEARN, MISSING,
+    ages::{Ages, real_dates},
     codes::Ordinary,
     is_common,
     numbers::{NumberBins, NumberIndex},
@@ -74,6 +75,9 @@ pub(crate) struct Column {
     /// What its table's description listed under `missing`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) null_codes: Vec<NullCode>,
+    /// Set if its dates are read as the time before a month. Bins from before release 8.0.0 read none so.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ages: Option<Ages>,
 }
 
 /// The position of the first cell that a column cannot take, and why not.
@@ -125,6 +129,7 @@ impl Column {
             codes: Vec::new(),
             ordinary: None,
             null_codes: Vec::new(),
+            ages: sample.ages,
             bins: Bins::Nothing,
         };
         match sample.numbers {
@@ -182,6 +187,14 @@ impl Column {
 
     pub fn has_amounts(&self) -> bool {
         self.has_no_times && !self.has_dates()
+    }
+
+    /// See [`super::Preprocessing::amounts`].
+    pub(super) fn amounts(&self) -> Option<[f64; 256]> {
+        let Bins::Numbers(bins) = &self.bins else { return None };
+        let mut amounts = bins.typical_numbers(self.range.filter(|_| self.has_amounts())?);
+        self.code_bytes().for_each(|code| amounts[usize::from(code)] = 0.0);
+        Some(amounts)
     }
 
     pub fn has_decimal_comma(&self) -> bool {
@@ -254,7 +267,12 @@ impl Column {
         if self.is_flag() && self.only == Some(1.0) {
             numbers.values.iter_mut().filter(|it| **it == 0.0).for_each(|it| *it = f64::NAN);
         }
-        Ok((index.get_or_init(|| bins.index()).bin(&numbers.values), Some(numbers)))
+        let moved = self.ages.map(Ages::todays_shift).filter(|&shift| shift != 0.0).map(|shift| {
+            let moved = |(date, &other): (f64, &f64)| if date.is_nan() { other } else { date + shift };
+            Vec::from_iter(real_dates(&numbers).zip(&numbers.values).map(moved))
+        });
+        let bytes = index.get_or_init(|| bins.index()).bin(moved.as_ref().unwrap_or(&numbers.values));
+        Ok((bytes, Some(numbers)))
     }
 
     /// Writers that lose a duration's or a time's type leave its ticks, in any unit. Text can spell a time, but no duration.

@@ -1,5 +1,6 @@
 //! How each of a member's columns becomes one byte, and which inputs those bytes become.
 
+mod ages;
 mod binner;
 mod categories;
 mod codes;
@@ -22,13 +23,8 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use self::numbers::NumberBins;
-pub use self::{
-    binner::RowBinner,
-    categories::OTHER,
-    exposure::Gauges,
-    lookalikes::{Search, Sifted},
-};
 pub(crate) use self::{
+    ages::month_after,
     binner::{Binner, ColumnBinner, Extent, Learnt},
     categories::CategoryBins,
     codes::ordinary_among,
@@ -37,6 +33,12 @@ pub(crate) use self::{
     movement::{Cohort, Pairs, Spread},
     reader::Shown,
     sample::{ColumnSample, SAMPLE_ROWS, Sample},
+};
+pub use self::{
+    binner::RowBinner,
+    categories::OTHER,
+    exposure::Gauges,
+    lookalikes::{Search, Sifted},
 };
 use crate::{
     DataError, Source,
@@ -235,6 +237,11 @@ impl Preprocessing {
         self.columns[column].has_inputs()
     }
 
+    /// For a column of amounts, about what number each of its cells stands for. It is 0 for a null or a code.
+    pub(crate) fn amounts(&self, column: usize) -> Option<[f64; 256]> {
+        self.columns[column].amounts()
+    }
+
     /// For each column, every cell that it can hold.
     pub(crate) fn possible_cells(&self) -> impl Iterator<Item = Vec<u8>> {
         self.columns.iter().map(|column| match &column.bins {
@@ -248,15 +255,21 @@ impl Preprocessing {
     pub(crate) fn describe(&self, column: usize, cell: u8) -> String {
         match &self.columns[column].bins {
             _ if cell == MISSING => "(missing)".into(),
-            Bins::Numbers(bins) => format!("({})", bins.describe(cell)),
+            Bins::Numbers(bins) => format!("({})", self.describe_number(bins, column, cell)),
             Bins::Categories(_) | Bins::Nothing => "(an earlier category)".into(),
         }
+    }
+
+    fn describe_number(&self, bins: &NumberBins, column: usize, cell: u8) -> String {
+        bins.describe(cell, self.columns[column].ages.map_or(0.0, ages::Ages::todays_shift))
     }
 
     /// Describes a cell beside a value from a later file that gives the same cell. The scored value may be another.
     pub(crate) fn describe_beside(&self, column: usize, cell: u8, today: &str) -> String {
         match &self.columns[column].bins {
-            Bins::Numbers(bins) => format!("({}; today's file has {today})", bins.describe(cell)),
+            Bins::Numbers(bins) => {
+                format!("({}; today's file has {today})", self.describe_number(bins, column, cell))
+            }
             Bins::Categories(_) | Bins::Nothing => format!("(scored like {today}, which today's file has)"),
         }
     }

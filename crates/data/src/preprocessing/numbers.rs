@@ -6,7 +6,7 @@ use std::hint::select_unpredictable;
 use charter::Input;
 use serde::{Deserialize, Serialize};
 
-use super::{MISSING, ordinary_among};
+use super::{MISSING, movement::MANY_VALUES, ordinary_among};
 
 const MAX_STEPS: f64 = i8::MAX as f64;
 const SLOTS: usize = 4096;
@@ -55,11 +55,12 @@ impl NumberBins {
         self.0.iter().rev().skip(1).map(|&(highest, _)| highest)
     }
 
-    /// The numbers that get this byte.
-    pub fn describe(&self, byte: u8) -> String {
+    /// The numbers that get this byte, if they are moved by `shift` first.
+    pub fn describe(&self, byte: u8, shift: f64) -> String {
         let below = self.0.iter().take_while(|&&(_, steps)| steps < byte as i8).count();
-        let edge =
-            |bin: usize| self.0.get(bin).map(|&(highest, _)| highest as f32).filter(|edge| edge.is_finite());
+        let edge = |bin: usize| {
+            self.0.get(bin).map(|&(highest, _)| (highest - shift) as f32).filter(|edge| edge.is_finite())
+        };
         match (below.checked_sub(1).and_then(edge), edge(below)) {
             (Some(low), Some(high)) => format!("between {low} and {high}"),
             (Some(low), None) => format!("above {low}"),
@@ -68,14 +69,33 @@ impl NumberBins {
         }
     }
 
-    /// Of the bytes that these bins give to the numbers in one of `old`'s, the nearest to `now`.
-    pub fn translate(&self, old: &Self, byte: u8, now: u8) -> u8 {
+    /// Of the bytes that these bins give to the numbers in one of `old`'s, the nearest to `now`. Those numbers may have
+    /// moved meanwhile, by anything within the `drift`.
+    pub fn translate(&self, (old, drift): (&Self, [f64; 2]), byte: u8, now: u8) -> u8 {
         let bin = old.0.partition_point(|&(_, steps)| steps < byte as i8);
         let low = bin.checked_sub(1).map_or(f64::MIN, |below| old.0[below].0.next_up());
         let high = old.0.get(bin).map_or(f64::MAX, |&(highest, _)| highest);
         let steps =
             |number| self.0.get(self.0.partition_point(|bin| bin.0 < number)).map_or(i8::MAX, |bin| bin.1);
-        (now as i8).max(steps(low)).min(steps(high)) as u8
+        (now as i8).max(steps(low + drift[0])).min(steps(high + drift[1])) as u8
+    }
+
+    /// By byte, about what number it stands for, given the least and the greatest of the sample. It is 0 if that may be 0.
+    pub fn typical_numbers(&self, [least, greatest]: [f64; 2]) -> [f64; 256] {
+        let (mut numbers, mut low, mut only) = ([0.0; 256], least, least);
+        for &(edge, steps) in &self.0 {
+            let high = edge.min(greatest);
+            numbers[usize::from(steps as u8)] = match low.midpoint(high) {
+                // A few bins have one number each, and each edge is half-way to the next.
+                _ if self.0.len() < MANY_VALUES => only.max(low).min(high),
+                // A bin that borders on a gap has its numbers near its inner edge.
+                middle if low > 0.0 => middle.min(2.0 * low),
+                middle if high < 0.0 => middle.max(2.0 * high),
+                _ => 0.0,
+            };
+            (low, only) = (high, 2.0 * high - only);
+        }
+        numbers
     }
 
     pub fn index(&self) -> NumberIndex {

@@ -12,6 +12,8 @@ use rayon::prelude::*;
 use super::{Entry, Source, first_error, hashing::cut};
 use crate::DataError;
 
+/// Raised when the same bytes give other dates or other rows, so that no earlier check or join is taken for today's.
+const RULES: u8 = 2;
 const PIECE_BYTES: u64 = 1 << 20;
 /// Longer than a tick of the clock by which a file system stamps its files.
 const TICK: Duration = Duration::from_millis(25);
@@ -58,7 +60,7 @@ impl Source {
         };
         let digests = first_error::<_, DataError>(files.par_iter().map(digest))?;
         let (mut contents, mut stamps, reading) =
-            (BTreeMap::new(), Stamps::new(), self.description.reading());
+            (BTreeMap::new(), Stamps::new(), (self.description.reading(), RULES));
         for ((file, stamp), bytes) in files.into_iter().zip(digests) {
             contents.insert(file, Digest::of_json(&(reading, &self.files[file].name, bytes)));
             stamps.extend(stamp.map(|stamp| (stamp, bytes)));

@@ -3,11 +3,10 @@
 use std::{ops::Index, path::PathBuf};
 
 use charter::CustomerKey;
-use chrono::NaiveDate;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use super::{Cells, Description, Source, Value, YEARS, parts::Part};
+use super::{Cells, Description, Source, days::are_months, parts::Part};
 use crate::{DataError, Moment, Problem, known_keys::IdHash};
 
 /// The columns of a table whose rows each held for a while.
@@ -46,17 +45,21 @@ impl Period {
 
 /// When each of a batch's rows held: none for an undated table, and often one for all, as in a snapshot.
 #[derive(Default)]
-pub(crate) struct Periods(Vec<Period>);
+pub(crate) struct Periods {
+    all: Vec<Period>,
+    /// Whether their ends are written as months, with no day.
+    pub end_in_months: bool,
+}
 
 impl Periods {
     #[inline]
     pub fn get(&self, at: usize) -> Option<Period> {
-        self.0.get(if self.0.len() == 1 { 0 } else { at }).copied()
+        self.all.get(if self.all.len() == 1 { 0 } else { at }).copied()
     }
 
     /// The one period of all the rows, if they are known to have just one.
     pub fn shared(&self) -> Option<Period> {
-        if let [only] = self.0[..] { Some(only) } else { None }
+        if let [only] = self.all[..] { Some(only) } else { None }
     }
 }
 
@@ -65,7 +68,7 @@ impl Index<usize> for Periods {
 
     #[inline]
     fn index(&self, at: usize) -> &Period {
-        &self.0[if self.0.len() == 1 { 0 } else { at }]
+        &self.all[if self.all.len() == 1 { 0 } else { at }]
     }
 }
 
@@ -124,9 +127,10 @@ impl Source {
         if deleted.is_none() && columns.iter().all(are_all_alike) {
             columns.iter_mut().for_each(|cells| *cells = cells.slice(0, 1));
         }
+        let end_in_months = columns.get(1).is_some_and(are_months);
         let read = |(name, mut cells): (&str, Cells)| {
             self.interpret((part, name), &mut cells, deleted, first_row)?;
-            read_moments(&cells, (name, self.description.valid.iter().any(|it| it.to == name)), first_row)
+            self.moments(&cells, name, first_row)
         };
         let columns: Vec<_> = self.date_columns().zip(columns).map(read).collect::<Result<_, _>>()?;
         let name = |column: usize| self.date_columns().nth(column).unwrap_or_default().into();
@@ -134,16 +138,18 @@ impl Source {
             let row = first_row + at as u64;
             let from = from.or(deleted.is_some_and(|marks| marks[at]).then_some(Moment(0)));
             let from = from.ok_or_else(|| Problem::NoDate { column: name(0), row })?;
+            let last = |to: Moment| end_in_months.then(|| to.end_of_named_month()).flatten().unwrap_or(to);
             match columns.get(1).map(|ends| ends[at].unwrap_or(Period::NO_END)) {
                 None => Ok(Period { from: from.midnight(), to: from.midnight() }),
                 // Where `to` is a row's last day, one that was replaced on its first ends the day before.
-                Some(to) if to.0 < from.0.saturating_sub(Moment::MICROS_PER_DAY) => {
+                Some(to) if last(to) < from.plus(-Moment::MICROS_PER_DAY) => {
                     Err(Problem::EndsFirst { column: name(1), row })
                 }
                 Some(to) => Ok(Period { from, to }),
             }
         };
-        columns.first().into_iter().flatten().enumerate().map(period).collect::<Result<_, _>>().map(Periods)
+        let all = columns.first().into_iter().flatten().enumerate().map(period).collect::<Result<_, _>>()?;
+        Ok(Periods { all, end_in_months })
     }
 }
 
@@ -214,70 +220,4 @@ pub(crate) fn period_in(row: &CustomerKey) -> Period {
 #[inline]
 pub(crate) fn id_hash(row: &CustomerKey) -> IdHash {
     [customers_part(row), row.prefix() ^ hash_of(period_in(row))]
-}
-
-/// Reads a column that holds nothing but dates, so that `20260131` and `202601` are dates too. A month stands for its
-/// first day. Each cell is read by itself, so that no other row decides which is the day in `01/02/2026`.
-pub(crate) fn moments(cells: &Cells, column: &str, first_row: u64) -> Result<Vec<Option<Moment>>, Problem> {
-    read_moments(cells, (column, false), first_row)
-}
-
-/// Reads a column of dates. If they `are_ends` of periods, `infinity` is an open one, as in PostgreSQL and DuckDB.
-fn read_moments(
-    cells: &Cells,
-    (column, are_ends): (&str, bool),
-    first_row: u64,
-) -> Result<Vec<Option<Moment>>, Problem> {
-    let moment = |at: usize, value| {
-        let (column, row) = (|| column.into(), first_row + at as u64);
-        let read = match value {
-            Value::Null => return Ok(None),
-            Value::Ambiguous => return Err(Problem::Ambiguous { column: column(), row }),
-            Value::Time(seconds) => Some(Moment((seconds * 1e6).round() as i64)),
-            Value::Number(digits) => date_of_digits(digits).map(Moment::from),
-            Value::Word => None,
-        };
-        read.map(Some).ok_or_else(|| Problem::BadDate { column: column(), row })
-    };
-    if let Some(text) = cells.text() {
-        let read = |at, cell: &[u8]| match are_ends && cell.trim_ascii().eq_ignore_ascii_case(b"infinity") {
-            true => Ok(None),
-            false => moment(at, cells.notation().read(cell)),
-        };
-        return in_runs(text.iter().map(Option::unwrap_or_default), read);
-    }
-    let has_dates = cells.typed().is_some_and(|it| {
-        use arrow_schema::DataType::{Date32, Date64, Timestamp};
-        matches!(it.data_type(), Date32 | Date64 | Timestamp(..))
-    });
-    let value = |number: f64| match number {
-        _ if number.is_nan() => Value::Null,
-        _ if has_dates => Value::Time(number),
-        _ if cells.are_temporal() => Value::Word,
-        _ => Value::Number(number),
-    };
-    let numbers = cells.numbers(cells.notation());
-    let numbers = numbers.map_err(|_| Problem::BadDate { column: column.into(), row: first_row })?;
-    in_runs(numbers.into_iter(), |at, number| moment(at, value(number)))
-}
-
-/// Reads a cell only if it differs from the one before, as few of a snapshot's do.
-fn in_runs<T: PartialEq + Copy>(
-    cells: impl Iterator<Item = T>,
-    read: impl Fn(usize, T) -> Result<Option<Moment>, Problem>,
-) -> Result<Vec<Option<Moment>>, Problem> {
-    let (mut all, mut last) = (Vec::with_capacity(cells.size_hint().0), None);
-    for (at, cell) in cells.enumerate() {
-        all.push(if last.replace(cell) == Some(cell) { all[at - 1] } else { read(at, cell)? });
-    }
-    Ok(all)
-}
-
-fn date_of_digits(number: f64) -> Option<NaiveDate> {
-    let day = if YEARS.contains(&(number / 100.0)) { 100.0 * number + 1.0 } else { number };
-    let is_date = number.fract() == 0.0 && (1e7..1e8).contains(&day);
-    // Oracle's applications end all time on 31 December 4712.
-    let is_likely = |&day: &u32| super::dates::is_likely_year(day as i32 / 10_000) || day == 47_121_231;
-    let day = is_date.then_some(day as u32).filter(is_likely)?;
-    NaiveDate::from_ymd_opt(day as i32 / 10_000, day / 100 % 100, day % 100)
 }

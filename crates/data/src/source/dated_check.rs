@@ -3,7 +3,10 @@
 //! It covers every row, and knows nothing of the loans. Only short hashes of the IDs are sorted, so a clash among those is
 //! a mere suspicion, which a second reading confirms and names.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use bytemuck::Pod;
 use charter::{CustomerKey, Digest};
@@ -15,11 +18,12 @@ use super::{
     Batch, Period, Source, Stretch, contents::Stamps, dated::customers_part, first_error, lowest::Lowest,
     piles::Piles,
 };
-use crate::{Calendar, DataError, Doubt, Moment, Problem, doubt::Concern, preprocessing::SAMPLE_ROWS};
+use crate::{
+    Calendar, DataError, Doubt, Ending, Moment, Month, Problem, Span,
+    doubt::Concern,
+    preprocessing::{SAMPLE_ROWS, month_after},
+};
 
-/// The gaps, in microseconds, that a table may leave between a `to` and the next `from`: none, or one unit if `to`
-/// names the period's last microsecond, millisecond, second or day.
-const LAST_STEPS: [i64; 5] = [0, 1, 1_000, 1_000_000, Moment::MICROS_PER_DAY];
 /// The most clashing hashes that are kept from each pile. Chance gives hardly one, so among this many some are real.
 const MAX_SUSPECTS: usize = 64;
 
@@ -30,8 +34,8 @@ pub struct CheckedDates {
     files: BTreeMap<Digest, Days>,
     #[serde(default)]
     stamps: Stamps,
-    /// The table's gap between periods, or `None` for snapshots. See [`Calendar::Periods`].
-    last_step: Option<i64>,
+    /// `None` for snapshots.
+    ending: Option<Ending>,
 }
 
 /// How many of a file's rows each snapshot has, or how many periods begin on each day.
@@ -54,18 +58,31 @@ impl CheckedDates {
     }
 
     pub fn calendar(&self) -> Calendar {
-        match self.last_step {
-            Some(last_step) => Calendar::Periods { last_step },
-            None => Calendar::Snapshots(self.days().into_keys().collect()),
+        self.ending
+            .map_or_else(|| Calendar::Snapshots(self.months().into_keys().collect()), Calendar::Periods)
+    }
+
+    /// The month that the history's rows reach up to.
+    pub fn next_month(&self) -> Option<Month> {
+        month_after(&self.days())
+    }
+
+    /// Each month's rows in all, and on its fullest day.
+    fn months(&self) -> BTreeMap<Month, [u64; 2]> {
+        let mut months = BTreeMap::new();
+        for (day, rows) in self.days() {
+            let [all, most] = months.entry(Month::of(day)).or_insert([0; 2]);
+            (*all, *most) = (*all + rows, rows.max(*most));
         }
+        months
     }
 
     /// Doubts a snapshot with under half the rows of the one before, whose absent customers would seem to have no
-    /// record.
+    /// record. A month may have fewer copies of the table, or spread one over more days, so both counts must have fallen.
     pub(crate) fn doubt(&self, column: &str) -> Option<Doubt> {
-        let rows = Vec::from_iter(self.days().into_values());
-        let before =
-            rows.windows(2).position(|pair| 2 * pair[1] < pair[0]).filter(|_| self.last_step.is_none())?;
+        let rows = Vec::from_iter(self.months().into_values());
+        let is_thin = |pair: &[[u64; 2]]| (0..2).all(|at| 2 * pair[1][at] < pair[0][at]);
+        let before = rows.windows(2).position(is_thin).filter(|_| self.ending.is_none())?;
         Some(Concern::ThinSnapshot { number: before + 2, of: rows.len() }.about(column))
     }
 }
@@ -103,7 +120,7 @@ impl Source {
             (Piles::default(), |batch: &Batch, at: usize| [batch.ids.keys[at].prefix() as i64]);
         let (old, new): (Vec<usize>, Vec<usize>) =
             files.keys().partition(|it| earlier.files.contains_key(&files[it]));
-        let mut days = self.pile_up(&new, (&piles, record), carry_on)?;
+        let mut days = self.pile_up(&new, (&piles, record), carry_on)?.0;
         let new_days = BTreeSet::from_iter(days.values().flat_map(Days::keys).copied());
         days.extend(old.iter().map(|&file| (file, earlier.files[&files[&file]].clone())));
         let shared = old.into_iter().filter(|file| days[file].keys().any(|day| new_days.contains(day)));
@@ -124,36 +141,39 @@ impl Source {
             [customers_part(&batch.ids.keys[at]) as i64, batch.periods[at].from.0, batch.periods[at].to.0]
         };
         let piles = Piles::default();
-        let days = self.pile_up(&Vec::from_iter(files.keys().copied()), (&piles, record), carry_on)?;
+        let (days, is_in_months) =
+            self.pile_up(&Vec::from_iter(files.keys().copied()), (&piles, record), carry_on)?;
         let counts = piles.map(|sorted| {
-            let pairs = sorted.windows(2).filter(|it| it[0][0] == it[1][0]);
-            LAST_STEPS
-                .map(|step| pairs.clone().filter(|it| it[0][2].saturating_add(step) == it[1][1]).count())
+            let (mut shown, mut pairs) = ([0; Ending::ALL.len()], 0);
+            for pair in sorted.windows(2).filter(|it| it[0][0] == it[1][0]) {
+                Ending::shown_by(Moment(pair[0][2]), Moment(pair[1][1]))
+                    .inspect(|&it| shown[it as usize] += 1);
+                pairs += 1;
+            }
+            (shown, pairs)
         })?;
-        // The table's gap is the one by which most of its periods meet. In a tie it is the smallest.
-        let commonest =
-            (0..LAST_STEPS.len()).rev().max_by_key(|&at| counts.iter().map(|it| it[at]).sum::<usize>());
-        let last_step = LAST_STEPS[commonest.unwrap_or_default()];
+        let shown = Ending::ALL.map(|ending| counts.iter().map(|it| it.0[ending as usize]).sum());
+        let ending = Ending::commonest(shown, counts.iter().map(|it| it.1).sum(), is_in_months);
+        let span = |&[_, from, to]: &[i64; 3]| {
+            Calendar::Periods(ending).span(Period { from: Moment(from), to: Moment(to) })
+        };
         let overlaps = piles.map(|sorted| {
-            let held =
-                Vec::from_iter(sorted.iter().copied().filter(|it| it[1] < it[2].saturating_add(last_step)));
-            let overlap =
-                |it: &&[[i64; 3]]| it[0][0] == it[1][0] && it[1][1] < it[0][2].saturating_add(last_step);
-            suspects(held.windows(2).filter(overlap))
+            let customers = sorted.chunk_by(|a, b| a[0] == b[0]);
+            suspects(customers.filter(|own| Span::overlaps(own.iter().map(span)).next().is_some()))
         })?;
-        let checked =
-            CheckedDates { files: by_digest(days, files), last_step: Some(last_step), ..<_>::default() };
+        let checked = CheckedDates { files: by_digest(days, files), ending: Some(ending), ..<_>::default() };
         self.refuse_clashes(&checked.calendar(), &overlaps.concat(), customers_part)?;
         Ok(checked)
     }
 
-    /// Puts a record of each live row of these files on the piles, and counts each file's rows by day.
+    /// Puts a record of each live row of these files on the piles, and counts each file's rows by day. Also says whether
+    /// the periods' ends are written as months.
     fn pile_up<const N: usize>(
         &self,
         files: &[usize],
         (piles, record): (&Piles<N>, impl Fn(&Batch, usize) -> [i64; N] + Sync),
         carry_on: CarryOn,
-    ) -> Result<BTreeMap<usize, Days>, DataError>
+    ) -> Result<(BTreeMap<usize, Days>, bool), DataError>
     where
         [i64; N]: Pod,
     {
@@ -162,8 +182,10 @@ impl Source {
         let is_whole =
             files.len() == self.filled().count() && !self.groups.contains(&None) && !self.is_remote();
         let sample = is_whole.then(|| Mutex::new(Lowest::new(SAMPLE_ROWS, u64::MAX)));
+        let is_in_months = AtomicBool::new(false);
         self.scan_files(files, |file, batch| {
             carry_on()?;
+            is_in_months.fetch_or(batch.periods.end_in_months, Relaxed);
             if let Some(sample) = &sample {
                 let mut own = sample.lock().fork();
                 own.add(batch, || Some(false));
@@ -185,7 +207,7 @@ impl Source {
             piles.add(&records)
         })?;
         sample.into_iter().for_each(|sample| _ = self.sampled.set(sample.into_inner()));
-        Ok(days.into_inner())
+        Ok((days.into_inner(), is_in_months.into_inner()))
     }
 
     /// Reads again the rows whose `part` of the key is among the `suspects`, and refuses the first that overlaps
@@ -207,16 +229,22 @@ impl Source {
             );
             Ok(())
         })?;
-        rows.retain(|&(_, period, _)| period.from < calendar.end_of(period));
         rows.sort_unstable();
-        let clashes =
-            rows.windows(2).filter(|it| it[0].0 == it[1].0 && it[1].1.from < calendar.end_of(it[0].1));
-        let Some((row, first)) = clashes.map(|it| (it[0].2.max(it[1].2), it[0].2.min(it[1].2))).min() else {
+        let clashes = rows.chunk_by(|a, b| a.0 == b.0).flat_map(|own| {
+            let pairs = match calendar {
+                Calendar::Snapshots(_) => Vec::from_iter(
+                    (1..own.len()).filter(|&at| own[at - 1].1 == own[at].1).map(|at| [at - 1, at]),
+                ),
+                Calendar::Periods(_) => Span::overlaps(own.iter().map(|it| calendar.span(it.1))).collect(),
+            };
+            pairs.into_iter().map(|pair| pair.map(|at| own[at].2))
+        });
+        let Some((row, first)) = clashes.map(|[one, other]| (one.max(other), one.min(other))).min() else {
             return Ok(());
         };
         Err(self.error(match calendar {
             Calendar::Snapshots(_) => Problem::TwiceAtOneDate { row, first },
-            Calendar::Periods { .. } => Problem::Overlap { row, first },
+            Calendar::Periods(_) => Problem::Overlap { row, first },
         }))
     }
 
@@ -257,9 +285,9 @@ impl Source {
     }
 }
 
-/// The hashes in the first few of some pairs of records.
-fn suspects<'a, const N: usize>(pairs: impl Iterator<Item = &'a [[i64; N]]>) -> Vec<u64> {
-    pairs.take(MAX_SUSPECTS).map(|pair| pair[0][0] as u64).collect()
+/// The hashes in the first few of some groups of records.
+fn suspects<'a, const N: usize>(groups: impl Iterator<Item = &'a [[i64; N]]>) -> Vec<u64> {
+    groups.take(MAX_SUSPECTS).map(|group| group[0][0] as u64).collect()
 }
 
 fn by_digest(days: BTreeMap<usize, Days>, files: &BTreeMap<usize, Digest>) -> BTreeMap<Digest, Days> {

@@ -1,14 +1,12 @@
 //! What tools on a member's own machine ask of a dated table, with no roster.
 
-use std::{
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
-    time::Instant,
-};
+use std::time::Instant;
 
 use charter::CustomerKey;
+use parking_lot::Mutex;
 
-use super::{CheckedDates, Source, dated::moments, find_columns};
-use crate::{Calendar, DataError, Doubt, MONTH_COLUMN, Moment, Month, Problem};
+use super::{CheckedDates, Source, find_columns};
+use crate::{Calendar, DataError, Doubt, MONTH_COLUMN, Moment, Month, Problem, Span};
 
 /// The most loans that are sought. That gives the share which find a row to a few thousandths.
 const MAX_SOUGHT: usize = 1 << 18;
@@ -34,24 +32,28 @@ impl Source {
         let Some(checked) = in_time(self.check_dates(&CheckedDates::default(), &carry_on))? else {
             return Ok(None);
         };
-        let (calendar, found) = (checked.calendar(), AtomicUsize::new(0));
+        let (calendar, found) = (checked.calendar(), Mutex::new(Vec::new()));
         let sought = &loans[..loans.len().min(MAX_SOUGHT)];
         let files = Vec::from_iter(self.filled().filter(|_| !sought.is_empty()));
         let searched = self.scan_files(&files, |_, batch| {
             let customers = batch.live().map(|(at, _)| (at, batch.ids.customers_key(at)));
             for (at, key) in customers.filter(|(_, key)| sought.last().is_some_and(|last| *key <= last.0)) {
-                let own =
-                    sought[sought.partition_point(|it| it.0 < key)..].iter().take_while(|it| it.0 == key);
-                found.fetch_add(
-                    own.filter(|it| calendar.months(batch.periods[at]).contains(&it.1)).count(),
-                    Relaxed,
-                );
+                let (first, span) =
+                    (sought.partition_point(|it| it.0 < key), calendar.span(batch.periods[at]));
+                let own = (first..sought.len()).take_while(|&loan| sought[loan].0 == key);
+                for loan in own.filter(|&loan| calendar.months(span).contains(&sought[loan].1)) {
+                    found.lock().push((loan, span));
+                }
             }
             carry_on()
         });
-        let found = in_time(searched)?
-            .filter(|()| !sought.is_empty())
-            .map(|()| found.into_inner() as f64 / sought.len() as f64);
+        let found = in_time(searched)?.filter(|()| !sought.is_empty()).map(|()| {
+            let mut found = found.into_inner();
+            found.sort_unstable();
+            let holding =
+                |own: &[(usize, Span)]| Span::holding(own.iter().map(|it| it.1), sought[own[0].0].1.start());
+            found.chunk_by(|a, b| a.0 == b.0).filter_map(holding).count() as f64 / sought.len() as f64
+        });
         let (days, doubt) = (checked.days(), self.doubt_of_dates(&checked));
         Ok(Some(DateSurvey {
             calendar,
@@ -68,8 +70,9 @@ impl Source {
         find_columns(&[MONTH_COLUMN], &names)[0].ok_or_else(|| self.error(Problem::NoMonths))?;
         let mut months = vec![None; customers.len()];
         self.scan(&[MONTH_COLUMN], |batch| {
-            let dates =
-                moments(&batch.columns[0], MONTH_COLUMN, batch.first_row).map_err(|it| self.error(it))?;
+            let dates = self
+                .moments(&batch.columns[0], MONTH_COLUMN, batch.first_row)
+                .map_err(|it| self.error(it))?;
             for (at, place) in
                 batch.live().filter_map(|(at, key)| Some((at, customers.binary_search(key).ok()?)))
             {

@@ -43,23 +43,36 @@ pub(super) fn is_likely_year(year: i32) -> bool {
     matches!(year, 1 | 1753 | 1800..2200 | 2999 | 9999)
 }
 
-/// Reads a date that is not spelt as in ISO 8601. A month stands for its first day.
-pub(super) fn parse_in(text: &str, order: DateOrder) -> Option<f64> {
+fn year_in(text: &str) -> Option<&str> {
     let is_year = |digits: &&str| digits.len() == 4 && digits.parse().is_ok_and(is_likely_year);
-    let year = text.split(|letter: char| !letter.is_ascii_digit()).find(is_year)?;
-    let (months, days): (&[&str], [&[&str]; 2]) = match order {
-        _ if text.starts_with(year) => (&YEAR_AND_MONTH, [&YEAR_FIRST, &[]]),
-        DateOrder::DayFirst => (&MONTH_AND_YEAR, [&DAY_FIRST, &NAMED]),
-        DateOrder::MonthFirst => (&MONTH_AND_YEAR, [&MONTH_FIRST, &NAMED]),
-    };
-    let month = |format| {
+    text.split(|letter: char| !letter.is_ascii_digit()).find(is_year)
+}
+
+/// The first day of a month that is written with no day, such as `2026-01` or `Jan-2026`.
+pub(super) fn parse_month(text: &str) -> Option<NaiveDate> {
+    month_in(text, year_in(text)?)
+}
+
+fn month_in(text: &str, year: &str) -> Option<NaiveDate> {
+    let formats: &[&str] = if text.starts_with(year) { &YEAR_AND_MONTH } else { &MONTH_AND_YEAR };
+    formats.iter().find_map(|format| {
         let mut parsed = Parsed::new();
         parse(&mut parsed, text, StrftimeItems::new(format)).and_then(|()| parsed.set_day(1)).ok()?;
-        Some((parsed.to_naive_date().ok()?, ""))
+        parsed.to_naive_date().ok()
+    })
+}
+
+/// Reads a date that is not spelt as in ISO 8601. A month stands for its first day.
+pub(super) fn parse_in(text: &str, order: DateOrder) -> Option<f64> {
+    let year = year_in(text)?;
+    let days: [&[&str]; 2] = match order {
+        _ if text.starts_with(year) => [&YEAR_FIRST, &[]],
+        DateOrder::DayFirst => [&DAY_FIRST, &NAMED],
+        DateOrder::MonthFirst => [&MONTH_FIRST, &NAMED],
     };
     let day = |format: &&str| NaiveDate::parse_and_remainder(text, format).ok();
-    let (date, rest) =
-        months.iter().copied().find_map(month).or_else(|| days.into_iter().flatten().find_map(day))?;
+    let month = month_in(text, year).map(|first| (first, ""));
+    let (date, rest) = month.or_else(|| days.into_iter().flatten().find_map(day))?;
     // Db2 joins the time to the date with a hyphen, which may otherwise begin a zone, as in `2026-01-31-05:00`.
     let rest = rest.strip_prefix('-').filter(|time| time.get(2..3) == Some(".")).unwrap_or(rest);
     let (time, zone) = match rest.trim_start_matches([' ', 'T', ':', ',']) {

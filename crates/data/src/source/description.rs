@@ -57,6 +57,12 @@ pub struct Description {
     pub(super) valid: Option<Valid>,
     /// Only in the bank's history.
     pub loans: Option<Loans>,
+    /// In a table of loans, the column of their IDs. Like the customers', it holds no code and no date.
+    #[serde(skip)]
+    pub(super) loan_id: Option<String>,
+    /// Whether it was written for another table, and so may name columns that this one lacks.
+    #[serde(skip)]
+    pub(super) is_lent: bool,
 }
 
 /// Which of a member's updates its table already contains.
@@ -295,6 +301,9 @@ impl Description {
 
     /// A feature's cells with the stated notation, with nulls for its codes, and with its dates in ISO 8601.
     pub(super) fn interpret(&self, column: &str, cells: Cells) -> Cells {
+        if self.loan_id.as_ref().is_some_and(|id| charter::column_key(id) == charter::column_key(column)) {
+            return cells;
+        }
         let cells = cells.written_in(self.csv.notation());
         let without_codes =
             |cells: Cells| cells.without_codes(self.null_codes(column), Notation::default()).unwrap_or(cells);

@@ -1,25 +1,21 @@
 //! The bank's table of loans, from which a dated history takes its rows and its labels.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use charter::{CustomerKey, Row};
 use chrono::Datelike;
 use rayon::prelude::*;
 
-use super::{
-    Batch, Description, Source,
-    dated::{Loans, moments},
-    description::{Dates, is_toml},
-    find_columns,
-};
+use super::{Batch, Description, Source, dated::Loans, description::is_toml, find_columns};
 use crate::{
-    CustomerList, CustomerListBuilder, DataError, LABEL_COLUMN, LoanTerms, Moment, Month, Problem, Roster,
+    CustomerList, CustomerListBuilder, DataError, LABEL_COLUMN, LoanTerms, Moment, Month, Period, Problem,
+    Roster,
 };
 
 /// A month's loans count as all made by this day, since a month may end in days on which nobody lends.
 const LAST_LENDING_DAY: u32 = 28;
-/// A month with fewer than the usual loans divided by this does not count for the table's latest date.
-const STRAY_MONTH: usize = 10;
+/// After more months than this with no loan, lending must go on for three before it is believed.
+const LONGEST_PAUSE: i32 = 12;
 
 /// The loans that have a label and have matured, in a roster's order, and each customer's from the first on.
 pub struct LoanBook {
@@ -51,7 +47,7 @@ impl LoanBook {
     ) -> Result<Option<Self>, DataError> {
         let Some(terms) = &history.loans else { return Ok(None) };
         let source = match is_toml(&terms.source) {
-            true => open(Description::at(&terms.source)?)?,
+            true => open(Description { loan_id: Some(terms.id.clone()), ..Description::at(&terms.source)? })?,
             false => match open(history.lent_to(terms)) {
                 Err(error) if error.is_bad_input() && history.id.is_some() => {
                     open(Description { id: None, ..history.lent_to(terms) }).map_err(|_| error)?
@@ -60,7 +56,14 @@ impl LoanBook {
             },
         };
         let (mut loans, borrowers) = every_loan(&source, terms)?;
-        let latest = latest_date(&loans).ok_or_else(|| source.error(Problem::Empty))?;
+        let end = last_month(&loans);
+        let is_stray = |loan: &Loan| Some(Month::of(loan.began)) > end;
+        let labelled_strays = loans.iter().filter(|it| is_stray(it) && it.label.is_some());
+        if let Some(row) = labelled_strays.map(|it| u64::from(it.line) + 1).min() {
+            return Err(source.error(Problem::StrayLoan { column: terms.date.clone(), row }));
+        }
+        loans.retain(|loan| !is_stray(loan));
+        let latest = loans.iter().map(|it| it.began).max().ok_or_else(|| source.error(Problem::Empty))?;
         let (last, listed) = (last_matured(latest, terms.matures_months), loans.len());
         // The age alone decides. Members see which loans count, so an early default must not bring one in.
         loans.retain(|loan| Month::of(loan.began) <= last);
@@ -93,6 +96,11 @@ impl LoanBook {
         self.loans.iter().map(|loan| self.borrowers.customer(Row(loan.line))).collect()
     }
 
+    /// A hash of each loan's ID, which is never 0.
+    pub fn ids(&self) -> Vec<u64> {
+        self.loans.iter().map(|loan| (loan.id as u64).max(1)).collect()
+    }
+
     pub fn labels(&self) -> Vec<Option<bool>> {
         self.loans.iter().map(|loan| loan.label).collect()
     }
@@ -113,11 +121,21 @@ impl Description {
     /// The description of a table of loans that has none: as much of the history's as holds for any of the bank's
     /// tables.
     fn lent_to(&self, loans: &Loans) -> Self {
-        let mut csv = self.csv.clone();
-        csv.dates.take_if(|dates| matches!(dates, Dates::Patterns(it) if it.named().next().is_some()));
-        let (id, id_form, label, s3) =
-            (self.id.clone(), self.id_form.clone(), self.label.clone(), self.s3.clone());
-        Self { source: loans.source.clone(), id, id_form, csv, label, s3, ..Self::default() }
+        let Self { id, id_form, csv, missing, change_marks, label, s3, .. } = self.clone();
+        let (source, loan_id) = (loans.source.clone(), Some(loans.id.clone()));
+        Self {
+            source,
+            id,
+            id_form,
+            csv,
+            missing,
+            change_marks,
+            label,
+            s3,
+            loan_id,
+            is_lent: true,
+            ..Self::default()
+        }
     }
 }
 
@@ -131,9 +149,11 @@ fn every_loan(source: &Source, terms: &Loans) -> Result<(Vec<Loan>, CustomerList
         found.ok_or_else(|| source.error(Problem::NoLoanColumn(name.clone())))
     };
     let (mut loans, mut borrowers) = (Vec::new(), CustomerListBuilder::default());
-    source.scan(&[find(&terms.id)?, find(&terms.date)?, LABEL_COLUMN], |batch| {
+    let date = find(&terms.date)?;
+    source.scan(&[find(&terms.id)?, date, LABEL_COLUMN], |batch| {
         (0..batch.ids.keys.len()).for_each(|at| borrowers.push(&batch.ids.customer(at)));
-        take_loans(&batch, terms, &mut loans).map_err(|problem| source.error(problem))
+        let dates = source.moments(&batch.columns[1], date, batch.first_row);
+        dates.and_then(|dates| take_loans((&batch, &dates), terms, &mut loans)).map_err(|it| source.error(it))
     })?;
     loans.par_sort_unstable_by_key(|loan| (loan.id, loan.line));
     let repeats = loans.windows(2).filter(|pair| pair[0].id == pair[1].id);
@@ -144,8 +164,12 @@ fn every_loan(source: &Source, terms: &Loans) -> Result<(Vec<Loan>, CustomerList
 }
 
 /// Adds the loans of a batch whose columns are their IDs, their dates and their labels.
-fn take_loans(batch: &Batch, terms: &Loans, loans: &mut Vec<Loan>) -> Result<(), Problem> {
-    let (ids, dates) = (&batch.columns[0], moments(&batch.columns[1], &terms.date, batch.first_row)?);
+fn take_loans(
+    (batch, dates): (&Batch, &[Option<Moment>]),
+    terms: &Loans,
+    loans: &mut Vec<Loan>,
+) -> Result<(), Problem> {
+    let ids = &batch.columns[0];
     let (texts, labels) = (ids.text(), batch.labels(2)?);
     for (at, &customer) in batch.live() {
         let row = batch.row_number(at);
@@ -155,9 +179,11 @@ fn take_loans(batch: &Batch, terms: &Loans, loans: &mut Vec<Loan>) -> Result<(),
         if ids.is_null(at) {
             return Err(Problem::NoLoanId { column: terms.id.clone(), row });
         }
+        // An application that was never drawn may have no date, and counts for nothing anyway.
+        let began = dates[at].or(labels[at].is_none().then_some(Period::NO_END));
         loans.push(Loan {
             customer,
-            began: dates[at].ok_or_else(|| Problem::NoDate { column: terms.date.clone(), row })?,
+            began: began.ok_or_else(|| Problem::NoDate { column: terms.date.clone(), row })?,
             id: xxhash_rust::xxh3::xxh3_128(&id),
             line: (row - 1)
                 .try_into()
@@ -168,17 +194,34 @@ fn take_loans(batch: &Batch, terms: &Loans, loans: &mut Vec<Loan>) -> Result<(),
     Ok(())
 }
 
-/// The table's latest date. A few loans in a month of their own do not count, or one mistyped year would age them all.
-fn latest_date(loans: &[Loan]) -> Option<Moment> {
-    let mut months = BTreeMap::new();
-    for loan in loans {
-        let (count, latest) = months.entry(Month::of(loan.began)).or_insert((0, loan.began));
-        (*count, *latest) = (*count + 1, loan.began.max(*latest));
+/// The last month by which ages are counted. Quiet months count if they follow the rest with no gap. What lies beyond an
+/// empty month counts only if it looks like lending that has resumed, or a few mistyped years and dates for "not yet"
+/// would age every loan.
+fn last_month(loans: &[Loan]) -> Option<Month> {
+    // Each month's rows, and how many of those have a label.
+    let mut months = BTreeMap::<Month, [usize; 2]>::new();
+    for loan in loans.iter().filter(|it| it.began.is_likely()) {
+        let [rows, labelled] = months.entry(Month::of(loan.began)).or_default();
+        (*rows, *labelled) = (*rows + 1, *labelled + usize::from(loan.label.is_some()));
     }
-    let mut counts = Vec::from_iter(months.values().map(|&(count, _)| count));
-    counts.sort_unstable();
-    let usual: usize = *counts.get(counts.len() / 2)?;
-    months.into_values().rfind(|&(count, _)| count * STRAY_MONTH >= usual).map(|(_, latest)| latest)
+    let sum =
+        |range: RangeInclusive<Month>, kind: usize| months.range(range).map(|it| it.1[kind]).sum::<usize>();
+    let filled = Vec::from_iter(months.keys().copied());
+    let mut runs = filled.chunk_by(|&one, &next| next.since(one) == 1).map(|it| (it[0], it[it.len() - 1]));
+    let (first, mut last) = runs.next()?;
+    for (start, end) in runs {
+        let year = first.max(last.plus(-11))..=last;
+        let length = last.since(*year.start()) as usize + 1;
+        let are_many = 2 * length * sum(start..=end, 0) >= sum(year, 0);
+        // A warehouse gives all its undrawn applications one far date, however many they are.
+        let is_credible = start.since(last) <= LONGEST_PAUSE
+            || end.since(start) >= 2
+            || sum(start..=end, 1) > sum(first..=last, 1);
+        if are_many && is_credible {
+            last = end;
+        }
+    }
+    Some(last)
 }
 
 /// The last month whose loans have matured. They do so together, or members would learn the day of each.

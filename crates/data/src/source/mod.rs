@@ -10,6 +10,7 @@ pub(crate) mod dated;
 mod dated_check;
 mod dated_survey;
 mod dates;
+mod days;
 mod declared;
 mod description;
 mod encoding;
@@ -137,6 +138,7 @@ pub struct Source {
     mixes_ids: bool,
     /// What a [check of its dates](Self::check_dates) has drawn on the way, which spares a fit one reading of the IDs.
     sampled: Arc<OnceLock<lowest::Lowest>>,
+    orders: days::Orders,
     helpers: Option<Arc<dyn Helpers>>,
     /// What has been fetched of a remote table, if that is kept. It is then also the `storage`.
     fetched: Option<Arc<Fetched>>,
@@ -246,6 +248,7 @@ impl Source {
             marks: Vec::new(),
             mixes_ids: false,
             sampled: Arc::default(),
+            orders: Arc::default(),
             helpers: None,
             fetched: None,
             text_stretches: None,
@@ -324,7 +327,10 @@ impl Source {
         let is_there = |column: &str| {
             self.columns.values().chain(&self.ignored).any(|it| column_key(it) == column_key(column))
         };
-        self.description.named_features().find(|column| !is_there(column)).cloned()
+        self.description
+            .named_features()
+            .find(|column| !self.description.is_lent && !is_there(column))
+            .cloned()
     }
 
     /// The codes and words that its description declares to be nulls in a feature.

@@ -1,6 +1,6 @@
 //! The dates in a lender's table of outcomes, which has applications in the place of customers.
 
-use super::{Source, dated::moments, find_columns};
+use super::{Source, find_columns};
 use crate::{DataError, Moment, Roster};
 
 impl Source {
@@ -10,7 +10,9 @@ impl Source {
         let Some(found) = find_columns(&[column], &names)[0] else { return Ok(None) };
         let mut by_row = vec![None; roster.len()];
         self.scan(&[names[found]], |batch| {
-            let dates = moments(&batch.columns[0], column, batch.first_row).map_err(|it| self.error(it))?;
+            let dates = self
+                .moments(&batch.columns[0], names[found], batch.first_row)
+                .map_err(|it| self.error(it))?;
             for (row, date) in batch.rows_in(roster).into_iter().zip(dates) {
                 row.inspect(|row| by_row[row.0 as usize] = date);
             }

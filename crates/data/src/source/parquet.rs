@@ -222,8 +222,9 @@ impl Place {
     }
 }
 
-/// Corrects three types. Spark's timestamps would be read as nanoseconds, in which the year 9999 wraps round to 1816.
-/// And only the writer's Arrow schema tells a duration from an integer, or a date that arrow-rs stores in milliseconds.
+/// Corrects four types. Spark's timestamps would be read as nanoseconds, in which the year 9999 wraps round to 1816.
+/// And only the writer's Arrow schema has a time's zone, or tells a duration from an integer, or a date that arrow-rs stores
+/// in milliseconds.
 fn with_true_times(plain: ArrowReaderMetadata) -> parquet::errors::Result<ArrowReaderMetadata> {
     let stored = plain.parquet_schema();
     let written = parquet_to_arrow_schema(stored, plain.metadata().file_metadata().key_value_metadata()).ok();
@@ -232,9 +233,13 @@ fn with_true_times(plain: ArrowReaderMetadata) -> parquet::errors::Result<ArrowR
         let written = written.as_ref().and_then(|schema| schema.fields().get(at)).map(|it| it.data_type());
         let written =
             written.map(|kind| if let DataType::Dictionary(_, values) = kind { values } else { kind });
+        let zone = if let Some(DataType::Timestamp(_, zone)) = written { zone.clone() } else { None };
         match (field.data_type(), written) {
             (DataType::Timestamp(..), _) if stored.get_physical_type() == Type::INT96 => {
-                field.set_data_type(DataType::Timestamp(TimeUnit::Microsecond, None));
+                field.set_data_type(DataType::Timestamp(TimeUnit::Microsecond, zone));
+            }
+            (&DataType::Timestamp(unit, Some(_)), _) if zone.is_some() => {
+                field.set_data_type(DataType::Timestamp(unit, zone));
             }
             (DataType::Int64, Some(duration @ DataType::Duration(_))) => {
                 field.set_data_type(duration.clone())

@@ -25,15 +25,15 @@ const CUSTOMERS: u64 = 30_000;
 /// One is on a month's first day, February has two, and April none.
 const DAYS: [&str; 7] =
     ["2024-12-31", "2025-01-31", "2025-02-14", "2025-02-28", "2025-04-01", "2025-05-31", "2025-06-30"];
-const SNAPSHOTS: &str = "as_of = 'month'";
-const PERIODS: &str = "valid = { from = 'from', to = 'to' }";
+pub const SNAPSHOTS: &str = "as_of = 'month'";
+pub const PERIODS: &str = "valid = { from = 'from', to = 'to' }";
 
 /// A customer and a month of 2025, or December 2024 for 0.
-type Loan = (u64, u32);
+pub type Loan = (u64, u32);
 
 type Said = (Profile, Vec<Doubt>);
 
-fn random(seed: [u64; 3], below: u64) -> u64 {
+pub fn random(seed: [u64; 3], below: u64) -> u64 {
     xxh3_64(bytemuck::bytes_of(&seed)) % below
 }
 
@@ -57,27 +57,30 @@ fn loans() -> Vec<Loan> {
     in_order((0..70_000).map(loan))
 }
 
-fn in_order(loans: impl IntoIterator<Item = Loan>) -> Vec<Loan> {
+pub fn in_order(loans: impl IntoIterator<Item = Loan>) -> Vec<Loan> {
     let mut loans = Vec::from_iter(loans);
     loans.sort_by_cached_key(|&(customer, month)| (CustomerId::from(customer).key(), month));
     loans
 }
 
-fn month(number: u32) -> Month {
+pub fn month(number: u32) -> Month {
     Month::new(2024, 12).plus(number as i32)
 }
 
-/// The independent join, which compares the dates as text.
-fn expected((customer, month): Loan) -> Option<[i32; 2]> {
+/// The independent join, which compares the dates as text. Snapshots go `by_month`, and each customer's latest counts.
+fn expected((customer, month): Loan, by_month: bool) -> Option<[i32; 2]> {
     let first = if month == 0 { "2024-12-01".into() } else { format!("2025-{month:02}-01") };
-    values(customer, DAYS.iter().rposition(|&day| *day < *first)?).filter(|_| customer < CUSTOMERS)
+    let latest = DAYS.iter().rposition(|&day| *day < *first)?;
+    let may_count =
+        |&snapshot: &usize| snapshot == latest || by_month && DAYS[snapshot][..7] == DAYS[latest][..7];
+    (0..=latest).rev().filter(may_count).find_map(|it| values(customer, it)).filter(|_| customer < CUSTOMERS)
 }
 
 fn day(snapshot: usize) -> Option<NaiveDate> {
     DAYS.get(snapshot).map(|day| day.parse().unwrap())
 }
 
-fn history(lines: &str, files: impl IntoIterator<Item = (String, Vec<u8>)>) -> Export {
+pub fn history(lines: &str, files: impl IntoIterator<Item = (String, Vec<u8>)>) -> Export {
     let export = Export::of("bank.toml", format!("source = 'rows'\n{lines}"));
     files.into_iter().for_each(|(name, contents)| add(&export, &name, contents));
     export
@@ -89,7 +92,7 @@ fn add(export: &Export, name: &str, contents: impl AsRef<[u8]>) {
     fs::write(path, contents).unwrap();
 }
 
-fn csv(lines: &str, text: &str) -> Export {
+pub fn csv(lines: &str, text: &str) -> Export {
     history(lines, [("all.csv".into(), text.into())])
 }
 
@@ -101,11 +104,12 @@ fn parquet(rows: &[(u64, usize)], dates: Vec<Column>) -> Vec<u8> {
 }
 
 /// The loans' cells, and all that the member would say of its table.
-fn join(export: &Export, loans: &[Loan]) -> Result<(Table, Preprocessing, Said), DataError> {
+pub fn join(export: &Export, loans: &[Loan]) -> Result<(Table, Preprocessing, Said), DataError> {
     let source = export.source()?;
-    let bins = Preprocessing::fit(&source, false)?;
+    let unchecked = Preprocessing::fit(&source, false)?;
     let checked = source.check_dates(&CheckedDates::default(), &|| Ok(()))?;
-    assert!(Preprocessing::fit(&source, false)? == bins, "the check has drawn another sample");
+    assert!(Preprocessing::fit(&source, false)? == unchecked, "the check has drawn another sample");
+    let bins = Preprocessing::fit_to_history(&source, false, checked.next_month().unwrap())?;
     let list = CustomerList::from_iter(loans.iter().map(|it| CustomerId::from(it.0)));
     let roster =
         Roster::of_stored((&list, Digest::default()), true, &Secret::new([1; 32]), |_, _| None::<()>)?.roster;
@@ -172,10 +176,12 @@ fn each_loan_gets_the_row_that_a_plain_search_finds_however_the_history_is_kept(
             ),
         ),
     ];
-    let found = loans.iter().filter_map(|&loan| expected(loan)).count() as f64 / loans.len() as f64;
-    assert!((0.6..0.8).contains(&found));
     let keyed = Vec::from_iter(loans.iter().map(|it| (CustomerId::from(it.0).key(), month(it.1))));
     for (way, export) in ways {
+        let by_month = export.source().unwrap().date_columns().count() == 1;
+        let expected = |loan| expected(loan, by_month);
+        let found = loans.iter().filter_map(|&loan| expected(loan)).count() as f64 / loans.len() as f64;
+        assert!((0.6..0.8).contains(&found));
         let (table, bins, _) = join(&export, &loans).unwrap();
         assert!(bins.columns().eq(["a", "b"]), "{way}");
         let binned = Vec::from_iter((0..1000).map(|value| bins.bin_numbers(&[f64::from(value); 2])));
@@ -372,9 +378,9 @@ fn a_broken_month_halts_until_it_is_accepted_and_what_comes_with_the_seasons_doe
     };
     let shuffled = |month, id, cells| if month == 20 { honest(month, id + 1) } else { cells };
     let spoils: [(Spoil, _); 5] = [
-        (&in_august(|_, pay| format!("{pay}00")), "most values in column `pay` have moved"),
+        (&in_august(|_, pay| format!("{pay}0")), "most values in column `pay` have moved"),
         (
-            &in_august(|id, pay| if id % 3 == 0 { format!("{pay}00") } else { pay.into() }),
+            &in_august(|id, pay| if id % 3 == 0 { format!("{pay}0") } else { pay.into() }),
             "some values in column `pay`",
         ),
         (&in_august(|_, _| String::new()), "column `pay` has lost"),
@@ -398,7 +404,7 @@ fn a_broken_month_halts_until_it_is_accepted_and_what_comes_with_the_seasons_doe
 }
 
 /// The months that would halt a run on snapshots of one column, which follows the `earlier` run and becomes it.
-fn halting_months(
+pub fn halting_months(
     months: &[u32],
     cell: &dyn Fn(u32, u64) -> Option<u64>,
     earlier: &mut Option<Tables>,
@@ -419,7 +425,7 @@ fn halting_months(
         .collect()
 }
 
-fn pay(id: u64) -> u64 {
+pub fn pay(id: u64) -> u64 {
     1500 + random([id, 0, 7], 3000)
 }
 

@@ -1,7 +1,7 @@
 use std::fs;
 
 use charter::{CustomerId, Row};
-use data::{DataError, Description, LoanBook};
+use data::{DataError, Description, LoanBook, Month};
 use tempfile::TempDir;
 
 use crate::support::assert_refused;
@@ -42,7 +42,64 @@ fn a_mistyped_year_does_not_make_young_loans_count() {
     let loan = |at: u32| format!("{at},{at},2025-{:02}-28,0,\n", 1 + at % 12);
     let rows = String::from_iter((0..600).map(loan));
     assert_eq!(months(6, &rows).len(), 300);
-    assert_eq!(months(6, &format!("{rows}typo,1,2026-12-28,0,\nother,2,2052-01-01,0,\n")).len(), 300);
+    assert_eq!(
+        months(6, &format!("{rows}typo,1,2026-12-28,,\nother,2,2052-01-01,,\nundrawn,3,,,\n")).len(),
+        300
+    );
+    for date in ["2026-02-01", "2026-12-28", "2052-01-01", "9999-12-31"] {
+        let table = format!("{HEADER}{rows}undrawn,1,{date},,\ntypo,1,{date},0,\n");
+        assert_refused(read("", 6, &table).1, &["loans.csv", "`day`, row 602", "after a month with none"]);
+    }
+}
+
+/// So many loans in each month from January 2024 on.
+fn lending(counts: &[u32]) -> String {
+    let months = (1..).zip(counts).map(|(month, &count)| (Month::new(2024, month), count));
+    months
+        .flat_map(|(month, count)| (0..count).map(move |at| format!("{month}-{at},{at},{month}-28,0,\n")))
+        .collect()
+}
+
+#[test]
+fn undrawn_applications_with_a_far_date_age_no_loan_however_many_they_are() {
+    for (date, count) in [("9999-12-31", 30), ("9999-12-31", 5000), ("2099-12-31", 5000), ("2027-12-31", 300)]
+    {
+        let undrawn = String::from_iter((0..count).map(|at| format!("u{at},{at},{date},,\n")));
+        assert_eq!(months(6, &(lending(&[100; 12]) + &undrawn)).len(), 600, "{count} on {date}");
+    }
+}
+
+#[test]
+fn quiet_months_count_and_so_does_lending_that_has_resumed() {
+    let seasons = [[200].as_slice(), &[0; 11], &[180], &[0; 11], &[150]].concat();
+    let after_years = [[100; 3].as_slice(), &[0; 20], &[40; 3]].concat();
+    for counts in [&[500, 500, 500, 500, 500, 9, 2, 1][..], &[100, 100, 0, 0, 0, 80], &seasons, &after_years]
+    {
+        assert_eq!(months(0, &lending(counts)).len() as u32, counts.iter().sum::<u32>(), "{counts:?}");
+    }
+}
+
+#[test]
+fn the_historys_codes_and_patterns_hold_for_the_loans_but_not_for_their_ids() {
+    for more in [
+        "missing = [9999]\ncsv = { dates = '%d-%b-%y' }",
+        "missing = { amount = [9999], score = [0] }\ncsv = { dates = { day = '%d-%b-%y', hired = '%Y%m%d' } }",
+    ] {
+        let (_folder, book) =
+            read(more, 0, &format!("{HEADER}9999,7,09-Jan-25,0,9999\n2,7,09-Feb-25,1,300\n"));
+        let amounts = book.unwrap().terms(&["amount".into()], &[]).unwrap().pick(&[0, 1].map(Row));
+        assert!(amounts[0].is_nan() && amounts[1] == 300.0, "{more}: {amounts:?}");
+    }
+}
+
+#[test]
+fn any_row_may_show_the_order_of_the_loans_dates_and_a_local_midnight_is_its_own_day() {
+    let unclear = String::from_iter((0..20_000).map(|at| format!("{at},1,02/01/2025,0,\n")));
+    assert_eq!(months(0, &format!("{unclear}last,1,02/27/2025,0,\n")), vec!["2025-02"; 20_001]);
+    assert_eq!(
+        months(0, "a,1,2025-02-01T00:00:00+09:00,0,\nb,1,2025-02-28 23:59:59-0800,0,\n"),
+        ["2025-02"; 2]
+    );
 }
 
 #[test]

@@ -1,4 +1,6 @@
+mod ages;
 mod bad_input;
+mod broken_months;
 mod change_feeds;
 mod checks;
 mod codes;
@@ -13,6 +15,7 @@ mod misreadings;
 mod movement;
 mod nulls_as_text;
 mod roster;
+mod spellings;
 mod stretches;
 mod support;
 mod synth;

@@ -59,6 +59,7 @@ impl Nights {
             profile,
         };
         let listing = Listing {
+            today: None,
             months: None,
             position: 0,
             contains: <_>::default(),

@@ -109,6 +109,7 @@ impl Session {
         let has_shrunk = successions.iter().any(Succession::has_shrunk);
         let has_lost_rows = successions.iter().any(Succession::has_lost_rows);
         let withdrawn = if has_lost_rows { self.withdrawn().await? } else { Vec::new() };
+        let is_first = earlier.is_none();
         let needs_history = self.charter().require_history == Some(true);
         let mut findings = blocking(move || {
             let of_history = now.doubt_of_history(earlier.as_ref()).filter(|_| needs_history);
@@ -130,9 +131,11 @@ impl Session {
             tracing::warn!(run = self.run.0, "the data differs from the last version's: {place}{change}");
         }
         if let Some(changes) = Finding::halt(&findings).filter(|_| !order.accept_change) {
-            return Err(
-                DataError::Collapsed { member: self.charter().name(self.member()).into(), changes }.into()
-            );
+            let member = self.charter().name(self.member()).into();
+            return Err(match is_first {
+                true => DataError::Suspect { member, findings: changes }.into(),
+                false => DataError::Collapsed { member, changes }.into(),
+            });
         }
         let warning = |(place, Finding { change, halts })| match halts {
             true => format!("{place}{change}, which was accepted"),

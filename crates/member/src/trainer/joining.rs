@@ -114,9 +114,16 @@ impl Session {
                 let join =
                     self.join_of(dates.calendar(), (roster, months), table.stored_bins.is_some()).await?;
                 let doubt = table.source.doubt_of_dates(&dates);
+                let (source, bins) = (table.source.clone(), table.bins.clone());
                 let sorted = self.home.sort(table, Some(join), None).await?;
-                let (part, mut doubts) =
+                let (mut part, mut doubts) =
                     self.shard(sorted, (roster, preprocessing), folders::joined(self.run)).await?;
+                let (todays, cancel) = (todays.clone(), CancelOnDrop::default());
+                let cancelled = cancel.0.clone();
+                let compare = move || {
+                    part.profile.note_copy((&source, &bins.preprocessing), &todays, &cancelled).map(|()| part)
+                };
+                let part = blocking(compare).await?;
                 doubts.extend(doubt.as_ref().map(Doubt::to_string));
                 Outcome { basis, part, doubts }
             }

@@ -206,6 +206,11 @@ impl Report {
                 p.note { "A member that holds fewer customers than it expects may write their IDs otherwise than the bank does." }
                 ul { @for (member, &share) in &self.matched { li { (member) ": " (percent(share)) } } }
             }
+            @if !self.matched_loans.is_empty() {
+                h2 { "Share of the loans that found a row" }
+                p.note { "The others were learned as having no record at that member." }
+                ul { @for (member, &share) in &self.matched_loans { li { (member) ": " (percent(share)) } } }
+            }
             h2 { "Columns" }
             p.note { "These are the columns that each member says it uses. Nobody else can check that." }
             @for (member, columns) in &self.columns {

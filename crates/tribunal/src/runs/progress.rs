@@ -2,7 +2,7 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fmt::Write,
     time::{Duration, Instant},
 };
@@ -90,9 +90,12 @@ pub fn summary(published: &Published) -> String {
         (0, _) => format!("{rows} rows resealed"),
         _ => format!("{steps} steps over {rows} rows ({held_out} held out)"),
     };
-    let shares = published.matched.iter().map(|(member, share)| format!("{member} {:.1}%", 100.0 * share));
-    let shares = shares.reduce(|some, more| format!("{some}, {more}"));
-    let matched = shares.map(|it| format!("\nEach member's share of the roster: {it}.")).unwrap_or_default();
+    let line = |(whole, shares): (&str, &BTreeMap<String, f64>)| {
+        let shares = shares.iter().map(|(member, share)| format!("{member} {:.1}%", 100.0 * share));
+        let shares = shares.reduce(|some, more| format!("{some}, {more}"));
+        shares.map(|it| format!("\nEach member's share of the {whole}: {it}.")).unwrap_or_default()
+    };
+    let matched = [("roster", &published.matched), ("loans", &published.matched_loans)].map(line).concat();
     let approved =
         published.approval.as_ref().map(|it| format!(" Approved by {}.", it.by)).unwrap_or_default();
     format!(

@@ -1,0 +1,107 @@
+//! What no season excuses in a dated history: another unit, a grave loss, and being today's table.
+
+use std::sync::atomic::AtomicBool;
+
+use data::{SortedFile, Tables};
+
+use crate::{dated::*, support::*};
+
+fn halts(months: u32, cell: &dyn Fn(u32, u64) -> Option<u64>) -> Vec<String> {
+    halting_months(&Vec::from_iter(1..=months), cell, &mut None)
+}
+
+#[test]
+fn a_month_in_cents_halts_wherever_it_lies_and_however_often_it_comes() {
+    let restless = |month: u32, id: u64| (1 + random([id, month.into(), 1], 40)).pow(2);
+    let prices = |_, id: u64| [9, 19, 49][id as usize % 3];
+    let columns: [&dyn Fn(u32, u64) -> u64; 3] = [&|_, id| pay(id), &restless, &prices];
+    let histories: [(u32, &[u32]); 6] =
+        [(2, &[2]), (6, &[1]), (18, &[9]), (26, &[2]), (26, &[7, 19]), (26, &[4, 8, 12, 17, 26])];
+    for (at, column) in columns.into_iter().enumerate() {
+        for (months, broken) in histories {
+            let factor = |month| if broken.contains(&month) { 100 } else { 1 };
+            let expected = (2..=months).filter(|&month| factor(month) != factor(month - 1));
+            let expected = Vec::from_iter(expected.map(|it| month(it).plus(-12).to_string()));
+            let found = halts(months, &|month, id| Some(column(month, id) * factor(month)));
+            assert_eq!(found, expected, "column {at}, with {broken:?} of {months}");
+        }
+    }
+}
+
+#[test]
+fn a_few_rows_in_cents_halt_but_a_bonus_and_a_sum_that_starts_again_do_not() {
+    for (one_in, factor) in [(20, 100), (2, 100), (5, 1000)] {
+        let cell = |month, id| Some(pay(id) * if month == 5 && id % one_in == 0 { factor } else { 1 });
+        assert_eq!(halts(10, &cell), ["2024-05", "2024-06"], "one in {one_in}");
+    }
+    let bonus =
+        |month: u32, id| Some(1 + random([id, month.into(), 9], 100) + if month == 12 { pay(id) } else { 0 });
+    assert_eq!(halts(14, &bonus), [""; 0]);
+    assert_eq!(halts(14, &|month, id| Some(pay(id) * u64::from((month - 1) % 12 + 1))), [""; 0]);
+}
+
+#[test]
+fn a_month_that_passed_as_a_season_has_not_been_accepted_in_cents() {
+    let (months, mut earlier) = (Vec::from_iter(1..=10), None);
+    let mut run = |factor| {
+        halting_months(
+            &months,
+            &|month, id| Some(pay(id) * if month == 10 { factor } else { 1 }),
+            &mut earlier,
+        )
+        .len()
+    };
+    assert_eq!([run(3), run(100), run(100)], [0, 1, 0]);
+}
+
+#[test]
+fn a_month_that_has_lost_under_a_fifth_of_a_columns_values_only_warns() {
+    let losing =
+        |percent: fn(u32) -> u64| move |month, id: u64| (id % 100 >= percent(month)).then(|| pay(id));
+    assert_eq!(halts(26, &losing(|month| if month == 16 { 19 } else { 0 })), [""; 0]);
+    assert_eq!(halts(26, &losing(|month| if month == 16 { 20 } else { 0 })), ["2025-04"]);
+    let among_holidays = losing(|month| [0, 0, 15, 0, 15, 0, 15, 0, 15, 0, 15, 0, 60][month as usize]);
+    assert_eq!(halts(12, &among_holidays), ["2024-12"]);
+}
+
+/// Whether a run on this history would halt for a copy, after the `earlier` run, which it then becomes.
+fn is_a_copy(history: &Export, earlier: &mut Option<Tables>) -> bool {
+    let (_, bins, (mut past, _)) = join(history, &[(1, 3)]).unwrap();
+    let rows = String::from_iter((0..3000).map(|id| format!("{id},{}\n", cells(id))));
+    let (today, cancelled) = (Export::csv(format!("customer_id,pay,opened\n{rows}")), AtomicBool::new(false));
+    let file = SortedFile::read(&today.source().unwrap(), &bins, today.0.path(), &cancelled).unwrap();
+    let (current, _) = file.into_shards(&roster(3000), &cancelled, |_| Ok(())).unwrap();
+    past.note_copy((&history.source().unwrap(), &bins), &current, &cancelled).unwrap();
+    let mut tables = Tables::new(bins, current, Some(past));
+    earlier.iter().for_each(|it| tables.follow(it, false));
+    let doubt = tables.doubt_of_history(earlier.as_ref());
+    *earlier = Some(tables);
+    doubt.is_some_and(|it| it.halts && it.change.to_string().contains("never differ from today's"))
+}
+
+fn cells(id: u64) -> String {
+    format!("{},2023-{:02}-{:02}", pay(id), 1 + id % 12, 1 + id % 28)
+}
+
+#[test]
+fn a_history_whose_rows_never_differ_from_todays_halts_until_it_is_accepted_once() {
+    let snapshots = |months: u32, cells: &dyn Fn(u32, u64) -> String| {
+        let rows = (1..=months)
+            .flat_map(|it| (0..3000).map(move |id| format!("{id},{},{}\n", month(it), cells(it, id))));
+        csv(SNAPSHOTS, &format!("customer_id,month,pay,opened\n{}", String::from_iter(rows)))
+    };
+    let open_periods = |cells: &dyn Fn(u64) -> String| {
+        let rows = (0..3000).map(|id| format!("{id},{},,{}\n", month(id as u32 % 7), cells(id)));
+        csv(PERIODS, &format!("customer_id,from,to,pay,opened\n{}", String::from_iter(rows)))
+    };
+    let mut earlier = None;
+    assert!(is_a_copy(&snapshots(6, &|_, id| cells(id)), &mut earlier));
+    assert!(!is_a_copy(&snapshots(7, &|_, id| cells(id)), &mut earlier));
+    assert!(is_a_copy(&open_periods(&cells), &mut None));
+    // Rows that were kept as each account was opened never change either, and a slow table's latest are today's.
+    assert!(!is_a_copy(&open_periods(&|id| cells(id + 84 * (id % 2))), &mut None));
+    assert!(!is_a_copy(
+        &snapshots(6, &|month, id| cells(id + 84 * u64::from(month < 3 && id % 20 == 0))),
+        &mut None
+    ));
+}
