@@ -1,6 +1,7 @@
 //! Training under faults. One oracle judges it all: a run ends with the model digest of a run without
 //! faults, and its committed step never falls. [`trial::Trial`] checks both.
 
+mod ages;
 mod approval;
 mod bad_caches;
 mod crashes;
