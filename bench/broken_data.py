@@ -189,7 +189,7 @@ def learn(program: str, group: str, months: list[Table], rng: Rng) -> list[Verdi
                 run("down")
                 shutil.rmtree(f"{scratch}/cluster")
             if halt and kind == "honest":
-                print(f"{group}, {months[0].shape}: {halt.split('What changed:')[-1].strip()}", file=sys.stderr)
+                print(f"{group}, {months[0].shape}: {halt.split('What was found:')[-1].strip()}", file=sys.stderr)
             verdicts.append((group, kind, bool(halt)))
     return verdicts
 

@@ -87,7 +87,7 @@ impl Step {
             // The month before may have been the odd one, as when a bonus is null for the rest of the year.
             (Change::FewerValues(_), Some(at)) => {
                 let usual = median(steps.iter().map(|it| it.filled[at]));
-                usual == 0.0 || (usual - self.filled[at]) / usual < GRAVE_LOSS.max(tolerance.max_loss())
+                usual == 0.0 || self.filled[at] > (1.0 - GRAVE_LOSS.max(tolerance.max_loss())) * usual
             }
             (_, Some(at)) => {
                 let began = steps.iter().find(|it| it.varies[at]);

@@ -93,6 +93,13 @@ fn the_historys_codes_and_patterns_hold_for_the_loans_but_not_for_their_ids() {
 }
 
 #[test]
+fn a_loan_that_is_marked_as_deleted_is_left_out_or_refused_until_the_mark_is_declared() {
+    let table = "loan,customer_id,day,default,is_deleted\na,1,2025-01-31,0,false\nb,2,2025-01-31,1,true\n";
+    assert_refused(read("", 0, table).1, &["loans.csv", "`is_deleted`, row 2", "change_marks"]);
+    assert_eq!(read("change_marks = { is_deleted = true }", 0, table).1.unwrap().labels(), [Some(false)]);
+}
+
+#[test]
 fn any_row_may_show_the_order_of_the_loans_dates_and_a_local_midnight_is_its_own_day() {
     let unclear = String::from_iter((0..20_000).map(|at| format!("{at},1,02/01/2025,0,\n")));
     assert_eq!(months(0, &format!("{unclear}last,1,02/27/2025,0,\n")), vec!["2025-02"; 20_001]);

@@ -31,7 +31,7 @@ async fn up() -> (Consortium, String) {
         writeln!(loans, "{at},{id},{},{}", first_of(month), u8::from(age(at, month) < 150)).unwrap();
     }
     fs::write(data.join("history/_loans.csv"), loans).unwrap();
-    consortium.world.members().for_each(|member| consortium.export(member, 1..13, age, 12));
+    consortium.world.members().for_each(|member| consortium.export_ages(member, 1..13, age, 12));
     let member = consortium.world.members().nth(1).unwrap().into();
     (consortium, member)
 }
@@ -39,7 +39,7 @@ async fn up() -> (Consortium, String) {
 impl Consortium {
     /// Writes a member's snapshots from before these `months`, and today's table. Its dates are as old in the last month as
     /// they were in the month `like`.
-    fn export(&self, member: &str, months: Range<u64>, age: fn(usize, u64) -> u64, like: u64) {
+    fn export_ages(&self, member: &str, months: Range<u64>, age: fn(usize, u64) -> u64, like: u64) {
         let (mut today, mut past) =
             (String::from("customer_id,late\n"), String::from("customer_id,late,month\n"));
         for (at, id) in self.customers().iter().enumerate() {
@@ -72,7 +72,7 @@ async fn dates_of_the_same_age_get_the_same_risk_a_year_later_from_a_table_and_f
     let risks = consortium.every_risk().await;
     assert!(risks.iter().any(|it| *it != risks[0]));
 
-    consortium.world.members().for_each(|member| consortium.export(member, 1..25, age, 12));
+    consortium.world.members().for_each(|member| consortium.export_ages(member, 1..25, age, 12));
     consortium.json::<Published>(&["refresh"]).await;
     assert!(consortium.every_risk().await == risks, "after the refresh");
 
@@ -85,11 +85,11 @@ async fn dates_of_the_same_age_get_the_same_risk_a_year_later_from_a_table_and_f
 async fn a_history_that_few_loans_find_or_that_is_todays_table_halts_until_it_is_accepted_once() {
     let (consortium, member) = up().await;
     let stays = |customer, month| age(customer, 0) + (first_of(month) - first_of(0)).num_days() as u64;
-    consortium.export(&member, 1..13, stays, 12);
+    consortium.export_ages(&member, 1..13, stays, 12);
     let words = [&member, "looks broken. Mend", "never differ from today's"];
     assert_fails_naming(consortium.command(&["train"]).await, &words);
 
-    consortium.export(&member, 5..13, age, 12);
+    consortium.export_ages(&member, 5..13, age, 12);
     assert_fails_naming(
         consortium.command(&["train"]).await,
         &[&member, "only 33.3% of the loans find a row"],
