@@ -64,7 +64,7 @@ impl LoanBook {
         }
         loans.retain(|loan| !is_stray(loan));
         let latest = loans.iter().map(|it| it.began).max().ok_or_else(|| source.error(Problem::Empty))?;
-        let (last, listed) = (last_matured(latest, terms.matures_months), loans.len());
+        let (last, listed) = (last_matured(&loans, latest, terms.matures_months), loans.len());
         // The age alone decides. Members see which loans count, so an early default must not bring one in.
         loans.retain(|loan| Month::of(loan.began) <= last);
         if loans.is_empty() {
@@ -227,7 +227,16 @@ fn last_month(loans: &[Loan]) -> Option<Month> {
 }
 
 /// The last month whose loans have matured. They do so together, or members would learn the day of each.
-fn last_matured(latest: Moment, months: u16) -> Month {
-    let is_running = latest.date().day() < LAST_LENDING_DAY && months > 0;
+fn last_matured(loans: &[Loan], latest: Moment, months: u16) -> Month {
+    let is_running = latest.date().day() < LAST_LENDING_DAY && (months > 0 || !may_be_whole(loans, latest));
     Month::of(latest).plus(-i32::from(months) - i32::from(is_running))
+}
+
+/// Whether chance explains that the latest month has no loan on the later days on which the others have some. In a list of
+/// matured loans, no later month can show that a quiet one is over.
+fn may_be_whole(loans: &[Loan], latest: Moment) -> bool {
+    let last_day = loans.iter().map(|it| it.began.date().day()).max().unwrap_or(1).min(LAST_LENDING_DAY);
+    let start = Month::of(latest).start();
+    let count = loans.iter().filter(|it| it.began >= start).count();
+    libm::pow(f64::from(latest.date().day()) / f64::from(last_day), count as f64) > 0.001
 }

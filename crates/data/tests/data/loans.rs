@@ -80,6 +80,16 @@ fn quiet_months_count_and_so_does_lending_that_has_resumed() {
 }
 
 #[test]
+fn a_list_of_matured_loans_gains_a_month_at_once_and_not_day_by_day() {
+    let until = |last: u32| {
+        let days =
+            (1..=last).flat_map(|day| (0..10).map(move |at| format!("{day}.{at},1,2024-02-{day:02},0,\n")));
+        months(0, &(lending(&[100]) + &String::from_iter(days))).len()
+    };
+    assert_eq!([1, 14, 15, 27, 28].map(until), [100, 100, 100, 100, 380]);
+}
+
+#[test]
 fn the_historys_codes_and_patterns_hold_for_the_loans_but_not_for_their_ids() {
     for more in [
         "missing = [9999]\ncsv = { dates = '%d-%b-%y' }",
