@@ -8,4 +8,4 @@
 
 **Test.** `ages::*` in `data`, and `training::ages::dates_of_the_same_age_get_the_same_risk_a_year_later_from_a_table_and_from_an_update`.
 
-**Cost.** A history's columns of dates are binned twice and without Parquet's dictionaries, and each run samples today's. Bins gain `ages`, and a listing `today`. Earlier bins keep their reading, so their owners must train again.
+**Cost.** A history's columns of dates are binned twice, and each run samples today's. Bins gain `ages`, and a listing `today`. Earlier bins keep their reading, so their owners must train again.

@@ -70,7 +70,7 @@ pub(super) fn real_dates(numbers: &Numbers) -> impl Iterator<Item = f64> {
 
 /// Codes for "never" do not move, and nor do times of day, which count as being on the first day of 1970.
 fn is_real(seconds: f64) -> bool {
-    Moment::of_seconds(seconds).is_likely() && seconds.abs() >= 86_400.0
+    Moment((seconds * 1e6) as i64).is_likely() && seconds.abs() >= 86_400.0
 }
 
 /// The month that follows some dates, given how many there are of each day. If they reach into a month, it is the one whose

@@ -51,6 +51,8 @@ pub(crate) struct ColumnBinner<'a> {
     dictionary: Option<(Weak<dyn Array>, Vec<u8>)>,
     /// The [marks](Column::far_marks) of the dictionary's values.
     far_marks: Option<Vec<u8>>,
+    /// Their dates, if it [keeps](Self::keep_dates) those.
+    dictionarys_dates: Vec<f64>,
     /// How many of all the numbers that it has binned are far out.
     pub far: Far,
     /// What it has made since this was last emptied.
@@ -105,6 +107,7 @@ impl<'a> Binner<'a> {
             extent,
             dictionary: None,
             far_marks: None,
+            dictionarys_dates: Vec::new(),
             far: Far::default(),
             bytes: Vec::new(),
             dates: None,
@@ -165,7 +168,6 @@ impl ColumnBinner<'_> {
     pub fn add(&mut self, stored: Stored, first_row: u64) -> Result<(), Problem> {
         let (start, far) = (self.bytes.len(), self.far);
         if let Stored::Coded(pieces) = stored
-            && self.dates.is_none()
             && (!self.is_tallied() || self.tally.needs_only_bytes(self.column))
         {
             if pieces.iter().all(|piece| self.add_coded(piece).is_some()) {
@@ -176,6 +178,7 @@ impl ColumnBinner<'_> {
             }
             // Only the rows can show whether a refused value is in use, and where.
             self.bytes.truncate(start);
+            self.dates.iter_mut().for_each(|dates| dates.truncate(start));
             self.far = far;
         }
         let cells = stored.cells();
@@ -242,6 +245,11 @@ impl ColumnBinner<'_> {
             let (bytes, numbers) = self.column.read(&values, &self.index, false, None).ok()?;
             (self.dictionary, self.far_marks) =
                 (Some((identity, bytes)), self.column.far_marks(numbers.as_ref()));
+            self.dictionarys_dates =
+                self.dates.iter().zip(&numbers).flat_map(|it| real_dates(it.1)).collect();
+        }
+        if let Some(dates) = &mut self.dates {
+            piece.look_up_or(f64::NAN, &self.dictionarys_dates, dates);
         }
         if let Some(of_values) = &self.far_marks {
             let mut of_rows = Vec::new();

@@ -2,9 +2,10 @@
 
 use std::sync::atomic::AtomicBool;
 
+use arrow_array::{Date32Array, types::Date32Type};
 use charter::Row;
 use chrono::{Days, NaiveDate};
-use data::{Month, Preprocessing, Profile, SortedFile, Table, Tables};
+use data::{Preprocessing, Profile, SortedFile, Table, Tables};
 
 use crate::{dated::*, support::*};
 
@@ -31,6 +32,23 @@ fn snapshots() -> Export {
     let row = |(month, id)| format!("{id},{},{}\n", first_of(month) - Days::new(1), last_late(id, month));
     let rows = (1..=END).flat_map(|month| (0..CUSTOMERS).map(move |id| (month, id))).map(row);
     csv(SNAPSHOTS, &format!("customer_id,month,late\n{}", String::from_iter(rows)))
+}
+
+/// In Parquet, whose dictionaries are binned once for all their rows.
+fn typed_snapshots() -> Export {
+    let rows = Vec::from_iter((1..=END).flat_map(|month| (0..CUSTOMERS).map(move |id| (month, id))));
+    let days = |day: fn(u32, u64) -> Option<NaiveDate>| {
+        Date32Array::from_iter(
+            rows.iter().map(|&(month, id)| day(month, id).map(Date32Type::from_naive_date)),
+        )
+    };
+    let columns = vec![
+        ids(rows.iter().map(|it| it.1)),
+        column("month", days(|month, _| first_of(month).pred_opt())),
+        // No loan learns from the fifth month.
+        column("late", days(|month, id| (month != 5 || id % 3 > 0).then(|| last_late(id, month)))),
+    ];
+    history(SNAPSHOTS, [("all.parquet".into(), parquet_bytes(columns, 20_000))])
 }
 
 fn periods() -> Export {
@@ -75,7 +93,7 @@ fn serve(
 #[test]
 fn a_loan_learns_the_cell_that_todays_table_gives_to_a_date_of_the_same_age() {
     let loans = in_order((0..CUSTOMERS).flat_map(|id| [(id, 3), (id, 11)]));
-    for export in [snapshots(), periods()] {
+    for export in [snapshots(), typed_snapshots(), periods()] {
         let (table, bins, _) = join(&export, &loans).unwrap();
         assert_eq!(bins.month(), Some(month(END)));
         for (then, now) in [(3, END), (11, END + 7)] {
@@ -104,7 +122,7 @@ fn the_pinned_month_keeps_up_with_todays_dates_if_the_history_lags_and_ignores_a
 fn bins_that_were_fitted_to_the_calendar_keep_their_reading() {
     let former = Preprocessing::fit(&snapshots().source().unwrap(), false).unwrap();
     let [now, later] = [END, END + 12].map(|month| serve(&former, month, |id| last_late(id, END)));
-    assert!(now.0 == former && later.0.month() == None::<Month> && now.1 == later.1);
+    assert!(now.0 == former && later.0.month().is_none() && now.1 == later.1);
 }
 
 #[test]
