@@ -71,7 +71,7 @@ impl Session {
         let (Some(earlier), _) = self.baseline(order.served_run).await? else { return Ok(files) };
         let bins = [&earlier.preprocessing, &files.preprocessing];
         let history = match &mut files.history {
-            Some(History::Undated(file)) => Some(file).zip(earlier.history.as_ref()),
+            Some(History::Undated(file)) => Some(&mut **file).zip(earlier.history.as_ref()),
             Some(History::Dated(..)) | None => None,
         };
         for (file, earlier) in

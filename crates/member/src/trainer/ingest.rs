@@ -294,7 +294,7 @@ impl Session {
             self.shard(current, (order.roster, preprocessing), self.current_folder()).await?;
         let (history, more): (Option<_>, Option<_>) = match (history.zip(order.history), order.months) {
             (Some((History::Undated(file), roster)), None) => {
-                Some(self.shard(file, (roster, preprocessing), self.history_folder(order)).await?)
+                Some(self.shard(*file, (roster, preprocessing), self.history_folder(order)).await?)
             }
             (Some((History::Dated(table, dates), roster)), Some(months)) => Some(
                 Box::pin(self.join(

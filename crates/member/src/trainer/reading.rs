@@ -54,7 +54,7 @@ pub struct Files {
 }
 
 pub enum History {
-    Undated(Sorted),
+    Undated(Box<Sorted>),
     /// A dated history is not sorted yet, since only the bank's loans can say which of its rows are needed.
     Dated(Box<Unsorted>, CheckedDates),
 }
@@ -180,7 +180,7 @@ impl Home {
             (Some(table), Some(dates)) => (None, Some(History::Dated(table.into(), dates))),
             (Some(table), None) => {
                 let (source, sorted) = (table.source.clone(), self.sort(table, None, Some(&turn)).await?);
-                (Some((source, sorted.digest)), Some(History::Undated(sorted)))
+                (Some((source, sorted.digest)), Some(History::Undated(sorted.into())))
             }
             (None, _) => (None, None),
         };
