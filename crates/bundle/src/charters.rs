@@ -1,17 +1,16 @@
 //! Reading the charters that the coordinators have filed in the bank's store.
 
 use charter::{Charter, Digest, PublicKey, SignedCharter};
-use cluster::store::{Store, StoreError};
+use cluster::{
+    folders,
+    store::{Store, StoreError},
+};
 
 use crate::entries::bank_keys;
 
-pub fn name(charter: Digest) -> String {
-    format!("charters/{charter}")
-}
-
 /// The filed charter with this digest. `None` if it is not filed, or is damaged.
 pub async fn intact(store: &Store, charter: Digest) -> Result<Option<SignedCharter>, StoreError> {
-    let filed: Option<SignedCharter> = store.get_json(&name(charter)).await?;
+    let filed: Option<SignedCharter> = store.get_json(&folders::charter(charter)).await?;
     Ok(filed.filter(|it| Digest::of(it.text.as_bytes()) == charter))
 }
 

@@ -21,7 +21,7 @@ use std::ops::Range;
 
 use arrayvec::ArrayVec;
 use charter::{
-    Candidate, Charter, CharterError, Digest, MAX_MEMBERS, PublicKey, Publication, RunId, Unsigned, Version,
+    Candidate, Charter, CharterError, MAX_MEMBERS, PublicKey, Publication, RunId, Unsigned, Version,
 };
 use cluster::{folders, shards::Source, store::StoreError};
 use data::{DataError, Roster};
@@ -73,15 +73,6 @@ pub enum BundleError {
     Charter(#[from] CharterError),
     #[error("the {0} do not fit the roster")]
     Misshapen(&'static str),
-}
-
-/// The objects in a version's [`folder`] that a gateway or a coordinator needs.
-pub fn parts(manifest: &charter::Manifest, heads: Digest) -> Vec<Digest> {
-    let (contents, embeddings) = (&manifest.contents, manifest.seals.iter().map(|seal| seal.embeddings));
-    embeddings
-        .chain([contents.charter, heads, contents.roster, manifest.alerts])
-        .chain(contents.lives_file())
-        .collect()
 }
 
 impl Bundle {

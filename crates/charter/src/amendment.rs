@@ -107,6 +107,15 @@ impl Charter {
         }
     }
 
+    /// Whether `other` has replaced this charter, by one amendment or by several. Anyone can make up a charter that says
+    /// so, so it counts only if two of this one's members have signed it, with the keys that they have here.
+    pub fn is_amended_by(&self, other: &SignedCharter) -> bool {
+        other.verified().filter(|it| it.amends.contains(&self.digest())).is_some_and(|later| {
+            let has_signed = |own: &&Member| later.members.iter().any(|it| it.public_key == own.public_key);
+            self.members.iter().filter(has_signed).count() >= 2
+        })
+    }
+
     /// Whether the digest is of this charter, or of one that it has replaced.
     pub fn descends_from(&self, charter: Digest) -> bool {
         self.lineage().contains(&charter)
@@ -226,6 +235,22 @@ mod tests {
             signatures.add(&text, charter, name, &Secret::of_trial(seed, name));
         }
         SignedCharter { text, signatures }
+    }
+
+    #[test]
+    fn no_one_member_can_make_up_an_amendment() {
+        let four = founded(&["bank", "insurer", "payroll", "telecom"]);
+        let three = without(&four, "telecom").unwrap();
+        let signers = [("bank", 1), ("insurer", 1), ("payroll", 1)];
+        assert!(
+            four.is_amended_by(&signed(&three, &signers))
+                && !four.is_amended_by(&signed(&three, &signers[..2]))
+        );
+        assert!(!three.is_amended_by(&signed(&three, &signers)));
+        let own_keys = [("bank", 2), ("insurer", 2), ("payroll", 1)];
+        let made_up = Charter { members: own_keys.map(|(name, seed)| card(name, seed)).into(), ..three };
+        let made_up = signed(&made_up, &own_keys);
+        assert!(made_up.verified().is_some() && !four.is_amended_by(&made_up));
     }
 
     #[test]

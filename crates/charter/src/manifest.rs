@@ -101,6 +101,15 @@ impl Manifest {
         Digest::of_json(self)
     }
 
+    /// The objects in a version's bundle that a gateway or a coordinator needs.
+    pub fn parts(&self, heads: Digest) -> Vec<Digest> {
+        let (contents, embeddings) = (&self.contents, self.seals.iter().map(|seal| seal.embeddings));
+        embeddings
+            .chain([contents.charter, heads, contents.roster, self.alerts])
+            .chain(contents.lives_file())
+            .collect()
+    }
+
     pub fn sign(&self, version: Version, secret: &Secret) -> Signature {
         Signature::on(statement(version, self.digest()), secret)
     }

@@ -36,7 +36,7 @@ pub struct SignedCharter {
 
 impl SignedCharter {
     /// The charter, if every one of its members has signed it.
-    pub(crate) fn verified(&self) -> Option<Charter> {
+    pub fn verified(&self) -> Option<Charter> {
         Charter::from_toml(&self.text).ok().filter(|it| self.signatures.lacking(&self.text, it).is_empty())
     }
 }

@@ -19,6 +19,8 @@ use crate::{
 pub const SIGNED: &str = "signed";
 /// A short note of each version that the member has signed, which outlasts its manifest. It is a [`Series`] by version.
 pub const SIGNATURES: &str = "signatures";
+/// Which log of updates the store holds. See [`LogIdentity`](crate::store::LogIdentity).
+pub const LOG_IDENTITY: &str = "log-identity";
 /// The bank's noisy labels, as `RUN/DIGEST`.
 pub const DRAWS: &str = "draws";
 /// The bank's copies of the ledger's record, as a [`Series`].
@@ -30,6 +32,13 @@ pub const UPDATE_LOG: &str = "updates/log";
 pub const WRITER: &str = "updates/writer";
 /// The prefix of the claims that release 6.0.0 made before a commit. No backup has them.
 pub const CLAIMS: &str = "updates/claims";
+
+/// The signed charters that the member's nodes have run under, by digest.
+pub const CHARTERS: &str = "charters";
+
+pub fn charter(digest: Digest) -> String {
+    format!("{CHARTERS}/{digest}")
+}
 
 /// What a run needs only until it ends.
 pub fn scratch(run: RunId, kind: &str) -> String {

@@ -12,6 +12,7 @@ pub mod files;
 mod floor_file;
 pub mod folders;
 pub mod identity;
+mod later_charters;
 pub mod ledger;
 pub mod metrics;
 pub mod net;

@@ -2,7 +2,7 @@
 
 use std::{
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -45,6 +45,8 @@ pub struct Node {
     pub log_dir: PathBuf,
     /// Cancelled when the node should finish what it is doing and exit.
     pub stopping: CancellationToken,
+    /// Why it has been stopped, if that was for its charter.
+    pub(crate) outdated: OnceLock<String>,
     ready: Mutex<Box<dyn Fn() -> bool + Send>>,
     conditions: Mutex<Vec<Box<dyn Fn() -> bool + Send>>>,
     ready_gauge: Gauge,
@@ -124,6 +126,7 @@ impl Node {
             data_dir: config.data_dir.clone(),
             log_dir: config.log_dir.as_ref().unwrap_or(&config.data_dir).clone(),
             stopping: CancellationToken::new(),
+            outdated: OnceLock::new(),
             ready: Mutex::new(Box::new(|| false)),
             conditions: Mutex::default(),
             ready_gauge,
@@ -251,6 +254,7 @@ mod tests {
             data_dir: PathBuf::new(),
             log_dir: PathBuf::new(),
             stopping: CancellationToken::new(),
+            outdated: OnceLock::new(),
             ready: Mutex::new(Box::new(|| false)),
             conditions: Mutex::default(),
             ready_gauge: Gauge::default(),

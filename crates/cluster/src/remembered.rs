@@ -81,7 +81,8 @@ impl LastCharter {
         match FloorFile::<Option<Digest>>::at(path.clone(), charter).read() {
             Some(last) if !charter.descends_from(last) => anyhow::bail!(
                 "this node has run under the charter {last:.32}, and {} is neither that nor an amendment of it. Install the \
-                 newest charter. To undo an amendment, amend it again. Only if every member has agreed to abandon it, delete {}",
+                 newest charter. To undo an amendment, amend it again. Only if every member has agreed to abandon it, delete {} \
+                 and the store's copy under `charters/`",
                 config.identity.charter.display(),
                 path.display(),
             ),

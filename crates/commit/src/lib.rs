@@ -17,8 +17,8 @@ pub mod writer;
 pub use chain::{Chain, ChainError, Link};
 pub use floor::{Declaration, Floor, Floors, LeaderWait, PATIENCE_FOR_A_LEADER, PresentKeys};
 pub use record::{
-    Approval, Draw, DrawNote, Impasse, NOT_APPROVED, Next, Nights, Phase, Record, Rejection, ReportEntry,
-    Serving, Spent, Tonight,
+    Approval, Draw, DrawNote, Impasse, Leap, NOT_APPROVED, Next, Nights, Phase, Record, Rejection,
+    ReportEntry, Serving, Spent, Tonight,
 };
 pub use run::{
     Clearance, Commit, Ingested, Inputs, Job, LoanInputs, Order, Outcome, Reply, Run, Stage, StoredReport,

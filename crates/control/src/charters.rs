@@ -1,15 +1,16 @@
 //! Every charter that a coordinator has run under, with its signatures, in the bank's store. They show that two
 //! members went by two lawful amendments, though no version was made in between. None is believed unverified.
 
-use bundle::charters::{intact, name};
+use bundle::charters::intact;
 use charter::{Charter, Digest, PublicKey, Publication, SignedCharter};
 use cluster::{
+    folders,
     store::{Store, StoreError},
     wire,
 };
 
 pub async fn file(store: &Store, charter: &SignedCharter) -> Result<(), StoreError> {
-    store.put(&name(Digest::of(charter.text.as_bytes())), wire::json(charter)).await
+    store.put(&folders::charter(Digest::of(charter.text.as_bytes())), wire::json(charter)).await
 }
 
 /// Whether the bank signed this version with another key than it has now.
@@ -18,23 +19,22 @@ pub fn is_under_a_replaced_key(version: &Publication, charter: &Charter) -> bool
         && !version.places_in(charter).contains(&Some(charter.bank()))
 }
 
-/// The keys that the bank has replaced since the served version was made.
-pub async fn banks_replaced_keys(
+/// The keys that the bank has had before its present one, and whether the store has every charter that could show one.
+pub async fn banks_former_keys(
     store: &Store,
     charter: &Charter,
-    served: &Publication,
-) -> Result<Vec<PublicKey>, StoreError> {
+) -> Result<(Vec<PublicKey>, bool), StoreError> {
     let key = |charter: &Charter| charter.members[charter.bank().index()].public_key.clone();
-    let since = charter.amends.iter().position(|&it| it == served.manifest.contents.charter);
     let mut keys = Vec::new();
-    for &earlier in &charter.amends[..since.map_or(0, |at| at + 1)] {
+    for &earlier in &charter.amends {
         keys.extend(
             intact(store, earlier).await?.and_then(|it| Charter::from_toml(&it.text).ok()).map(|it| key(&it)),
         );
     }
+    let are_all_known = keys.len() == charter.amends.len();
     keys.retain(|it| *it != key(charter));
     keys.dedup();
-    Ok(keys)
+    Ok((keys, are_all_known))
 }
 
 /// Copies each of this charter's ancestors that only one of two stores has intact to the other.
@@ -58,7 +58,7 @@ pub async fn before(
     let mut filed = Vec::new();
     if served.is_some_and(|served| charter.may_follow(served, &[]).is_err()) {
         for &earlier in &charter.amends {
-            filed.extend(store.get_json(&name(earlier)).await?);
+            filed.extend(store.get_json(&folders::charter(earlier)).await?);
         }
     }
     Ok(filed)

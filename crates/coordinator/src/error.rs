@@ -128,6 +128,11 @@ pub enum RunError {
     )]
     OtherStore(Version),
     #[error(
+        "its store is from before it was admitted again with an empty one, so old updates would replace newer rows; \
+         stop its nodes, empty the store and their disks, and restore a later backup or none"
+    )]
+    FormerLog,
+    #[error(
         "its trainer's store lacks version {0}; check that it is mounted. If it is lost, all of the member's \
          trainers and embedders must confirm that, so start them, or `repair forget` those that are gone"
     )]

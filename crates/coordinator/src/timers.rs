@@ -73,6 +73,8 @@ pub const ASK_RETRY: Duration = Duration::from_millis(250);
 pub const LAGGING_AFTER: Duration = Duration::from_secs(5);
 /// How often the registers are compared while there is no version to ask a member about.
 pub const IDLE_EXCHANGE: Duration = Duration::from_secs(1);
+/// How often a member is asked for erasures under the bank's former keys, while no run waits for those.
+pub const FORMER_ERASURES_EVERY: Duration = Duration::from_secs(3);
 /// How long the bank's new erasures wait for the members to store them.
 pub const ERASURES_AWAITED_FOR: Duration = Duration::from_secs(2);
 /// How long a version's first entry waits for the facts on this disk. After that they count as lost.

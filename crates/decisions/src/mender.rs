@@ -43,6 +43,9 @@ pub(crate) async fn keep_mending(store: &Store, sent: &Sent) -> Infallible {
         if let Err(error) = mender.round().await {
             tracing::warn!(%error, "cannot see whether the store still has the decisions that it was sent");
         }
+        if let Err(error) = store.keep_log_pointer().await {
+            tracing::warn!(%error, "cannot see whether the store still says where its decision log is");
+        }
         timeout(ROUND_EVERY, sent.until_crowded()).await.ok();
     }
 }

@@ -335,6 +335,7 @@ impl Search {
 
     /// Every stream that has left any trace.
     async fn inventories(&self, store: &Store) -> Result<BTreeMap<Stream, Inventory>> {
+        store.require_its_log().await?;
         let folder = self.day.or(self.decision.map(|id| id.day)).map_or(FOLDER.into(), file::folder);
         let is_wanted = |it: NaiveDate| self.day.is_none_or(|day| it == day) && Some(it) >= self.since;
         let index = index::list(store).await?;

@@ -114,6 +114,11 @@ async fn keeps_only_its_log_for_good(
         let fault = format!("{} has versioning, so erased and expired data stays readable there", config.url);
         return Ok(Some(subject.failed(fault, VERSIONING_ADVICE)));
     }
+    if let Err(error) = timeout(PATIENCE, store.require_its_log()).await.with_context(late)? {
+        return Ok(Some(
+            subject.failed(error, "give all of the bank's configurations one `decision_log_url`"),
+        ));
+    }
     let probed = timeout(PATIENCE, store.probe_decision_log(PROBES)).await.with_context(late)?;
     Ok(probed.err().map(|error| {
         let fault = format!("its decision log's bucket cannot be used: {error}");
@@ -194,7 +199,7 @@ pub async fn holds(
         ensure!(unmade_folder(config).is_none(), "{} does not exist", config.url);
         let store = Store::open(config)?;
         if member == charter.bank() {
-            let parts = bundle::parts(manifest, served.heads.digest);
+            let parts = manifest.parts(served.heads.digest);
             all_there(&store, &bundle::folder(contents.run), parts, began).await?;
         }
         let towers =

@@ -153,7 +153,7 @@ pub const REDIAL_AFTER: Duration = Duration::from_millis(200);
 pub const MAX_DIALS_IN_FLIGHT: usize = 4;
 pub const MAX_PINGS_IN_FLIGHT: usize = 16;
 /// A member may be hostile, so no longer reply is read. It fits four cursors of each of the most members, and the stays.
-pub const MAX_PING_REPLY_BYTES: usize = (32 << 10) + commit::presence::Stays::MAX_BYTES;
+pub const MAX_PING_REPLY_BYTES: usize = (64 << 10) + commit::presence::Stays::MAX_BYTES;
 /// Between questions about one member's backlog. With the size of a reply, it keeps to the member's quota of bytes.
 pub const BACKLOG_SPACING: Duration = Duration::from_millis(250);
 pub const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);

@@ -405,14 +405,7 @@ impl Shelf {
 
     /// [Tidies](Self::tidy), and also keeps every entry from this revision on, whose facts some checkpoint lacks.
     pub async fn tidy_keeping(&self, head: &Head, facts_from: Revision) -> Result<(), StoreError> {
-        let firsts = &head.summary.firsts;
-        let needed = firsts
-            .keys()
-            .filter_map(|&it| head.summary.earliest(it))
-            .min()
-            .unwrap_or(head.revision)
-            .min(facts_from)
-            .0;
+        let (firsts, needed) = (&head.summary.firsts, needed_by(head).min(facts_from).0);
         let (packs, mark) = (self.packs().await?, self.loose().mark().await?);
         let mut spare = mark.max(needed.saturating_sub(1));
 
@@ -453,6 +446,17 @@ impl Shelf {
         }
         Ok(())
     }
+}
+
+/// The oldest entry that one of this head's versions needs.
+fn needed_by(head: &Head) -> Revision {
+    head.summary.firsts.keys().filter_map(|&it| head.summary.earliest(it)).min().unwrap_or(head.revision)
+}
+
+/// The oldest entry that no tidying deletes while the loose entry of this name is the newest.
+pub fn first_needed(name: &str, bytes: &Bytes) -> Option<Revision> {
+    let number = name.rsplit('/').next()?.split('.').next()?.parse().ok()?;
+    Some(needed_by(&parse_loose(bytes.clone(), number)?.head))
 }
 
 /// Whether this is an entry or a pack that no node could read. One that can be read may still have a wrong byte.

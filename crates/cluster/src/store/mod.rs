@@ -18,6 +18,8 @@ pub(crate) mod failures;
 pub(crate) mod folder;
 mod garage;
 mod hold;
+mod log_identity;
+mod log_pointer;
 mod make;
 mod place;
 mod quota;
@@ -48,6 +50,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 pub use self::{
     hold::{Hold, UPDATES},
+    log_identity::LogIdentity,
     sequence::{HeldClaim, Seat, Sequence, SequenceFolders, Vote},
     series::{Series, SeriesReader},
     settling::SETTLING,
@@ -64,8 +67,6 @@ pub const STORE_IS_FULL: &str = "has no room left";
 
 /// The folders below which runs keep their objects.
 pub(crate) const RUN_FOLDERS: [&str; 2] = ["scratch", "sealed"];
-/// Holds `decision_log_url`, once anything has been put there, so that a backup which lacks the setting can tell.
-const LOG_POINTER: &str = "decision-log-url";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -135,7 +136,7 @@ pub struct Store {
     url: Arc<str>,
     place: Place,
     decision_log: Option<Place>,
-    /// What [`LOG_POINTER`] should hold, and whether this process has made sure that it does.
+    /// What the [`log_pointer`] should hold, and whether this process has made sure that it does.
     log_pointer: Option<Arc<(String, tokio::sync::OnceCell<()>)>>,
     quota: Option<Arc<SpaceQuota>>,
     packing: Option<Arc<Packing>>,
@@ -143,6 +144,7 @@ pub struct Store {
 }
 
 /// What a listing says of an object.
+#[derive(Clone)]
 pub(crate) struct Listed {
     pub bytes: u64,
     /// By the store's own clock.
@@ -251,15 +253,6 @@ impl Store {
         }
         let place = self.places(name).next().unwrap_or(&self.place);
         place.put(name, bytes, haste).await.map_err(|failure| self.unwritten(name, &failure))
-    }
-
-    /// Writes [`LOG_POINTER`] unless it is right already, so that a full store does not hold up a log that has room.
-    async fn point_to_log(&self, url: &str) -> Result<(), StoreError> {
-        if self.get(LOG_POINTER).await?.is_some_and(|it| it == url) {
-            return Ok(());
-        }
-        let put = self.place.put(LOG_POINTER, url.to_owned().into(), Haste::Patient).await;
-        put.map_err(|failure| self.unwritten(LOG_POINTER, &failure))
     }
 
     /// Where this object or folder may lie. It is put in the first.

@@ -15,7 +15,7 @@ use super::{
 };
 
 /// The decision log's files, and all that says which of them count. Its spares come and go, so they are not among these.
-const DECISION_LOG: [&str; 5] =
+pub const DECISION_LOG: [&str; 5] =
     ["decisions", "decision-days", "decision-gaps", "decision-streams", "decision-vouchers"];
 
 pub type OpenFolder = fn(&Path, Durability) -> std::io::Result<Folder>;

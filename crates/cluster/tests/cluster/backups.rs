@@ -17,18 +17,24 @@ use tempfile::TempDir;
 
 use crate::store::folder;
 
-async fn back_up(store: &Store, to: &Path) -> anyhow::Result<Copied> {
+pub async fn back_up(store: &Store, to: &Path) -> anyhow::Result<Copied> {
     Backup::begin(store, Owner { member: "bank".into(), consortium: None }, to).await?.finish(|_| ()).await
 }
 
-async fn restore(store: &Store, from: &Path, snapshot: Option<u64>) -> anyhow::Result<Copied> {
+/// Makes a snapshot of just what the store has, as releases before 8.0.0 did.
+pub async fn back_up_as_it_is(store: &Store, to: &Path) -> Copied {
+    let backup = Backup::begin(store, Owner { member: "bank".into(), consortium: None }, to).await.unwrap();
+    backup.accepting_losses(true).finish(|_| ()).await.unwrap()
+}
+
+pub async fn restore(store: &Store, from: &Path, snapshot: Option<u64>) -> anyhow::Result<Copied> {
     Restore::begin(store, Owner { member: "bank".into(), consortium: None }, from, snapshot)
         .await?
         .finish(|_| ())
         .await
 }
 
-async fn contents(store: &Store) -> BTreeMap<String, Bytes> {
+pub async fn contents(store: &Store) -> BTreeMap<String, Bytes> {
     let mut contents = BTreeMap::new();
     for name in store.list("").await.unwrap() {
         contents.insert(name.clone(), store.get(&name).await.unwrap().unwrap());
@@ -36,13 +42,13 @@ async fn contents(store: &Store) -> BTreeMap<String, Bytes> {
     contents
 }
 
-async fn restored(from: &Path, snapshot: Option<u64>) -> BTreeMap<String, Bytes> {
+pub async fn restored(from: &Path, snapshot: Option<u64>) -> BTreeMap<String, Bytes> {
     let dir = TempDir::new().unwrap();
     restore(&folder(dir.path()), from, snapshot).await.unwrap();
     contents(&folder(dir.path())).await
 }
 
-async fn store_with(dir: &Path, names: &[&'static str]) -> Store {
+pub async fn store_with(dir: &Path, names: &[&'static str]) -> Store {
     for &name in names {
         folder(dir).put(name, name.into()).await.unwrap();
     }
@@ -209,12 +215,12 @@ async fn a_backup_lets_go_of_the_log_of_updates_before_it_copies_the_rest() {
     assert!(restored(to.path(), None).await.keys().eq(names));
 }
 
-fn named_by_digest(folder: &str, bytes: &str) -> String {
+pub fn named_by_digest(folder: &str, bytes: &str) -> String {
     format!("{folder}{}", charter::Digest::of(bytes.as_bytes()))
 }
 
 /// Adds a snapshot as release 5.0.0 made one, which took whatever it found for sound.
-fn add_unchecked_snapshot(out: &Path, number: u64, objects: &[(&str, &str)]) {
+pub fn add_unchecked_snapshot(out: &Path, number: u64, objects: &[(&str, &str)]) {
     let mut listed = serde_json::Map::new();
     for &(name, text) in objects {
         let file = out.join(name);
@@ -286,7 +292,9 @@ async fn an_unchecked_snapshot_of_damage_gives_way_to_the_store_and_to_an_earlie
         restore(&store, out.path(), Some(snapshot)).await.unwrap();
         assert_eq!(contents(&store).await, sound);
     }
-    assert_eq!(restored(out.path(), None).await[&name], "sound");
+    assert_eq!(restored(out.path(), Some(2)).await[&name], "sound");
+    assert!(restore(&store, out.path(), None).await.unwrap_err().to_string().contains(names[2]));
+    assert_eq!(contents(&store).await, sound);
 }
 
 #[tokio::test]
@@ -346,7 +354,7 @@ async fn a_snapshot_of_a_store_that_had_gone_back_does_not_pass_for_the_best() {
         let whole = contents(&store).await;
         store.delete(&later).await.unwrap();
         for _ in 0..2 {
-            back_up(&store, out.path()).await.unwrap();
+            back_up_as_it_is(&store, out.path()).await;
             let error = restore(&store, out.path(), None).await.unwrap_err().to_string();
             assert!(error.contains("--snapshot 3"), "{error}");
         }
@@ -368,14 +376,14 @@ async fn a_snapshot_that_lacks_an_update_is_refused_although_it_has_a_later_one(
     for name in [later, "updates/missed/key/process"] {
         store.put(name, "{}".into()).await.unwrap();
     }
-    back_up(&store, out.path()).await.unwrap();
+    back_up_as_it_is(&store, out.path()).await;
     let error = restore(&store, out.path(), None).await.unwrap_err().to_string();
     assert!(error.contains("`--snapshot 1`, and then `--snapshot 2`"), "{error}");
 
     // A training gives the store the latest version too, and the store then goes back once more.
     store.delete(later).await.unwrap();
     store.put(&named_by_digest("signed/2-", "{}"), "{}".into()).await.unwrap();
-    back_up(&store, out.path()).await.unwrap();
+    back_up_as_it_is(&store, out.path()).await;
     let before = contents(&store).await;
     let error = restore(&store, out.path(), None).await.unwrap_err().to_string();
     assert!(error.contains("`--snapshot 1`, `--snapshot 2`, and then `--snapshot 3`"), "{error}");
@@ -506,7 +514,7 @@ async fn a_snapshot_lacks_no_batch_that_has_gone_into_a_pack_unless_the_pack_is_
         let store = store_with(dir.path(), &loose).await;
         let back_up_and_restore = async || {
             let backup = Backup::begin(&store, owner(), out.path()).await?;
-            backup.reading_packs(records).finish(|_| ()).await?;
+            backup.reading_packs(records).accepting_losses(true).finish(|_| ()).await?;
             Restore::begin(&store, owner(), out.path(), None)
                 .await?
                 .reading_packs(read_pack)

@@ -1,6 +1,7 @@
 //! The crate's tests, on real sockets, disks and servers.
 
 mod backups;
+mod backups_of_losses;
 mod cache;
 mod consortium;
 mod handshakes;

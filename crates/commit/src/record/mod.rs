@@ -2,6 +2,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 mod approval;
 mod draws;
+mod leaps;
 mod nights;
 mod reports;
 mod stage_clock;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     approval::{Approval, NOT_APPROVED},
     draws::{Absences, Draw, DrawNote, Spent},
+    leaps::Leap,
     nights::{Nights, Tonight},
     reports::ReportEntry,
     stage_clock::StageClock,
@@ -79,6 +81,9 @@ pub struct Record {
     /// Whether the record has ever been put back from the bank's copy. See [`Self::restored`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_restored: bool,
+    /// The last time that it was, the lost record may have used any number up to these.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leap: Option<Leap>,
     /// The release of the leader that wrote the record. Programs that meet only in the ledger check by this that their
     /// releases may run side by side.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -110,6 +115,10 @@ pub struct Serving {
     /// For each member that is not a founder, or has been expelled since, the version that last brought it in.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub admitted: BTreeMap<String, Version>,
+    /// For each member that was admitted on an empty store, the first version that can have used the log of updates
+    /// that it then began.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub logs: BTreeMap<String, Version>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

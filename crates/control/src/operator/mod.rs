@@ -31,6 +31,7 @@ pub use self::{
     book::{Book, Choice, Names},
     notices::{Level, Notice, Scoring, ledger_notice},
     orders::{LABELS_NOT_NOISY, Published, Waivers},
+    restore::leap_past,
     slow::SlowNode,
     status::{Glances, QuotaBreach, State, Status, Training},
     versions::Contributions,
@@ -104,12 +105,14 @@ impl Operator {
 
     /// See [`former_erasures`](crate::former_erasures).
     pub async fn confirm_former_erasures(&self, customers: Vec<charter::CustomerKey>) -> anyhow::Result<()> {
-        let served = self.record().await?.serving.active;
-        anyhow::ensure!(
-            served.is_some_and(|it| crate::charters::is_under_a_replaced_key(&it, &self.charter)),
-            "the bank has not replaced its key since the served version; use `tribunal erase`"
-        );
-        Ok(crate::former_erasures::confirm(&self.store, &self.charter, customers).await?)
+        let (former_keys, _) = crate::charters::banks_former_keys(&self.store, &self.charter).await?;
+        let has_replaced = |it: &Publication| {
+            !former_keys.is_empty() || crate::charters::is_under_a_replaced_key(it, &self.charter)
+        };
+        let Some(served) = self.record().await?.serving.active.filter(has_replaced) else {
+            anyhow::bail!("the bank has not replaced its key; use `tribunal erase`");
+        };
+        Ok(crate::former_erasures::confirm(&self.store, &self.charter, &served, customers).await?)
     }
 
     pub fn reports(&self) -> Reports {

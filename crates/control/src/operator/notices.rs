@@ -92,7 +92,11 @@ impl Status {
         let Some(version) = self.version else {
             return if self.version_is_unconfirmed {
                 let headline = "No gateway confirms which version is served.";
-                Notice::new(Level::Failure, headline, "Start one, or read its log.")
+                Notice::new(
+                    Level::Failure,
+                    headline,
+                    "Unless a slow switch is just ending, start one, or read its log.",
+                )
             } else {
                 Notice::new(Level::Waiting, "No version is served yet.", "")
             };

@@ -4,9 +4,9 @@
 use std::{cmp::Ordering, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use anyhow::{Context, ensure};
-use charter::{LabelPrivacy, Version};
+use charter::{LabelPrivacy, Revision, RunId, Version};
 use cluster::{release::Release, wire};
-use commit::{Order, Record};
+use commit::{Leap, Order, Record};
 use tokio::time::timeout;
 
 use super::Operator;
@@ -62,6 +62,10 @@ impl Operator {
         }
         restored.sequence = restored.sequence.max(record.sequence + 1).max(last.sequence + 2);
         if is_behind {
+            // The store may be from the same backup as its copy of the record, and lack later entries and runs.
+            let stored = bundle::entries::Shelf(self.store.clone()).newest().await?.revision;
+            let earlier = restored.leap.unwrap_or_default();
+            restored.leap = Some(leap_past(restored.last_run(), stored.max(earlier.revision)));
             self.drop_order_beyond(&restored).await?;
             mirror::drop_abandoned_heads(&self.store, &restored, &copies).await?;
         }
@@ -113,6 +117,11 @@ impl Operator {
         *self.newest.lock().await = Some(newest.clone());
         Ok((newest, stale))
     }
+}
+
+/// A new [`Leap`] from the last numbers that are known to have been used.
+pub fn leap_past(run: RunId, revision: Revision) -> Leap {
+    Leap::past(run, revision, getrandom::u64().expect("the system has randomness"))
 }
 
 /// Whether the release that wrote it is too old to run beside ours. It fails if that is too new, since we would drop

@@ -8,7 +8,7 @@ use cluster::{
     quota::Breach,
     work::Headcount,
 };
-use commit::{Floor, Job, Order, Outcome, Record, Rejection, Run, Serving, Stage, overlay::Origin};
+use commit::{Floor, Job, Order, Outcome, Phase, Record, Rejection, Run, Serving, Stage, overlay::Origin};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -30,13 +30,16 @@ pub(super) const WATCH_EVERY: Duration = Duration::from_millis(100);
 /// Gateways and the leader write several times a second. This is how long they have to vouch for the ledger.
 const VOUCHING_PATIENCE: Duration = Duration::from_secs(3);
 const VOUCHING_POLL: Duration = Duration::from_millis(20);
+/// How long a decided switch has to end, before the version is shown as unconfirmed. The console waits little longer.
+const SWITCH_PATIENCE: Duration = Duration::from_secs(1);
 /// A living node writes its heartbeat twice in this time.
 pub(super) const HEARTBEAT_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     pub version: Option<Version>,
-    /// The ledger names a version, which is left out because no running node has vouched that it is the newest.
+    /// The ledger names a version, which is left out because it is being replaced, or no running node has vouched that
+    /// it is the newest.
     #[serde(default)]
     pub version_is_unconfirmed: bool,
     /// The newest that gateways have been told to serve.
@@ -119,7 +122,7 @@ impl Status {
     #[must_use]
     pub fn unconfirmed(self) -> Self {
         let (version, revision, model_digest, version_age_seconds) = Default::default();
-        let version_is_unconfirmed = self.version.is_some();
+        let version_is_unconfirmed = self.version_is_unconfirmed || self.version.is_some();
         Self { version, version_is_unconfirmed, revision, model_digest, version_age_seconds, ..self }
     }
 }
@@ -146,7 +149,12 @@ impl Operator {
     pub async fn status_after(&self, glances: Option<&mut Glances>) -> Result<Status, ReadError> {
         let (quota_breaches, slow) = tokio::join!(self.quota_breaches(glances), self.slow_nodes());
         let (quota_breaches, slow) = (quota_breaches?, slow?);
-        let ((mut status, seen), (head, _)) = (self.look().await?, keys::overlay(&self.ledger).await?);
+        let ((mut status, mut seen), began) = (self.look().await?, Instant::now());
+        while status.version_is_unconfirmed && began.elapsed() < SWITCH_PATIENCE {
+            sleep(VOUCHING_POLL).await;
+            (status, seen) = self.look().await?;
+        }
+        let (head, _) = keys::overlay(&self.ledger).await?;
         if let Some(active) = &seen.record.serving.active {
             let origin = Origin::of(active, &self.charter.label_holder);
             for member in head.summary.behind(&origin).iter() {
@@ -167,7 +175,7 @@ impl Operator {
             watch.look().await?;
             if has_waited || watch.is_vouched_for() {
                 let status = self.status().await?;
-                if status.version.is_none() || watch.is_vouched_for() {
+                if !status.version_is_unconfirmed && (status.version.is_none() || watch.is_vouched_for()) {
                     return Ok(status);
                 }
                 if began.elapsed() > VOUCHING_PATIENCE {
@@ -256,7 +264,7 @@ impl Operator {
             version_age_seconds: age.map(|age| age.as_secs()),
             version_is_old: age > Some(self.charter.max_version_age()),
             version: active.map(|active| active.version),
-            version_is_unconfirmed: false,
+            version_is_unconfirmed: is_decided(serving),
             revision: charter::Revision(0),
             lagging: mem::take(&mut pulse.lagging),
             lost_erasures: mem::take(&mut pulse.lost_erasures),
@@ -347,10 +355,15 @@ async fn pause_now<F: Future<Output = Result<(Option<Pulse>, LedgerRevision), Re
     Ok(pulse.pause)
 }
 
-/// The active version, unless a client may have seen a later one. A decided switch ends the gateways' refusal a moment
-/// before it replaces that version.
+/// The active version, unless a client may have seen a later one. Gateways may serve the next as soon as its switch is
+/// decided, which is before the ledger has the activation or their floors.
 fn unless_passed<'a>(serving: &'a Serving, floors: &[Floor]) -> Option<&'a Publication> {
-    serving.active.as_ref().filter(|_| !floors.iter().any(|it| it.is_above_the_active(serving)))
+    let is_passed = is_decided(serving) || floors.iter().any(|it| it.is_above_the_active(serving));
+    serving.active.as_ref().filter(|_| !is_passed)
+}
+
+fn is_decided(serving: &Serving) -> bool {
+    serving.next.as_ref().is_some_and(|next| next.phase == Phase::Decided)
 }
 
 /// One look at the ledger.
@@ -385,18 +398,22 @@ impl Seen {
 mod tests {
     use std::cell::Cell;
 
-    use commit::{Next, Phase};
+    use commit::Next;
 
     use super::*;
 
     #[test]
-    fn a_restored_ledgers_version_stays_hidden_while_the_switch_to_a_new_one_is_decided() {
+    fn the_active_version_is_hidden_once_a_switch_is_decided_or_a_floor_has_passed_it() {
         let publication = |version| Publication { version: Version(version), ..Publication::default() };
         let next = Next { publication: publication(4), phase: Phase::Decided, voters: None };
         let serving = Serving { active: Some(publication(2)), next: Some(next), ..Serving::default() };
         let floor = |version| Floor { version: Version(version), ..Floor::default() };
         let shown = |version| unless_passed(&serving, &[floor(1), floor(version)]).map(|it| it.version);
-        assert_eq!([2, 3, 4].map(shown), [Some(Version(2)), None, None]);
+        assert_eq!([2, 3, 4].map(shown), [None; 3]);
+        let undecided = Next { phase: Phase::Yielded, ..serving.next.clone().unwrap() };
+        let undecided = Serving { next: Some(undecided), ..serving.clone() };
+        let shown = |version| unless_passed(&undecided, &[floor(version)]).map(|it| it.version);
+        assert_eq!([2, 3].map(shown), [Some(Version(2)), None]);
         assert!(!floor(3).is_above(&serving), "the gateways may finish the switch");
     }
 

@@ -32,13 +32,19 @@ pub struct Erasures {
     pub taken_back: parking_lot::Mutex<TakenBack>,
 }
 
-/// Progress in collecting the erasures that were signed with a key which the bank has just replaced.
+/// Progress in collecting the erasures that were signed with a key which the bank has replaced.
 #[derive(Default)]
 pub struct TakenBack {
     /// The members that have handed over all such erasures.
     pub shown_by: MemberSet,
-    /// By digest, the erasures that only one member has shown, and that the bank has yet to confirm or deny.
-    pub in_doubt: BTreeMap<Digest, MemberId>,
+    /// By digest, the erasures that only one member has shown.
+    pub in_doubt: BTreeMap<Digest, Doubt>,
+}
+
+pub struct Doubt {
+    pub shown_by: MemberId,
+    /// The bank has said whom it erased.
+    pub is_answered: bool,
 }
 
 struct Held {
@@ -118,6 +124,15 @@ impl Erasures {
             .iter()
             .filter(|(_, it)| has_signed_again && it.arrivals == count && it.under_old_keys > 0);
         lost.map(|(&member, it)| (self.charter.name(member).to_owned(), it.under_old_keys)).collect()
+    }
+
+    /// No exchange follows if a restore brings a member only such erasures.
+    pub fn note_under_old_keys(&self, member: MemberId, count: u64) {
+        self.members.send_if_modified(|members| {
+            members
+                .get_mut(&member)
+                .is_some_and(|it| std::mem::replace(&mut it.under_old_keys, count) != count)
+        });
     }
 
     /// Checks the erasures that an embedder has handed back, and adds them to the register. This blocks.

@@ -13,7 +13,7 @@ use cluster::{Node, cache::Cache, store::Store};
 use tokio::{sync::Mutex, time::Instant};
 
 use self::erasures::Erasures;
-pub use self::{replica::Replica, track::Track, trouble::Trouble};
+pub use self::{erasures::Doubt, replica::Replica, track::Track, trouble::Trouble};
 use crate::{
     alerts::{Facts, checkpoint::Sources},
     timers,

@@ -18,6 +18,7 @@ mod member_checks;
 mod mounted;
 mod opening;
 mod origins;
+mod own_logs;
 mod pace;
 mod schedule;
 mod steps;
@@ -164,7 +165,9 @@ async fn can_be_numbered(leader: &Leader, order: &Order, pause: &mut Option<Hold
 async fn start(leader: &Arc<Leader>, order: &Order, night: Option<Night>) {
     let charter = leader.hub.charter();
     let mut run = Run::new(order, charter.digest(), charter.members.len());
-    run.skip_past(leader.hub.trainer_reports.last_run().max(leader.hub.last_run.get()));
+    let remembered = leader.hub.trainer_reports.last_run().max(leader.hub.last_run.get());
+    let leap = (remembered >= run.id).then(|| control::operator::leap_past(remembered, <_>::default()));
+    run.skip_past(leap.into_iter().chain(leader.record().leap).map(|it| it.run).max().unwrap_or_default());
     run.reach(Stage::Ingest, clock::unix_ms());
     run.nonce = Digest(*leader.coin_key.derive(&format!("nonce of run {}", run.id)).expose());
     leader.progress.begin_run();

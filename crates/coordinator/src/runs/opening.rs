@@ -80,6 +80,7 @@ impl Attempt<'_> {
             inputs: inputs.iter().map(|&(digest, _)| wire::bytes(digest)).collect(),
         };
         let wire::BeginReply { lacking, signed, draw_note } = trainer.begin(request).await?.into_inner();
+        super::own_logs::require(self.leader, member, Version(signed)).await?;
         mounted::require(self.leader, member, Version(signed)).await?;
         let mut pieces = Vec::new();
         for (_, input) in inputs.iter().filter(|&&(digest, _)| lacking.contains(&wire::bytes(digest))) {

@@ -237,7 +237,7 @@ async fn require_bundle(leader: &Leader) -> Result<(), RunError> {
     let candidate = leader.record().active_run().and_then(|run| run.candidate.clone());
     let Candidate { manifest, heads } = candidate.expect("a candidate is nominated before it is signed");
     let (store, folder) = (leader.hub.store(), &bundle::folder(manifest.contents.run));
-    let lists = bundle::parts(&manifest, heads.digest).into_iter().map(|part| store.pieces(folder, part));
+    let lists = manifest.parts(heads.digest).into_iter().map(|part| store.pieces(folder, part));
     let lists = leader.promptly(try_join_all(lists)).await.map_err(RunError::irreplaceable)?;
     let load = |piece| leader.promptly(store.load(folder, piece).map_ok(drop));
     let loads = stream::iter(lists.concat()).map(load).buffer_unordered(SHARDS_CHECKED_AT_ONCE);
@@ -470,14 +470,16 @@ impl Attempt<'_> {
         let Candidate { manifest, heads } =
             self.pinned(|run| run.candidate.clone()).expect("a candidate is nominated before it is signed");
         let request = wire::SignRequest {
+            log: 0,
             term: self.term.0,
             version: version.0,
             manifest_json: wire::json(&manifest),
             chain_json: wire::json(&self.leader.record().chain),
         };
         let sign = self.trainers.each(async |member, mut trainer| {
-            let signature =
-                trainer.sign(request.clone()).await?.into_inner().signature[..].try_into().map(Signature);
+            let log = self.leader.record().serving.logs.get(self.charter().name(member)).map_or(0, |it| it.0);
+            let request = wire::SignRequest { log, ..request.clone() };
+            let signature = trainer.sign(request).await?.into_inner().signature[..].try_into().map(Signature);
             let key = &self.charter().members[member.index()].public_key;
             let valid = signature.ok().filter(|signature| manifest.is_signed(version, key, signature));
             valid.ok_or(RunError::BadSignature(version))

@@ -17,7 +17,7 @@ use std::{
 use bundle::entries::ReadError;
 use charter::{MemberSet, Version};
 use commit::{
-    Outcome, Phase, PresentKeys,
+    Leap, Outcome, Phase, PresentKeys,
     overlay::{Head, Origin, Sequencer, Wanted},
 };
 use control::{
@@ -36,10 +36,6 @@ use crate::{
     leader::{Leader, sequencing::State},
     timers,
 };
-
-/// How far a leader goes beyond the last revision that it knows of, if the store and the ledger have lost that one.
-/// There may be later ones, which it missed as a standby, or which had yet to be declared served.
-const LEAP: u64 = 1000;
 
 /// See [`Sequencer::allow_phase`]. An error that names no member means that the coordinator itself is not ready.
 ///
@@ -152,8 +148,14 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
         };
         // The ledger and the store may both have gone back. The gateways know how far they had come, but may register late.
         if let Some(active) = &leader.record().serving.active {
-            if remembered > head.revision {
-                (head.revision.0, is_lost) = (remembered.0.saturating_add(LEAP), true);
+            // There may be later revisions than it remembers, which it missed as a standby, or which had yet to be
+            // declared served.
+            let leap = (remembered > head.revision)
+                .then(|| control::operator::leap_past(<_>::default(), remembered));
+            for Leap { revision, .. } in leap.into_iter().chain(leader.record().leap) {
+                if revision > head.revision {
+                    (head.revision, is_lost) = (revision, true);
+                }
             }
             for floor in floors {
                 if let Some(lifted) = floor.lift(&head, active, &PresentKeys::of(hub.charter())) {

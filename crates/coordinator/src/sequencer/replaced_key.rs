@@ -4,7 +4,9 @@
 //! the bank's present key, so a record that two members have is from before the amendment, and is signed again. One that a
 //! single member has counts only for the customers whom [the bank says](control::former_erasures) that it erased.
 //!
-//! The next version is not made until every member has shown its records, and none is in doubt. After that nobody is asked.
+//! The next version is not made until every member has shown its records, and none is in doubt. Later versions wait
+//! for nobody, since one member could then hold every run up. But the members are still asked, in case a restore has
+//! brought a record back.
 
 use std::{collections::BTreeSet, convert::Infallible};
 
@@ -15,7 +17,12 @@ use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use super::asker::embedder_in_turn;
-use crate::{hub::Hub, leader::Leader, overlay::Trouble, timers};
+use crate::{
+    hub::Hub,
+    leader::Leader,
+    overlay::{Doubt, Trouble},
+    timers,
+};
 
 /// So many of one member's records can be in doubt at once. Its others wait for a later pass.
 const MOST_IN_DOUBT: usize = 1 << 18;
@@ -49,7 +56,8 @@ pub async fn until_erasures_are_back(leader: &Leader) {
     while served_under_a_replaced_key(leader).is_some() {
         let (shown_by, doubted): (_, MemberSet) = {
             let taken_back = erasures.taken_back.lock();
-            (taken_back.shown_by, taken_back.in_doubt.values().copied().collect())
+            let undecided = taken_back.in_doubt.values().filter(|it| !it.is_answered);
+            (taken_back.shown_by, undecided.map(|it| it.shown_by).collect())
         };
         let is_awaited = |&member: &MemberId| {
             !shown_by.contains(member)
@@ -66,22 +74,30 @@ pub async fn until_erasures_are_back(leader: &Leader) {
 }
 
 pub(super) async fn take_erasures_back(leader: &Leader) -> Infallible {
-    let hub = &leader.hub;
+    let (hub, charter) = (&leader.hub, leader.hub.charter());
     let keep_asking = async |member| {
-        let mut pass = Pass::default();
+        let (mut pass, mut keys, mut are_all_known) = (Pass::default(), Vec::new(), false);
         for turn in 0.. {
-            if let Some(served) = served_under_a_replaced_key(leader)
-                && let Ok(keys) =
-                    control::charters::banks_replaced_keys(hub.store(), hub.charter(), &served).await
-                && let Ok(named) = control::former_erasures::named(hub.store(), hub.charter()).await
-                && ask(leader, member, turn, keys, named, &mut pass).await.is_err_and(|it| it.is_lie())
+            if !are_all_known
+                && let Ok(found) = control::charters::banks_former_keys(hub.store(), charter).await
+            {
+                (keys, are_all_known) = found;
+            }
+            let served = leader.record().serving.active.clone();
+            let is_awaited = served_under_a_replaced_key(leader).is_some();
+            if let Some(served) = served.filter(|_| is_awaited || !keys.is_empty())
+                && let Ok(named) = control::former_erasures::named(hub.store(), charter, &served).await
+                && ask(leader, member, turn, keys.clone(), named, &mut pass)
+                    .await
+                    .is_err_and(|it| it.is_lie())
             {
                 hub.node.identity.accounts().of(member).breach(Resource::BadChanges);
             }
-            sleep(timers::IDLE_EXCHANGE).await;
+            let is_idle = !is_awaited && pass.last.is_none();
+            sleep(if is_idle { timers::FORMER_ERASURES_EVERY } else { timers::IDLE_EXCHANGE }).await;
         }
     };
-    join_all(hub.charter().everyone().iter().map(&keep_asking)).await;
+    join_all(charter.everyone().iter().map(&keep_asking)).await;
     std::future::pending().await
 }
 
@@ -98,27 +114,40 @@ async fn ask(
     let mut embedder = embedder_in_turn(&hub, member, turn).await.ok_or(Trouble::Silent)?;
     let call = embedder.exchange(exchange::ask_for_replaced(&keys, pass.last));
     let reply = timeout(timers::LONGEST_ASK, call).await??.into_inner();
+    erasures.note_under_old_keys(member, reply.under_old_keys);
     if reply.under_replaced_keys.is_empty() {
         let in_doubt = std::mem::take(pass).in_doubt;
         // An earlier leader may have signed some again, which only this member has stored.
-        if reply.register == wire::bytes(erasures.digest()) && in_doubt.len() < MOST_IN_DOUBT {
+        if reply.register == wire::bytes(erasures.digest())
+            && (in_doubt.len() < MOST_IN_DOUBT || named.is_some())
+        {
             let mut taken_back = erasures.taken_back.lock();
-            taken_back.in_doubt.retain(|digest, &mut by| by != member || in_doubt.contains(digest));
+            taken_back.in_doubt.retain(|digest, it| it.shown_by != member || in_doubt.contains(digest));
             taken_back.shown_by = taken_back.shown_by.with(member);
         }
         return Ok(());
     }
     let page = blocking(move || {
         let records = exchange::under_replaced(&reply, &keys)?;
-        let own =
-            hub.overlay.erasures.taken_back.lock().in_doubt.values().filter(|&&by| by == member).count();
+        let own = hub
+            .overlay
+            .erasures
+            .taken_back
+            .lock()
+            .in_doubt
+            .values()
+            .filter(|it| it.shown_by == member)
+            .count();
         let mut page = Pass { last: records.last().map(Erasure::digest), ..Pass::default() };
         for erasure in records {
             let digest = erasure.digest();
             if !settle(&hub, member, erasure, named.as_ref()) {
                 page.in_doubt.insert(digest);
-                if own < MOST_IN_DOUBT {
-                    hub.overlay.erasures.taken_back.lock().in_doubt.entry(digest).or_insert(member);
+                let in_doubt = &mut hub.overlay.erasures.taken_back.lock().in_doubt;
+                if own < MOST_IN_DOUBT || in_doubt.contains_key(&digest) {
+                    let doubt =
+                        in_doubt.entry(digest).or_insert(Doubt { shown_by: member, is_answered: false });
+                    doubt.is_answered = named.is_some();
                 }
             }
         }
@@ -130,20 +159,21 @@ async fn ask(
     Ok(())
 }
 
-/// Signs as much of a record again as counts. Returns `false` if it is still in doubt.
+/// Signs as much of a record again as counts. Returns `false` unless all of it is certain, since another member may yet
+/// show what the bank has not named.
 fn settle(hub: &Hub, member: MemberId, mut erasure: Erasure, named: Option<&BTreeSet<CustomerKey>>) -> bool {
     let (erasures, digest, whole) =
         (&hub.overlay.erasures, erasure.digest(), erasure.signed_again(&hub.secret));
-    let has_a_witness = erasures.taken_back.lock().in_doubt.get(&digest).is_some_and(|&by| by != member);
+    let has_a_witness =
+        erasures.taken_back.lock().in_doubt.get(&digest).is_some_and(|it| it.shown_by != member);
     if has_a_witness || member == hub.charter().bank() || erasures.has(&whole) {
         erasures.insert(whole);
-    } else {
-        let Some(named) = named else { return false };
-        erasure.customers.retain(|customer| named.contains(customer));
-        if !erasure.customers.is_empty() {
-            erasures.insert(erasure.signed_again(&hub.secret));
-        }
+        erasures.taken_back.lock().in_doubt.remove(&digest);
+        return true;
     }
-    erasures.taken_back.lock().in_doubt.remove(&digest);
-    true
+    erasure.customers.retain(|customer| named.is_some_and(|it| it.contains(customer)));
+    if !erasure.customers.is_empty() {
+        erasures.insert(erasure.signed_again(&hub.secret));
+    }
+    false
 }

@@ -5,7 +5,15 @@
 //! is replaced. But it is kept until its replacement has answered: on a congested link a handshake takes
 //! several slow round trips, and the old connection's late replies are what shows the congestion.
 
-use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use charter::{Digest, MemberId, Role, Version};
 use cluster::{
@@ -16,7 +24,7 @@ use cluster::{
 };
 use commit::{
     presence::{Reply, Timers},
-    view::Told,
+    view::{Service, Told},
 };
 use control::clock;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -49,6 +57,8 @@ pub struct Allowance {
     dials: Mutex<Interval>,
     pub listings: Mutex<Lister>,
     pub recordings: Mutex<Interval>,
+    /// The member has had its chance to show a later charter than the gateway's.
+    has_seen_our_charter: AtomicBool,
 }
 
 impl Allowance {
@@ -57,6 +67,7 @@ impl Allowance {
             next_ping: Instant::now().into(),
             ping_spacing: timers.ping / limits::FULLY_PINGED_EMBEDDERS,
             dials: ticks(limits::DIAL_SPACING).into(),
+            has_seen_our_charter: AtomicBool::new(false),
             recordings: ticks(limits::RECORDING_SPACING).into(),
             listings: Lister::new(ticks(limits::BACKLOG_SPACING)).into(),
         }
@@ -175,7 +186,15 @@ async fn ping(
     let is_mirror = member == views.node.charter.bank() && views.cleared.lock().contains(address);
     let listed = wire::log_cursor(&request.listed).ok()?;
     let told = wire::digest(&request.served_digest).ok();
+    let shows_charter = !request.charter.is_empty();
     let mut reply = connection.ping(request).await.ok()?.into_inner();
+    if shows_charter {
+        let source = format!("{}'s embedder", views.node.charter.name(member));
+        if wire::document(&reply.charter_json).is_ok_and(|it| views.node.heed_charter(&it, &source)) {
+            return None;
+        }
+        views.allowances[member.index()].has_seen_our_charter.store(true, Relaxed);
+    }
     if member == views.node.charter.bank() {
         delays::note(Cause::Mirror, address, clock::now().since(sent));
         delays::note(Cause::MirrorDisk, address, Duration::from_millis(reply.disk_ms));
@@ -249,7 +268,10 @@ fn request(
     let digest = floor.digest();
     let stays_json = wire::json(viewer.presence().stays(member));
     let (own, kept) = ping.for_the_bank.unzip();
+    let shows_charter = !views.allowances[member.index()].has_seen_our_charter.load(Relaxed)
+        && views.status.borrow().service == Service::Starting;
     let request = wire::PresenceRequest {
+        charter: if shows_charter { wire::bytes(views.node.charter.digest()) } else { Default::default() },
         gateway: if ping.is_serving { views.node.name.clone() } else { String::new() },
         versions: ping.versions.iter().map(|(_, signed, _)| signed.into()).collect(),
         cursors: ping.versions.iter().map(|(_, _, cursor)| cursor.to_bytes().into()).collect(),

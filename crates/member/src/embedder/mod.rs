@@ -18,6 +18,7 @@ mod lack;
 mod loaded_once;
 mod mirror;
 mod newcomers;
+mod own_log;
 mod pings;
 mod recent_entries;
 mod recorded;
@@ -70,7 +71,12 @@ const REMEMBERED_SIGNATURES: usize = 4;
 pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener) -> anyhow::Result<()> {
     let (enlistment, cache) = (Enlistment::new(&node, &config.enlist)?, node.cache(&config.store)?);
     let secret = config::read_secret(&config.secret)?;
+    let own_log = own_log::OwnLog::of(&node);
     let opening = async {
+        retry::until_ok_warning(AWAITING_THE_STORE, timers::START_RETRY, || {
+            own_log.require_in(cache.store())
+        })
+        .await;
         tokio::join!(recall(cache.store().clone()), upkeep::open_log(&node, &config, cache.store(), &secret))
     };
     let Some(((head, stored, declared, _recalling), log)) = node.stopping.run_until_cancelled(opening).await
@@ -121,6 +127,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         log,
         rested: Mutex::default(),
         lack,
+        own_log,
         consent,
         admissions,
         stay: stay.into(),
@@ -224,6 +231,7 @@ struct Home {
     /// When a get last [stood in](idle) for a listing of the log.
     rested: Mutex<Option<Instant>>,
     lack: StoreCheck,
+    own_log: own_log::OwnLog,
     consent: ConsentNote,
     admissions: Admissions,
     stay: Mutex<StayState>,

@@ -23,6 +23,7 @@ impl Home {
             stays_digest,
             stays_json,
             key,
+            charter,
             ..
         } = request;
         // A gateway that can load no version may still be the only node to remember a batch.
@@ -65,6 +66,9 @@ impl Home {
             is_dismissed: self.voter.as_ref().is_some_and(|it| it.is_dismissed(key)),
             ..PresenceReply::default()
         };
+        if wire::digest(&charter).is_ok_and(|it| self.node.charter.amends.contains(&it)) {
+            reply.charter_json = wire::json(&self.node.signed_charter);
+        }
         if self.node.identity.peer().member == self.node.charter.bank() {
             reply.disk_ms = cluster::delays::disk().as_millis() as u64;
         }

@@ -82,10 +82,17 @@ impl Home {
             self.until_a_look_is_due().await;
             if self.lack.is_seen() {
                 self.store_lacks_version().await?;
+                self.own_log.require_in(&self.store).await?;
             }
             self.log.look().await
         };
+        let identified = parking_lot::Mutex::new(None);
         let check_store = async || {
+            let served = self.served_version();
+            if *identified.lock() != served {
+                self.own_log.require_in(&self.store).await?;
+                *identified.lock() = served;
+            }
             let has_it = match self.served_version().filter(|_| !self.lack.is_seen()) {
                 Some(served) => self.store.series(SIGNED).has(served.version.0, served.manifest).await?,
                 None => false,

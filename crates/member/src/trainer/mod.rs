@@ -479,9 +479,11 @@ impl trainer_server::Trainer for Trainer {
     }
 
     async fn sign(&self, request: Request<wire::SignRequest>) -> Reply<wire::SignReply> {
-        let wire::SignRequest { term, version, manifest_json, chain_json } = request.into_inner();
+        let wire::SignRequest { term, version, manifest_json, chain_json, log } = request.into_inner();
         let session = self.session(term)?;
         self.witness.vouch(&wire::document(&chain_json)?).await?;
+        // A higher number would make the store a former one by the very version that it is about to sign.
+        session.store().file_log_identity(Version(log.min(version))).await.map_err(TrainerError::from)?;
         let signature = session.sign(Version(version), &wire::document(&manifest_json)?).await?;
         self.home.has_signed.notify_one();
         Ok(Response::new(wire::SignReply { signature: signature.0.to_vec().into() }))

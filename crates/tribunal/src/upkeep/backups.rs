@@ -16,7 +16,7 @@ use cluster::{
     ledger::{Ledger, LedgerConfig},
     store::{
         Store,
-        backup::{self, Copied, Owner},
+        backup::{self, Copied, Owner, Retention},
     },
 };
 use control::operator::Operator;
@@ -57,6 +57,12 @@ pub struct Backup {
     /// At the bank: go on if answered decisions do not reach the store. Later backups then do not wait for the same gaps
     #[arg(long)]
     accept_gaps: bool,
+    /// At the bank, if you let old decisions expire: the first day that is kept, as 2027-01-31
+    #[arg(long, value_name = "DAY")]
+    since: Option<decisions::Day>,
+    /// Take the store as it is, although objects have gone or changed. Later backups into this folder then go by that
+    #[arg(long)]
+    accept_losses: bool,
 }
 
 #[derive(Args)]
@@ -75,6 +81,8 @@ impl Backup {
         let (folder, dir) = (absolute(&self.out)?, absolute(&self.of.dir)?);
         super::mounted::require(&self.of.member, node_files(&dir)?).await?;
         let (store, charter, identity) = self.of.open()?;
+        // The wait below may write to the log, which would move the store's pointer to it.
+        store.require_its_log().await?;
         let mut heard = None;
         if self.of.member == charter.label_holder {
             let answered = answered::wait(&store, operator(&dir, &store), self.accept_gaps);
@@ -89,7 +97,14 @@ impl Backup {
         }
         let bar = progress_bar().with_message("copying");
         bar.set_length(backup.bytes());
+        let retention = Retention {
+            since: self.since.map(|day| day.to_string()),
+            past_versions: charter.keep_versions,
+            first_needed: bundle::entries::first_needed,
+        };
         let copied = backup
+            .keeping(retention)
+            .accepting_losses(self.accept_losses)
             .checking(OWN_CHECK)
             .reading_packs(updates::batches_in_pack)
             .finish(move |bytes| bar.inc(bytes))

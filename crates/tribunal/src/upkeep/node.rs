@@ -1,6 +1,6 @@
 //! `tribunal node`: from a configuration file to a running role.
 
-use std::{io, path::PathBuf};
+use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use clap::Args;
@@ -13,6 +13,7 @@ use cluster::{
 };
 use local::PidFile;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::{net::TcpListener, sync::oneshot, time::timeout};
 
 use crate::common::enter_node;
 
@@ -20,6 +21,9 @@ use crate::common::enter_node;
 const LEARNING_NICENESS: i32 = 10;
 /// The option for how many milliseconds the allocator keeps freed memory. Its bindings have no name for it.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+
+/// How long a node that starts waits to hear whether its store has a later charter.
+const STORE_AWAITED_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 pub struct Run {
@@ -123,8 +127,31 @@ async fn serve(config: NodeConfig) -> anyhow::Result<()> {
         stopping.cancel();
     });
 
+    if let Some(store) = config.role.store() {
+        heed_filed_charters(&node, Store::open_even_if_away(store)?).await?;
+    }
     tracing::info!(release = cluster::release::number(), address = %config.listen, "starting");
-    match config.role {
+    let ended = play_role(node.clone(), config.role, listener).await;
+    node.require_newest_charter().and(ended)
+}
+
+/// A node starts without its store if that is slow to answer, and then stops as soon as it finds a later charter there.
+async fn heed_filed_charters(node: &Arc<Node>, store: Store) -> anyhow::Result<()> {
+    let (own, (heeded, has_heeded)) = (node.clone(), oneshot::channel());
+    tokio::spawn(cluster::vital(async move {
+        own.heed_filed_charters(&store).await;
+        heeded.send(()).ok();
+        // The bank's coordinators file its charter, and they are the last to be given an amendment.
+        if own.identity.peer().member != own.charter.bank() {
+            own.file_charter(&store).await;
+        }
+    }));
+    timeout(STORE_AWAITED_FOR, has_heeded).await.ok();
+    node.require_newest_charter()
+}
+
+async fn play_role(node: Arc<Node>, role: RoleConfig, listener: TcpListener) -> anyhow::Result<()> {
+    match role {
         RoleConfig::Trainer(config) => member::run_trainer(node, config, listener).await,
         RoleConfig::Embedder(config) => member::run_embedder(node, config, listener).await,
         RoleConfig::Coordinator(config) => coordinator::run(node, config, listener).await,

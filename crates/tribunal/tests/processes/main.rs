@@ -5,6 +5,7 @@ mod answers;
 mod application_fields;
 mod attacks;
 mod backups;
+mod backups_of_losses;
 mod bad_input;
 mod bank_alone;
 mod broken_data;

@@ -8,7 +8,13 @@
 //!
 //! Nothing there is deleted, so neither an interrupted backup nor one of a damaged store spoils an earlier snapshot.
 //! In neither direction does a copy replace a [sounder](Soundness) one.
+//!
+//! A listing shows only what is left. So a snapshot is held to what the store's [`records`] name, and to the last snapshot
+//! for any other [`losses`]. Whatever the store has lost or damaged, the snapshot has from the folder, and the backup fails.
 
+mod copier;
+mod losses;
+mod records;
 mod regress;
 mod restore;
 mod shelf;
@@ -17,7 +23,6 @@ mod soundness;
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::Path,
-    time::SystemTime,
 };
 
 use anyhow::{Result, bail};
@@ -25,19 +30,23 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
+use self::{
+    copier::{Copier, Taken, saved},
+    records::Objects,
+    shelf::{EARLIER, Lock, Saved, Shelf, Snapshot},
+    soundness::{Judge, Soundness},
+};
 pub use self::{
+    losses::Retention,
     regress::{BatchRun, ReadPack},
     restore::Restore,
     shelf::Owner,
     soundness::OwnCheck,
 };
-use self::{
-    shelf::{Lock, Saved, Shelf, Snapshot},
-    soundness::{Judge, Soundness},
-};
 use super::{
-    LOG_POINTER, Listed, Store, check, digest,
+    Listed, LogIdentity, Store,
     hold::{self, Hold},
+    log_pointer::LOG_POINTER,
     top_folder,
 };
 use crate::folders;
@@ -77,28 +86,22 @@ pub struct Backup {
     own_check: OwnCheck,
     read_pack: ReadPack,
     disowned: Vec<String>,
+    retention: Retention,
+    accepts_losses: bool,
     number: u64,
-    last: BTreeMap<String, Saved>,
+    /// The last snapshot, unless that is of a former log.
+    last: Option<Snapshot>,
     /// The first covers the log of updates too, and ends once that is copied.
-    holds: (Hold, Hold),
+    holds: Vec<Hold>,
     _lock: Lock,
 }
 
 impl Backup {
     pub async fn begin(store: &Store, owner: Owner, folder: &Path) -> Result<Self> {
-        if store.decision_log.is_none()
-            && let Some(url) = store.get(LOG_POINTER).await?
-        {
-            bail!(
-                "the store {} keeps its decision log at {}, so no snapshot is made without that. Set `decision_log_url` \
-                 as its nodes do. If you have moved the log back, delete `{LOG_POINTER}` from the store",
-                store.url,
-                String::from_utf8_lossy(&url)
-            );
-        }
+        store.require_its_log_mounted().await?;
         let (shelf, _lock) = Shelf::open_to_write(folder, store)?;
         let newest = shelf.newest()?;
-        let last = newest.map(|number| shelf.snapshot(number, &owner)).transpose()?.unwrap_or_default();
+        let last = newest.map(|number| shelf.whole_snapshot(number, &owner)).transpose()?;
         let holds = tokio::try_join!(store.hold(), store.hold_but_for_updates())?;
         let was_restoring = store.get(RESTORING).await?.is_some();
         let listed = as_of_one_moment(store).await?;
@@ -116,6 +119,8 @@ impl Backup {
             let lack = if was_used { "has none of the versions that were backed up" } else { "is empty" };
             bail!("the store {} {lack}; {IS_IT_MOUNTED}", store.url);
         }
+        let log = LogIdentity::among(listed.keys()).filed;
+        let last = last.filter(|last| !LogIdentity::among(last.objects.keys()).is_before(log));
         let (store, number) = (store.clone(), newest.unwrap_or(0) + 1);
         Ok(Self {
             store,
@@ -125,9 +130,11 @@ impl Backup {
             own_check: |_, _| None,
             read_pack: |_, _| None,
             disowned: Vec::new(),
+            retention: Retention::default(),
+            accepts_losses: false,
             number,
             last,
-            holds,
+            holds: vec![holds.0, holds.1],
             _lock,
         })
     }
@@ -150,6 +157,17 @@ impl Backup {
         Self { disowned, ..self }
     }
 
+    #[must_use]
+    pub fn keeping(self, retention: Retention) -> Self {
+        Self { retention, ..self }
+    }
+
+    /// Has the backup take the store's word for what is gone, and for what has changed although it is written only once.
+    #[must_use]
+    pub fn accepting_losses(self, accepts_losses: bool) -> Self {
+        Self { accepts_losses, ..self }
+    }
+
     pub fn names(&self) -> Vec<String> {
         self.listed.keys().cloned().collect()
     }
@@ -159,126 +177,101 @@ impl Backup {
         self.listed.values().map(|it| it.bytes).sum()
     }
 
-    /// If some of the store's objects are damaged, it makes the snapshot, and then fails.
-    pub async fn finish(self, progress: impl Fn(u64)) -> Result<Copied> {
-        let (store, shelf, last) = (&self.store, &self.shelf, &self.last);
-        let judge = &Judge::new(self.own_check, self.listed.keys(), store, shelf);
-        let (mut vanished, was_used) = (BTreeSet::from_iter(self.names()), shows_use(self.listed.keys()));
-        let (updates, rest) =
-            self.listed.into_iter().partition(|(name, _)| top_folder(name) == hold::UPDATES);
+    /// If the store has lost or damaged some objects, it makes the snapshot, and then fails.
+    pub async fn finish(mut self, progress: impl Fn(u64)) -> Result<Copied> {
+        let (holds, last) = (std::mem::take(&mut self.holds), self.last.take());
+        let (last, disowned, given_up) =
+            last.map_or_else(Default::default, |it| (it.objects, it.disowned, it.given_up));
+        let last = Objects { shelf: &self.shelf, saved: &last };
+        let copier = Copier {
+            backup: &self,
+            judge: Judge::new(self.own_check, self.listed.keys(), &self.store, &self.shelf),
+            last,
+            signed_runs: last.signed_runs().await?,
+            is_last_of_this_format: given_up.is_some(),
+        };
+        let (updates, rest) = self.listed.iter().partition(|(name, _)| top_folder(name) == hold::UPDATES);
         let mut taken = anyhow::Ok(Vec::new());
-        for (listed, hold) in [(updates, self.holds.0), (rest, self.holds.1)] {
-            let save = |name, it| Self::save(store, shelf, judge, self.read_pack, last.get(name), name, it);
+        for (listed, hold) in [updates, rest].into_iter().zip(holds) {
+            let listed: BTreeMap<&String, &Listed> = listed;
+            let save = |name, it: &&Listed| copier.save(name, (*it).clone());
             let more =
                 async { Ok([taken?, each(&listed, |it| it.bytes, &progress, save).await?].concat()) }.await;
             taken = hold.release().await.and(more);
         }
-        let taken: Vec<_> = taken?.into_iter().flatten().collect();
-        taken.iter().for_each(|it| _ = vanished.remove(&it.name));
-        if !vanished.is_empty() {
-            let now = store.list("").await?;
-            let mut was_hidden = was_used && !shows_use(now.iter());
-            // Garage can go on listing a name that has been deleted, so only a read shows that one is back.
-            for name in now.iter().filter(|name| vanished.contains(*name)) {
-                was_hidden = was_hidden || store.get_part(name, 0..1).await?.is_some();
-            }
-            if was_hidden {
-                bail!(
-                    "the store {} hid some objects for a while, so no snapshot is made; is it mounted?",
-                    store.url
-                );
-            }
+        let mut taken = BTreeMap::from_iter(taken?.into_iter().flatten());
+        self.require_nothing_hidden(&taken).await?;
+        let mut given_up = given_up.unwrap_or_default();
+        let mut uncopied = copier.make_up_for_losses(&mut taken, &disowned).await?;
+        given_up.retain(|name| uncopied.contains(name));
+        if self.accepts_losses {
+            given_up.clone_from(&uncopied);
         }
-        let sizes = taken.iter().filter(|it| it.is_new).map(|it| it.saved.bytes).collect();
-        let copied = Copied::new(self.number, taken.len(), sizes);
-        let objects = taken.iter().map(|it| (it.name.clone(), it.saved.clone())).collect();
-        self.shelf
-            .add(self.number, &Snapshot { owner: self.owner, objects, disowned: self.disowned })
-            .await?;
+        uncopied.retain(|name| !given_up.contains(name));
 
-        let damaged = Vec::from_iter(taken.iter().filter(|it| it.is_damaged));
-        let Some(worst) = damaged.iter().min_by_key(|it| it.saved.soundness) else { return Ok(copied) };
-        let remedy = match worst.saved.soundness {
-            Some(Soundness::Damaged) => {
-                "This backup has no sound copy of that one, so restore it from another"
-            }
-            _ => "The snapshot has the last sound copy of each, which `tribunal restore` puts back",
+        let sizes = taken.values().filter(|it| it.is_new).map(|it| it.saved.bytes).collect();
+        let copied = Copied::new(self.number, taken.len(), sizes);
+        let snapshot = Snapshot {
+            owner: self.owner,
+            objects: saved(&taken),
+            disowned: self.disowned,
+            given_up: Some(given_up),
         };
-        bail!(
-            "snapshot {} is saved, but the store has damaged {} of its objects, such as {}. {remedy}",
-            self.number,
-            damaged.len(),
-            worst.name
-        )
+        self.shelf.add(self.number, &snapshot).await?;
+        match complaint(&taken, &uncopied) {
+            Some(complaint) => bail!("snapshot {} is saved, but {complaint}", self.number),
+            None => Ok(copied),
+        }
     }
 
-    /// An object that has vanished was on its way out before the hold, so whatever replaced it is listed too.
-    async fn save(
-        store: &Store,
-        shelf: &Shelf,
-        judge: &Judge,
-        read_pack: ReadPack,
-        last: Option<&Saved>,
-        name: &str,
-        listed: &Listed,
-    ) -> Result<Option<Taken>> {
-        check(name)?;
-        let take =
-            |saved, is_new, is_damaged| Ok(Some(Taken { name: name.into(), saved, is_new, is_damaged }));
-        let held = shelf.get(name).await?;
-        let last = last.filter(|last| held.as_ref().is_some_and(|(digest, _)| *digest == last.digest));
-        if let Some(last) = last
-            && last.stamp == listed.stamp
-            && last.soundness > Some(Soundness::Damaged)
-        {
-            let batches = held.and_then(|(_, bytes)| read_pack(name, &bytes));
-            return take(Saved { batches, ..last.clone() }, false, false);
+    /// Fails if an object was listed, could not be read, and is back.
+    async fn require_nothing_hidden(&self, taken: &BTreeMap<String, Taken>) -> Result<()> {
+        let has_vanished = |name: &String| self.listed.contains_key(name) && !taken.contains_key(name);
+        if !self.listed.keys().any(has_vanished) {
+            return Ok(());
         }
-        let Some(bytes) = store.get(name).await? else { return Ok(None) };
-        let digest = digest(bytes.clone()).await;
-        // A store that still lists an object whose bytes it has lost gives none.
-        let has_lost_its_bytes = bytes.is_empty() && listed.bytes > 0;
-        let soundness =
-            if has_lost_its_bytes { Soundness::Damaged } else { judge.of(name, digest, &bytes).await? };
-        let (stamp, written) = (listed.stamp.clone(), listed.written);
-        let batches = read_pack(name, &bytes);
-        let saved =
-            Saved { bytes: bytes.len() as u64, stamp, written, digest, soundness: Some(soundness), batches };
-        let is_damaged = soundness == Soundness::Damaged;
-        match held {
-            Some((same, _)) if same == digest => return take(saved, false, is_damaged),
-            Some((earlier, held)) => {
-                let before = judge.of(name, earlier, &held).await?;
-                if before > soundness {
-                    // With no stamp, the next backup looks at the store's object again.
-                    let kept = Saved {
-                        bytes: held.len() as u64,
-                        stamp: String::new(),
-                        written: last.map_or(SystemTime::UNIX_EPOCH, |last| last.written),
-                        digest: earlier,
-                        soundness: Some(before),
-                        batches: read_pack(name, &held),
-                    };
-                    return take(kept, false, true);
-                }
-                shelf.set_aside(earlier, held).await?;
-            }
-            None => {}
+        let now = self.store.list("").await?;
+        let mut was_hidden = shows_use(self.listed.keys()) && !shows_use(now.iter());
+        // Garage can go on listing a name that has been deleted, so only a read shows that one is back.
+        for name in now.iter().filter(|name| has_vanished(name)) {
+            was_hidden = was_hidden || self.store.get_part(name, 0..1).await?.is_some();
         }
-        shelf.put(name, bytes).await?;
-        take(saved, true, is_damaged)
+        if was_hidden {
+            bail!(
+                "the store {} hid some objects for a while, so no snapshot is made; is it mounted?",
+                self.store.url
+            );
+        }
+        Ok(())
     }
 }
 
-/// What a backup did with one object.
-#[derive(Clone)]
-struct Taken {
-    name: String,
-    saved: Saved,
-    /// The folder lacked it.
-    is_new: bool,
-    /// The store's copy is. The snapshot's may be an earlier one.
-    is_damaged: bool,
+/// Why the backup fails, if it does. `uncopied` are the lost objects of which the folder has no copy either.
+fn complaint(taken: &BTreeMap<String, Taken>, uncopied: &BTreeSet<String>) -> Option<String> {
+    let faulty = Vec::from_iter(taken.iter().filter(|(_, it)| it.is_faulty));
+    let is_beyond_mending = |(_, it): &&(_, &Taken)| it.saved.soundness == Some(Soundness::Damaged);
+    let disputed = faulty.iter().find_map(|(name, it)| Some((name, it.saved.rival?)));
+    let (name, remedy) = if let Some((name, _)) = faulty.iter().find(is_beyond_mending) {
+        (*name, "This backup has no sound copy of that one, so restore it from another".into())
+    } else if let Some(name) = uncopied.first() {
+        let remedy = "This backup has no copy of that one, so restore it from another. If it is lost for good, back \
+                      up once with --accept-losses";
+        (name, remedy.into())
+    } else if let Some((name, rival)) = disputed {
+        let remedy = format!(
+            "That one is written only once, and either copy may be the damaged one. The backup's folder has the \
+             earlier under that name, and the store's as {EARLIER}/{rival}. To keep the earlier, restore this snapshot \
+             with --snapshot. To keep the store's, back up once with --accept-losses"
+        );
+        (*name, remedy)
+    } else {
+        let remedy = "The snapshot has the last sound copy of each, which `tribunal restore` puts back. If you have let \
+                      old decisions expire, give the first day that is kept as --since. If you have deleted anything \
+                      else on purpose, back up once with --accept-losses";
+        (faulty.first()?.0, remedy.into())
+    };
+    let count = faulty.len() + uncopied.len();
+    Some(format!("the store has lost or damaged {count} of its objects, such as {name}. {remedy}"))
 }
 
 /// Whether these are a used store's objects, and not just what running nodes have written under a bare mount point.
@@ -300,16 +293,16 @@ async fn as_of_one_moment(store: &Store) -> Result<BTreeMap<String, Listed>> {
 }
 
 /// Copies several objects at once, within a bound on memory.
-async fn each<'a, T, U, F: Future<Output = Result<U>>>(
-    objects: &'a BTreeMap<String, T>,
+async fn each<'a, K: AsRef<str>, T, U, F: Future<Output = Result<U>>>(
+    objects: &'a BTreeMap<K, T>,
     size: fn(&T) -> u64,
     progress: impl Fn(u64),
     copy: impl Fn(&'a str, &'a T) -> F,
 ) -> Result<Vec<U>> {
     let room = Semaphore::new(BYTES_AT_ONCE as usize);
-    let copy_one = async |(name, object): (&'a String, &'a T)| {
+    let copy_one = async |(name, object): (&'a K, &'a T)| {
         let _room = room.acquire_many(size(object).min(BYTES_AT_ONCE.into()) as u32).await?;
-        copy(name, object).await.inspect(|_| progress(size(object)))
+        copy(name.as_ref(), object).await.inspect(|_| progress(size(object)))
     };
     stream::iter(objects).map(|it| copy_one(it)).buffer_unordered(OBJECTS_AT_ONCE).try_collect().await
 }

@@ -1,15 +1,15 @@
 //! Noticing that a snapshot was made of a store which had gone back, and so is not the best one to restore.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Owner, Saved, Shelf};
-use crate::folders;
+use super::{Owner, Saved, Shelf, Snapshot};
+use crate::{folders, store::LogIdentity};
 
-/// Batches in a row of one stream in the log of updates, by their numbers.
+/// Batches in a row of one stream in the log of updates, by their numbers. Decisions and entries are counted likewise.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct BatchRun {
     pub stream: String,
@@ -22,9 +22,15 @@ pub type ReadPack = fn(&str, &Bytes) -> Option<Vec<BatchRun>>;
 
 /// A set of batches, as runs sorted by stream and then number. No two runs touch.
 #[derive(Default)]
-struct Batches(Vec<BatchRun>);
+pub struct Batches(Vec<BatchRun>);
 
 impl Batches {
+    pub fn of(runs: impl IntoIterator<Item = BatchRun>) -> Self {
+        let mut all = Self::default();
+        all.add(runs.into_iter().collect());
+        all
+    }
+
     fn add(&mut self, runs: Vec<BatchRun>) {
         self.0.extend(runs);
         self.0.sort_unstable();
@@ -37,15 +43,16 @@ impl Batches {
         });
     }
 
-    fn has(&self, run: &BatchRun) -> bool {
+    pub fn has(&self, run: &BatchRun) -> bool {
         let begun =
             &self.0[..self.0.partition_point(|it| (&it.stream, it.first) <= (&run.stream, run.first))];
         begun.last().is_some_and(|it| it.stream == run.stream && it.last >= run.last)
     }
 }
 
-/// Fails unless this snapshot has the latest version, and every batch, that any earlier one has. The log never lets go of
-/// a batch's name, however it is packed or thinned, so one that is missing has been lost.
+/// Fails unless this snapshot has the latest version, every batch and every decision that any earlier one of its log has.
+/// The log never lets go of a batch's name, however it is packed or thinned, so one that is missing has been lost.
+/// Decisions expire by whole days, oldest first.
 pub async fn require_furthest(
     shelf: &Shelf,
     owner: &Owner,
@@ -54,24 +61,43 @@ pub async fn require_furthest(
     read_pack: ReadPack,
 ) -> Result<()> {
     let mut reader = Reader { shelf, read_pack, unrecorded: HashMap::new() };
-    let (mut furthest, mut batches, mut needed) = (reach(own), Batches::default(), Vec::new());
-    batches.add(reader.batches(own).await?);
+    let (mut furthest, mut held, mut needed) = (reach(own), Batches::default(), Vec::new());
+    held.add(reader.batches(own).await?.into_iter().map(|it| it.1).collect());
+    held.add(own.keys().filter_map(|name| decisions_in(name)).collect());
+    let first_day = own.keys().filter(|name| name.starts_with("decisions/")).find_map(|it| decision_day(it));
+    let log = LogIdentity::among(own.keys());
     for earlier in (1..number).rev() {
         // One that cannot be read could not be restored either.
-        let Ok(objects) = shelf.snapshot(earlier, owner) else { continue };
-        let runs = reader.batches(&objects).await?;
-        if reach(&objects) > furthest || !runs.iter().all(|run| batches.has(run)) {
+        let Ok(Snapshot { objects, disowned, .. }) = shelf.whole_snapshot(earlier, owner) else { continue };
+        if LogIdentity::among(objects.keys()).differs_from(log) {
+            continue;
+        }
+        let mut runs = Vec::from_iter(reader.batches(&objects).await?.into_iter().map(|it| it.1));
+        let kept = objects.keys().filter(|name| decision_day(name) >= first_day);
+        runs.extend(kept.filter_map(|name| decisions_in(name)).filter(|it| !disowned.contains(&it.stream)));
+        if reach(&objects) > furthest || !runs.iter().all(|run| held.has(run)) {
             furthest = furthest.max(reach(&objects));
-            batches.add(runs);
+            held.add(runs);
             needed.push(earlier);
         }
     }
     let Some(latest) = needed.first() else { return Ok(()) };
     let steps = String::from_iter(needed.iter().rev().map(|it| format!("`--snapshot {it}`, ")));
     bail!(
-        "snapshot {number} lacks versions or updates that snapshot {latest} has, so its store had gone back. Restore \
-         {steps}and then `--snapshot {number}`"
+        "snapshot {number} lacks versions, updates or decisions that snapshot {latest} has, so its store had gone back. \
+         Restore {steps}and then `--snapshot {number}`"
     )
+}
+
+/// The objects in `last` that hold a batch which `now` lacks.
+pub async fn with_lost_batches(
+    shelf: &Shelf,
+    (last, now): (&BTreeMap<String, Saved>, &BTreeMap<String, Saved>),
+    read_pack: ReadPack,
+) -> Result<BTreeSet<String>> {
+    let mut reader = Reader { shelf, read_pack, unrecorded: HashMap::new() };
+    let held = Batches::of(reader.batches(now).await?.into_iter().map(|it| it.1));
+    Ok(reader.batches(last).await?.into_iter().filter(|it| !held.has(&it.1)).map(|it| it.0.clone()).collect())
 }
 
 struct Reader<'a> {
@@ -82,24 +108,45 @@ struct Reader<'a> {
 }
 
 impl Reader<'_> {
-    async fn batches(&mut self, objects: &BTreeMap<String, Saved>) -> Result<Vec<BatchRun>> {
+    /// Each after the name of its object.
+    async fn batches<'a>(
+        &mut self,
+        objects: &'a BTreeMap<String, Saved>,
+    ) -> Result<Vec<(&'a String, BatchRun)>> {
         let mut runs = Vec::new();
         for (name, saved) in objects {
-            if let Some(recorded) = &saved.batches {
-                runs.extend_from_slice(recorded);
+            let own = if let Some(recorded) = &saved.batches {
+                recorded.clone()
             } else if name.starts_with(PACKS) {
                 if !self.unrecorded.contains_key(name) {
                     let pack = self.shelf.find(name, saved.digest).await?;
                     let read = pack.and_then(|bytes| (self.read_pack)(name, &bytes));
                     self.unrecorded.insert(name.clone(), read.unwrap_or_default());
                 }
-                runs.extend_from_slice(&self.unrecorded[name]);
+                self.unrecorded[name].clone()
             } else {
-                runs.extend(loose_batch(name));
-            }
+                Vec::from_iter(loose_batch(name))
+            };
+            runs.extend(own.into_iter().map(|run| (name, run)));
         }
         Ok(runs)
     }
+}
+
+/// The decisions in a file of that log, whose name begins `FIRST-ROWS` or `FIRST-END-joined`.
+pub fn decisions_in(name: &str) -> Option<BatchRun> {
+    let ["decisions", _, stream, leaf] = Vec::from_iter(name.split('/'))[..] else { return None };
+    let mut words = leaf.split('-');
+    let (first, second): (u64, u64) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
+    let end = if words.next() == Some("joined") { second } else { first.checked_add(second)? };
+    (first < end).then(|| BatchRun { stream: stream.into(), first, last: end - 1 })
+}
+
+/// The day that an object of the decision log is filed under, as `2027-01-31`.
+pub fn decision_day(name: &str) -> Option<&str> {
+    let part = name.strip_prefix("decision")?.split('/').nth(1)?;
+    let day = part.trim_start_matches("day=").get(..10)?;
+    day.split('-').map(str::len).eq([4, 2, 2]).then_some(day)
 }
 
 const PACKS: &str = "updates/packs/";

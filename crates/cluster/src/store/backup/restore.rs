@@ -8,17 +8,18 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use charter::Digest;
+use charter::{Digest, RunId};
 
 use super::{
-    Copied, Judge, OwnCheck, Owner, RESTORING, ReadPack, Saved, Shelf, Snapshot, Soundness, each,
+    Copied, Judge, Objects, OwnCheck, Owner, RESTORING, ReadPack, Saved, Shelf, Snapshot, Soundness, each,
+    records,
     regress::{highest_signed, require_furthest},
     shows_use,
     soundness::is_written_once,
 };
 use crate::{
     folders,
-    store::{Hold, Listed, Store, digest, top_folder},
+    store::{Hold, Listed, LogIdentity, Store, digest, top_folder},
 };
 
 /// A restore that has chosen its objects. It deletes nothing, since the store may have what the backup lacks.
@@ -29,6 +30,11 @@ pub struct Restore {
     number: u64,
     objects: BTreeMap<String, Saved>,
     disowned: Vec<String>,
+    signed_runs: BTreeSet<RunId>,
+    /// The snapshot is from before release 8.0.0, so it was not held to the one before it.
+    is_unjudged: bool,
+    /// What the snapshot's records name, and the folder has no copy of.
+    uncopied: BTreeSet<String>,
     /// What the store had when the restore began.
     live: BTreeMap<String, Listed>,
     /// The store is a copy from before the snapshot's version, so its notes are too, whatever dates the copying gave them.
@@ -48,7 +54,23 @@ impl Restore {
         let shelf = Shelf::open(folder)?;
         let newest = shelf.newest()?.with_context(unfinished)?;
         let number = snapshot.unwrap_or(newest);
-        let Snapshot { mut objects, disowned, .. } = shelf.whole_snapshot(number, &owner)?;
+        let Snapshot { mut objects, disowned, given_up, .. } = shelf.whole_snapshot(number, &owner)?;
+        store.require_its_log().await?;
+        let log = LogIdentity::among(objects.keys());
+        let latest = shelf.snapshot(newest, &owner).map_or(log, |it| LogIdentity::among(it.keys()));
+        let own = store.log_identity().await?;
+        ensure!(
+            !log.is_before(latest.filed.max(own.filed)),
+            "snapshot {number} is from before {} was admitted again with an empty store, so its updates would replace \
+             newer rows. Restore a later one, or have the bank run `train`",
+            owner.member
+        );
+        ensure!(
+            !own.is_before(log.filed),
+            "the store is from before {} was admitted again with an empty one. Stop its nodes, empty the store and \
+             their disks, and run this again",
+            owner.member
+        );
         // Release 5.0.0 made snapshots of bare mount points.
         if snapshot.is_none() && !shows_use(objects.keys()) {
             for earlier in (1..number).rev() {
@@ -59,6 +81,9 @@ impl Restore {
                 );
             }
         }
+        let mut uncopied = complete(&shelf, &mut objects, &owner.member).await?;
+        uncopied.retain(|name| snapshot.is_none() && given_up.iter().all(|it| !it.contains(name)));
+        let signed_runs = Objects { shelf: &shelf, saved: &objects }.signed_runs().await?;
         // The store may have gone on from an older state, and its nodes would then dispute the backup's history.
         let (signed, saved) =
             (highest_signed(&store.list(folders::SIGNED).await?), highest_signed(objects.keys()));
@@ -75,6 +100,9 @@ impl Restore {
             number,
             objects,
             disowned,
+            signed_runs,
+            is_unjudged: given_up.is_none(),
+            uncopied,
             live,
             is_older_copy,
             is_default: snapshot.is_none(),
@@ -132,7 +160,7 @@ impl Restore {
         let outcomes = async {
             self.require_best_unless_named().await?;
             self.store.put(RESTORING, bytes::Bytes::new()).await?;
-            let outcomes = [put_back(&first).await?, put_back(&rest).await?];
+            let outcomes = [put_back(&first).await?, put_back(&rest).await?, self.doubts().await?];
             ensure!(
                 self.shelf.newest()? >= Some(self.number),
                 "the backup has gone away, so the restore is cut short; mount it, and run this again"
@@ -143,12 +171,13 @@ impl Restore {
         let outcomes = outcomes.await;
         self.hold.release().await?;
         let mut sizes = Vec::new();
-        let mut damaged = Vec::new();
+        let (mut damaged, mut disputed) = (Vec::new(), BTreeSet::new());
         for outcome in outcomes?.into_iter().flatten() {
             match outcome {
                 Outcome::Present => {}
                 Outcome::Copied(bytes) => sizes.push(bytes),
                 Outcome::Damaged(name) => damaged.push(name),
+                Outcome::Disputed(name) => _ = disputed.insert(name),
             }
         }
         if let Some(name) = damaged.first() {
@@ -157,7 +186,36 @@ impl Restore {
                 "the backup has lost or damaged {count} of its files, such as {name}. The rest are restored"
             );
         }
+        if let Some(name) = disputed.first() {
+            bail!(
+                "{} of the objects that are written only once have two copies that differ, such as {name} in the store \
+                 or the backup's `{}`, and in snapshot {}. Either may be the damaged one. To take a snapshot's, name it with \
+                 --snapshot. To keep the store's, back up once with --accept-losses. The rest are restored",
+                disputed.len(),
+                super::EARLIER,
+                self.number,
+            );
+        }
         Ok(Copied::new(self.number, self.objects.len(), sizes))
+    }
+
+    /// What is wrong with the snapshot itself, unless the operator has chosen it.
+    async fn doubts(&self) -> Result<Vec<Outcome>> {
+        let mut doubts = Vec::new();
+        for name in &self.uncopied {
+            if self.store.get_part(name, 0..1).await?.is_none() {
+                doubts.push(Outcome::Damaged(name.clone()));
+            }
+        }
+        let former = if self.is_default && self.is_unjudged { self.former() } else { Former::new() };
+        for (name, saved) in self.objects.iter().filter(|_| self.is_default) {
+            let rivals_it =
+                |its: &Option<Soundness>| *its == saved.soundness && *its != Some(Soundness::Proven);
+            let has_changed = former.get(name).is_some_and(|it| it.values().any(rivals_it))
+                && is_written_once(name, &self.signed_runs);
+            doubts.extend((has_changed || saved.rival.is_some()).then(|| Outcome::Disputed(name.clone())));
+        }
+        Ok(doubts)
     }
 
     async fn put_back(
@@ -167,12 +225,13 @@ impl Restore {
         name: &str,
         saved: &Saved,
     ) -> Result<Outcome> {
-        let former = || former.get_or_init(|| self.former()).get(name).into_iter().flatten().copied();
+        let former =
+            || former.get_or_init(|| self.former()).get(name).into_iter().flat_map(|it| it.keys().copied());
+        // If it is not the very object that the backup found, a restore that was cut short may have left it.
+        let is_rewritten = self.live.get(name).is_none_or(|live| live.stamp != saved.stamp);
         let mut held = None;
         if let Some(bytes) = self.store.get(name).await? {
             let digest = digest(bytes.clone()).await;
-            // If it is not the very object that the backup found, a restore that was cut short may have left it.
-            let is_rewritten = self.live.get(name).is_none_or(|live| live.stamp != saved.stamp);
             if digest == saved.digest && is_rewritten && self.store.is_bucket() {
                 self.store.put(name, bytes.clone()).await?;
             }
@@ -195,6 +254,17 @@ impl Restore {
         }
         let is_a_fresh_note =
             matches!(held, Some((_, Soundness::Note))) && self.is_dated_later(name, saved).await?;
+        let is_once = is_written_once(name, &self.signed_runs);
+        let is_as_sound = held.zip(best.as_ref()).is_some_and(|(held, best)| held.1 == best.0);
+        // Bytes that have changed under the same stamp were not written, so the snapshot's digest shows them damaged.
+        if is_once
+            && is_as_sound
+            && is_rewritten
+            && self.is_default
+            && held.is_some_and(|it| it.1 > Soundness::Damaged)
+        {
+            return Ok(Outcome::Disputed(name.into()));
+        }
         let stays = held.is_some_and(|(held, its)| {
             let is_former = || former().any(|digest| digest == held);
             // Nodes rewrite a few small notes, such as the members' conduct, and those must not go back. A date alone
@@ -203,8 +273,9 @@ impl Restore {
             match best.as_ref().map(|it| its.cmp(&it.0)) {
                 Some(Ordering::Less) => false,
                 Some(Ordering::Greater) => true,
-                // If two snapshots disagree on what is written only once, it is the later that damage explains.
-                Some(Ordering::Equal) | None => is_a_later_note || is_written_once(name) && is_former(),
+                // Nobody chose the later of an earlier release's two copies, so it is the one that damage explains.
+                Some(Ordering::Equal) if is_once => self.is_unjudged && is_former(),
+                Some(Ordering::Equal) | None => is_a_later_note || is_once && is_former(),
             }
         });
         let Some((soundness, digest, bytes)) = best.filter(|_| !stays) else {
@@ -230,9 +301,11 @@ impl Restore {
     fn former(&self) -> Former {
         let mut former = Former::new();
         let snapshots = (1..self.number).filter_map(|number| self.shelf.snapshot(number, &self.owner).ok());
-        for (name, then) in snapshots.flatten() {
+        let log = LogIdentity::among(self.objects.keys());
+        for (name, then) in snapshots.filter(|it| !LogIdentity::among(it.keys()).differs_from(log)).flatten()
+        {
             if self.objects.get(&name).is_some_and(|now| now.digest != then.digest) {
-                former.entry(name).or_default().insert(then.digest);
+                former.entry(name).or_default().insert(then.digest, then.soundness);
             }
         }
         former
@@ -240,12 +313,35 @@ impl Restore {
 }
 
 /// The other digests that earlier snapshots have for the objects of this one.
-type Former = BTreeMap<String, BTreeSet<Digest>>;
+type Former = BTreeMap<String, BTreeMap<Digest, Option<Soundness>>>;
 
 enum Outcome {
     Present,
     Copied(u64),
     Damaged(String),
+    Disputed(String),
+}
+
+/// Adds whatever a snapshot's records name and it lacks, from the copies that other backups have left in the folder.
+/// Returns the names of which there is none.
+async fn complete(
+    shelf: &Shelf,
+    objects: &mut BTreeMap<String, Saved>,
+    member: &str,
+) -> Result<BTreeSet<String>> {
+    loop {
+        let (mut named, before) =
+            (records::named(Objects { shelf, saved: objects }, member).await?, objects.len());
+        named.retain(|name| !objects.contains_key(name));
+        for name in &named {
+            if let Some((digest, bytes)) = shelf.find_by_name(name).await? {
+                objects.insert(name.clone(), Saved::of_an_earlier_copy(digest, &bytes, None));
+            }
+        }
+        if objects.len() == before {
+            return Ok(named);
+        }
+    }
 }
 
 fn is_of_the_ledger(name: &str) -> bool {

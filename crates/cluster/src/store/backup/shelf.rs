@@ -1,7 +1,7 @@
 //! The folder that holds a backup.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     os::unix::fs::DirBuilderExt,
     path::Path,
@@ -13,7 +13,7 @@ use bytes::Bytes;
 use charter::Digest;
 use serde::{Deserialize, Serialize};
 
-use super::{BatchRun, SIGNS_OF_USE, Soundness};
+use super::{BatchRun, SIGNS_OF_USE, Soundness, soundness::is_named_by_digest};
 use crate::{
     folders,
     store::{
@@ -24,7 +24,7 @@ use crate::{
 };
 
 const SNAPSHOTS: &str = ".snapshots";
-const EARLIER: &str = ".earlier";
+pub const EARLIER: &str = ".earlier";
 
 /// Whose store a backup is of.
 #[derive(Serialize, Deserialize)]
@@ -42,6 +42,10 @@ pub struct Snapshot {
     /// What the owner did not count as its own at the time, although the store had it.
     #[serde(default)]
     pub disowned: Vec<String>,
+    /// What the store's records name, and the operator has given up for lost. A snapshot from before release 8.0.0 has no
+    /// such list, and was not held to the one before it.
+    #[serde(default)]
+    pub given_up: Option<BTreeSet<String>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -56,6 +60,24 @@ pub struct Saved {
     /// The batches that the object holds, if it is a pack of updates.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub batches: Option<Vec<BatchRun>>,
+    /// What the store had instead, if the object is written only once and nothing shows which copy is the sound one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rival: Option<Digest>,
+}
+
+impl Saved {
+    /// A copy that the store did not supply. It has no stamp, so the next backup looks at the store's object again.
+    pub fn of_an_earlier_copy(digest: Digest, bytes: &Bytes, last: Option<&Self>) -> Self {
+        Self {
+            bytes: bytes.len() as u64,
+            stamp: String::new(),
+            written: last.map_or(SystemTime::UNIX_EPOCH, |last| last.written),
+            digest,
+            soundness: last.and_then(|last| last.soundness),
+            batches: last.and_then(|last| last.batches.clone()),
+            rival: None,
+        }
+    }
 }
 
 /// Closing the file would not release it while a child process that is being started shares the descriptor.
@@ -142,6 +164,12 @@ impl Shelf {
             }
         }
         Ok(None)
+    }
+
+    /// The latest copy of an object that no snapshot at hand names, unless its name shows that it has changed.
+    pub async fn find_by_name(&self, name: &str) -> Result<Option<(Digest, Bytes)>> {
+        let fits = |digest: &Digest| !is_named_by_digest(name) || name.contains(&digest.to_string());
+        Ok(self.get(name).await?.filter(|(digest, _)| fits(digest)))
     }
 
     /// Keeps a copy that is about to be replaced.

@@ -1,10 +1,13 @@
 //! How far some bytes can be shown to be those that belong under an object's name.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
 
 use anyhow::Result;
 use bytes::Bytes;
-use charter::Digest;
+use charter::{Charter, Digest, RunId, SignedCharter};
 use data::{HISTORY, Packing, Preprocessing};
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use tokio::sync::OnceCell;
@@ -82,7 +85,8 @@ impl Judge {
         let judge = move || {
             let unpacks =
                 |it: &Packing| it.unpack(&bytes).is_ok_and(|it| name.ends_with(&Digest::of(&it).to_string()));
-            match packings.map(|all| all.iter().any(unpacks)).or_else(|| own_check(&name, &bytes)) {
+            let proof = packings.map(|all| all.iter().any(unpacks)).or_else(|| proves_itself(&name, &bytes));
+            match proof.or_else(|| own_check(&name, &bytes)) {
                 Some(true) => Soundness::Proven,
                 Some(false) => Soundness::Damaged,
                 None if serde_json::from_slice::<IgnoredAny>(&bytes).is_ok() => Soundness::Note,
@@ -97,7 +101,7 @@ impl Judge {
             return Ok(None);
         };
         let load = async || {
-            let (folder, mut packings) = (folders::sealed(charter::RunId(run), "preprocessing"), Vec::new());
+            let (folder, mut packings) = (folders::sealed(RunId(run), "preprocessing"), Vec::new());
             for &digest in &bins.digests {
                 let json = match self.shelf.find(&format!("{folder}/{digest}"), digest).await? {
                     None => unless_lost(self.store.load(&folder, digest).await)?,
@@ -112,13 +116,32 @@ impl Judge {
     }
 }
 
+/// Whether an object that carries its own digest or signatures matches them.
+fn proves_itself(name: &str, bytes: &Bytes) -> Option<bool> {
+    match parts(name)[..] {
+        ["charters", digest] => {
+            let filed = serde_json::from_slice::<SignedCharter>(bytes).ok();
+            let is_named = |it: &SignedCharter| Digest::of(it.text.as_bytes()).to_string() == digest;
+            match filed.filter(is_named) {
+                // This release may not read the terms of an earlier one.
+                Some(filed) => Charter::from_toml(&filed.text).ok().map(|_| filed.verified().is_some()),
+                None => Some(false),
+            }
+        }
+        ["sealed", _, "strangers", leaf] if leaf.starts_with("of-") => {
+            Some(bytes.split_first_chunk().is_some_and(|(&digest, rest)| Digest(digest) == Digest::of(rest)))
+        }
+        _ => None,
+    }
+}
+
 fn parts(name: &str) -> Vec<&str> {
     name.split('/').collect()
 }
 
 /// Whether the name must have the digest of the object's own bytes. Some others have the digest of what they are about.
 /// A kind that is left out here is still found to be damaged if any copy of it matches its name.
-fn is_named_by_digest(name: &str) -> bool {
+pub fn is_named_by_digest(name: &str) -> bool {
     let is_of_the_kind = match parts(name)[..] {
         [
             "decisions"
@@ -129,19 +152,26 @@ fn is_named_by_digest(name: &str) -> bool {
             | folders::SIGNED,
             ..,
         ]
-        | ["draw-notes" | "reports", ..]
+        | ["declared" | "draw-notes" | "reports" | "served" | folders::SIGNATURES, ..]
+        | ["tables", "opened", _]
+        | ["updates", "dropped", _]
+        | ["sealed", "added" | "releases" | "runs" | "trainings", ..]
         | ["sealed", "weights", _, _]
         | ["models", "objects", _] => true,
         ["sealed", _, "patch", leaf] => !leaf.starts_with("of-"),
         ["sealed", _, kind, ..] => [
             "alert-history",
+            "answers",
+            "blanks",
             "bundle",
             "charter",
+            "given",
             "listing",
             "lives",
             "preprocessing",
             "roster",
             "seals",
+            "source",
             "towers",
             "waiting",
         ]
@@ -152,13 +182,18 @@ fn is_named_by_digest(name: &str) -> bool {
     is_of_the_kind && leaf.split(['-', '.']).any(|word| word.parse::<Digest>().is_ok())
 }
 
-/// Objects that nothing here may be able to prove sound, and that no node rewrites.
-pub fn is_written_once(name: &str) -> bool {
-    matches!(
-        parts(name)[..],
+/// Objects that nothing here may be able to prove sound, and that no node rewrites. A run may rewrite its own until it is
+/// among the `signed`.
+pub fn is_written_once(name: &str, signed: &BTreeSet<RunId>) -> bool {
+    match parts(name)[..] {
         ["overlay", "entries" | "packs", _]
-            | ["updates", "log" | "packs", _]
-            | ["sealed", _, "strangers" | "table" | folders::JOINED, _]
-            | ["handed-peaks", _]
-    )
+        | ["updates", "log" | "packs", _]
+        | ["sealed", _, "strangers" | "table" | folders::JOINED, _]
+        | ["tables", "read", _]
+        | ["approvals" | "baselines" | "handed-peaks" | "models", ..] => true,
+        ["sealed", run, "coverage" | "history-coverage" | "label-counts" | "nulls" | "patch", ..] => {
+            run.parse().is_ok_and(|run| signed.contains(&RunId(run)))
+        }
+        _ => false,
+    }
 }

@@ -146,6 +146,7 @@ async fn a_trainer_survives_damage_at_every_stage_of_a_term() {
     let mut manifest = record.serving.wanted().next().unwrap().manifest.clone();
     let sign = wire::SignRequest {
         term,
+        log: 0,
         version: 1,
         manifest_json: wire::json(&manifest),
         chain_json: wire::json(&record.chain),

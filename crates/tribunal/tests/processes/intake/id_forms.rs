@@ -39,6 +39,8 @@ async fn an_erasure_goes_through_the_banks_id_form_and_holds_in_a_version_from_b
     consortium.ready("ledger").await;
     success(consortium.command(&["repair", "former-erasures", erased.as_str()]).await);
     let charter = consortium.operator().charter.clone();
-    let named = control::former_erasures::named(&consortium.store_of("bank"), &charter).await.unwrap();
+    let served = consortium.operator().record().await.unwrap().serving.active.unwrap();
+    let named =
+        control::former_erasures::named(&consortium.store_of("bank"), &charter, &served).await.unwrap();
     assert_eq!(named, Some([erased.key(), customers[0].key()].into()));
 }

@@ -5,6 +5,7 @@ mod former_release;
 mod interrupted;
 mod membership;
 mod old_charters;
+mod readmission;
 pub mod rotation;
 mod signing;
 mod tutorial;

@@ -43,3 +43,38 @@ async fn a_node_does_not_start_on_an_older_charter_than_it_has_run_under() {
     consortium.start(&node.name);
     consortium.train().await;
 }
+
+#[tokio::test]
+async fn a_node_with_an_empty_disk_does_not_serve_if_its_store_or_its_peers_have_an_amendment() {
+    let mut consortium = Consortium::up_with(small_world(), |it| it.replicas = 1).await;
+    consortium.train().await;
+    let dir = consortium.cluster.dir.clone();
+    for kind in ["toml", "signatures"] {
+        fs::copy(dir.join(format!("charter.{kind}")), dir.join(format!("former.{kind}"))).unwrap();
+    }
+    let change = Change { expel: Some("telecom".into()), ..Change::default() };
+    let amended = consortium.cluster.amend(&change, Lifetime::Tethered).await.unwrap();
+    let filed = |member| consortium.cluster.store(member).join(format!("charters/{}", amended.digest()));
+    eventually("it is filed", async || filed("bank").exists() && filed("payroll").exists()).await;
+
+    let refuses_for = async |part, source| {
+        let node = consortium.nodes(part).remove(0);
+        if node.running().is_some() {
+            consortium.stop(&node.name).await;
+        }
+        fs::remove_dir_all(&node.data_dir).unwrap();
+        edit_config(&node, |config| config.identity.charter = dir.join("former.toml"));
+        let mut command = Command::new(&node.command[0]);
+        command.args(&node.command[1..]).stdout(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true);
+        let is_ready = async || node.fetch("/readyz").await.is_some();
+        tokio::select! {
+            ended = command.output() => assert_fails_naming(ended.unwrap(), &["has been amended", source]),
+            () = eventually("it starts", is_ready) => panic!("{part} serves under the former charter"),
+        }
+    };
+    refuses_for("payroll-trainer", "its store").await;
+    refuses_for("gateway", "its store").await;
+    consortium.stop("coordinator").await;
+    fs::remove_file(filed("bank")).unwrap();
+    refuses_for("gateway", "embedder").await;
+}

@@ -131,6 +131,37 @@ async fn from_the_first_version_under_a_new_key_the_old_one_erases_nobody_and_st
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn under_later_versions_the_old_key_erases_whom_two_members_have_or_the_bank_names() {
+    let mut scene = Scene::with_short_leases().await;
+    let (lost, keepers) = ([1, 2].map(|it| scene.world.customer(it)), ["payroll", "telecom"]);
+    scene.forget_an_erasure_but_at(&keepers, &lost).await;
+    let places = keepers.map(|it| (scene.cluster.store(it).join("updates"), scene.cluster.dir.join(it)));
+    places.iter().for_each(|(log, hidden)| fs::rename(log, hidden).unwrap());
+    replace_secret(&mut scene, "bank").await;
+    scene.reconnect();
+    scene.train().await;
+    let bring_back = async |scene: &mut Scene, at: usize| {
+        let (embedders, (log, hidden)) = (format!("{}-embedder", keepers[at]), &places[at]);
+        scene.kill(&embedders).await;
+        fs::remove_dir_all(log).ok();
+        fs::rename(hidden, log).unwrap();
+        scene.start(&embedders);
+    };
+
+    bring_back(&mut scene, 0).await;
+    let is_reported = async || scene.status().await.lost_erasures == [("payroll".into(), 1)].into();
+    eventually("`status` counts it", is_reported).await;
+    success(scene.command(&["refresh"]).await);
+    success(scene.command(&["repair", "former-erasures", lost[0].as_str()]).await);
+    eventually("the one who was named is erased", async || scene.is_unknown(lost[0]).await).await;
+    assert!(!scene.has_stored_the_erasure("bank", lost[1]).await, "one member's word was enough");
+
+    bring_back(&mut scene, 1).await;
+    eventually("the other is erased", async || scene.is_unknown(lost[1]).await).await;
+    eventually("none is counted", async || scene.status().await.lost_erasures.is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_bank_that_has_lost_served_updates_and_replaced_its_secret_can_train() {
     let mut scene = Scene::with_short_leases().await;
     let (erased, log) = (scene.world.customer(1), scene.cluster.store("bank").join("updates"));

@@ -1,0 +1,288 @@
+//! `backup` on the stores that real nodes have written: it misses whatever they have lost, and nothing that they tidy away.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::Path,
+};
+
+use bytes::Bytes;
+use cluster::store::{
+    Store, StoreConfig,
+    backup::{Backup, OwnCheck, Owner, Restore, Retention},
+};
+use data::synth;
+use futures::future::join_all;
+use local::Records;
+
+use crate::support::*;
+
+/// The kinds that nodes make again, or do without: claims and marks, stamps of a version's retirement, and copies of what
+/// their disks and the ledger have.
+const SPARE: [&str; 8] =
+    ["chain", "handed-peaks", "retired", "scratch", "stays", "tables/read-", "updates/writer", "writer"];
+/// The kinds that nodes rewrite, and that have no checksum. A change that leaves one readable passes for a rewriting.
+const NOTES: [&str; 12] = [
+    "conduct",
+    "consent",
+    "described",
+    "notes",
+    "profile",
+    "retired",
+    "scratch",
+    "sealed/errors",
+    "sealed/past-views",
+    "sealed/profile",
+    "sealed/views",
+    "updates/writer",
+];
+
+const OWN_CHECK: OwnCheck = |name, bytes| {
+    updates::is_intact(name, bytes).or_else(|| bundle::entries::is_unreadable(name, bytes).then_some(false))
+};
+
+type Objects = BTreeMap<String, Bytes>;
+
+async fn three_members(terms: &[&str]) -> Consortium {
+    let world = synth::Settings { members: 3, ..small_world() };
+    Consortium::up_with(world, |it| {
+        it.replicas = 1;
+        it.amendments.extend(terms.iter().map(|&term| term.into()));
+    })
+    .await
+}
+
+/// Changes one of a member's rows to another customer's.
+pub async fn update(it: &Consortium, member: &str, changed: u64, donor: u64) {
+    let (file, pair) =
+        (it.cluster.dir.join("changed.parquet"), [changed, donor].map(|at| it.world.customer(at)));
+    Records::read(&it.file(member))
+        .unwrap()
+        .borrowed([pair.into()].into_iter())
+        .unwrap()
+        .write(&file)
+        .unwrap();
+    success(it.command(&["update", "--member", member, text(&file)]).await);
+}
+
+/// The bank's store and another member's, after two versions with updates, an erasure and decisions.
+async fn used_stores() -> [(&'static str, Objects); 2] {
+    let it = three_members(&[]).await;
+    for (command, changed) in [("train", 1), ("refresh", 2)] {
+        success(it.command(&[command]).await);
+        for member in ["bank", "telecom"] {
+            update(&it, member, changed, 0).await;
+        }
+        success(it.command(&["erase", it.world.customer(10 + changed).as_str()]).await);
+        it.client().score(it.world.customer(0), false).await.unwrap();
+    }
+    let open = |member| Store::open(&StoreConfig::folder(&it.cluster.store(member))).unwrap();
+    for member in ["bank", "telecom"] {
+        let is_tidied = async || open(member).list("sealed/1/table").await.unwrap().is_empty();
+        eventually("the first table is a patch", is_tidied).await;
+    }
+    it.stop("gateway").await;
+    it.stop("").await;
+    let read = async |member| {
+        let mut objects = Objects::new();
+        for name in open(member).list("").await.unwrap() {
+            objects.insert(name.clone(), open(member).get(&name).await.unwrap().unwrap());
+        }
+        (member, objects)
+    };
+    [read("bank").await, read("telecom").await]
+}
+
+/// A name without its numbers and digests.
+fn kind_of(name: &str) -> String {
+    let is_a_word = |it: &&str| it.len() > 1 && it.chars().all(|it| it.is_ascii_lowercase() || it == '_');
+    let words = |part: &str| Vec::from_iter(part.split(['-', '.']).filter(is_a_word)).join("-");
+    Vec::from_iter(name.split('/').map(words).filter(|it| !it.is_empty())).join("/")
+}
+
+/// The last object of each kind, which in a series is the one that counts.
+fn one_of_each_kind(objects: &Objects) -> BTreeMap<String, &String> {
+    let mut names = Vec::from_iter(objects.keys());
+    let number = |name: &str| name.rsplit('/').next()?.split('-').next()?.parse::<u64>().ok();
+    names.sort_by_key(|name| (kind_of(name), number(name)));
+    names.into_iter().map(|name| (kind_of(name), name)).collect()
+}
+
+/// Changes the last digit, which leaves JSON readable.
+fn altered(bytes: &Bytes) -> Bytes {
+    let mut altered = bytes.to_vec();
+    let at = bytes.iter().rposition(u8::is_ascii_digit).unwrap_or(bytes.len() / 2);
+    altered[at] = if altered[at] == b'1' { b'2' } else { b'1' };
+    altered.into()
+}
+
+async fn back_up(store: &Store, member: &str, out: &Path) -> anyhow::Result<u64> {
+    let retention = Retention { since: None, past_versions: 3, first_needed: bundle::entries::first_needed };
+    let backup = Backup::begin(store, Owner { member: member.into(), consortium: None }, out).await?;
+    let backup = backup.checking(OWN_CHECK).reading_packs(updates::batches_in_pack).keeping(retention);
+    Ok(backup.finish(|_| ()).await?.snapshot)
+}
+
+/// Removes and alters each of these objects in turn. Unless it is of a kind that is let off, the backup must name it, and
+/// the restore bring it back.
+async fn damage_in_turn(store: Store, (member, objects): &(&str, Objects), names: &[&String]) -> Vec<String> {
+    for (name, bytes) in objects {
+        store.put(name, bytes.clone()).await.unwrap();
+    }
+    let (out, mut unnoticed) = (tempfile::tempdir().unwrap(), Vec::new());
+    let mut snapshot = back_up(&store, member, out.path()).await.unwrap();
+    for &name in names {
+        let (kind, sound) = (kind_of(name), &objects[name]);
+        let is_among = |kinds: &[&str]| kinds.iter().any(|it| kind.starts_with(it));
+        let removal = (!is_among(&SPARE)).then_some(None);
+        let change = (!is_among(&NOTES) && !sound.is_empty()).then(|| Some(altered(sound)));
+        for damage in removal.into_iter().chain(change) {
+            match &damage {
+                Some(bytes) => store.put(name, bytes.clone()).await.unwrap(),
+                None => store.delete(name).await.unwrap(),
+            }
+            let complaint = back_up(&store, member, out.path()).await.err().map(|it| it.to_string());
+            snapshot += 1;
+            let owner = Owner { member: (*member).into(), consortium: None };
+            let restore = Restore::begin(&store, owner, out.path(), Some(snapshot)).await.unwrap();
+            let restored = restore.checking(OWN_CHECK).finish(|_| ()).await;
+            let is_back = store.get(name).await.unwrap().as_ref() == Some(sound);
+            if !is_back || restored.is_err() || !complaint.as_ref().is_some_and(|it| it.contains(name)) {
+                let verb = if damage.is_some() { "altered" } else { "removed" };
+                unnoticed.push(format!("{member}'s {name} was {verb}: {complaint:?}, {:?}", restored.err()));
+                store.put(name, sound.clone()).await.unwrap();
+            }
+        }
+    }
+    back_up(&store, member, out.path()).await.unwrap();
+    unnoticed
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_kind_of_object_that_is_removed_or_altered_fails_the_backup_and_is_restored() {
+    let (stores, folder) = (used_stores().await, tempfile::tempdir().unwrap());
+    let open = |name: &str| Store::open(&StoreConfig::folder(&folder.path().join(name))).unwrap();
+    let mut unnoticed = Vec::new();
+    for store in &stores {
+        let names = Vec::from_iter(one_of_each_kind(&store.1).into_values());
+        assert!(names.len() > 30, "{names:?}");
+        unnoticed.extend(damage_in_turn(open(store.0), store, &names).await);
+    }
+    assert!(unnoticed.is_empty(), "{unnoticed:#?}");
+
+    // Each command waits for a second on a bucket, so the kinds are dealt among several copies of the bank's store.
+    let s3 = servers::S3::start(&["bank"]).unwrap();
+    let names = Vec::from_iter(one_of_each_kind(&stores[0].1).into_values());
+    let lanes = names.chunks(8).enumerate().map(|(lane, names)| {
+        let config = StoreConfig { url: format!("s3://bank/{lane}"), ..s3.config("bank") };
+        damage_in_turn(Store::open(&config).unwrap(), &stores[0], names)
+    });
+    let unnoticed = join_all(lanes).await.concat();
+    assert!(unnoticed.is_empty(), "{unnoticed:#?}");
+}
+
+#[tokio::test]
+async fn a_first_backup_misses_each_part_of_a_kept_version() {
+    let [(member, objects), _] = used_stores().await;
+    let parts = ["bundle", "listing", "patch", "preprocessing", "roster", "table"];
+    let is_a_part = |name: &&String| match Vec::from_iter(name.split('/'))[..] {
+        ["sealed", "1", "listing" | "roster", _] => false,
+        ["sealed", "1" | "2", kind, _] => parts.contains(&kind),
+        ["draws" | "signed", ..] | ["models", "objects", _] => true,
+        _ => false,
+    };
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(&StoreConfig::folder(folder.path())).unwrap();
+    for (name, bytes) in &objects {
+        store.put(name, bytes.clone()).await.unwrap();
+    }
+    // Only the roster's own bytes name the list of its customers' IDs, so it takes an earlier snapshot to miss that.
+    let is_the_list = |name: &String| String::from_utf8_lossy(&objects[name]).contains("customer list's IDs");
+    let names = BTreeSet::from_iter(objects.keys().filter(is_a_part).filter(|name| !is_the_list(name)));
+    assert!(names.len() > 25, "{names:?}");
+    for name in names {
+        store.delete(name).await.unwrap();
+        let outcome = back_up(&store, member, tempfile::tempdir().unwrap().path()).await;
+        assert!(outcome.is_err_and(|it| it.to_string().contains("has no copy")), "{name}");
+        store.put(name, objects[name].clone()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn stores_are_backed_up_without_complaint_while_versions_are_made_and_tidied_away() {
+    for kept in ["keep_versions = 0", "keep_versions = 1"] {
+        let it = three_members(&[kept, "explain_days = 0"]).await;
+        it.train().await;
+        let (out, is_over) = (tempfile::tempdir().unwrap(), std::cell::Cell::new(false));
+        let work = async {
+            let last = if kept.ends_with('0') { "refresh" } else { "rollback" };
+            for (turn, command) in
+                [&["refresh"][..], &["train", "--epochs", "1"], &[last], &["refresh"]].iter().enumerate()
+            {
+                update(&it, "telecom", turn as u64 + 1, 0).await;
+                it.client().score(it.world.customer(0), false).await.unwrap();
+                success(it.command(command).await);
+            }
+            is_over.set(true);
+        };
+        let keep_backing_up = async |member| {
+            while !is_over.get() {
+                success(
+                    it.command(&["backup", "--member", member, "--out", text(&out.path().join(member))])
+                        .await,
+                );
+                tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            }
+        };
+        tokio::join!(work, keep_backing_up("bank"), keep_backing_up("telecom"));
+    }
+}
+
+#[tokio::test]
+async fn each_restore_of_everything_from_one_backup_gives_out_other_revisions_and_runs() {
+    let mut it = three_members(&[]).await;
+    let (members, backups) = (["insurer", "telecom", "bank"], tempfile::tempdir().unwrap());
+    it.train().await;
+    for member in members {
+        success(
+            it.command(&["backup", "--member", member, "--out", text(&backups.path().join(member))]).await,
+        );
+    }
+    let (mut revisions, mut runs) = (BTreeSet::new(), BTreeSet::new());
+    for history in 0..3 {
+        if history > 0 {
+            it.kill("").await;
+            for folder in ["stores", "disks"] {
+                fs::remove_dir_all(it.cluster.dir.join(folder)).unwrap();
+            }
+            for member in members {
+                success(
+                    it.command(&["restore", "--member", member, text(&backups.path().join(member))]).await,
+                );
+            }
+            it.start("");
+            let restore = async || it.command(&["repair", "restore-ledger"]).await.status.success();
+            eventually("the ledger is restored", restore).await;
+            it.ready("").await;
+        }
+        update(&it, "telecom", 1, 2 + history).await;
+        let revision = it.client().score(it.world.customer(1), false).await.unwrap().revision.unwrap();
+        assert!(
+            revisions.iter().all(|&other: &u64| revision.abs_diff(other) > 5),
+            "{revision}, {revisions:?}"
+        );
+        revisions.insert(revision);
+        success(
+            it.command(&[
+                "export",
+                "labels",
+                "--out",
+                text(&it.cluster.dir.join(format!("{history}.parquet"))),
+            ])
+            .await,
+        );
+        runs.insert(it.status().await.training.run.unwrap());
+    }
+    // Two leaps of the runs are as long once in 19,000 times, so those two are not compared.
+    assert!(runs.iter().skip(1).all(|run| run.0 > 1000) && runs.len() > 1, "{runs:?}");
+}
