@@ -6,7 +6,7 @@
 
 **Fix.** A node that starts looks for an amendment in its store, where the bank's coordinators and every other member's nodes file theirs. A gateway also shows its charter in its first pings, and an embedder answers with any amendment. Either stops the node. An amendment counts only if all its members have signed it, and two of them have the same keys in the node's own charter, so no one member can make one up.
 
-A running node is left alone, since amendments are installed one node at a time. No node adopts a charter by itself: its keys and settings may have to change with it.
+A coordinator files its own charter first, since that is how an operator supplies a skipped amendment. A running node is left alone, since amendments are installed one node at a time. No node adopts a charter by itself: its keys and settings may have to change with it.
 
 **What still passes.** A node whose disk, store and peers are all from before the amendment.
 

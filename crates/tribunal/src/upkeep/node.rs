@@ -3,6 +3,7 @@
 use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Context;
+use charter::Role;
 use clap::Args;
 use cluster::{
     Node,
@@ -139,7 +140,13 @@ async fn serve(config: NodeConfig) -> anyhow::Result<()> {
 async fn heed_filed_charters(node: &Arc<Node>, store: Store) -> anyhow::Result<()> {
     let (own, (heeded, has_heeded)) = (node.clone(), oneshot::channel());
     tokio::spawn(cluster::vital(async move {
-        own.heed_filed_charters(&store).await;
+        // Starting a coordinator on an earlier charter is how the operator files a step that the store lacks.
+        let file = async {
+            if own.identity.peer().role == Role::Coordinator {
+                control::charters::file(&store, &own.signed_charter).await.ok();
+            }
+        };
+        tokio::join!(own.heed_filed_charters(&store), file);
         heeded.send(()).ok();
         // The bank's coordinators file its charter, and they are the last to be given an amendment.
         if own.identity.peer().member != own.charter.bank() {

@@ -48,7 +48,8 @@ async fn a_runs_number_is_not_given_out_again_while_either_coordinators_or_train
     consortium.start("");
     consortium.train().await;
 
-    for (run, forgetful) in [(3, "trainer"), (4, "coordinator")] {
+    let mut spent = RunId(2);
+    for forgetful in ["trainer", "coordinator"] {
         consortium.kill("").await;
         std::fs::write(&ledger, &old).unwrap();
         stores.iter().for_each(Backup::restore);
@@ -66,7 +67,9 @@ async fn a_runs_number_is_not_given_out_again_while_either_coordinators_or_train
         consortium.ready("trainer").await;
         outage.end().unwrap();
         train.await.unwrap();
-        assert_eq!(consortium.status().await.training.run, Some(RunId(run)));
+        let run = consortium.status().await.training.run.unwrap();
+        assert!(run.0 > spent.0 + 1000, "run {run} has not leapt past {spent}");
+        spent = run;
     }
 }
 
@@ -102,7 +105,7 @@ async fn a_run_gets_no_number_until_the_members_that_it_needs_have_said_which_ar
         consortium.start(&node.name);
     }
     train.await.unwrap();
-    assert_eq!(consortium.status().await.training.run, Some(RunId(3)));
+    assert!(consortium.status().await.training.run > Some(RunId(1002)), "it has not leapt past run 2");
 }
 
 #[tokio::test]
