@@ -186,16 +186,17 @@ impl Intake {
         self.call("/v1/erasures", Call::submit(id, erasures(customers), Some(after))).await
     }
 
-    /// Hands in lost erasures that were first acknowledged at `first_at`. The bank's rows above it add them again.
+    /// Hands in lost erasures that were first acknowledged at `first_at`, which may also be `newer`. The bank's rows above
+    /// it add them again.
     pub async fn erase_again_as_of(
         &self,
         id: &str,
         customers: &[CustomerId],
         after: u64,
-        first_at: u64,
+        first_at: impl ToString,
     ) -> Result<Accepted> {
         let call = Call::submit(id, erasures(customers), Some(after));
-        self.call("/v1/erasures", Call { first_at: Some(first_at.into()), ..call }).await
+        self.call("/v1/erasures", Call { first_at: Some(first_at.to_string().try_into()?), ..call }).await
     }
 
     /// What the member's store has lost, unless that has been put back or repaired.

@@ -86,6 +86,11 @@ pub(crate) enum Content {
     Lapsed {
         batches: BatchSet,
     },
+    /// These batches were written after the `lost` one, and with no sign of it, whatever their positions say.
+    Blind {
+        batches: BatchSet,
+        lost: BatchId,
+    },
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -192,7 +197,7 @@ impl Content {
         match self {
             Self::Erasure { erasure, .. } => &erasure.customers,
             Self::Found { customers, .. } => customers,
-            Self::Rows(_) | Self::WrittenOff { .. } | Self::Lapsed { .. } => &[],
+            Self::Rows(_) | Self::WrittenOff { .. } | Self::Lapsed { .. } | Self::Blind { .. } => &[],
         }
     }
 
@@ -200,7 +205,7 @@ impl Content {
         match self {
             Self::Rows(list) => Some(&list.receipt),
             Self::Erasure { receipt, .. } => receipt.as_ref(),
-            Self::Found { .. } | Self::WrittenOff { .. } | Self::Lapsed { .. } => None,
+            Self::Found { .. } | Self::WrittenOff { .. } | Self::Lapsed { .. } | Self::Blind { .. } => None,
         }
     }
 }

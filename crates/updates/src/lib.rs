@@ -31,11 +31,13 @@ pub mod pool;
 mod pretend;
 mod read_ahead;
 mod reader;
+pub mod repair;
 pub mod rule;
 #[cfg(test)]
 mod schedules;
 mod shelf;
 mod stock;
+mod stored_rows;
 mod submission;
 mod surroundings;
 pub mod tables;

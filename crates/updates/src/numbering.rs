@@ -2,12 +2,14 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
 };
 
 use bytes::Bytes;
-use charter::{BatchId, Digest, Erasure, ErasureOrigin, Life, LogCursor, Register, StreamId};
+use charter::{
+    BatchId, CustomerKey, Digest, Erasure, ErasureBounds, ErasureOrigin, Life, LogCursor, Register, StreamId,
+};
 use data::Rows;
 
 use crate::{
@@ -16,7 +18,7 @@ use crate::{
     batch_set::Point,
     dating::Dating,
     intent::{Attempt, Attempts},
-    submission::Change,
+    submission::{Change, ErasedAt},
 };
 
 /// The start of 2026, from which positions count microseconds.
@@ -217,17 +219,19 @@ impl<'a> Draft<'a> {
                 }
                 self.add_rows(origin, &[*row], Bytes::new());
             }
-            Change::Erasure(customers, sign) => {
+            Change::Erasure(customers, sign, erased_at) => {
                 let expired_use = self.index.last_use(id).map(|known| known.position);
                 let intended = self.attempts_at(submission).filter_map(|it| it.lost.as_ref());
                 let lost =
                     intended.min_by_key(Digest::of_json).cloned().unwrap_or_else(|| self.index.gap_cursor());
                 let origin = ErasureOrigin::new(self.end().next(), lost);
                 let lost = Some(&origin.lost).filter(|it| !it.is_empty()).map(Digest::of_json);
-                for (at, customers) in customers.chunks(Erasure::MAX_CUSTOMERS).enumerate() {
+                for (at, (customers, own)) in
+                    self.records(customers, *erased_at, position).into_iter().enumerate()
+                {
                     let name = Digest::of_json(&(id, body, expired_use, at));
                     let name = lost.into_iter().fold(name, Digest::then);
-                    let erasure = Arc::new(sign(name, customers.to_vec(), position, origin.clone()));
+                    let erasure = Arc::new(sign(name, customers, own, origin.clone()));
                     self.unregistered.push(erasure.clone());
                     self.add(Content::Erasure { receipt: Some(receipt), erasure });
                 }
@@ -235,6 +239,34 @@ impl<'a> Draft<'a> {
         }
         self.taken.insert(id, (body, position));
         Appended::At(position)
+    }
+
+    /// The customers and the bank's bounds of each record of an erasure that takes this position. Who has returned is
+    /// decided here, since a row may be numbered at any moment before.
+    fn records(
+        &self,
+        customers: &[CustomerKey],
+        erased_at: ErasedAt,
+        position: u64,
+    ) -> Vec<(Vec<CustomerKey>, ErasureBounds)> {
+        let (ends, (returned, gone)): (_, (Vec<_>, Vec<_>)) = match erased_at {
+            ErasedAt::Now => (position, (Vec::new(), customers.to_vec())),
+            ErasedAt::Position(first) => (first, (customers.to_vec(), Vec::new())),
+            ErasedAt::By(last) => {
+                let rows = self.parts.iter().flat_map(|(content, _)| content.rows());
+                let in_this_batch = HashSet::<_>::from_iter(rows.map(|row| row.customer));
+                let has_returned =
+                    |it: &&CustomerKey| in_this_batch.contains(it) || self.index.has_taken_a_row(it, last);
+                (last, customers.iter().partition(has_returned))
+            }
+        };
+        let groups = [(gone, position, None), (returned, ends, Some(ends))];
+        let records = groups.iter().flat_map(|&(ref customers, ends, after)| {
+            customers
+                .chunks(Erasure::MAX_CUSTOMERS)
+                .map(move |it| (it.to_vec(), ErasureBounds { ends, after }))
+        });
+        records.collect()
     }
 
     fn add_rows(&mut self, Origin { receipt, dating, sent_from }: Origin, rows: &[RowHead], cells: Bytes) {

@@ -3,17 +3,18 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use charter::{CustomerKey, Digest, Erasure, ErasureOrigin, Life, Version};
+use charter::{CustomerKey, Digest, Erasure, ErasureBounds, ErasureOrigin, Life, Version};
 use data::Rows;
 
 use crate::{
     Effect, Likeness, RowKind,
     batch::{RowHead, compress},
     dating::Dating,
+    repair::LostErasure,
 };
 
-/// Makes the bank's record from its name, its customers, and its position and origin in the bank's log.
-type Sign = dyn Fn(Digest, Vec<CustomerKey>, u64, ErasureOrigin) -> Erasure + Send + Sync;
+/// Makes the bank's record from its name, its customers, and its bounds and origin in the bank's log.
+type Sign = dyn Fn(Digest, Vec<CustomerKey>, ErasureBounds, ErasureOrigin) -> Erasure + Send + Sync;
 
 /// One call's rows or erasures. It is applied once, and all or nothing.
 #[derive(Clone)]
@@ -33,7 +34,18 @@ pub(crate) enum Change {
     Rows(Arc<Vec<(Vec<RowHead>, Bytes)>>),
     /// One row, and its line among those that were read with it.
     Line(RowHead, Arc<Rows>, usize),
-    Erasure(Arc<[CustomerKey]>, Arc<Sign>),
+    Erasure(Arc<[CustomerKey]>, Arc<Sign>, ErasedAt),
+}
+
+/// Where an erasure falls among the bank's rows. A row that knew of it always follows it.
+#[derive(Clone, Copy)]
+pub(crate) enum ErasedAt {
+    Now,
+    /// It is lost, and was first acknowledged here. The rows above follow it.
+    Position(u64),
+    /// It is lost, and was made by this position as far as anyone knows. A customer for whom the log has taken a row
+    /// above that has returned, and that row follows it. The others are erased as of now.
+    By(u64),
 }
 
 #[derive(Clone, Copy)]
@@ -121,11 +133,23 @@ impl Submission {
         customers: Vec<CustomerKey>,
         sign: impl Fn(Digest, Vec<CustomerKey>, u64, ErasureOrigin) -> Erasure + Send + Sync + 'static,
     ) -> Self {
+        let sign = move |name, customers, own: ErasureBounds, origin| sign(name, customers, own.ends, origin);
+        Self::erasing([id, body], customers, None, sign)
+    }
+
+    /// Like [`Self::of_erasures`], but it may repair a `lost` erasure, so `sign` is given the bank's whole bounds.
+    pub fn erasing(
+        [id, body]: [Digest; 2],
+        customers: Vec<CustomerKey>,
+        lost: Option<&LostErasure>,
+        sign: impl Fn(Digest, Vec<CustomerKey>, ErasureBounds, ErasureOrigin) -> Erasure + Send + Sync + 'static,
+    ) -> Self {
+        let erased_at = lost.map_or(ErasedAt::Now, |it| it.erased_at);
         Self {
             id,
             body,
             likeness: Likeness::default(),
-            change: Change::Erasure(customers.into(), Arc::new(sign)),
+            change: Change::Erasure(customers.into(), Arc::new(sign), erased_at),
             made_after: None,
             repair: None,
             room: None,
@@ -180,7 +204,7 @@ impl Submission {
         match &self.change {
             Change::Rows(pieces) => pieces.iter().map(|(rows, _)| rows.len()).sum(),
             Change::Line(..) => 1,
-            Change::Erasure(customers, _) => customers.len(),
+            Change::Erasure(customers, ..) => customers.len(),
         }
     }
 
@@ -195,7 +219,7 @@ impl Submission {
         match &self.change {
             Change::Rows(pieces) => pieces.iter().flat_map(|(rows, _)| rows).map(of_row).collect(),
             Change::Line(row, ..) => vec![of_row(row)],
-            Change::Erasure(customers, _) => customers.iter().map(|&it| (it, Effect::Erasure)).collect(),
+            Change::Erasure(customers, ..) => customers.iter().map(|&it| (it, Effect::Erasure)).collect(),
         }
     }
 }

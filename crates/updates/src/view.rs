@@ -45,6 +45,10 @@ impl LogView {
         Ok(self)
     }
 
+    pub(crate) fn reader(&self) -> &Reader {
+        &self.reader
+    }
+
     pub fn index(&self) -> RwLockReadGuard<'_, Index> {
         self.reader.index.read()
     }

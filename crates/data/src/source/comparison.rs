@@ -64,7 +64,6 @@ impl Comparison {
             hashes.iter_mut().zip(found.unwrap_or_default()).for_each(|(row, cell)| *row ^= cell);
         }
         // If each has a column that the other lacks, that may be one column under two names, and the very one that changed.
-        let is_feature = |name: &str| name != WITHDRAWN && !is_tools_mark(name) && !is_feeds_field(name);
         let shared = self.columns.iter().zip(&has).filter(|(column, has)| **has && is_feature(&column.name));
         let features = rows.names().into_iter().filter(|name| is_feature(name));
         let may_be_renamed = has.contains(&false) && features.count() > shared.count();
@@ -78,6 +77,25 @@ impl Comparison {
                 false => Update { shape, hash: (!may_be_renamed).then_some(hash), is_withdrawn },
             });
         self.latest.extend(rows.customers().map(|customer| customer.key()).zip(updates));
+    }
+
+    /// A hash of the values in each of these rows. It does not depend on the format, on the order of the columns, or on
+    /// whether a column of nulls is left out.
+    pub fn hashes_of(rows: &Rows, preprocessing: &Preprocessing) -> Vec<u64> {
+        let names = Vec::from_iter(rows.names().into_iter().filter(|name| is_feature(name)));
+        let (fitted, lines) = (Vec::from_iter(preprocessing.columns()), Vec::from_iter(0..rows.len()));
+        let mut hashes = vec![NULL; rows.len()];
+        let columns =
+            names.iter().zip(find_columns(&names, &fitted)).zip(rows.columns(names.iter().copied()));
+        for ((&name, at), cells) in columns {
+            let column = Column {
+                name: at.map_or(name, |at| fitted[at]).into(),
+                fitted: at.map(|at| preprocessing.column(at).clone()),
+            };
+            let found = cells.map(|cells| column.hashes(&cells, &lines)).unwrap_or_default();
+            hashes.iter_mut().zip(found).for_each(|(row, cell)| *row ^= cell);
+        }
+        hashes
     }
 
     /// The customers for whom the table has something else than their latest update. It is read only if there is one.
@@ -114,6 +132,10 @@ impl Comparison {
         differing.extend(self.latest.iter().filter(|(_, it)| needs_row(it)).map(|(customer, _)| customer));
         Ok(differing)
     }
+}
+
+fn is_feature(column: &str) -> bool {
+    column != WITHDRAWN && !is_tools_mark(column) && !is_feeds_field(column)
 }
 
 /// Whether it describes the change and not the customer. Any other name may be a feature's, even after `__`.

@@ -3,7 +3,7 @@
 //! It covers a digest of each piece of each file. Stretches do not end where pieces do. But BLAKE3 is a tree, so each
 //! stretch hashes its own leaves, and any piece whose leaves are all known need not be read again.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use blake3::{
     Hasher,
@@ -34,6 +34,11 @@ impl Source {
         self.digest_from(&[])
     }
 
+    /// A digest of its files' bytes alone, whatever they are called. It is known once [`Self::digest`] has been taken.
+    pub fn nameless_digest(&self) -> Option<Digest> {
+        self.nameless_digest.get().copied()
+    }
+
     /// The table's [digest](Self::digest), reading only what these leaves do not cover.
     pub(crate) fn digest_from(&self, known: &[Leaves]) -> Result<Digest, DataError> {
         let mut leaves = Vec::from_iter(self.files.iter().map(|it| vec![None; leaves_of(&(0..it.len)).end]));
@@ -49,7 +54,10 @@ impl Source {
             };
             Ok::<_, Problem>((&file.name, digest))
         });
-        self.unless_changed(first_error(digests).map(|it| Digest::of_json(&it)).map_err(|it| self.error(it)))
+        let pieces = self.unless_changed(first_error(digests).map_err(|it| self.error(it)))?;
+        let nameless = BTreeSet::from_iter(pieces.iter().map(|(_, digest)| digest));
+        self.nameless_digest.get_or_init(|| Digest::of_json(&nameless));
+        Ok(Digest::of_json(&pieces))
     }
 
     /// `bytes` must be whole leaves, of which a file's last may be short.

@@ -131,6 +131,10 @@ pub struct Source {
     /// The name that each column has here, with the name that it has in the files.
     columns: BTreeMap<String, String>,
     ignored: BTreeSet<String>,
+    /// The columns that [`Self::without`] has taken away.
+    left_out: BTreeSet<String>,
+    /// See [`Self::nameless_digest`].
+    nameless_digest: Arc<OnceLock<Digest>>,
     /// The columns that say what a change feed has done to each row, by their names in the files.
     marks: Vec<(String, Mark)>,
     /// Whether its files give their IDs different types.
@@ -243,6 +247,8 @@ impl Source {
             groups: [].into(),
             columns,
             ignored,
+            left_out: BTreeSet::new(),
+            nameless_digest: Arc::default(),
             marks: Vec::new(),
             mixes_ids: false,
             sampled: Arc::default(),
@@ -346,6 +352,11 @@ impl Source {
         Ok(Digest::of_json(&(self.description.reading(), &self.description.csv, self.stated_position()?)))
     }
 
+    /// A digest of what its description says of how it is read, and the columns that are [left out](Self::without) besides.
+    pub fn way_of_reading(&self) -> (Digest, &BTreeSet<String>) {
+        (Digest::of_json(&(self.description.reading(), &self.description.csv)), &self.left_out)
+    }
+
     /// Another machine's table is cut into the same stretches, and read in the same way, if this is the same.
     pub fn outline(&self) -> Digest {
         let files = Vec::from_iter(self.files.iter().map(|file| (&file.name, file.len)));
@@ -420,7 +431,7 @@ impl Source {
     /// This table, as if it did not have some of its columns.
     #[must_use]
     pub fn without(mut self, is_left_out: impl Fn(&str) -> bool) -> Self {
-        self.columns.retain(|name, _| !is_left_out(name));
+        self.left_out.extend(self.columns.extract_if(.., |name, _| is_left_out(name)).map(|(name, _)| name));
         self
     }
 

@@ -372,7 +372,7 @@ impl Session {
             return Ok(());
         }
         let served = self.served_preprocessing(order).await?;
-        let column = log.unreadable_column(table, preprocessing, served).await;
+        let column = log.unreadable_column(table, preprocessing, served, accepted).await;
         let member = self.charter().name(self.member()).into();
         column
             .map_err(TrainerError::Log)?

@@ -11,12 +11,11 @@ use std::{
 use charter::{Contents, CursorSet, Digest, RunId, Version};
 use cluster::{blocking, folders, wire, work::PileId};
 use data::{CheckedDates, Join, Preprocessing, RowBinner, Source, Spill};
-use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 use updates::{
     rule::Contains,
-    tables::{self, Found, MembersLog, SignedTables, Table},
+    tables::{self, Found, MembersLog, Table},
     version_table::{LeftOut, WithheldReturns},
 };
 
@@ -26,7 +25,7 @@ use super::{
     joining::StoredJoin,
     table::{self, Sought},
 };
-use crate::{archive::TableId, described, error::TrainerError, signed, waiting};
+use crate::{described, error::TrainerError, signed, waiting};
 
 /// What a run wants read.
 #[derive(Clone, Copy, PartialEq)]
@@ -185,15 +184,11 @@ impl Home {
         let preprocessing = bins.preprocessing.clone();
         let table = Arc::new(Table { source, digest: current.digest, preprocessing, is_label_holder });
         described::note(&store, wanted.run, &table.source).await?;
-        let signed = SignedTables {
-            last: last_signed.as_ref().map(|(contains, _)| contains.clone()),
-            same_bytes: self.last_signed_with(table.digest, &signed).await.map_err(TrainerError::Log)?,
-        };
         // This may read the table again, so it keeps the turn until it has ended, even if nobody waits for it.
         let preprocessing = table.preprocessing.clone();
         let find = async move {
             let _turn = turn;
-            let found = tables::find(&log, table.clone(), &signed).await?;
+            let found = tables::find(&log, table.clone(), last_signed.as_ref().map(|it| &it.0)).await?;
             if is_label_holder {
                 return Ok((found, WithheldReturns::new(), LeftOut::new()));
             }
@@ -258,13 +253,5 @@ impl Home {
     async fn signed_table(&self, signed: Option<&Contents>) -> anyhow::Result<Option<(Contains, LeftOut)>> {
         let Some(contents) = signed else { return Ok(None) };
         waiting::contains_and_left_out(self.cache.store(), contents, self.node.identity.name()).await
-    }
-
-    /// What the first of these `signed` tables contains that was read from a file with this digest.
-    async fn last_signed_with(&self, file: Digest, signed: &[Contents]) -> anyhow::Result<Option<Contains>> {
-        let notes = signed.iter().map(|it| TableId::of(it, self.node.identity.name()).note_of_source(file));
-        let notes = try_join_all(notes.map(async |note| self.cache.store().get(&note).await)).await?;
-        let same = signed.iter().zip(notes).find_map(|(contents, note)| note.and(Some(contents)));
-        Ok(self.signed_table(same).await?.map(|(contains, _)| contains))
     }
 }

@@ -2,10 +2,13 @@
 //!
 //! Their writer could not refuse the retry of a lost submission, since it knew of no loss. Such a retry may undo a later
 //! change or an erasure, and nothing tells it from a new row. So the rule withholds their rows while the lost batches are away.
+//!
+//! A batch came after a lost one if its position is higher. A slow clock may have given it a lower one, so it also did if
+//! the log once had the lost batch without it. Only a cursor from that time shows this, so a note records it.
 
 use std::collections::BTreeSet;
 
-use charter::{BatchId, CustomerKey, StreamId};
+use charter::{BatchId, CustomerKey, LogCursor, StreamId};
 
 use super::Index;
 use crate::{
@@ -27,7 +30,7 @@ fn landmarks(lost: Span) -> impl Iterator<Item = (BatchId, u64)> {
     [(lost.last(), lost.through.position)].into_iter().chain((lost.after.number == 0).then_some(first))
 }
 
-/// Whether `head` was written after the lost batch, and with no sign of it. Only the positions show that it came after.
+/// Whether the positions show that `head` was written after the lost batch, and it had no sign of that.
 fn follows_blindly(head: &Head, (lost, position): (BatchId, u64)) -> bool {
     head.position > position && head.had_no_sign_of(lost, position)
 }
@@ -41,15 +44,63 @@ impl Index {
 
     pub(super) fn follows_a_loss_blindly(&self, batch: BatchId) -> bool {
         self.spans_away()
-            .flat_map(landmarks)
-            .any(|lost| self.heads.get(&batch).is_some_and(|it| follows_blindly(&it.head, lost)))
+            .any(|lost| self.heads.get(&batch).is_some_and(|it| self.is_blind_to(&it.head, lost)))
+    }
+
+    fn is_blind_to(&self, head: &Head, lost: Span) -> bool {
+        landmarks(lost).any(|it| follows_blindly(head, it))
+            || self.noted_blind_to(lost).any(|it| it.contains(head.id))
+    }
+
+    fn noted_blind_to(&self, lost: Span) -> impl Iterator<Item = &BatchSet> {
+        self.losses
+            .blind
+            .iter()
+            .filter(move |((_, it), _)| lost.ids().contains(it))
+            .map(|(_, batches)| batches)
+    }
+
+    /// The notes still to write of the batches that were blind to a gap, although their positions do not show it. Each of
+    /// the `states` is a cursor of all that the log had at some time.
+    pub(crate) fn notes_of_blindness(&self, states: &[LogCursor]) -> Vec<Content> {
+        let mut notes = Vec::new();
+        for (lost, state) in self
+            .gaps()
+            .spans()
+            .filter(may_have_had_ids)
+            .flat_map(|it| states.iter().map(move |state| (it, state)))
+        {
+            let Some(mark) = state.mark(lost.stream) else { continue };
+            let last = BatchId { stream: lost.stream, number: mark.number };
+            if !lost.ids().contains(&last) {
+                continue;
+            }
+            let mut had = LogCursor::EMPTY;
+            state.marks().for_each(|(stream, mark)| self.add_with_all_seen(&mut had, stream, mark));
+            let streams = self.named.marks().map(|(stream, _)| stream).filter(|&it| !has_only_notes(it));
+            let later = streams.flat_map(|stream| {
+                let heads = self.heads_from(stream, had.mark(stream).map_or(0, |it| it.number) + 1);
+                heads.map(|it| &*it.head).take_while(|it| !it.seen.contains(last))
+            });
+            let blind = later.filter(|it| {
+                it.position > state.omitted()
+                    && it.had_no_sign_of(last, mark.position)
+                    && !self.is_blind_to(it, lost)
+            });
+            let batches = BatchSet::from_iter(blind.map(Head::span));
+            notes.extend((!batches.is_empty()).then_some(Content::Blind { batches, lost: last }));
+        }
+        notes
     }
 
     /// The heads that were written with no sign of these lost batches. Some may come twice.
     fn heads_blind_to(&self, lost: Span) -> impl Iterator<Item = &Head> {
+        let noted =
+            self.noted_blind_to(lost).flat_map(BatchSet::spans).flat_map(|it| self.heads.range(it.ids()));
         landmarks(lost)
             .filter(move |_| may_have_had_ids(&lost))
             .flat_map(|it| self.heads_following_blindly(it))
+            .chain(noted.map(|(_, it)| &*it.head))
     }
 
     /// The heads blind to one lost batch. A writer never forgets a batch, so each stream is read only until it has seen

@@ -168,7 +168,7 @@ impl Index {
         LogCursor::new(listed.into_iter().take(most), marks[NEWEST_STREAMS].1.position)
     }
 
-    fn add_with_all_seen(&self, seen: &mut LogCursor, stream: StreamId, mark: StreamMark) {
+    pub(super) fn add_with_all_seen(&self, seen: &mut LogCursor, stream: StreamId, mark: StreamMark) {
         // The latest first, so that a stream is seldom visited twice.
         let mut unvisited = BTreeMap::from([((mark.position, stream), mark)]);
         let is_new = |seen: &LogCursor, stream, mark| !seen.mark(stream).is_some_and(|it| it.covers(mark));

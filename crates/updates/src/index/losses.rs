@@ -43,6 +43,8 @@ pub(super) struct Losses {
     lacks_names: bool,
     /// The log's notes about losses, by position, batch and offset.
     notes: BTreeMap<(u64, BatchId, u32), (Note, BatchSet)>,
+    /// By the note's batch and the lost one, the batches that a note says were [blind](super::blind) to that.
+    pub blind: BTreeMap<(BatchId, BatchId), BatchSet>,
     pub written_off: BatchSet,
     pub put_back: BatchSet,
     /// How far each stream is known to have been in a gap at some time.
@@ -80,6 +82,9 @@ impl Losses {
             Content::Lapsed { batches } => (Note::Lapsed, batches),
             Content::Found { batches, by_journal: true, .. } => (Note::PutBack, batches),
             Content::Found { batches, .. } => (Note::TurnedUp, batches),
+            Content::Blind { batches, lost } => {
+                return self.blind.entry((head.id, *lost)).or_default().add(batches);
+            }
             Content::Erasure { erasure, .. } if !self.unstored.is_empty() => {
                 self.unstored.remove(&erasure.digest());
                 return;
@@ -285,6 +290,7 @@ impl Index {
         self.unlisted.retain(|&batch, _| !vanished.contains(batch));
         self.submissions.retain(|_, known| !vanished.contains(known.batch));
         self.losses.notes.retain(|&(_, batch, _), _| !vanished.contains(batch));
+        self.losses.blind.retain(|&(batch, _), _| !vanished.contains(batch));
         self.losses.count_notes();
     }
 }

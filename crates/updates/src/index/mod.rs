@@ -123,7 +123,7 @@ impl LoggedRow {
         self.undated_from.is_some() || self.is_estimated
     }
 
-    fn new(head: &Head, list: &RowList, row: &RowHead) -> Self {
+    pub(crate) fn new(head: &Head, list: &RowList, row: &RowHead) -> Self {
         let Receipt { id, body, position, likeness, .. } = list.receipt;
         let name = [&id.unwrap_or_default().0[..], &body.0, &position.to_be_bytes()].concat();
         Self {

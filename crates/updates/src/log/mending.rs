@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use anyhow::{Result, ensure};
-use charter::{CustomerKey, Digest};
+use charter::{CustomerKey, Digest, LogCursor};
 use futures::future::try_join_all;
 
 use super::{UpdateLog, Writer, joining::LOOSE_BATCHES};
@@ -32,23 +32,30 @@ impl UpdateLog {
             self.reader.index.write().stand_in_for_lost_names();
             self.follow(Depth::Thorough).await?;
         }
+        let mut states = self.earlier_states.lock().clone();
         let notes = {
             let index = self.index();
+            states
+                .retain(|it| index.has_named(it) && index.examined().covers(&LogCursor::new(it.marks(), 0)));
             let turned_up = index.turned_up();
             let customers = index.customers_in(&turned_up).chain(index.repaired_for(&turned_up));
             let customers = customers.chain(index.customers_blind_to(&turned_up));
             let mut notes = Content::found(&turned_up, false, customers.collect());
             notes.extend(index.ends_of_blindness());
+            notes.extend(index.notes_of_blindness(&states));
             let lapsing = Some(index.lapsing()).filter(|it| !it.is_empty());
             notes.extend(lapsing.map(|batches| Content::Lapsed { batches: batches.clone() }));
             let erasures = index.unstored_erasures().cloned();
             notes.extend(erasures.map(|erasure| Content::Erasure { receipt: None, erasure }));
             (!notes.is_empty() || !writer.owed.is_empty() || index.needs_an_empty_batch()).then_some(notes)
         };
-        match notes {
-            Some(notes) => self.note(writer, &notes).await.map(drop),
-            None => Ok(()),
+        if let Some(notes) = notes
+            && !self.note(writer, &notes).await?
+        {
+            return Ok(());
         }
+        self.earlier_states.lock().retain(|it| !states.contains(it));
+        Ok(())
     }
 
     /// Records the names of lost batches in the journal and the store, since whoever showed them may forget. The record
@@ -74,7 +81,7 @@ impl UpdateLog {
 
     pub(super) async fn recall_gaps(&self) -> Result<()> {
         for missed in shelf::missed(&*self.reader.store, self.own_key).await? {
-            self.show(&missed);
+            self.name(&missed);
             self.reader.index.write().note_once_lost(&missed);
         }
         Ok(())

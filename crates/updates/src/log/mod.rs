@@ -43,6 +43,9 @@ use crate::{
     surroundings::{PreparedPut, work},
 };
 
+/// Far more cursors than the bank's nodes show between two looks.
+const EARLIER_STATES: usize = 64;
+
 type Guard = dyn Fn() -> BoxFuture<'static, bool> + Send + Sync;
 
 #[derive(Clone)]
@@ -114,6 +117,8 @@ pub struct UpdateLog {
     /// index.
     shown: Mutex<LogCursor>,
     shown_more: Notify,
+    /// Those cursors one by one, until each has been held against the gaps. See [`Index::notes_of_blindness`].
+    earlier_states: Mutex<Vec<LogCursor>>,
     own_streams: Mutex<BTreeSet<StreamId>>,
     /// The uptime at which a look last found another process's batch.
     last_found: Mutex<Option<Duration>>,
@@ -196,6 +201,7 @@ impl UpdateLog {
             shown: journal.named(own_key).into(),
             own_key,
             shown_more: Notify::new(),
+            earlier_states: Mutex::default(),
             own_streams: Mutex::default(),
             last_found: Mutex::default(),
             last_appended: Mutex::default(),
@@ -219,8 +225,29 @@ impl UpdateLog {
         self.reader.index.read()
     }
 
-    /// Tells the log of batches that have been stored. Any that the next look does not find count as lost.
+    pub(crate) fn reader(&self) -> &Reader {
+        &self.reader
+    }
+
+    /// The position that the clock would give now.
+    pub(crate) fn position_by_the_clock(&self) -> u64 {
+        self.clock.unix_us().saturating_sub(crate::EPOCH_UNIX_US)
+    }
+
+    /// Tells the log how far it had come at some time. Any batch that the next look does not find counts as lost.
     pub fn show(&self, cursor: &LogCursor) {
+        self.name(cursor);
+        let mut earlier = self.earlier_states.lock();
+        if earlier.len() < EARLIER_STATES
+            && cursor.position() <= highest_shown(self.clock.unix_us())
+            && !earlier.contains(cursor)
+        {
+            earlier.push(cursor.clone());
+        }
+    }
+
+    /// Like [`Self::show`], for a cursor that may leave out what its batches had seen.
+    fn name(&self, cursor: &LogCursor) {
         if cursor.position() <= highest_shown(self.clock.unix_us()) {
             let is_news = self.told.fetch_max(cursor.position(), SeqCst) < cursor.position();
             let mut shown = self.shown.lock();

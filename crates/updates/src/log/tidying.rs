@@ -67,7 +67,7 @@ impl UpdateLog {
     /// Bounds the index and saves it, and thins the rows whose time has come. It does nothing during a gap.
     pub async fn tidy(&self, mut needs: Needs) -> Result<()> {
         let mut tidying = self.tidying.lock().await;
-        self.show(&needs.served);
+        self.name(&needs.served);
         self.check().await?;
         if needs.tables.is_empty() || !self.index().is_whole() {
             return Ok(());
@@ -110,7 +110,7 @@ impl UpdateLog {
         Ok(Occasion { uptime: self.clock.uptime(), active, expired_below, erasures: self.index().erasures() })
     }
 
-    fn index_bytes(&self) -> usize {
+    pub(crate) fn index_bytes(&self) -> usize {
         self.index().size() * size_of::<RowHead>()
     }
 

@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     rule::Contains,
-    tables::{self, SignedTables, Table, TableError},
+    tables::{self, Table, TableError},
 };
 
 /// For each customer who has a row, the number of the submission that it is from, or [`FIRST`].
@@ -115,9 +115,8 @@ impl World {
         let table = files.write(cells, stated, if number.is_multiple_of(5) { 0 } else { self.now });
 
         let log = self.read_log(party).unwrap().noting_in(files.notes[party].clone());
-        let last = Some(self.kept.last().unwrap().tables[party].shipped.contains.clone());
-        let found =
-            files.runtime.block_on(tables::find(&log, table, &SignedTables { last, same_bytes: None }));
+        let last = &self.kept.last().unwrap().tables[party].shipped.contains;
+        let found = files.runtime.block_on(tables::find(&log, table, Some(last)));
         match found {
             Ok(found) => Ok(Some((
                 found.contains,

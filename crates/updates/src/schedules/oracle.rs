@@ -229,7 +229,7 @@ impl Oracle {
                         .extend(self.batches_that(party, |it| batches.contains(it) && has_no_submission(it)));
                 }
                 Content::Found { .. } => self.count(Event::PutBack),
-                Content::Rows(_) => {}
+                Content::Rows(_) | Content::Blind { .. } => {}
             }
         }
     }

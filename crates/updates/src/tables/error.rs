@@ -20,10 +20,10 @@ pub enum TableError {
     NoSuchPosition { stated: u64, head: u64 },
     #[error(
         "its table was not exported again. Check the export and run it again, or else state `contains_updates = {had}`. \
-         The table has the very bytes with which a version was signed at that position, but states \
-         `contains_updates = {stated}`, which would discard rows that were updated since"
+         An earlier run read the very same bytes. They now state `contains_updates = {stated}`, which may discard rows, \
+         since {why}. If the export is right all the same, write its rows in another order"
     )]
-    NotExportedAgain { had: u64, stated: u64 },
+    NotExportedAgain { had: u64, stated: u64, why: String },
     #[error(
         "its table contains the updates up to position {position}, but its log no longer keeps those up to {dropped}, \
          which later tables had; export a table that has them, and state `contains_updates = {dropped}` or more"

@@ -28,7 +28,7 @@ const FETCHED_ROWS: usize = 1 << 16;
 #[derive(Clone)]
 pub struct MembersLog {
     store: Store,
-    member: Arc<str>,
+    pub(super) member: Arc<str>,
     key: Option<PublicKey>,
     floor: LogCursor,
     pub(crate) view: Arc<LogView>,
@@ -156,24 +156,23 @@ impl MembersLog {
         self.differing_from(table, blocking(move || log.pending(&left_out)).await).await
     }
 
-    /// The customers for whom the table lacks the latest update, of those that `claim` has and `had` has not.
-    pub(super) async fn differing_between(
+    /// The customers for whom the table lacks the latest update, of those that `claim` has.
+    pub(super) async fn differing_within(
         &self,
         table: &Arc<Table>,
-        had: &Contains,
         claim: &Contains,
     ) -> Result<Vec<CustomerKey>, TableError> {
-        let (log, had, claim) = (self.clone(), had.clone(), claim.clone());
+        let (log, claim) = (self.clone(), claim.clone());
         let claimed = blocking(move || {
             let outranked: HashSet<_> = log.pending(&claim).iter().map(|row| row.customer).collect();
-            let mut rows = log.pending(&had);
+            let mut rows = log.pending(&Contains::NOTHING);
             rows.retain(|row| !outranked.contains(&row.customer));
             rows
         });
         self.differing_from(table, claimed.await).await
     }
 
-    async fn differing_from(
+    pub(super) async fn differing_from(
         &self,
         table: &Arc<Table>,
         rows: Vec<LoggedRow>,
@@ -186,16 +185,28 @@ impl MembersLog {
 
     /// A column that a version with this preprocessing would read as null in an update that it must apply, because the
     /// update lacks it or has another kind of value in it. What the `served` version already reads as null there has
-    /// been accepted, and does not count again.
+    /// been accepted, and does not count again. It does so up to the position `accepted`, and withholds later updates.
     pub async fn unreadable_column(
         &self,
         table: &Contains,
         preprocessing: &Preprocessing,
         served: Option<Preprocessing>,
+        accepted: u64,
     ) -> Result<Option<String>> {
-        let state = (RowBinner::new(preprocessing.clone()), served.map(RowBinner::new), None);
         let (log, table) = (self.clone(), table.clone());
         let pending = blocking(move || log.pending(&table)).await;
+        let (earlier, later) = pending.into_iter().partition(|row| row.position <= accepted);
+        let earlier = self.first_unreadable(earlier, preprocessing, served).await?;
+        Ok(earlier.into_iter().chain(self.first_unreadable(later, preprocessing, None).await?).min())
+    }
+
+    async fn first_unreadable(
+        &self,
+        pending: Vec<LoggedRow>,
+        preprocessing: &Preprocessing,
+        served: Option<Preprocessing>,
+    ) -> Result<Option<String>> {
+        let state = (RowBinner::new(preprocessing.clone()), served.map(RowBinner::new), None);
         let found = self.fold_rows(pending, state, |(binner, served, first), rows| {
             let mut columns = binner.unreadable(rows);
             if let Some(served) = served.as_ref().filter(|_| !columns.is_empty()) {

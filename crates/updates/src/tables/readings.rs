@@ -1,7 +1,9 @@
 //! The tables that a member's runs have read, and what each contained.
 //!
-//! **A reading holds for the same bytes under the same description.** Under any other it is only a claim, which the run
-//! must confirm. A position that was ever in doubt is not even that.
+//! **A reading holds for the same bytes under the same description, and only for the columns that it compared.**
+//! Otherwise it is only a claim, which the run must confirm. A position that was ever in doubt is not even that.
+
+use std::collections::BTreeSet;
 
 use charter::{Digest, LogCursor};
 use cluster::{
@@ -33,36 +35,108 @@ pub struct Reading {
     /// The position was stated and drew a warning, or these same bytes have been given another position.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_in_doubt: bool,
+    /// Releases before 8.0.0 kept none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    basis: Option<Basis>,
     /// A digest of the rest. Releases before 6.0.0 kept none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     check: Option<Digest>,
 }
 
+/// What a reading rests on.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Basis {
+    /// The highest position that the owner's word alone can give these bytes: the lowest that was stated for them, or else
+    /// the log's when they were first read.
+    vouched: u64,
+    /// See [`data::Source::nameless_digest`].
+    bytes: Option<Digest>,
+    /// See [`data::Source::way_of_reading`].
+    way: Digest,
+    left_out: BTreeSet<String>,
+    /// The run halted, so the reading says nothing of what the bytes contain.
+    has_halted: bool,
+}
+
+impl Basis {
+    /// Whether this table is read in the same way, and with no column that was left out then.
+    fn covers(&self, table: &Table) -> bool {
+        let (way, left_out) = table.source.way_of_reading();
+        way == self.way && self.left_out.is_subset(left_out)
+    }
+}
+
 impl Reading {
-    /// `known` is the last reading of the same bytes.
-    pub fn of(table: &Table, found: &Found, known: Option<&Self>) -> Result<Self, TableError> {
-        let Contains { stated: position, compared } = found.contains.clone();
-        let disagrees = |known: &Self| known.is_in_doubt || known.contains().highest_position() != position;
-        let is_in_doubt = table.source.stated_position()?.is_some()
-            && (found.warning.is_some() || known.is_some_and(disagrees));
+    /// `found` is `None` if the run halts, `known` is the last reading of the same bytes, and `head` is the log's position.
+    pub fn of(
+        table: &Table,
+        found: Option<&Found>,
+        known: Option<&Self>,
+        head: u64,
+    ) -> Result<Self, TableError> {
+        let Contains { stated: position, compared } = found.map(|it| it.contains.clone()).unwrap_or_default();
+        let stated = table.source.stated_position()?.filter(|_| found.is_some());
+        let disagrees = |known: &Self| {
+            !known.has_halted() && (known.is_in_doubt || known.contains().highest_position() != position)
+        };
+        let has_warning = found.is_some_and(|it| it.warning.is_some());
+        let is_in_doubt = stated.is_some() && (has_warning || known.is_some_and(disagrees));
+        let vouched = known.map(Self::vouched).into_iter().chain(stated).min().unwrap_or(head);
+        let (way, left_out) = table.source.way_of_reading();
+        let basis = Some(Basis {
+            vouched,
+            bytes: table.source.nameless_digest(),
+            way,
+            left_out: left_out.clone(),
+            has_halted: found.is_none(),
+        });
         let description = Some(table.source.description_digest()?);
         let reading =
-            Self { digest: table.digest, position, compared, description, is_in_doubt, check: None };
+            Self { digest: table.digest, position, compared, description, is_in_doubt, basis, check: None };
         Ok(Self { check: Some(reading.due_check()), ..reading })
     }
 
     fn due_check(&self) -> Digest {
         let check = Digest::of_json(&(self.digest, self.position, &self.compared));
-        self.description.map_or(check, |description| Digest::of_json(&(check, description, self.is_in_doubt)))
+        let check = self
+            .description
+            .map_or(check, |description| Digest::of_json(&(check, description, self.is_in_doubt)));
+        self.basis.iter().map(Digest::of_json).fold(check, Digest::then)
+    }
+
+    /// Whether it is of this table's bytes, under whatever names.
+    pub fn has_bytes_of(&self, table: &Table) -> bool {
+        let bytes = self.basis.as_ref().and_then(|it| it.bytes);
+        self.digest == table.digest || bytes.is_some() && bytes == table.source.nameless_digest()
+    }
+
+    fn has_halted(&self) -> bool {
+        self.basis.as_ref().is_some_and(|it| it.has_halted)
+    }
+
+    fn vouched(&self) -> u64 {
+        self.basis.as_ref().map_or(self.contains().highest_position(), |it| it.vouched)
+    }
+
+    /// The highest position that this table, which has the same bytes, may state without being compared with the log.
+    pub fn believed_of(&self, table: &Table) -> u64 {
+        let is_read_alike = self.basis.as_ref().is_some_and(|it| it.covers(table));
+        self.vouched().max(if is_read_alike { self.contains().highest_position() } else { 0 })
     }
 
     /// What it says that the same bytes contain, if they state nothing.
     pub fn claim(&self) -> Option<Contains> {
-        (!self.is_in_doubt).then(|| self.contains())
+        (!self.is_in_doubt && !self.has_halted()).then(|| self.contains())
     }
 
-    pub fn holds_under(&self, description: Digest) -> bool {
-        self.description.is_none_or(|it| it == description)
+    /// Whether it holds for this table, which has the same bytes. It is `None` if the description is the same, and the
+    /// reading does not say which columns it left out.
+    pub fn holds_for(&self, table: &Table) -> Result<Option<bool>, TableError> {
+        Ok(match self.description {
+            None => Some(true),
+            Some(description) if description != table.source.description_digest()? => Some(false),
+            Some(_) => self.basis.as_ref().map(|it| it.covers(table)),
+        })
     }
 
     pub fn contains(&self) -> Contains {

@@ -2,7 +2,6 @@ mod descriptions;
 mod unchanged_bytes;
 
 use std::{
-    collections::HashMap,
     fs::{self, File},
     path::Path,
     time::{Duration, SystemTime},
@@ -32,8 +31,8 @@ struct Member {
     signed: Option<Contains>,
     /// How far the next export's date lies behind the present.
     age: Duration,
-    /// By their rows, what the tables contained with which a version was last signed.
-    signed_with: HashMap<String, Contains>,
+    /// A column that the charter bans.
+    banned: Option<&'static str>,
 }
 
 impl Member {
@@ -51,7 +50,7 @@ impl Member {
             floor: LogCursor::EMPTY,
             signed: None,
             age: Duration::ZERO,
-            signed_with: HashMap::new(),
+            banned: None,
         }
     }
 
@@ -85,12 +84,10 @@ impl Member {
         fs::write(&file, csv(rows)).unwrap();
         File::options().write(true).open(file).unwrap().set_modified(SystemTime::now() - self.age).unwrap();
         fs::write(&description, format!("source = 'table.csv'\n{line}")).unwrap();
-        let source = Source::at(&description).unwrap();
+        let source = Source::at(&description).unwrap().without(|it| Some(it) == self.banned);
         let (digest, preprocessing) = (source.digest().unwrap(), self.binner.preprocessing.clone());
         let table = Table { source, digest, preprocessing, is_label_holder: self.is_bank };
-        let signed =
-            SignedTables { last: self.signed.clone(), same_bytes: self.signed_with.get(rows).cloned() };
-        find(&self.log().await, table.into(), &signed).await
+        find(&self.log().await, table.into(), self.signed.as_ref()).await
     }
 
     async fn export(&self, rows: &str) -> Result<Contains, TableError> {
@@ -230,7 +227,7 @@ async fn a_stated_position_counts_only_if_the_log_has_given_it_out() {
     member.signed = Some(Contains::up_to(first));
     assert!(member.state("1,10", first).await.unwrap().warning.unwrap().contains("still states"));
     member.state("1,11", last).await.unwrap();
-    assert!(member.state("1,10", last).await.unwrap().warning.unwrap().contains("put back"));
+    assert!(matches!(member.state("1,10", last).await, Err(TableError::NotExportedAgain { .. })));
 }
 
 #[tokio::test]
@@ -384,7 +381,7 @@ async fn a_table_whose_position_is_inside_a_loss_outranks_only_the_files_that_we
             (found, None) => assert!(matches!(found, Err(TableError::WithinARepair { .. })), "{found:?}"),
         }
         for stated in [0, lost[1]] {
-            let found = member.state("1,8", stated).await.unwrap();
+            let found = member.state(&format!("1,8 2,{stated}"), stated).await.unwrap();
             assert_eq!(member.is_outranked(&found.contains).await, stated == 0);
         }
     }
@@ -442,4 +439,16 @@ async fn a_table_that_is_read_again_gets_a_list_that_outranks_a_failed_put() {
         member.store.list("tables").await.unwrap()
     };
     assert_ne!(lists().await, lists().await);
+}
+
+#[tokio::test]
+async fn a_column_that_an_update_lacks_is_accepted_only_as_far_as_the_served_version_reads_it_as_null() {
+    let mut member = Member::new();
+    let position = append(&member.embedder("disk").await, member.rows("1,7")).await;
+    member.train_on((1..=9).map(|it| format!("{it},{it},{it}")));
+    let (log, wider) = (member.log().await, &member.binner.preprocessing);
+    for (accepted, due) in [(position, None), (position - 1, Some("days"))] {
+        let found = log.unreadable_column(&Contains::NOTHING, wider, Some(wider.clone()), accepted).await;
+        assert_eq!(found.unwrap().as_deref(), due);
+    }
 }

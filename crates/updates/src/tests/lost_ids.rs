@@ -148,3 +148,39 @@ async fn rows_that_were_withheld_for_a_loss_are_served_afresh_once_however_it_co
         assert_eq!(cursor(&member.embedder().await), settled, "it keeps writing notes");
     }
 }
+
+#[tokio::test]
+async fn a_retry_that_a_slow_clock_has_numbered_below_the_loss_is_withheld_too() {
+    for comes_back in [false, true] {
+        let (member, journal) = (Member::default(), Arc::default());
+        let earlier = send(&member.embedder().await, rows("cy,1")).await;
+        let backup = member.backup();
+        *member.clock.unix_us.lock() = EPOCH_UNIX_US + 1_000_000;
+        let away = member.on(&journal).await;
+        send(&away, rows("ann,1")).await;
+        let latest = send(&away, rows("ann,2")).await;
+        member.restore(&backup);
+        *member.clock.unix_us.lock() = EPOCH_UNIX_US + 1000;
+        let log = member.embedder().await;
+        send(&log, rows("ann,1").made_after(0)).await;
+        let new = send(&log, rows("bob,1")).await;
+        assert!(new < latest);
+
+        let before = cursor(&log);
+        log.show(&cursor(&away));
+        log.look().await.unwrap();
+        log.write_off(Loss { first: 0, last: u64::MAX }, false).await.unwrap();
+        assert_eq!(served_afresh(&log, &before), HashSet::from([key("ann"), key("bob")]));
+        let written_off = cursor(&log);
+        if comes_back {
+            member.on(&journal).await;
+        }
+        for log in [&log, &member.embedder().await] {
+            let due = if comes_back { [Some(latest), Some(new)] } else { [None; 2] };
+            assert_eq!([served(log, "ann").await, served(log, "bob").await], due);
+            assert_eq!(served(log, "cy").await, Some(earlier));
+            assert_eq!(served_afresh(log, &written_off).contains(&key("bob")), comes_back);
+            assert_eq!(log.index().customers_with_parted_rows().contains(&key("bob")), !comes_back);
+        }
+    }
+}

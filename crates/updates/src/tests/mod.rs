@@ -11,6 +11,8 @@ mod journals;
 mod late_journals;
 mod lost_ids;
 mod parted;
+mod placing;
+mod repair_schedules;
 mod repairs;
 mod restores;
 mod settling;

@@ -3,7 +3,7 @@
 use super::*;
 
 /// These are served, and then lost. Returns the journal that has them, and an embedder that knows of the loss.
-async fn lose(member: &Member, submissions: Vec<Submission>) -> (Arc<PretendDisk>, UpdateLog) {
+pub(super) async fn lose(member: &Member, submissions: Vec<Submission>) -> (Arc<PretendDisk>, UpdateLog) {
     let disk = Arc::default();
     let away = member.on(&disk).await;
     for submission in submissions {

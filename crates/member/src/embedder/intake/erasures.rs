@@ -1,6 +1,6 @@
 //! `POST /v1/erasures`: the bank signs an erasure, which says where it falls in each member's log.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::http::StatusCode;
 use bundle::entries::Shelf;
@@ -11,14 +11,14 @@ use data::IdRewriter;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
-use updates::Submission;
+use updates::{Submission, repair::LostErasure};
 
 use super::{
     Intake,
-    repairs::{FirstAt, ToErase},
-    request::{Posted, Refusal, malformed},
+    repairs::refusal_of_repair,
+    request::{Posted, Refusal, conflict, malformed, unavailable},
 };
-use crate::timers;
+use crate::{embedder::Home, timers};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -30,6 +30,7 @@ struct Erasures {
 ///
 /// The table's `id_form` says what the bank's ID means now. A kept version may be from before that form, and an erasure
 /// must hold there too, so the ID is also erased as it was written.
+#[derive(Clone)]
 struct Named {
     written: CustomerId,
     rewritten: Option<CustomerKey>,
@@ -72,40 +73,33 @@ impl Intake {
         };
         // A repaired erasure was first made long ago, so it ends no member's row. Those served since may be later.
         bounds.values_mut().for_each(|it| it.ends = 0);
-        let (ToErase { standing, returned }, made_by) = match posted.first_at {
-            Some(FirstAt::Position(position)) => (self.date_erasures(position, keys).await?, position),
-            None | Some(FirstAt::Newer) => (self.left_to_erase(after, keys).await?, after),
-            Some(_) => return Err(malformed("an erasure's first-at must be a position or `newer`")),
+        self.home.log.look().await.map_err(unavailable)?;
+        let lost = self.home.log.lost_erasure(self.home.node.identity.name(), after, posted.first_at);
+        let lost = lost.map_err(refusal_of_repair)?;
+        let (home, listed) = (self.home.clone(), ids.clone());
+        let (lost, (due, dated)) =
+            blocking(move || sort_out(&home, &lost, &listed).map(|it| (lost, it))).await?;
+        self.home.log.store_erasures(dated).await.map_err(unavailable)?;
+        let rows = ids.iter().filter(|it| it.keys().any(|key| due.contains(&key))).count();
+        let erasure = self.erasure([posted.id, digest], due.into_iter().collect(), bounds, Some(&lost));
+        let position = match rows {
+            0 => self.home.log.index().cursor().position(),
+            _ => self.commit(posted, erasure, tenure).await?,
         };
-        let left: HashSet<_> = standing.iter().chain(&returned).collect();
-        let rows = ids.iter().filter(|it| it.keys().any(|key| left.contains(&key))).count();
-        let mut position = self.home.log.index().cursor().position();
-        for (id, keys, made_by) in
-            [(Digest::of(&posted.id.0), returned, Some(made_by)), (posted.id, standing, None)]
-        {
-            if !keys.is_empty() {
-                position = self
-                    .commit(posted, self.erasure([id, digest], keys, bounds.clone(), made_by), tenure)
-                    .await?;
-            }
-        }
         Ok(json!({ "rows": rows, "position": position, "unknown": self.unknown(ids).await }))
     }
 
-    /// Makes the submission of an erasure. A row of the bank's adds a customer again only if it knew of the erasure,
-    /// whatever its position. The exception is a row above `made_by`: where a lost erasure was first made, or else the
-    /// end of its loss.
+    /// Makes the submission of an erasure, which may repair a `lost` one.
     fn erasure(
         &self,
-        [id, body]: [Digest; 2],
+        id_and_body: [Digest; 2],
         customers: Vec<CustomerKey>,
         members: BTreeMap<String, ErasureBounds>,
-        made_by: Option<u64>,
+        lost: Option<&LostErasure>,
     ) -> Submission {
         let home = self.home.clone();
-        Submission::of_erasures(id, body, customers, move |name, customers, position, origin| {
+        Submission::erasing(id_and_body, customers, lost, move |name, customers, own, origin| {
             let mut bounds = members.clone();
-            let own = ErasureBounds { ends: made_by.unwrap_or(position), after: made_by };
             bounds.insert(home.node.identity.name().into(), own);
             Erasure::sign_at(Some(origin), name, customers, bounds, &home.secret)
         })
@@ -160,6 +154,30 @@ impl Intake {
         })
         .await
     }
+}
+
+/// Those of the listed customers who must be erased again, and the records that the lost erasure dates. This blocks.
+fn sort_out(
+    home: &Home,
+    lost: &LostErasure,
+    listed: &[Named],
+) -> Result<(BTreeSet<CustomerKey>, Vec<Erasure>), Refusal> {
+    let mut dated = BTreeMap::new();
+    let keys = listed.iter().flat_map(|id| id.keys().map(|key| (id.written, key)));
+    let due = home.with_index(keys, |index, (id, key)| {
+        lost.dated(index, &key, &mut dated);
+        let in_doubt = |position| {
+            conflict(format!(
+                "the log has a row for customer {id} at position {position}, which may be from before their erasure, or \
+                 have added them again. Give the position of each erasure, with `--erased-at` or the header `First-At`. \
+                 If you no longer know it, leave this customer out, erase them with `tribunal erase`, and add them \
+                 again if they have returned"
+            ))
+        };
+        lost.is_due(index, &key).map(|is_due| is_due.then_some(key)).map_err(in_doubt).transpose()
+    });
+    let due = due.collect::<Result<_, _>>()?;
+    Ok((due, dated.into_values().map(|it| it.signed_again(&home.secret)).collect()))
 }
 
 fn parse(body: &[u8], form: &IdRewriter) -> Result<Vec<Named>, Refusal> {

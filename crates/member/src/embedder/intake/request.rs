@@ -114,9 +114,10 @@ impl Intake {
         let headers = FORWARDED_HEADERS.iter().filter_map(header).collect();
         let head = Piece { path, headers, random_id: wire::bytes(random_id), body: Bytes::new() };
         let made_after = position_in(&request, "made-after")?.unwrap_or(0);
-        let repair_after = position_in(&request, "repair-after")?;
-        let first_at =
-            request.headers().get("first-at").map(|it| FirstAt::read(it, repair_after)).transpose()?;
+        let (repair_after, first_at) = super::repairs::read_headers(
+            position_in(&request, "repair-after")?,
+            request.headers().get("first-at"),
+        )?;
         let (body, _room) = self.buffers.read(request, note_read).await?;
         let made_after = (named.is_some() && repair_after.is_none()).then_some(made_after);
         Ok(Posted {

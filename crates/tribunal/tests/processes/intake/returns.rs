@@ -2,6 +2,7 @@
 
 mod lives;
 mod repairs;
+mod unnoticed_losses;
 
 use lab::campaign::disk::{self, Damage};
 use local::{Change, Lifetime};

@@ -25,7 +25,7 @@ async fn a_position_that_has_been_taken_back_is_not_believed() {
     member.export("1,1 2,2").await.unwrap();
     let last = append(&member.embedder("disk").await, member.rows("1,7")).await;
     member.state("1,7 2,2", last).await.unwrap();
-    assert!(member.state("1,1 2,2", last).await.unwrap().warning.is_some());
+    assert!(matches!(member.state("1,1 2,2", last).await, Err(TableError::NotExportedAgain { .. })));
     assert_ne!(member.position("1,1 2,2").await, Some(last), "the update is discarded");
 }
 
@@ -84,12 +84,11 @@ async fn a_position_does_not_outlive_its_line_if_a_row_or_a_warning_speaks_again
 async fn once_the_updates_are_gone_only_a_position_that_was_never_in_doubt_survives_an_edit() {
     for is_lost in [false, true] {
         let mut member = Member::new();
-        member.export("1,1").await.unwrap();
         let log = member.embedder("disk").await;
         let last = append(&log, member.rows("1,7")).await;
         let proved = member.export("1,7").await.unwrap();
-        for rows in ["1,7 2,2", "1,1", "1,1"] {
-            member.state(rows, last).await.unwrap();
+        for (rows, stated) in [("1,7 2,2", last), ("1,1", last), ("1,1", 0)] {
+            member.state(rows, stated).await.unwrap();
         }
         if is_lost {
             member.floor = log.index().cursor().clone();

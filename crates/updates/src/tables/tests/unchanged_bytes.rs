@@ -7,8 +7,11 @@ impl Member {
     async fn sign(&mut self, rows: &str, line: &str) {
         let found = self.export_with(rows, line).await.unwrap();
         assert_eq!(found.warning, None);
-        self.signed = Some(found.contains.clone());
-        self.signed_with.insert(rows.into(), found.contains);
+        self.signed = Some(found.contains);
+    }
+
+    async fn sign_again(&self, rows: &str, position: u64) {
+        assert_eq!(self.state(rows, position).await.unwrap().warning, None);
     }
 
     async fn is_not_exported_again(&self, rows: &str, position: u64) -> bool {
@@ -66,11 +69,113 @@ async fn a_signed_table_that_is_put_back_halts_even_once_the_rows_that_it_lacks_
     assert!(member.is_not_exported_again("1,1", later).await);
 }
 
-/// The earlier run may have read the new table before its position was written, so this is no proof of a failed export.
 #[tokio::test]
-async fn a_table_that_no_version_was_signed_with_only_draws_a_warning() {
+async fn a_table_that_lacks_a_later_row_halts_although_no_version_was_signed_with_it() {
     let member = Member::new();
     member.state("1,1", 0).await.unwrap();
     let last = append(&member.embedder("disk").await, member.rows("1,7")).await;
-    assert!(member.state("1,1", last).await.unwrap().warning.unwrap().contains("not exported again"));
+    assert!(member.is_not_exported_again("1,1", last).await);
+}
+
+#[tokio::test]
+async fn a_table_that_halted_its_own_run_may_state_only_the_updates_that_had_come_by_then() {
+    let member = Member::new();
+    let log = member.embedder("disk").await;
+    let monday = append(&log, member.rows("1,7")).await;
+    assert_eq!(member.position("1,8 2,2").await, None);
+    let tuesday = append(&log, member.rows("2,7")).await;
+    assert!(member.is_not_exported_again("1,8 2,2", tuesday).await);
+    member.sign_again("1,8 2,2", monday).await;
+    assert_eq!(member.position("1,8 2,2").await, None, "no row shows that it has Monday's");
+}
+
+#[tokio::test]
+async fn an_unchanged_table_halts_if_it_has_a_row_that_was_replaced_or_withdrawn_before_an_erasure() {
+    let withdrawal = r#"{"customer_id":2,"__deleted":true}"#;
+    for (change, customer, halts) in [
+        (withdrawal.into(), "2", true),
+        (csv("2,8"), "2", true),
+        (csv("2,2"), "2", false),
+        (csv("3,8"), "3", false),
+    ] {
+        let mut member = Member::new();
+        member.sign("1,1 2,2", "contains_updates = 0").await;
+        let log = member.embedder("disk").await;
+        let last = append(&log, member.submission(Digest::default(), change.clone())).await;
+        append(&log, erasure(customer)).await;
+        assert_eq!(member.is_not_exported_again("1,1 2,2", last).await, halts, "{change}");
+    }
+}
+
+#[tokio::test]
+async fn a_table_may_return_to_earlier_bytes_once_the_log_has_dropped_the_rows_in_between() {
+    let mut member = Member::new();
+    member.sign("1,1 2,2", "contains_updates = 0").await;
+    let log = member.embedder("disk").await;
+    let flagged = append(&log, member.rows("1,7 2,7")).await;
+    member.sign_again("1,7 2,7", flagged).await;
+    will_drop(&member.store, &[Contains::up_to(flagged)]).await.unwrap();
+    let half = append(&log, member.rows("1,1")).await;
+    assert!(member.is_not_exported_again("1,1 2,2", half).await);
+    member.sign_again("1,1 2,2", append(&log, member.rows("2,2")).await).await;
+}
+
+#[tokio::test]
+async fn a_members_unchanged_table_cannot_make_up_for_lost_rows_but_the_bank_may_have_lost_only_erasures() {
+    for (is_bank, is_written_off) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut member = Member { is_bank, ..Member::new() };
+        member.sign("1,1", "contains_updates = 0").await;
+        let ([lost], log) = member.lose(["1,7"]).await;
+        if is_written_off {
+            log.write_off(crate::Loss { first: 0, last: lost }, true).await.unwrap();
+        }
+        match is_bank {
+            true => assert!(member.state("1,1", lost).await.unwrap().warning.unwrap().contains("has lost")),
+            false => assert!(member.is_not_exported_again("1,1", lost).await),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_reading_holds_only_for_the_columns_that_it_compared() {
+    let stale = "1,1,1 2,2,2";
+    for (is_stated, is_banned) in [(false, true), (true, true), (true, false)] {
+        let mut member = Member { banned: is_banned.then_some("days"), ..Member::new() };
+        let hide = if is_banned { "" } else { "ignore = ['days']" };
+        if is_stated {
+            member.sign(stale, &format!("contains_updates = 0\n{hide}")).await;
+        }
+        let last = append(&member.embedder("disk").await, member.rows("1,1,9")).await;
+        let line = if is_stated { format!("contains_updates = {last}") } else { String::new() };
+        member.sign(stale, &format!("{line}\n{hide}")).await;
+        member.banned = None;
+        let found = member.export_with(stale, &line).await;
+        let halts = matches!(found, Err(TableError::InDoubt { .. } | TableError::NotExportedAgain { .. }));
+        assert!(halts, "stated: {is_stated}, banned: {is_banned}: {found:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_folder_whose_file_has_only_been_renamed_has_not_been_exported_again() {
+    let member = Member::new();
+    let [folder, description] = ["export", "export.toml"].map(|it| member.folder.path().join(it));
+    let export = async |name: &str, rows: &str, stated: u64| {
+        fs::remove_dir_all(&folder).ok();
+        fs::create_dir(&folder).and_then(|()| fs::write(folder.join(name), csv(rows))).unwrap();
+        fs::write(&description, format!("source = 'export'\ncontains_updates = {stated}")).unwrap();
+        let source = Source::at(&description).unwrap();
+        let (digest, preprocessing) = (source.digest().unwrap(), member.binner.preprocessing.clone());
+        find(
+            &member.log().await,
+            Table { source, digest, preprocessing, is_label_holder: false }.into(),
+            None,
+        )
+        .await
+    };
+    export("monday.csv", "1,1", 0).await.unwrap();
+    let log = member.embedder("disk").await;
+    export("tuesday.csv", "1,1", append(&log, member.rows("1,1")).await).await.unwrap();
+    let last = append(&log, member.rows("1,7")).await;
+    assert!(matches!(export("wednesday.csv", "1,1", last).await, Err(TableError::NotExportedAgain { .. })));
+    export("wednesday.csv", "1,7", last).await.unwrap();
 }

@@ -645,7 +645,9 @@ async fn a_repair_that_repeats_a_returned_customers_row_leaves_them_known() {
     let older = consortium.lend("bank", &[(repeated, risky)]);
     let newer = consortium.lend("bank", &[(repeated, safe), (changed, risky)]);
     let repair = ["repair", "lost-updates", "--member", "bank", text(&older), text(&newer)];
-    let repaired = consortium.command(&repair).await;
+    assert_fails_naming(consortium.command(&repair).await, &[changed.as_str(), "`newer`"]);
+    assert!(!consortium.is_unknown(changed).await);
+    let repaired = consortium.command(&[&repair[..], &["--first-at=newer"; 2]].concat()).await;
     let said = String::from_utf8_lossy(&repaired.stderr).into_owned();
     success(repaired);
     consortium.update_with("bank", safe, safe).await;

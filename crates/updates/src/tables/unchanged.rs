@@ -1,0 +1,114 @@
+//! The check of a position that is stated for bytes which a run has read before.
+//!
+//! **Such bytes pass under a higher position only if they match each customer's latest update among those newly
+//! claimed.** An export that fails leaves the last file, and its script may still write tonight's position. It does not
+//! matter what the files are called now, how the earlier run ended, nor whether the log has since dropped the update, or an erasure has ended it. An
+//! update that can no longer be compared does not match.
+
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
+
+use charter::CustomerKey;
+use cluster::blocking;
+
+use super::{MembersLog, Table, TableError, dropped};
+use crate::{
+    LoggedRow, Loss,
+    rule::{Contains, History, Verdict},
+};
+
+/// Each customer's latest update, among those that are newly claimed.
+#[derive(Default)]
+struct Claimed {
+    rows: Vec<LoggedRow>,
+    /// The customers whose row an erasure has ended. A table with no row for them brings nothing back.
+    ended: HashSet<CustomerKey>,
+}
+
+impl MembersLog {
+    /// Fails unless the table, which is believed to contain the updates up to `had`, matches the rest up to `stated`. It
+    /// may give a warning.
+    pub(super) async fn require_borne_out(
+        &self,
+        table: &Arc<Table>,
+        had: u64,
+        stated: u64,
+    ) -> Result<Option<String>, TableError> {
+        if stated <= had {
+            return Ok(None);
+        }
+        let halt = |why: String| Err(TableError::NotExportedAgain { had, stated, why });
+        let is_claimed = |it: &Loss| it.last > had && it.first <= stated;
+        let lost = {
+            let index = self.view.index();
+            // A repair from files has made up for its loss, or given that up.
+            let left_to_a_table = index.write_offs().into_iter().filter(|it| it.in_table).map(|it| it.loss);
+            left_to_a_table.chain(index.gap()).find(is_claimed)
+        };
+        let lost =
+            lost.map(|Loss { first, last }| format!("its store has lost the updates from {first} to {last}"));
+        // The bank may have lost only erasures, which need not change its table.
+        if let Some(lost) = lost.clone().filter(|_| !table.is_label_holder) {
+            return halt(lost);
+        }
+
+        let mut latest = HashMap::<CustomerKey, LoggedRow>::new();
+        let note = |row: LoggedRow| {
+            let last = latest.entry(row.customer).or_insert(row);
+            *last = std::cmp::max_by_key(*last, row, |it| (it.position, it.batch));
+        };
+        let thinned = self.view.reader().visit_rows(had, |_| true, note).await?;
+        if let Some(dropped) = dropped::lacked_by(self.store(), &Contains::up_to(had)).await?
+            && (thinned.positions().is_some_and(|it| is_claimed(&it)) || !self.has_given_out(dropped))
+        {
+            return halt(format!("its log no longer keeps all the updates up to {dropped}"));
+        }
+        let (log, is_banks) = (self.clone(), table.is_label_holder);
+        let Claimed { rows, ended } = blocking(move || log.claimed(latest, had, stated, is_banks)).await;
+        let (unreadable, rows): (Vec<_>, Vec<_>) = rows.into_iter().partition(|row| row.is_thinned);
+        let differing = self.differing_from(table, rows).await?;
+        let (doubted, differing): (HashSet<_>, HashSet<_>) =
+            unreadable.iter().map(|row| row.customer).chain(differing).partition(|it| ended.contains(it));
+        let table = table.clone();
+        match differing.len() + blocking(move || table.source.ids_of(&doubted)).await?.len() {
+            0 => Ok(lost.map(|lost| {
+                format!(
+                    "its table has not changed, but states `contains_updates = {stated}`, and {lost}; export it again \
+                     unless those were all erasures"
+                )
+            })),
+            rows => halt(format!("it does not match {rows} of the rows that were updated since")),
+        }
+    }
+
+    /// `stored` has each customer's last row in the store above `had`. This blocks.
+    fn claimed(
+        &self,
+        stored: HashMap<CustomerKey, LoggedRow>,
+        had: u64,
+        stated: u64,
+        is_banks: bool,
+    ) -> Claimed {
+        let (index, mut claimed) = (self.view.index(), Claimed::default());
+        let (had, claim) = (Contains::up_to(had), Contains::up_to(stated));
+        for (customer, last) in stored {
+            let mut rows = index.history(&customer);
+            // The index may have let go of the row, or of its cells.
+            match rows.iter_mut().find(|it| (it.batch, it.row) == (last.batch, last.row)) {
+                Some(listed) => listed.is_thinned = last.is_thinned,
+                None => rows.push(last),
+            }
+            let history = History::new(&customer, &rows, &*index, index.register(), &self.member);
+            let Some(row) = history.winner(&claim) else { continue };
+            let is_ended = history.judge(row) == Verdict::Ended;
+            // The bank's table speaks for an erased customer only once it contains their return, which is a later row.
+            if history.is_in(&claim, row) && !history.is_in(&had, row) && !(is_ended && is_banks) {
+                claimed.rows.push(*row);
+                claimed.ended.extend(is_ended.then_some(customer));
+            }
+        }
+        claimed
+    }
+}
