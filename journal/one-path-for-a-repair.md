@@ -26,6 +26,8 @@
 | Let `newer` outrank a row that was put back above the gap | The rule would have to rank stored rows differently, and old logs would change their answers. The repair fails instead. |
 | Give every repaired erasure the loss's end for its position, which has no race | A late journal's row from beyond the noticed loss would then bring the customer back. |
 
-## A wrong guess
+## Wrong guesses
+
+We thought that a repair with no gap needed no end. The schedules showed its `newer` rows keeping out a later repair's true positions, so it now ends with a note like any other.
 
 We took every row above a gap for later than all that the operator lists. The schedules found a gap that stayed open through a backup and a second, unnoticed loss. `newer` then lies below rows that are older than its file. The repair now refuses if a listed position shows that. If none does, the log cannot tell it from a sound repair, so mend one loss before the next backup.

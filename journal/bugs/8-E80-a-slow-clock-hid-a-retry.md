@@ -8,7 +8,7 @@ Known from [7.0.0](7-E80-a-retry-with-no-word-of-the-loss.md), whose changelog s
 
 **Test.** `a_retry_that_a_slow_clock_has_numbered_below_the_loss_is_withheld_too`. It was not tried on real processes.
 
-**Cost.** A new kind of note, which 7.0.0 cannot read. With no gap, each look only discards the cursors that it was shown.
+**Cost.** A new kind of note, which 7.0.0 cannot read. A batch whose put was still under way when a later one was stored and lost looks just the same, so its rows are now withheld too. The schedules' oracle had to allow that. With no gap, each look only discards the cursors that it was shown.
 
 **What no fix can do.** Until some node names the loss, the embedder holds just what it would if the lost submission had never been sent, and must take the retry as it would a new one. If the nodes that knew are all gone, that lasts. A retry with a slow clock also still counts if it is stored after that cursor has been held against the log, by a peer that is never shown it.
 

@@ -187,6 +187,17 @@ impl Index {
         BatchSet::from_iter(put_back.chain([&self.losses.unnoted])).positions()
     }
 
+    /// Whether this batch was written since a repair last ended.
+    pub(crate) fn follows_the_last_repair(&self, batch: BatchId) -> bool {
+        let ended = self.losses.notes.iter().rfind(|(_, (note, _))| matches!(note, Note::WrittenOff { .. }));
+        self.heads.get(&batch).is_some_and(|it| ended.is_none_or(|(&(at, ..), _)| it.head.position > at))
+    }
+
+    /// Whether a repair has stored rows, and has not ended.
+    pub(crate) fn has_an_open_repair(&self) -> bool {
+        self.repairs.values().flatten().any(|&batch| self.follows_the_last_repair(batch))
+    }
+
     /// The lowest position that the store has ever lacked, whether or not that came back. It is `None` if there is no gap.
     pub(crate) fn first_ever_lost(&self) -> Option<u64> {
         let noted = self.losses.notes.values().filter(|(note, _)| *note != Note::Lapsed).map(|(_, it)| it);

@@ -466,7 +466,8 @@ impl UpdateLog {
         let is_within = |lost: Loss| loss.contains(lost.first) && loss.contains(lost.last);
         let batches =
             BatchSet::from_iter(self.index().gaps().spans().filter(|span| is_within(span.positions())));
-        if !batches.is_empty() || self.index().recovered().is_some() {
+        let has_begun = |index: &Index| index.recovered().is_some() || index.has_an_open_repair();
+        if !batches.is_empty() || has_begun(&self.index()) {
             self.commit(&mut writer, vec![Content::WrittenOff { batches, in_table }]).await?;
         }
         drop(writer);

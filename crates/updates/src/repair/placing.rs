@@ -296,13 +296,17 @@ impl Line {
         let rows = index.history(&id.key());
         let history = History::new(&id.key(), &rows, index, index.register(), member);
         let latest = history.winner(&Contains::NOTHING).copied();
+        // Repairs that meet no gap may all choose the same positions.
+        let has_a_place = |row: &LoggedRow| {
+            place.reach.gap.is_some() || !row.is_guessed() || index.follows_the_last_repair(row.batch)
+        };
         Self {
             id,
             print,
             holder: rows
                 .iter()
                 .copied()
-                .find(|it| place.reach.is_kept_out_by(it, place.position, place.first_at)),
+                .find(|it| has_a_place(it) && place.reach.is_kept_out_by(it, place.position, place.first_at)),
             latest,
             is_good: latest.is_some_and(|row| history.judge(&row) == Verdict::Good),
             was_put_back: latest.is_some_and(|row| index.was_put_back(row.batch)),
@@ -340,7 +344,10 @@ impl Place {
 
     fn rival(self, kept: &Kept, line: &Line) -> Option<Rival> {
         let (reach, row) = (self.reach, line.latest.map(|it| it.position));
-        let is_above = |at: u64| at > self.position && !reach.is_followed_by(at);
+        let is_above = |at: u64| match reach.gap {
+            Some(_) => at > self.position && !reach.is_followed_by(at),
+            None => at >= self.position,
+        };
         let is_in_the_way = |at: u64| match (self.first_at, reach.gap) {
             // Nothing shows which rows are from before the backup, and the file would go below those too.
             (Some(FirstAt::Older), None) => !line.was_put_back,
@@ -380,11 +387,13 @@ impl Index {
     ) -> Option<Digest> {
         let rows = self.history(customer);
         let Some(gap) = self.gap() else {
-            // Nothing tells one repair with no gap from the last, whose row may have kept this one out even if it has
-            // since been replaced.
+            // A row of an earlier attempt keeps this one out even if it has since been replaced.
             let top = Reach::of(self, 0).top();
-            let holder =
-                rows.iter().rfind(|it| it.is_guessed() && (position.min(top)..=top).contains(&it.position));
+            let holder = rows.iter().rfind(|it| {
+                it.is_guessed()
+                    && self.follows_the_last_repair(it.batch)
+                    && (position.min(top)..=top).contains(&it.position)
+            });
             let is_settled = position > top && rows.iter().any(|it| it.position >= position);
             return holder.map(|it| it.body).filter(|&it| it != body && !is_settled);
         };

@@ -242,13 +242,20 @@ impl Check<'_> {
         )
     }
 
-    /// Whether the row was numbered with no sign of a lost batch of submissions that the answer still lacks.
+    /// Whether the row was numbered with no sign of a lost batch of submissions that the answer still lacks. If that
+    /// batch had not seen the row's either, nothing tells a late put from a retry under a slow clock.
     fn may_be_a_retry(&self, row: &Sent) -> bool {
         let batches = &self.world.oracle.batches[self.party];
         let is_away = |batch: &BatchId| {
             batches[batch].is_stored && !has_only_notes(batch.stream) && !self.is_back(*batch)
         };
-        row.copies.iter().any(|copy| batches[copy].blind_to.iter().any(is_away))
+        let overlapped = |copy: &BatchId| {
+            let (own, position) = (*copy, batches[copy].head.position);
+            let later =
+                batches.iter().filter(move |(_, it)| it.head.position > position && !it.seen.contains(&own));
+            later.map(|(batch, _)| batch)
+        };
+        row.copies.iter().any(|copy| batches[copy].blind_to.iter().chain(overlapped(copy)).any(is_away))
     }
 
     /// The answers catch up with a return only through a note, so this goes by the end of the schedule.
