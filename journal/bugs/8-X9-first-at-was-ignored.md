@@ -8,4 +8,4 @@
 
 **Tests.** `a_file_with_a_position_or_the_word_newer_outranks_what_a_journal_has_put_back`, and `tests::repair_schedules` in `updates`.
 
-**Cost.** With no gap to bound it, a position is taken if it is at least an eighth of the clock's. That refuses a revision and a missing digit, and no other mistake.
+**Cost.** An unnoticed loss may lie anywhere, so a position is taken if it is at least an eighth of the clock's. That refuses a revision and a missing digit, and no other mistake.

@@ -114,9 +114,10 @@ impl Index {
     /// digit missing, would put a change below all that the log has. One with a digit too many would put it above what
     /// is acknowledged from now on.
     fn require_given_out(&self, position: u64, now: u64) -> Result<(), RepairError> {
-        // With no gap to go by, either of the first two mistakes gives at most a tenth of the clock's position.
-        let may_be_lost = self.gap().map_or(now / 8..=now, |gap| gap.first..=gap.last.max(now));
-        match may_be_lost.contains(&position) || self.has_given_out(position) {
+        // A loss that nobody has noticed may lie anywhere, but the first two mistakes give at most a tenth of `now`.
+        let may_be_lost =
+            (now / 8..=now).contains(&position) || self.gap().is_some_and(|it| it.contains(position));
+        match may_be_lost || self.has_given_out(position) {
             true => Ok(()),
             false => Err(RepairError::Refused(format!(
                 "this log never gave out position {position}. Give the `position` that was acknowledged, and not the \
