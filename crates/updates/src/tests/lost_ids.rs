@@ -184,3 +184,20 @@ async fn a_retry_that_a_slow_clock_has_numbered_below_the_loss_is_withheld_too()
         }
     }
 }
+
+/// TN4.
+#[tokio::test]
+async fn a_submission_whose_id_has_expired_is_told_from_one_that_is_lost() {
+    let member = Member::default();
+    let first = member.embedder().await;
+    send(&first, rows("ann,1")).await;
+    let (kept, backup) = (cursor(&first).position(), member.backup());
+    send(&first, rows("bob,1")).await;
+    let lost = cursor(&first);
+    member.restore(&backup);
+    let log = member.embedder().await;
+    log.show(&lost);
+    assert!(!log.index().has_outlived_its_id(kept));
+    log.forget_through(lost.position());
+    assert!(log.index().has_outlived_its_id(kept) && !log.index().has_outlived_its_id(lost.position()));
+}
