@@ -197,6 +197,7 @@ async fn a_submission_whose_id_has_expired_is_told_from_one_that_is_lost() {
     member.restore(&backup);
     let log = member.embedder().await;
     log.show(&lost);
+    log.look().await.unwrap();
     assert!(!log.index().has_outlived_its_id(kept));
     log.forget_through(lost.position());
     assert!(log.index().has_outlived_its_id(kept) && !log.index().has_outlived_its_id(lost.position()));
