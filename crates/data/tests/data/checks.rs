@@ -362,6 +362,29 @@ fn far_values_in_todays_table_halt_the_first_training_on_a_history() {
 }
 
 #[test]
+fn a_training_takes_a_column_that_has_moved_alike_in_the_history_and_in_todays_table() {
+    let graded = |night: u64, band: f64| {
+        whole(|id| {
+            let [_, spent, used] = row(id, night);
+            [((normal(id, 0) + 0.1 * used) / band).round().clamp(-7.0, 7.0), spent, used]
+        })
+    };
+    let (coarse, fine) = (2.0, 0.375);
+    let served = with_history(&graded(1, coarse), &graded(0, coarse));
+    let halts = |today: f64, history: f64, is_refitted: bool| {
+        let mut now = with_history(&graded(1, today), &graded(0, history));
+        now.follow(&served, false);
+        halting(now.findings(Some(&served), is_refitted, &[]))
+    };
+    assert_eq!(halts(fine, fine, true), []);
+    // The last is a refresh, whose towers never learn the new values.
+    for (today, history, is_refitted) in [(0.8, coarse, true), (0.1, 0.8, true), (fine, fine, false)] {
+        let found = halts(today, history, is_refitted);
+        assert!(found.contains(&Change::Shifted("pay".into())), "{today}, {history}: {found:?}");
+    }
+}
+
+#[test]
 fn a_profile_without_the_newer_fields_still_guards() {
     let mut member = Member::new();
     let stored = serde_json::to_string(&member.served).unwrap();
