@@ -80,6 +80,16 @@ fn quiet_months_count_and_so_does_lending_that_has_resumed() {
 }
 
 #[test]
+fn a_list_of_matured_loans_gains_a_month_at_once_and_not_day_by_day() {
+    let until = |last: u32| {
+        let days =
+            (1..=last).flat_map(|day| (0..10).map(move |at| format!("{day}.{at},1,2024-02-{day:02},0,\n")));
+        months(0, &(lending(&[100]) + &String::from_iter(days))).len()
+    };
+    assert_eq!([1, 14, 15, 27, 28].map(until), [100, 100, 100, 100, 380]);
+}
+
+#[test]
 fn the_historys_codes_and_patterns_hold_for_the_loans_but_not_for_their_ids() {
     for more in [
         "missing = [9999]\ncsv = { dates = '%d-%b-%y' }",
@@ -90,6 +100,13 @@ fn the_historys_codes_and_patterns_hold_for_the_loans_but_not_for_their_ids() {
         let amounts = book.unwrap().terms(&["amount".into()], &[]).unwrap().pick(&[0, 1].map(Row));
         assert!(amounts[0].is_nan() && amounts[1] == 300.0, "{more}: {amounts:?}");
     }
+}
+
+#[test]
+fn a_loan_that_is_marked_as_deleted_is_left_out_or_refused_until_the_mark_is_declared() {
+    let table = "loan,customer_id,day,default,is_deleted\na,1,2025-01-31,0,false\nb,2,2025-01-31,1,true\n";
+    assert_refused(read("", 0, table).1, &["loans.csv", "`is_deleted`, row 2", "change_marks"]);
+    assert_eq!(read("change_marks = { is_deleted = true }", 0, table).1.unwrap().labels(), [Some(false)]);
 }
 
 #[test]
