@@ -17,7 +17,7 @@ pub struct Binned {
     pub periods: Vec<Option<Period>>,
     /// Row after row, with a byte for each of [`Preprocessing::columns`].
     pub cells: Vec<u8>,
-    /// Each column's far-out numbers, in these rows and all before them. It is empty if the file can only be an update.
+    /// Each column's far-out numbers, in these rows and all before them.
     pub far: Vec<Far>,
 }
 
@@ -64,9 +64,11 @@ impl Source {
         }
         let binner = RowBinner::new(preprocessing.clone());
         let pieces = self.whole_rows(true, &binner, SHARD_ROWS)?;
+        let mut far = vec![Far::default(); preprocessing.columns().len()];
         for rows in &pieces {
-            let (ids, (far, periods)) = (Ids::of(rows.customers()), Default::default());
-            visit(Binned { ids, periods, cells: binner.bin(rows), far })?;
+            binner.count_far(rows, &mut far);
+            let ids = Ids::of(rows.customers());
+            visit(Binned { ids, periods: Vec::new(), cells: binner.bin(rows), far: far.clone() })?;
         }
         Ok(binner.doubts(&pieces))
     }

@@ -100,6 +100,11 @@ impl Span {
         held.last().map(|(at, ..)| at)
     }
 
+    /// Whether it reaches from before a moment up to it. A month may have several such snapshots of one customer.
+    pub fn reaches(self, moment: Moment) -> bool {
+        self.from < moment && moment <= self.end
+    }
+
     /// The pairs among a customer's spans, in order, that hold at the same time.
     pub(crate) fn overlaps(spans: impl IntoIterator<Item = Self>) -> impl Iterator<Item = [usize; 2]> {
         let (mut before, mut held) = (None, None);

@@ -32,6 +32,11 @@ impl Census {
         self.records
     }
 
+    /// Whether the other has the very same counts, as the same table gives.
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        (self.records, &self.spreads) == (other.records, &other.spreads)
+    }
+
     /// Counts some rows, whose cells come row after row.
     pub fn add(&mut self, cells: &[u8], bins: &Preprocessing) {
         if self.values.is_empty() {

@@ -62,8 +62,8 @@ pub use scratch::Scratch;
 pub use source::LoanBook;
 pub use source::{
     CheckedDates, Comparison, DateSurvey, Description, Entry, Helpers, IdRewriter, Loans, MAX_COLUMNS,
-    Overlap, Period, Question, S3Access, Shape, Source, Storage, Stretch, Survey, UnclearId, digest_of_both,
-    history_in, members_in,
+    Overlap, Period, Question, S3Access, Shape, Source, Storage, Stretch, Survey, UnclearId, Views,
+    digest_of_both, history_in, members_in,
 };
 pub use spill::{KeyRange, Shelf, Spill};
 pub use table::{Shard, Table};

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result, bail, ensure};
 use charter::{Charter, CustomerKey, Epsilon};
-use data::{Gauges, Preprocessing, Source, has_record};
+use data::{Calendar, Census, CheckedDates, Gauges, Month, Preprocessing, Source, has_record};
 use model::{LoneTower, auc_behind, is_plausible, rate_behind, standard_error};
 use serde::Serialize;
 
@@ -47,26 +47,30 @@ pub struct Findings {
 
 /// Fits a grader. Equal rows and labels give equal graders, in whatever order their files hold them.
 pub fn fit(table: Source, labels: &Source, settings: &Settings) -> Result<(Grader, Findings)> {
+    let dates =
+        table.is_dated().then(|| table.check_dates(&CheckedDates::default(), &|| Ok(()))).transpose()?;
+    let calendar = dates.as_ref().map(CheckedDates::calendar);
     // The exposures are measured on rows that whoever made the labels has no say in.
-    let customers = table.sample(sample::most_rows(table.features(true).len()))?;
-    let known = known_groups(&table, settings.earlier, &customers)?;
-    let (mut gauges, mut warnings) = (Gauges::default(), Vec::new());
+    let views = sample::views(&table, dates.as_ref())?;
+    let known = known_groups(&table, settings.earlier, &views.keys)?;
+    let (mut gauges, mut warnings) = (Gauges::new(&views), Vec::new());
     let is_banned = |column: &str| settings.charter.is_some_and(|charter| charter.bans(column));
     for (name, alone) in table.each_unread(is_banned) {
         // A column may be left out just because it cannot be read, as one of lists.
-        if let Err(error) = gauges.add(&alone, &customers) {
+        if let Err(error) = gauges.add(&alone) {
             warnings.push(format!(
                 "the exposure of the column `{name}`, which is left out, is not known: {error}"
             ));
         }
     }
     let table = table.without(is_banned);
-    gauges.add(&table, &customers)?;
+    gauges.add(&table)?;
     let (table, preprocessing) = fit_bins(table, &mut warnings)?;
     ensure!(preprocessing.inputs() > 0, "the table has no column that varies and that a grader may read");
 
-    let mut lesson = learn(&table, &preprocessing, labels, settings.label_epsilon)?;
-    let (cells, doubts) = sample::cells(&table, &preprocessing, &customers)?;
+    let mut lesson = learn((&table, calendar.as_ref()), &preprocessing, labels, settings.label_epsilon)?;
+    let (cells, doubts) = sample::cells(&table, &preprocessing, &views.keys)?;
+    let (census, history) = count(&table, &preprocessing, calendar.as_ref().zip(views.latest))?;
     warnings.append(&mut lesson.warnings);
     warnings.extend(doubts.iter().map(data::Doubt::with_advice));
 
@@ -76,12 +80,13 @@ pub fn fit(table: Source, labels: &Source, settings: &Settings) -> Result<(Grade
         shape: table.kept_shape(),
         tower: lesson.tower.clone(),
         bands: unplaced,
-        census: <_>::default(),
+        fitted_shape: Some(table.kept_shape()),
+        census,
+        history,
         tolerance: table.tolerance(),
         accepts_change: false,
         standard_error: Some(lesson.standard_error()),
     };
-    grader.census.add(&cells, &grader.preprocessing);
     let scores = grader.scores(&cells);
     grader.bands = Bands::around(scores.iter().flatten().copied(), BAND_WIDTH);
     let limit = settings.max_exposure.unwrap_or(1.0);
@@ -110,6 +115,27 @@ pub fn fit(table: Source, labels: &Source, settings: &Settings) -> Result<(Grade
         warnings,
     };
     Ok((grader, findings))
+}
+
+/// Counts the rows that today's table must resemble, which in a dated history are those that reach its `latest` month. A
+/// dated history's rows are also counted all together. A sample would not do: the test of Loss takes a larger table's
+/// further rows for newcomers, who need have no values.
+pub(crate) fn count(
+    table: &Source,
+    bins: &Preprocessing,
+    latest: Option<(&Calendar, Month)>,
+) -> Result<(Census, Option<Census>)> {
+    let (mut all, mut todays) = (Census::default(), Census::default());
+    table.for_each_of_table(bins, |binned| {
+        all.add(&binned.cells, bins);
+        let Some((calendar, month)) = latest else { return Ok(()) };
+        let moment = month.start();
+        let rows = binned.cells.chunks(bins.columns().len()).zip(&binned.periods);
+        let rows = rows.filter(|(_, period)| period.is_some_and(|it| calendar.span(it).reaches(moment)));
+        todays.add(&Vec::from_iter(rows.flat_map(|(row, _)| row).copied()), bins);
+        Ok(())
+    })?;
+    Ok(if latest.is_some() { (todays, Some(all)) } else { (all, None) })
 }
 
 /// A dated history's dates mean something only as the time before a loan's month. A row gets one grade, whichever loans it
@@ -159,8 +185,23 @@ struct Lesson {
     warnings: Vec<String>,
 }
 
+/// Refuses the labels of dated loans for a table with no dates, whose rows may show how the loans ended. A file that has
+/// all the table's columns is that table itself, and its `month` is one of them.
+fn refuse_months(table: &Source, labels: &Source, customers: &[CustomerKey]) -> Result<()> {
+    let theirs = labels.features(true);
+    let has_months = !table.features(true).iter().all(|it| theirs.contains(it))
+        && labels.months_of(customers).is_ok_and(|months| months.iter().any(Option::is_some));
+    ensure!(
+        !has_months,
+        "the labels give each loan's `month`, but the table has no dates, so its rows may show how the loans ended; \
+         give `--table` the history's TOML file, with its `as_of` or `valid`, or, if these rows are older than every \
+         loan, leave `month` out of the labels"
+    );
+    Ok(())
+}
+
 fn learn(
-    table: &Source,
+    (table, calendar): (&Source, Option<&Calendar>),
     preprocessing: &Preprocessing,
     labels: &Source,
     mut epsilon: Epsilon,
@@ -168,9 +209,14 @@ fn learn(
     let width = preprocessing.columns().len();
     let (customers, outcomes): (Vec<_>, Vec<_>) =
         labels.sample_labels(sample::most_rows(width))?.into_iter().unzip();
-    let cells = match table.is_dated() {
-        true => sample::cells_as_of(table, preprocessing, &customers, &labels.months_of(&customers)?)?,
-        false => sample::cells(table, preprocessing, &customers)?.0,
+    let cells = match calendar {
+        Some(it) => {
+            sample::cells_as_of((table, it), preprocessing, &customers, &labels.months_of(&customers)?)?
+        }
+        None => {
+            refuse_months(table, labels, &customers)?;
+            sample::cells(table, preprocessing, &customers)?.0
+        }
     };
     let labels = outcomes;
     let offered = labels.len();

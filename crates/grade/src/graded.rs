@@ -3,13 +3,16 @@
 
 use std::{io::Write, sync::Arc};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use arrow_array::{
-    ArrayRef, BooleanArray, Date32Array, Int8Array, RecordBatch, TimestampMicrosecondArray, UInt8Array,
-    cast::AsArray, new_empty_array,
+    Array, ArrayRef, BooleanArray, Date32Array, Int8Array, RecordBatch, TimestampMicrosecondArray,
+    UInt8Array, cast::AsArray, new_empty_array,
 };
-use arrow_cast::cast;
-use arrow_ord::sort::{SortColumn, lexsort_to_indices};
+use arrow_cast::{cast, display::array_value_to_string};
+use arrow_ord::{
+    ord::make_comparator,
+    sort::{SortColumn, lexsort_to_indices},
+};
 use arrow_schema::DataType;
 use arrow_select::{concat::concat, filter::filter, take::take};
 use data::{GRADE_COLUMN, ID_COLUMN, Moment, Period, SHARD_ROWS, Source};
@@ -58,7 +61,7 @@ impl Graded {
         }
     }
 
-    /// Returns the number of rows.
+    /// Returns the number of rows. It writes nothing if an undated table has two grades for one customer.
     pub fn write(self, out: impl Write + Send) -> Result<usize> {
         let dates = self.dates();
         let first = self.ids.first().map(|ids| ids.data_type().clone());
@@ -79,6 +82,17 @@ impl Graded {
             &Vec::from_iter(keys.map(|values| SortColumn { values, options: None })),
             None,
         )?;
+        let compare = make_comparator(&ids, &ids, Default::default())?;
+        // A deleted row has no grade, and so comes before its customer's new one.
+        let is_repeat = |&[one, next]: &[usize; 2]| grades.is_valid(one) && compare(one, next).is_eq();
+        let mut pairs = order.values().windows(2).map(|pair| [pair[0] as usize, pair[1] as usize]);
+        if let Some([row, _]) = dates.is_empty().then(|| pairs.find(is_repeat)).flatten() {
+            bail!(
+                "the table has more than one row for the duplicate ID `{}`; if it is a dated history, give `--table` \
+                 its TOML file, with its `as_of` or `valid`",
+                array_value_to_string(&ids, row)?
+            );
+        }
         let batch = |start: usize, rows: usize| {
             let order = order.slice(start, rows.min(order.len() - start));
             let (ids, grades) = (cast(&take(&ids, &order, None)?, &kind)?, take(&grades, &order, None)?);

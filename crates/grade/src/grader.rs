@@ -1,4 +1,4 @@
-use std::io::Write;
+use std::io::{self, Write};
 
 use anyhow::{Context, Result, bail};
 use data::{
@@ -7,7 +7,7 @@ use data::{
 use model::LoneTower;
 use serde::{Deserialize, Serialize};
 
-use crate::graded::Graded;
+use crate::{fit::count, graded::Graded};
 
 const HIGHEST_GRADE: f32 = 7.0;
 /// Fewer rows than this may be an update, whose customers need be no fair sample of the table.
@@ -19,13 +19,18 @@ pub(crate) type Grade = Option<i8>;
 /// It holds quantiles of raw values, so it belongs beside the raw table.
 pub struct Grader {
     pub(crate) preprocessing: Preprocessing,
-    /// How its table was read, and so how to read rows that come with no description.
+    /// How today's table is read, and so how to read rows that come with no description.
     pub(crate) shape: Shape,
+    /// How the table that it was fitted to was read, which may be a history. A grader from before release 8.0.0 does not
+    /// say, and was never told of today's table.
+    pub(crate) fitted_shape: Option<Shape>,
     pub(crate) tower: LoneTower,
     pub(crate) bands: Bands,
-    /// The counts of the table that it was fitted to. The trainer sees only grades, so it cannot notice a broken
-    /// column.
+    /// The counts of the table that it was fitted to, or of a dated history's latest rows. The trainer sees only grades,
+    /// so it cannot notice a broken column.
     pub(crate) census: Census,
+    /// The counts of all a history's rows. A grader from before release 8.0.0 has those as its `census`.
+    pub(crate) history: Option<Census>,
     /// What that table's description allowed, for rows that come with no description.
     pub(crate) tolerance: Tolerance,
     pub(crate) accepts_change: bool,
@@ -39,6 +44,8 @@ pub struct Applied {
     pub rows: usize,
     /// No node sees the raw columns, so nobody else can raise these.
     pub doubts: Vec<Doubt>,
+    /// Says so if changed rows would be read otherwise than this table, and that did not get it refused.
+    pub mismatch: Option<String>,
 }
 
 /// A grade counts bands from the mean score.
@@ -58,9 +65,13 @@ struct Stored {
     /// A grader from before release 6.0.0 has none, and reads plain files.
     #[serde(default)]
     shape: Shape,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    fitted_shape: Option<Shape>,
     tower: Vec<f32>,
     #[serde(default, rename = "fullness")]
     census: Census,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    history: Option<Census>,
     #[serde(default)]
     tolerance: Tolerance,
     standard_error: Option<f32>,
@@ -88,22 +99,35 @@ impl Grader {
             preprocessing,
             shape: self.shape.clone(),
             tower,
+            fitted_shape: self.fitted_shape.clone(),
             census: self.census.clone(),
+            history: self.history.clone(),
             tolerance: self.tolerance.clone(),
             standard_error: self.standard_error,
         })?)
     }
 
     pub fn from_json(json: &[u8]) -> Result<Self> {
-        let Stored { bands, preprocessing, shape, tower, census, tolerance, standard_error } =
-            serde_json::from_slice(json)?;
+        let Stored {
+            bands,
+            preprocessing,
+            shape,
+            fitted_shape,
+            tower,
+            census,
+            history,
+            tolerance,
+            standard_error,
+        } = serde_json::from_slice(json)?;
         let tower = LoneTower::from_weights(preprocessing.inputs(), &tower);
         Ok(Self {
             tower: tower.context("its tower does not fit its columns")?,
             preprocessing,
             shape,
+            fitted_shape,
             bands,
             census,
+            history,
             tolerance,
             accepts_change: false,
             standard_error,
@@ -112,6 +136,20 @@ impl Grader {
 
     pub fn shape(&self) -> &Shape {
         &self.shape
+    }
+
+    /// For a grader that was fitted to a history: reads rows that come with no description as today's table is read.
+    /// An undated history has no latest rows to hold later tables to, so today's take their place.
+    pub fn reading_as(mut self, today: &Source) -> Result<Self> {
+        today.require_undated()?;
+        if self.history.is_none() {
+            let (todays, _) = count(today, &self.preprocessing, None)?;
+            self.history = Some(std::mem::replace(&mut self.census, todays));
+        }
+        let mut tolerance = today.tolerance();
+        tolerance.extend(&self.tolerance);
+        (self.shape, self.tolerance) = (today.kept_shape(), tolerance);
+        Ok(self)
     }
 
     /// Lets this grader grade a table however broken it looks.
@@ -134,22 +172,52 @@ impl Grader {
             graded.extend(binned.ids(), self.grades(&binned.cells), &binned.periods);
             Ok(())
         })?;
-        // A grader from release 1.0.0 has counted nothing.
-        if census.records() >= MIN_CHECKED_ROWS && self.census.records() > 0 && !self.accepts_change {
-            let mut tolerance = table.tolerance();
-            tolerance.extend(&self.tolerance);
-            let (fitted, now) =
-                (self.census.profile(bins, Tolerance::default()), census.profile(bins, tolerance));
-            // The tests of whole rows are left to the trainer, which has last night's grades to compare with.
-            let findings = Succession::under(bins, &fitted, &now).findings_in_columns();
-            if let Some(changes) = Finding::halt(&Vec::from_iter(findings.into_iter().map(|it| ("", it)))) {
+        let is_table = census.records() >= MIN_CHECKED_ROWS;
+        let mismatch = self.mismatch(table).filter(|_| is_table);
+        if is_table && !self.accepts_change {
+            if let Some(mismatch) = mismatch.as_ref().filter(|_| self.fitted_shape.is_some()) {
+                bail!("{mismatch}; or, if these are only changed rows, add `--accept-data-change`");
+            }
+            if let Some(changes) = self.changes(table, &census) {
+                // A history without its description looks broken too, and its repeated IDs are the better clue.
+                graded.write(io::sink())?;
                 bail!(
                     "the table looks broken beside the one that the grader was fitted to. Mend it or, if the change is \
                      meant, fit the grader again or add `--accept-data-change`. What changed: {changes}"
                 );
             }
         }
-        Ok(Applied { rows: graded.write(out)?, doubts })
+        Ok(Applied { rows: graded.write(out)?, doubts, mismatch })
+    }
+
+    /// Finds that a customer's row in this table would get another grade if it came alone, with no description. That is
+    /// no matter for a history, which gets no changed rows.
+    fn mismatch(&self, table: &Source) -> Option<String> {
+        let is_history = table.is_dated()
+            || self.fitted_shape.as_ref().is_some_and(|it| it.lines_unlike(table).is_empty());
+        let lines = self.shape.lines_unlike(table);
+        (!is_history && !lines.is_empty()).then(|| {
+            format!(
+                "this table's description differs from the grader's in `{}`, so the grader would read changed rows \
+                 otherwise than the table; fit it again to the same table and labels, and give `--today` this \
+                 table's TOML file",
+                lines.join("`, `")
+            )
+        })
+    }
+
+    /// What is broken in a table with these counts.
+    fn changes(&self, table: &Source, census: &Census) -> Option<String> {
+        let (bins, mut tolerance) = (&self.preprocessing, table.tolerance());
+        tolerance.extend(&self.tolerance);
+        let history = self.history.as_ref().filter(|it| table.is_dated() || it.is_same_as(census));
+        let fitted = history.unwrap_or(&self.census);
+        // A grader from release 1.0.0 has counted nothing.
+        let fitted = (fitted.records() > 0).then(|| fitted.profile(bins, Tolerance::default()))?;
+        // The tests of whole rows are left to the trainer, which has last night's grades to compare with.
+        let findings =
+            Succession::under(bins, &fitted, &census.profile(bins, tolerance)).findings_in_columns();
+        Finding::halt(&Vec::from_iter(findings.into_iter().map(|it| ("", it))))
     }
 
     pub(crate) fn width(&self) -> usize {

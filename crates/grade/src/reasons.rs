@@ -30,6 +30,7 @@ pub struct Notice {
 
 impl Grader {
     pub fn notices(&self, table: &Source, customers: &[CustomerId]) -> Result<Vec<Notice>> {
+        table.require_undated()?;
         let records = Record::find(table, &self.preprocessing, customers)?;
         let (peers, _) = sample::cells(table, &self.preprocessing, &table.sample(PEERS)?)?;
         let peers: Vec<_> =

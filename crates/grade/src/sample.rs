@@ -1,7 +1,7 @@
 //! The rows that are held in memory.
 
 use charter::CustomerKey;
-use data::{CheckedDates, DataError, Doubt, Month, Preprocessing, Source, Span};
+use data::{Calendar, CheckedDates, DataError, Doubt, Month, Preprocessing, Source, Span, Views};
 
 const MAX_ROWS: usize = 1 << 22;
 const MAX_CELLS: usize = 1 << 30;
@@ -9,6 +9,15 @@ const MAX_CELLS: usize = 1 << 30;
 /// The most rows to sample from a table with this many columns.
 pub fn most_rows(columns: usize) -> usize {
     MAX_ROWS.min(MAX_CELLS / columns.max(1))
+}
+
+/// The rows on which exposures are measured. A dated table's gauges keep whole numbers for a while, so they get fewer.
+pub fn views(table: &Source, dates: Option<&CheckedDates>) -> Result<Views, DataError> {
+    let columns = table.features(true).len();
+    match dates {
+        Some(dates) => Views::of_dated(table, dates, most_rows(size_of::<f64>() * columns)),
+        None => Views::of_undated(table, most_rows(columns)),
+    }
 }
 
 /// A row of cells for each of these customers, whose keys must rise. One that the table lacks is all null.
@@ -35,13 +44,12 @@ pub fn cells(
 
 /// For each of these customers, whose keys must rise, the cells of the row that a loan of their month learns from.
 pub fn cells_as_of(
-    table: &Source,
+    (table, calendar): (&Source, &Calendar),
     preprocessing: &Preprocessing,
     customers: &[CustomerKey],
     months: &[Option<Month>],
 ) -> Result<Vec<u8>, DataError> {
-    let (width, calendar) =
-        (preprocessing.columns().len(), table.check_dates(&CheckedDates::default(), &|| Ok(()))?.calendar());
+    let width = preprocessing.columns().len();
     let (mut found, mut rows) = (Vec::<(usize, Span, usize)>::new(), Vec::new());
     table.for_each_of_table(preprocessing, |binned| {
         for (position, (period, row)) in binned.periods.iter().zip(binned.cells.chunks(width)).enumerate() {

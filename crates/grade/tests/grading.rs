@@ -488,8 +488,8 @@ fn a_grader_learns_from_each_loans_own_month_and_keeps_the_dates() {
     let rows = Vec::from_iter(member.people.iter().enumerate().flat_map(rows));
     let label =
         |(id, it): (usize, &Person)| format!("{id},{},2025-{:02}\n", u8::from(it.defaults), 3 + id % 2);
+    let undated = member.fit(|it| it.defaults, PLAIN).1.auc;
     let labels = member.file("labels.csv", "default,month", member.people.iter().enumerate().map(label));
-    let undated = grade::fit(member.table(), &labels, &PLAIN).unwrap().1.auc;
 
     for (dates, header) in
         [("as_of = 'day'", "day"), ("valid = { from = 'since', to = 'until' }", "since,until")]

@@ -39,7 +39,8 @@ impl Member {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
         let mut normal = |_| (0..12).map(|_| rng.random::<f64>()).sum::<f64>() - 6.0;
         let [habits, noises] = [(); 2].map(|()| Vec::from_iter((0..CUSTOMERS).map(&mut normal)));
-        let defaults = habits.iter().map(|it| rng.random_bool(1.0 / (1.0 + (2.0 - 1.5 * it).exp()))).collect();
+        let defaults =
+            habits.iter().map(|it| rng.random_bool(1.0 / (1.0 + (2.0 - 1.5 * it).exp()))).collect();
         Self { habits, noises, defaults, folder: tempfile::tempdir().unwrap() }
     }
 
@@ -67,7 +68,9 @@ impl Member {
                 Form::Monthly => on(28),
                 Form::TwiceMonthly => on(14) + &on(28),
                 Form::Periods if month == MONTHS => self.rows(x, month, ",2025-12-28,"),
-                Form::Periods => self.rows(x, month, &format!(",2025-{month:02}-28,2025-{:02}-28", month + 1)),
+                Form::Periods => {
+                    self.rows(x, month, &format!(",2025-{month:02}-28,2025-{:02}-28", month + 1))
+                }
             }
         }));
         let (header, dates) = match form {
@@ -84,7 +87,10 @@ impl Member {
             false => format!("{id},{}\n", u8::from(it)),
         };
         let lines = String::from_iter(self.defaults.iter().enumerate().map(line));
-        self.write("labels.csv", format!("customer_id,default{}\n{lines}", if are_dated { ",month" } else { "" }))
+        self.write(
+            "labels.csv",
+            format!("customer_id,default{}\n{lines}", if are_dated { ",month" } else { "" }),
+        )
     }
 
     /// The grader is read back from its JSON, as the command does.
@@ -131,13 +137,16 @@ fn a_column_that_moves_with_the_calendar_is_exposed_as_in_one_month() {
     let sum = |_, habit: f64, month: usize| format!("{:.0}", (3000.0 + 400.0 * habit) * month as f64);
     // Within a month, these lie in just a few of the whole history's bins.
     let counter = |_, habit: f64, month: usize| format!("{:.2}", 1000.0 * month as f64 + habit);
-    let date = |_, habit: f64, month: usize| format!("2025-{month:02}-{:02.0}", (14.0 + 4.0 * habit).clamp(1.0, 27.0));
+    let date = |_, habit: f64, month: usize| {
+        format!("2025-{month:02}-{:02.0}", (14.0 + 4.0 * habit).clamp(1.0, 27.0))
+    };
     for (x, form) in [&sum as Cell, &counter, &date].into_iter().zip(FORMS) {
         let (grader, findings) = member.fit(member.history(x, form), Some(0.4));
-        let recovered = member.recovered(&member.grades(&grader.accepting_change(), &member.today(x, "")).unwrap());
+        let recovered =
+            member.recovered(&member.grades(&grader.accepting_change(), &member.today(x, "")).unwrap());
         assert!(findings.exposure["x"] <= 0.4, "{form:?}: {findings:?}");
         assert!(recovered <= findings.exposure["x"] + 0.02, "{form:?}: {recovered}, {findings:?}");
-        assert!(findings.auc > 0.55, "{form:?}: {findings:?}");
+        assert!(recovered > 0.1, "{form:?}: the grades say nothing: {findings:?}");
     }
 }
 
@@ -155,7 +164,8 @@ fn a_month_with_a_handful_of_values_does_not_make_a_column_look_exposed() {
 #[test]
 fn a_historys_dates_change_no_grade() {
     let member = Member::new();
-    let in_year = |year: u32| move |id: usize, _, month: usize| format!("{year}-{month:02}-{:02}", 1 + id % 27);
+    let in_year =
+        |year: u32| move |id: usize, _, month: usize| format!("{year}-{month:02}-{:02}", 1 + id % 27);
     let (grader, findings) = member.fit(member.history(&in_year(2025), Form::Monthly), None);
     assert!(findings.warnings.iter().any(|it| it.contains("`x` are left out")), "{findings:?}");
     let grades = |year| member.grades(&grader, &member.today(&in_year(year), "")).unwrap();
@@ -188,6 +198,18 @@ fn a_column_that_grows_with_time_passes_in_todays_table_and_in_the_history() {
 }
 
 #[test]
+fn beside_an_undated_history_todays_table_is_held_to_the_one_that_the_grader_was_given() {
+    let member = Member::new();
+    let tenure = |id: usize, _, month: usize| (id % 6 + month).to_string();
+    let older = member.write("older.csv", format!("customer_id,sign,x\n{}", member.rows(&tenure, 1, "")));
+    let grader = member.fit(older.clone(), None).0.reading_as(&member.today(&tenure, "")).unwrap();
+    grader.apply(&older, Vec::new()).unwrap();
+    member.grades(&grader, &member.today(&tenure, "")).unwrap();
+    let reset = member.grades(&grader, &member.today(&|id, habit, _| tenure(id, habit, 2), ""));
+    assert!(reset.expect_err("it is graded").contains("`x`"));
+}
+
+#[test]
 fn todays_table_is_refused_if_its_changed_rows_would_be_read_otherwise() {
     let member = Member::new();
     let (grader, _) = member.fit(member.history(&score_or(""), Form::Monthly), None);
@@ -197,6 +219,39 @@ fn todays_table_is_refused_if_its_changed_rows_would_be_read_otherwise() {
         assert!(refusal.contains(&format!("`{lines}`")) && refusal.contains("--today"), "{refusal}");
     }
     member.grades(&grader, &member.today(&score_or(""), "max_loss = 0.2\ncsv.delimiter = ','")).unwrap();
+}
+
+#[test]
+fn a_grader_that_is_given_todays_table_reads_changed_rows_as_that_is_read() {
+    let (member, described) = (Member::new(), "missing = { x = [0] }");
+    let older =
+        member.write("older.csv", format!("customer_id,sign,x\n{}", member.rows(&score_or(""), 1, "")));
+    for history in [member.history(&score_or(""), Form::Monthly), older] {
+        let today = member.today(&score_or("0"), described);
+        let told = member.fit(history.clone(), None).0.reading_as(&today).unwrap();
+        let grader = Grader::from_json(&told.to_json().unwrap()).unwrap();
+        grader.apply(&history, Vec::new()).unwrap();
+        let nightly = member.grades(&grader, &today).unwrap();
+        let rows = fs::read_to_string(member.folder.path().join("today.csv")).unwrap();
+        let rows = String::from_iter(rows.split_inclusive('\n').take(301));
+        let changed = grader.shape().open_rows("rows".as_ref(), rows.into()).unwrap();
+        assert_eq!(member.grades(&grader, &changed).unwrap(), nightly[..300]);
+    }
+}
+
+#[test]
+fn a_grader_from_release_7_gives_the_same_grades_and_warns_of_another_description() {
+    let member = Member::new();
+    let (grader, _) = member.fit(member.history(&score_or(""), Form::Monthly), None);
+    let mut stored: serde_json::Value = serde_json::from_slice(&grader.to_json().unwrap()).unwrap();
+    let fields = stored.as_object_mut().unwrap();
+    fields.remove("fitted_shape").unwrap();
+    fields["fullness"] = fields.remove("history").unwrap();
+    let former = Grader::from_json(&serde_json::to_vec(&stored).unwrap()).unwrap();
+    let grades = member.grades(&grader, &member.today(&score_or(""), "")).unwrap();
+    let today = member.today(&score_or("0"), "missing = { x = [0] }");
+    assert_eq!(member.grades(&former, &today).unwrap(), grades);
+    assert!(former.apply(&today, Vec::new()).unwrap().mismatch.unwrap().contains("`missing`"));
 }
 
 #[test]
@@ -237,8 +292,9 @@ fn a_feed_meets_the_test_of_range() {
         let start = "customer_id,sign,x,_change_type\n0,0.5,100,update_preimage\n";
         [rows.clone().map(json).collect(), start.to_owned() + &String::from_iter(rows.map(delta))]
     };
-    let apply =
-        |feed: String| grader.apply(&grader.shape().open_rows("rows".as_ref(), feed.into()).unwrap(), Vec::new());
+    let apply = |feed: String| {
+        grader.apply(&grader.shape().open_rows("rows".as_ref(), feed.into()).unwrap(), Vec::new())
+    };
     for feed in feeds(100.0) {
         let refusal = apply(feed).expect_err("it is graded").to_string();
         assert!(refusal.contains("`x` has values far beyond"), "{refusal}");

@@ -42,6 +42,9 @@ pub struct Table {
 pub struct Fit {
     #[command(flatten)]
     raw: Table,
+    /// Today's table, if --table is a history. Changed rows are then read as this table is
+    #[arg(long, value_name = "FILE")]
+    today: Option<PathBuf>,
     /// A table of `customer_id` and `default`: the member's own outcomes, or the bank's `export labels`
     #[arg(long, value_name = "FILE")]
     labels: PathBuf,
@@ -119,7 +122,7 @@ impl Table {
     }
 }
 
-/// Opens rows for a grader. They are read as its own table was, unless a TOML file describes them.
+/// Opens rows for a grader. They are read as today's table is, unless a TOML file describes them.
 pub fn open_like(shape: &Shape, table: &Path) -> anyhow::Result<Source> {
     if table.as_os_str() == "-" {
         return Ok(shape.open_rows(Path::new("standard input"), read_input(table)?.into())?);
@@ -131,7 +134,11 @@ impl Fit {
     async fn run(self) -> anyhow::Result<()> {
         keep_inputs(
             &self.out,
-            self.earlier.iter().chain([&self.raw.table, &self.labels]).chain(&self.charter),
+            self.earlier
+                .iter()
+                .chain([&self.raw.table, &self.labels])
+                .chain(&self.charter)
+                .chain(&self.today),
         )?;
         let earlier: Vec<_> = self.earlier.iter().map(|file| read_grader(file)).collect::<Result<_, _>>()?;
         let charter = self.charter.as_deref().map(cluster::config::read::<Charter>).transpose()?;
@@ -144,7 +151,11 @@ impl Fit {
         let table = self.raw.open()?;
         let mut unread = table.doubts_of_unnamed()?;
         unread.extend(table.doubt_of_default(self.raw.table != self.labels));
-        let (grader, mut findings) = grade::fit(table, &cluster::tables::at(&self.labels)?, &settings)?;
+        let today = self.today.as_deref().map(cluster::tables::at).transpose()?;
+        let (mut grader, mut findings) = grade::fit(table, &cluster::tables::at(&self.labels)?, &settings)?;
+        if let Some(today) = &today {
+            grader = grader.reading_as(today)?;
+        }
         findings.warnings.extend(unread.iter().map(|doubt| doubt.with_advice()));
         write_whole(&self.out, Readers::Owner, async |mut file| Ok(file.write_all(&grader.to_json()?)?))
             .await?;
@@ -220,6 +231,7 @@ impl Apply {
 
 fn warn(applied: &Applied) {
     applied.doubts.iter().for_each(|doubt| eprintln!("warning: {}", doubt.with_advice()));
+    applied.mismatch.iter().for_each(|mismatch| eprintln!("warning: {mismatch}"));
 }
 
 impl Reasons {

@@ -96,7 +96,8 @@ impl Tables {
         );
         add("beside its history, ", self.findings_beside_history(earlier));
         if let Some((current, history)) = earlier.map(|it| self.successions(it, refitted)) {
-            add("", Succession { withdrawn, ..current }.findings());
+            let relearned = history.filter(|_| refitted).map(|it| self.moved_alike(it)).unwrap_or_default();
+            add("", Succession { withdrawn, ..current }.findings_relearning(&relearned));
             add(
                 "in its history, ",
                 history.map(|it| Succession { withdrawn, ..it }.findings()).unwrap_or_default(),
@@ -104,6 +105,20 @@ impl Tables {
             add("", self.drift(&current));
         }
         findings
+    }
+
+    /// The columns that have moved in the history, and in which today's table is now like it, as after a change of grader.
+    /// New towers learn from the history what today's values mean.
+    fn moved_alike(&self, histories: Succession) -> BTreeSet<String> {
+        let histories = Succession { is_refitted: false, ..histories };
+        let has_moved = |it: &Finding| is_a_move(&it.change);
+        let moved = histories.findings_in_columns().into_iter().filter(has_moved);
+        let mut columns = BTreeSet::from_iter(moved.filter_map(|it| it.change.column().map(String::from)));
+        let [history, current] = [histories.now.profile, &self.current].map(Profile::with_spreads);
+        for unlike in Succession::under(&self.preprocessing, &history, &current).shifted() {
+            columns.remove(&unlike.name());
+        }
+        columns
     }
 
     /// Finds a history that is far too short or is a copy of today's table, unless the served version had the same one.
@@ -190,7 +205,41 @@ impl Tables {
     }
 }
 
+impl Succession<'_> {
+    /// The findings, where a move in one of these columns is judged as if the bins had been fitted to the newer table.
+    fn findings_relearning(&self, columns: &BTreeSet<String>) -> Vec<Finding> {
+        let mut findings = self.findings();
+        let is_relearned = |it: &mut Finding| {
+            is_a_move(&it.change) && it.change.column().is_some_and(|it| columns.contains(it))
+        };
+        let moves = Vec::from_iter(findings.extract_if(.., is_relearned));
+        if !moves.is_empty() {
+            let again = Self { is_refitted: true, ..*self }.findings_in_columns().into_iter();
+            findings
+                .extend(again.filter(|it| moves.iter().any(|old| old.change.column() == it.change.column())));
+        }
+        findings
+    }
+}
+
+/// Whether a column has moved as a whole, which new towers can learn.
+fn is_a_move(change: &Change) -> bool {
+    matches!(change, Change::Shifted(_) | Change::DatesMoved(_) | Change::Constant(_))
+}
+
 impl Profile {
+    /// This profile with its sample's distributions, by which it can be compared with one that has other rows.
+    fn with_spreads(&self) -> Self {
+        let mut profile = self.clone();
+        profile.columns.iter_mut().enumerate().for_each(|(at, it)| it.spread = Some(self.sampled_spread(at)));
+        profile
+    }
+
+    fn sampled_spread(&self, column: usize) -> Spread {
+        let cells = self.cohort.rows().filter_map(|(_, row)| row.get(column).copied());
+        cells.filter(|&cell| cell != MISSING).collect()
+    }
+
     /// Notes whether the dated `history` that this is the profile of has nothing but `todays` rows. Its rows go by other
     /// keys than their customers', so it is read again, but only if it is still, and only until a row differs.
     pub fn note_copy(
@@ -233,13 +282,9 @@ fn is_alike(it: &Succession) -> bool {
 /// bins must have made both profiles, but the tables need have no customer in common.
 fn columns_apart(ours: &Profile, theirs: &Profile, percent: u64) -> BTreeSet<String> {
     let numbers = || ours.columns.iter().enumerate().filter(|(_, it)| it.kind == Kind::Numbers);
-    let spread = |profile: &Profile, at: usize| {
-        let cells = profile.cohort.rows().filter_map(|(_, row)| row.get(at).copied());
-        Spread::from_iter(cells.filter(|&cell| cell != MISSING))
-    };
     let apart = |omits_commonest: bool| {
         let are_apart = |at: usize| {
-            let mut spreads = [ours, theirs].map(|it| spread(it, at));
+            let mut spreads = [ours, theirs].map(|it| it.sampled_spread(at));
             let commonest = spreads[1].commonest();
             if omits_commonest && spreads.iter().all(|it| it.total() - it.0[commonest] >= MIN_SAMPLE) {
                 spreads.iter_mut().for_each(|it| it.0[commonest] = 0);

@@ -283,6 +283,14 @@ impl RowBinner {
         (transpose(&columns, rows.len()), unreadable)
     }
 
+    /// Adds each column's far-out numbers to its count.
+    pub(crate) fn count_far(&self, rows: &Rows, counts: &mut [Far]) {
+        for ((column, index, cells), far) in self.columns(rows).zip(counts) {
+            let numbers = cells.and_then(|cells| column.read(&cells, index, false, None).ok()?.1);
+            far.add(&column.far_marks(numbers.as_ref()).unwrap_or_default());
+        }
+    }
+
     /// The columns that [`Self::bin`] would have to leave out.
     pub fn unreadable(&self, rows: &Rows) -> Vec<&str> {
         let columns = self.preprocessing.columns().zip(self.bins(rows));

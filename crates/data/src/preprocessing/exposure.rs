@@ -2,28 +2,31 @@
 
 use std::collections::BTreeMap;
 
-use charter::{CustomerKey, Input};
+use charter::Input;
 use rayon::prelude::*;
 
 use super::{Bins, Column, MISSING, Preprocessing, numbers::NumberBins};
 use crate::{
-    DataError, Source,
+    DataError, Source, Views,
     source::{Cells, Notation, Value},
 };
 
-/// Among words, fewer numbers than this are measured as numbers only if they are most of the cells. A few numbers in
-/// many groups would look exposed by chance.
+/// A few values in many groups would look exposed by chance. So fewer numbers than this among words are measured as
+/// numbers only if they are most of the cells, and a month with fewer values only if no other has over twice as many.
 const ENOUGH_NUMBERS: usize = 1000;
 
 /// Some customers' cells, in bins that serve only to measure what is given away. A column that a grader never reads is
 /// exposed by those that go with it, so these do not depend on any grader's.
-#[derive(Default)]
-pub struct Gauges(Vec<Gauge>);
+pub struct Gauges<'a> {
+    views: &'a Views,
+    gauges: Vec<Gauge>,
+}
 
-/// One way to look at a column.
+/// One way to look at a column, in one view.
 struct Gauge {
     column: String,
-    /// One for each customer.
+    view: usize,
+    /// One for each of the view's rows.
     cells: Vec<u8>,
     /// For numbers, the mean raw value in each bin, in standard deviations from the column's mean.
     means: Option<[f64; 256]>,
@@ -41,55 +44,76 @@ struct Reading<'a> {
     column: &'a Column,
     cells: Vec<u8>,
     means: [Mean; 256],
-    /// In a column of categories, the cells that are numbers, by customer.
+    /// The cells that are numbers, by row, if they will be binned again.
     numbers: Vec<(usize, f64)>,
+    /// Whether each of several views gets bins of its own. A column that moves with the calendar may have all of a month's
+    /// numbers in one of the whole table's bins.
+    is_by_month: bool,
 }
 
-impl Gauges {
-    /// Reads every feature of these customers, whose keys must rise.
-    pub fn add(&mut self, source: &Source, customers: &[CustomerKey]) -> Result<(), DataError> {
-        let fitted = Preprocessing::fit(source, true)?;
-        let mut readings = Vec::from_iter(fitted.columns.iter().map(|it| Reading::of(it, customers.len())));
+impl<'a> Gauges<'a> {
+    pub fn new(views: &'a Views) -> Self {
+        Self { views, gauges: Vec::new() }
+    }
+
+    /// Reads every feature of the sampled rows.
+    pub fn add(&mut self, source: &Source) -> Result<(), DataError> {
+        let (fitted, Views { keys, rows, .. }) = (Preprocessing::fit(source, true)?, self.views);
+        let start = |column| Reading { is_by_month: rows.len() > 1, ..Reading::of(column, keys.len()) };
+        let mut readings = Vec::from_iter(fitted.columns.iter().map(start));
         source.scan_rows(&Vec::from_iter(fitted.columns()), |batch| {
-            let places = Vec::from_iter(batch.ids.keys.iter().map(|key| customers.binary_search(key).ok()));
+            let places = Vec::from_iter(batch.ids.keys.iter().map(|key| keys.binary_search(key).ok()));
             readings.par_iter_mut().zip(&batch.columns).for_each(|(it, cells)| it.add(cells, &places));
             Ok(())
         })?;
-        self.0.par_extend(readings.into_par_iter().flat_map_iter(Reading::finish));
+        self.gauges.par_extend(readings.into_par_iter().flat_map_iter(|it| it.finish(rows)));
         Ok(())
     }
 
     /// For each column, the share of its variance that lies between the groups. That is the R² of the best possible
-    /// guess from the group alone, so no decoder can do better on these rows.
+    /// guess from the group alone, so no decoder can do better on these rows. The bank knows each grade's month, so a
+    /// dated table is measured within each, and the worst month gives the figure.
     ///
     /// A number is taken both as its bin's mean and as its normal score, since a skewed column gives away more of the
     /// first, and one with a heavy tail more of the second. Each category counts as a column of its own, and so does
     /// whether the cell is null. The most exposed of these gives the figure. Customers with no group are left out, since
     /// the bank is told outright who has no record.
     pub fn exposure(&self, groups: &[Option<impl Ord + Sync>]) -> BTreeMap<String, f64> {
-        let mut order = Vec::from_iter((0..groups.len()).filter(|&row| groups[row].is_some()));
-        order.par_sort_by_key(|&row| &groups[row]);
-        let groups = Vec::from_iter(order.chunk_by(|&a, &b| groups[a] == groups[b]));
+        let grouped = |rows: &Vec<usize>| {
+            let group = |&at: &usize| &groups[rows[at]];
+            let mut order = Vec::from_iter((0..rows.len()).filter(|at| group(at).is_some()));
+            order.par_sort_by_key(group);
+            Vec::from_iter(order.chunk_by(|a, b| group(a) == group(b)).map(<[usize]>::to_vec))
+        };
+        let views = Vec::from_iter(self.views.rows.iter().map(grouped));
         let measure = |gauge: &Gauge| {
             let mut split = Split::new(gauge.means.as_ref());
-            for group in &groups {
-                group.iter().for_each(|&row| split.add(gauge.cells[row]));
+            for group in &views[gauge.view] {
+                group.iter().for_each(|&at| split.add(gauge.cells[at]));
                 split.end_group();
             }
-            split.exposure()
+            [split.values, split.nulls].map(|it| (it.rows, it.exposure()))
         };
+        let mut measures = BTreeMap::<_, Vec<(f64, f64)>>::new();
+        for (gauge, both) in self.gauges.iter().zip(self.gauges.par_iter().map(measure).collect::<Vec<_>>()) {
+            for (nth, measure) in both.into_iter().enumerate() {
+                measures.entry((&gauge.column, gauge.means.is_some(), nth)).or_default().push(measure);
+            }
+        }
         let mut most = BTreeMap::<String, f64>::new();
-        for (gauge, exposure) in self.0.iter().zip(self.0.par_iter().map(measure).collect::<Vec<_>>()) {
-            let most = most.entry(gauge.column.clone()).or_default();
-            *most = most.max(exposure);
+        for ((column, ..), months) in measures {
+            let enough = (months.iter().map(|it| it.0).fold(0.0, f64::max) / 2.0).min(ENOUGH_NUMBERS as f64);
+            let most = most.entry(column.clone()).or_default();
+            *most = months.iter().filter(|it| it.0 >= enough).map(|it| it.1).fold(*most, f64::max);
         }
         most
     }
 }
 
 impl<'a> Reading<'a> {
-    fn of(column: &'a Column, customers: usize) -> Self {
-        Self { column, cells: vec![MISSING; customers], means: [Mean::default(); 256], numbers: Vec::new() }
+    fn of(column: &'a Column, rows: usize) -> Self {
+        let (cells, means) = (vec![MISSING; rows], [Mean::default(); 256]);
+        Self { column, cells, means, numbers: Vec::new(), is_by_month: false }
     }
 
     /// `places` has each cell's customer, if they are one of those that are measured.
@@ -103,7 +127,9 @@ impl<'a> Reading<'a> {
         for ((place, byte), number) in places.iter().zip(bytes).zip(numbers) {
             let Some(place) = *place else { continue };
             self.put(place, byte, number);
-            self.numbers.extend((are_categories && number.is_finite()).then_some((place, number)));
+            let is_kept =
+                if are_categories { number.is_finite() } else { self.is_by_month && !number.is_nan() };
+            self.numbers.extend(is_kept.then_some((place, number)));
         }
     }
 
@@ -117,25 +143,29 @@ impl<'a> Reading<'a> {
     }
 
     /// One word makes categories of a column of numbers, nearly all of them "other". So it is measured both ways.
-    fn finish(self) -> impl Iterator<Item = Gauge> {
-        let present = self.cells.iter().filter(|&&it| it != MISSING).count();
-        let as_numbers = (self.numbers.len() > ENOUGH_NUMBERS.min(present / 2)).then(|| {
-            let numbers = Vec::from_iter(self.numbers.iter().map(|it| it.1));
-            let bytes = NumberBins::fit(&mut numbers.clone()).0.index().bin(&numbers);
-            let mut reading = Self::of(self.column, self.cells.len());
-            self.numbers
-                .iter()
-                .zip(bytes)
-                .for_each(|(&(place, number), byte)| reading.put(place, byte, number));
-            reading.gauge(true)
-        });
-        let are_numbers = matches!(self.column.bins, Bins::Numbers(_));
-        as_numbers.into_iter().chain([self.gauge(are_numbers)])
-    }
-
-    fn gauge(self, are_numbers: bool) -> Gauge {
-        let means = are_numbers.then(|| standardise(&self.means));
-        Gauge { column: self.column.name.clone(), cells: self.cells, means }
+    fn finish(self, views: &[Vec<usize>]) -> Vec<Gauge> {
+        let (are_numbers, mut gauges) = (matches!(self.column.bins, Bins::Numbers(_)), Vec::new());
+        let mut by_row = vec![f64::NAN; if self.numbers.is_empty() { 0 } else { self.cells.len() }];
+        self.numbers.iter().for_each(|&(row, number)| by_row[row] = number);
+        for (view, rows) in views.iter().enumerate() {
+            let cells = Vec::from_iter(rows.iter().map(|&row| self.cells[row]));
+            let numbers = Vec::from_iter(rows.iter().filter_map(|&row| by_row.get(row).copied()));
+            let mut known = Vec::from_iter(numbers.iter().copied().filter(|it| !it.is_nan()));
+            let present = cells.iter().filter(|&&it| it != MISSING).count();
+            let is_binned_again = known.len() > ENOUGH_NUMBERS.min(present / 2);
+            if is_binned_again {
+                let bytes = NumberBins::fit(&mut known).0.index().bin(&numbers);
+                let mut own = Self::of(self.column, rows.len());
+                bytes.into_iter().zip(numbers).enumerate().for_each(|(at, (byte, it))| own.put(at, byte, it));
+                let means = Some(standardise(&own.means));
+                gauges.push(Gauge { column: self.column.name.clone(), view, cells: own.cells, means });
+            }
+            if !(is_binned_again && are_numbers) {
+                let means = are_numbers.then(|| standardise(&self.means));
+                gauges.push(Gauge { column: self.column.name.clone(), view, cells, means });
+            }
+        }
+        gauges
     }
 }
 
@@ -210,10 +240,6 @@ impl<'a> Split<'a> {
     fn end_group(&mut self) {
         self.values.end_group();
         self.nulls.end_group();
-    }
-
-    fn exposure(&self) -> f64 {
-        self.values.exposure().max(self.nulls.exposure())
     }
 }
 

@@ -44,6 +44,7 @@ mod survey;
 mod text_stretches;
 mod tolerance;
 mod undeclared_marks;
+mod views;
 mod world;
 
 use std::{
@@ -94,6 +95,7 @@ pub use self::{
     storage::{Entry, Storage},
     stretch::Stretch,
     survey::{Overlap, Survey},
+    views::Views,
 };
 use crate::{
     CustomerList, DataError, Doubt, HISTORY, ID_COLUMN, Kind, LABEL_COLUMN, Problem, Roster, doubt::Concern,

@@ -89,6 +89,27 @@ impl Shape {
         source.map(Some)
     }
 
+    /// The lines by which a table's own description gives some rows another meaning than this shape does. There are none
+    /// if the table was opened by a shape. What can only get rows refused, as another delimiter, does not count.
+    pub fn lines_unlike(&self, table: &Source) -> Vec<&'static str> {
+        let (ours, theirs) = (&self.description(Path::new("")), &table.description);
+        let names = || table.columns.values().chain(&table.ignored);
+        // The bins know the codes of their own table, whatever describes another.
+        let has_more_codes =
+            |name: &String| theirs.null_codes(name).iter().any(|it| !ours.null_codes(name).contains(it));
+        let has_comma = |it: &Description| it.csv.decimal == Some(DecimalMark::Comma);
+        let lines = [
+            ("id", ours.id() != theirs.id() && names().any(|name| name == ours.id())),
+            ("id_form", ours.id_form != theirs.id_form),
+            ("missing", table.columns.values().filter(|it| *it != theirs.id()).any(has_more_codes)),
+            ("change_marks", ours.change_marks != theirs.change_marks),
+            ("csv.decimal", has_comma(ours) != has_comma(theirs)),
+            ("csv.dates", ours.csv.dates != theirs.csv.dates),
+            ("csv.encoding", ours.csv.encoding() != theirs.csv.encoding()),
+        ];
+        lines.into_iter().filter(|it| it.1 && !theirs.is_lent).map(|it| it.0).collect()
+    }
+
     fn description(&self, source: &Path) -> Description {
         let Self { id, id_form, ignore, csv, missing, change_marks } = self.clone();
         Description {
@@ -99,6 +120,7 @@ impl Shape {
             csv,
             missing,
             change_marks,
+            is_lent: true,
             ..Description::default()
         }
     }
