@@ -8,7 +8,7 @@
 
 **Fix.** A grader keeps two counts. An undated table is held to the rows that reach the history's latest whole month, and a dated one to all its rows. An undated history has no later rows, so the table given as `--today` takes their place.
 
-**The same mistake elsewhere.** The counts were of a sample of at most 4 million rows. The test of Loss takes a larger table's further rows for newcomers, who need have no values, so a table of twice that size could lose half a column. Every row is now counted.
+**The same mistake elsewhere.** The counts were of a sample of at most 4 million rows. The test of Loss takes a larger table's further rows for newcomers, who need have no values, so 7.0.0 graded 9 million rows that had lost 40% of a column. Every row is now counted, and those are refused. That was tried by hand, and has no test, for its size.
 
 **Cost.** `fit` reads the table once more.
 

@@ -200,7 +200,7 @@ fn a_column_that_grows_with_time_passes_in_todays_table_and_in_the_history() {
 #[test]
 fn beside_an_undated_history_todays_table_is_held_to_the_one_that_the_grader_was_given() {
     let member = Member::new();
-    let tenure = |id: usize, _, month: usize| (id % 6 + month).to_string();
+    let tenure = |id: usize, _, month: usize| (id % 20 + month).to_string();
     let older = member.write("older.csv", format!("customer_id,sign,x\n{}", member.rows(&tenure, 1, "")));
     let grader = member.fit(older.clone(), None).0.reading_as(&member.today(&tenure, "")).unwrap();
     grader.apply(&older, Vec::new()).unwrap();
