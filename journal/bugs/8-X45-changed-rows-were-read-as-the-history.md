@@ -6,7 +6,7 @@
 
 **Cause.** A grader kept the description of the table that it was fitted to, and read every undescribed row by that.
 
-**Fix.** `grade fit --today` gives it today's description. `grade apply` refuses a described, undated table of 1,000 rows or more whose `id`, `id_form`, `missing`, `change_marks`, decimal mark, dates or encoding mean something else than the grader's. No changed row can be served before today's table has been graded, so the refusal comes first.
+**Fix.** `grade fit --today` gives it today's description. `grade apply` refuses a described, undated table of 1,000 rows or more whose `id`, `id_form`, `missing`, `change_marks`, `feed`, decimal mark, dates or encoding mean something else than the grader's. No changed row can be served before today's table has been graded, so the refusal comes first.
 
 | option | why not |
 |---|---|

@@ -213,9 +213,13 @@ fn beside_an_undated_history_todays_table_is_held_to_the_one_that_the_grader_was
 fn todays_table_is_refused_if_its_changed_rows_would_be_read_otherwise() {
     let member = Member::new();
     let (grader, _) = member.fit(member.history(&score_or(""), Form::Monthly), None);
-    for (lines, none) in [("missing", "missing = { x = [0] }"), ("id_form", "id_form.remove = '-'")] {
+    for (lines, described) in [
+        ("missing", "missing = { x = [0] }"),
+        ("id_form", "id_form.remove = '-'"),
+        ("feed", "feed.table = 'payroll'"),
+    ] {
         let cell = score_or(if lines == "missing" { "0" } else { "" });
-        let refusal = member.grades(&grader, &member.today(&cell, none)).expect_err("it is graded");
+        let refusal = member.grades(&grader, &member.today(&cell, described)).expect_err("it is graded");
         assert!(refusal.contains(&format!("`{lines}`")) && refusal.contains("--today"), "{refusal}");
     }
     member.grades(&grader, &member.today(&score_or(""), "max_loss = 0.2\ncsv.delimiter = ','")).unwrap();

@@ -150,6 +150,7 @@ fn every_loan(source: &Source, terms: &Loans) -> Result<(Vec<Loan>, CustomerList
         let found = find_columns(&[name], &theirs)[0].map(|at| ours[at]);
         found.ok_or_else(|| source.error(Problem::NoLoanColumn(name.clone())))
     };
+    source.refuse_log_keyed_by(find(&terms.id)?)?;
     let (mut loans, mut borrowers) = (Vec::new(), CustomerListBuilder::default());
     let date = find(&terms.date)?;
     source.scan(&[find(&terms.id)?, date, LABEL_COLUMN], |batch| {
