@@ -8,8 +8,8 @@ use rayon::prelude::*;
 
 use super::{Batch, Description, Doubted, Source, dated::Loans, description::is_toml, find_columns};
 use crate::{
-    CustomerList, CustomerListBuilder, DataError, LABEL_COLUMN, LoanTerms, Moment, Month, Period,
-    Preprocessing, Problem, Roster, preprocessing::Sample,
+    CustomerList, CustomerListBuilder, DataError, LABEL_COLUMN, LoanTerms, Moment, Month, Period, Problem,
+    Roster,
 };
 
 /// A month's loans count as all made by this day, since a month may end in days on which nobody lends.
@@ -142,8 +142,7 @@ impl Description {
 /// Reads and checks every loan, however young. Also returns the customer of each of the table's rows.
 fn every_loan(source: &Source, terms: &Loans) -> Result<(Vec<Loan>, CustomerList), DataError> {
     source.require_labels()?;
-    // No tower reads this table, so no bins can show that a column such as `is_deleted` is a feature.
-    source.refuse_undeclared_marks(&Preprocessing::of(Sample::new(0), &[], true), Doubted::Table)?;
+    source.refuse_undeclared_marks(Doubted::Table)?;
     let (ours, theirs): (Vec<_>, Vec<_>) =
         source.columns.iter().map(|(a, b)| (a.as_str(), b.as_str())).unzip();
     let find = |name: &String| {
