@@ -48,6 +48,7 @@ mod survey;
 mod text_stretches;
 mod tolerance;
 mod undeclared_marks;
+mod views;
 mod world;
 
 use std::{
@@ -98,6 +99,7 @@ pub use self::{
     storage::{Entry, Storage},
     stretch::Stretch,
     survey::{Overlap, Survey},
+    views::Views,
 };
 use crate::{
     CustomerList, DataError, Doubt, HISTORY, ID_COLUMN, Kind, LABEL_COLUMN, Problem, Roster, doubt::Concern,
