@@ -60,6 +60,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Handshake probes](handshake-probes.md): how `doctor` questions a node that will not let it in.
 - [Safe defaults](safe-defaults.md): consent, what counts as a training, and the drafted charter.
 - [One rule for alerts](one-rule-for-alerts.md): one record of facts, in place of the earlier ways of carrying peaks between versions.
+- [Alerts at the edges](alerts-at-the-edges.md): crowds, thresholds, repairs, restores and empty rows, and what the alerts catch now.
 
 ## Data
 - [One reading of a cell](one-reading.md), by every route, and `1.250` between commas.
@@ -79,6 +80,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Disk and memory at full size](disk-and-memory-at-full-size.md): one copy of each large object, and each role measured at 16 and 64 million customers.
 - [Four tests of broken data](four-tests-of-broken-data.md): why the check was redrawn, with its false halts and misses.
 - [Which columns mark a change](change-feeds.md): the marks that are obeyed, and those that must be declared.
+- [The order of a feed](the-order-of-a-feed.md): why columns of order are read only for a repeated customer, and refused where unclear.
 - [Codes among numbers](codes-among-numbers.md): telling 9999 for "no score" from a score.
 
 ## Training, the ledger and the stores
@@ -144,11 +146,14 @@ early model in PyTorch, whose figures are marked as such.
 - [Streams of batches](streams-of-batches.md): names that no restore gives out twice, and a register of erasures.
 - [Claims of IDs](claims-of-ids.md): one body at one position, with no leader.
 - [One writer](one-writer.md), which replaced those: three calls for a commit, and why not two.
+- [Who owns the writer's role](the-writers-role.md): one task and a pure machine, in place of each request's retries.
 - [One put for an entry](one-put-for-an-entry.md): the lease and the seat, entries from memory, and real Garage and SeaweedFS.
 - [Catching up](catching-up.md): a rollback's backlog, busy customers, and the ten-minute pay run.
 - [From a member's batch to a served row](replies-and-entries.md): asking ahead, backlogs, and repeating slow calls.
 - [History outlasts a loss](history-outlasts-a-loss.md): receipts and checks from the entries that survive.
 - [What a table contains](what-a-table-contains.md), and which row is served.
+- [One rule for unchanged tables](one-rule-for-unchanged-tables.md): when bytes that a run has read may state a higher position.
+- [One path for a repair](one-path-for-a-repair.md): where lost files and erasures go, with or without a known loss.
 - [Answering over a cursor](answering-over-a-cursor.md): how an embedder tells the bank what has changed.
 - [Reasons by position](reasons-by-position.md): a decision names the rows that it scored.
 - [New applicants](new-applicants.md): keeping the rows of people whom the bank may yet add.
@@ -166,6 +171,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Look-ups in the log](look-ups-in-the-log.md): one decision among 100 million.
 - [True records](true-records.md) and [true reasons](true-reasons.md): notices, repeated applications, and reasons that are not noise.
 - [Backups](backups.md) of a store that keeps tidying itself.
+- [Judging a snapshot](judging-a-snapshot.md): how a backup tells a lost object from one that was tidied away.
 - [The decision log](decision-log.md): syncing every answer before it leaves, stating gaps, and what that costs.
 - [Explaining a decision](explanations.md): members from the panels, columns from one set of slopes, and one ranked notice.
 - [Naming a slow node](slow-nodes.md): what each node times, and why the shortest wait counts.
@@ -179,6 +185,8 @@ early model in PyTorch, whose figures are marked as such.
 - [History](history.md): training on the past, and scoring the present.
 - [A row for each loan](a-row-for-each-loan.md): which loans count, which one the towers learn from, and how true the report came.
 - [Joining dated histories at the members](joining-dated-histories.md): the as-of join, beside DuckDB.
+- [Which row held](which-row-held.md): periods' ends, monthly snapshots and zones.
+- [Dates as ages](dates-as-ages.md): which month today's dates are seen from, and where that is kept.
 - [Products](products.md): how the product reaches the heads, and what else uses the cut-off.
 - [Notices that give a reason](notices-with-a-reason.md): the weaker test for a first code, and who holds a record.
 - [Going back to a validated model](earlier-weights.md): who keeps which weights.
@@ -195,5 +203,6 @@ early model in PyTorch, whose figures are marked as such.
 - [Auditing updates from outside](auditing-updates.md): stock rows that let a twin know updated answers, and the lost row that they showed.
 - [Audits on separate machines](audit-rounds.md): the record of each round, and what it found.
 - [A frozen S3 server](a-frozen-s3-server.md): why no setting of Garage helps, and the relay and the race that do.
+- [Calls to a bucket](calls-to-a-bucket.md): one budget for repeats, in place of the races.
 - [The last attempt to break 5.0.0](the-last-attempt-to-break-it.md): every recorded run on etcd and Garage, what it found, and what it missed.
 - [Operation](operation.md): one verdict for the console and `status`, which etcd to refuse, and replacing pods while sparing the last.
