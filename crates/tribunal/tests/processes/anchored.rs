@@ -363,20 +363,24 @@ async fn a_consortium_changes_its_layer_rolls_back_and_expels_a_member() {
     let anchored = consortium.answers().await;
     anchored.iter().for_each(assert_follows_the_formula);
     success(consortium.command(&["rollback"]).await);
-    // The alerts that stand outlast the rollback, and change nothing else.
+    // The alerts that stand outlast the rollback, and an old row may be a leap from today's peak. Nothing else changes.
     for ((now, then), standing) in
         outcomes(consortium.answers().await).into_iter().zip(under_panels).zip(anchored)
     {
         let mut standing = standing.alerts;
         standing.retain(|it| it.kind != AlertKind::NoRecord);
         assert!(standing.iter().chain(&then.alerts).all(|it| now.alerts.contains(it)), "{now:?}");
-        assert!(now.alerts.iter().all(|it| standing.contains(it) || then.alerts.contains(it)), "{now:?}");
+        let mut new = now.alerts.iter().filter(|it| !standing.contains(it) && !then.alerts.contains(it));
+        assert!(new.all(|it| it.kind == AlertKind::Replay), "{now:?}");
         assert_eq!(
             (now.risk, now.prediction, &now.could_flip),
             (then.risk, then.prediction, &then.could_flip)
         );
         let is_demoted = (now.status, now.action) == (Status::Flagged, Action::Refer);
-        assert!(if standing.is_empty() { now == then } else { is_demoted }, "{now:?}");
+        assert!(
+            if standing.is_empty() && now.alerts == then.alerts { now == then } else { is_demoted },
+            "{now:?}"
+        );
     }
 
     let change = Change { terms: Vec::new(), expel: Some("insurer".into()), admit: None };
