@@ -155,9 +155,9 @@ impl Versions {
             nulls::accepted_through(store, contents.run),
         )?;
         let (store, table) = (store.clone(), TableId::of(&contents, &self.member));
+        let (disk, cell) = (self.own_notes.clone(), self.cell_of(&contents));
         let bins = blocking(move || wire::document(&preprocessing)).await?;
         let bins = crate::pinned_month::apply(&store, table, bins).await?;
-        let (disk, cell) = (self.own_notes.clone(), self.cell_of(&contents));
         blocking(move || {
             let binner = RowBinner::new(bins);
             let layout = Layout::of(&Charter::from_toml(&String::from_utf8_lossy(&charter))?);
