@@ -8,6 +8,8 @@ A tester, a model, found it in 7.0.0.
 
 **Fix.** `crowds::risk_without` asks the heads. With the fall added back to the member's own panels, every panel must meet the strictest cut-off. The panels that lack the member then approve, so the answer does whatever it sends.
 
+**A wrong step.** At first that test replaced the medians. The whole suite then showed that only 69% of crafted lies after a poisoned training were noticed in the plain network, where 95% must be. A crowd now excuses only those who pass both tests.
+
 **Cost.** One scoring for each leap in a crowd, and a copy of each shard's embeddings while it is examined.
 
 **Test.** `alerts::edges::a_loose_crowd_excuses_nobody_whom_the_leap_turns_into_an_approval`.

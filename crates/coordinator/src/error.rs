@@ -53,6 +53,11 @@ pub enum RunError {
          use `refresh --weights-of`, or first `tribunal erase` them as that version writes them"
     )]
     ErasedUnderLaterIds(usize),
+    #[error(
+        "that version has its IDs as an earlier `id_form` of the bank rewrote them, so erased customers cannot be \
+         recognised in it; use `refresh --weights-of`"
+    )]
+    RewrittenIds,
     #[error("{0}; restore it, or train afresh")]
     Irreplaceable(StoreError),
     #[error(
@@ -187,7 +192,7 @@ impl RunError {
     pub fn vetoer(&self, charter: &Charter) -> Option<MemberId> {
         match self {
             Self::CharterChanged(_) | Self::Impasse(_) | Self::EarlierWeights(_) => None,
-            Self::ErasedUnderFormerIds(_) | Self::ErasedUnderLaterIds(_) => None,
+            Self::ErasedUnderFormerIds(_) | Self::ErasedUnderLaterIds(_) | Self::RewrittenIds => None,
             Self::Diverged { suspects, .. } => match &suspects[..] {
                 [only] => charter.member(only),
                 _ => None,

@@ -7,7 +7,7 @@
 use charter::Version;
 
 use super::{Store, StoreError};
-use crate::folders::{LOG_IDENTITY, SIGNATURES, SIGNED};
+use crate::folders::{LOG_IDENTITY, SIGNED};
 
 /// What some of a store's names show of its log.
 #[derive(Clone, Copy)]
@@ -24,7 +24,8 @@ impl LogIdentity {
             let number = leaf.split('-').next().and_then(|it| it.parse().ok()).map(Version);
             match folder {
                 LOG_IDENTITY => filed.extend(number),
-                SIGNED | SIGNATURES => signed.extend(number),
+                // The trainer's notes of its signatures show nothing, since its disk copies them into any new store.
+                SIGNED => signed.extend(number),
                 _ => {}
             }
         }

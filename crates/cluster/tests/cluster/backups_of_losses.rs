@@ -138,6 +138,8 @@ async fn snapshots_are_compared_and_restored_only_within_one_log() {
     put_all(&former, &[&signed(1), &"updates/log/10-former-1".into()]).await;
     put_all(&present, &[&signed(3), &"updates/log/20-present-1".into()]).await;
     present.file_log_identity(charter::Version(3)).await.unwrap();
+    // A trainer that kept its disk copies its notes of earlier signatures into the new store.
+    put_all(&present, &[&named_by_digest("signatures/1-", "{}")]).await;
     for (store, to) in [(&former, &archive), (&former, &out), (&present, &out)] {
         back_up(store, to.path()).await.unwrap();
     }

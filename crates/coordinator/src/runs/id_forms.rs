@@ -31,17 +31,21 @@ async fn of_run(store: &Store, run: RunId) -> Result<Option<IdRewriter>, StoreEr
     store.get_json(&name(run)).await
 }
 
-/// The forms under which erasures may have been made since those of the kept versions were last compared. One that is
-/// not known is taken to have left the IDs as they are written.
-pub async fn of_kept_versions(store: &Store, record: &Record) -> Result<Vec<IdRewriter>, StoreError> {
+/// The forms under which erasures may have been made since those of the kept versions were last compared.
+async fn noted(store: &Store, record: &Record) -> Result<Vec<Option<IdRewriter>>, StoreError> {
     let mut forms = Vec::new();
     for kept in record.serving.kept().chain(&record.serving.latest_run) {
-        let form = of_run(store, kept.manifest.contents.run).await?.unwrap_or_default();
+        let form = of_run(store, kept.manifest.contents.run).await?;
         if !forms.contains(&form) {
             forms.push(form);
         }
     }
     Ok(forms)
+}
+
+/// A form that is not known is taken to have left the IDs as they are written.
+pub async fn of_kept_versions(store: &Store, record: &Record) -> Result<Vec<IdRewriter>, StoreError> {
+    Ok(noted(store, record).await?.into_iter().map(Option::unwrap_or_default).collect())
 }
 
 fn under(form: &IdRewriter, id: CustomerId) -> CustomerKey {
@@ -83,9 +87,8 @@ pub async fn require_erased_in(
 ) -> Result<(), RunError> {
     let (store, bank) = (hub.store(), &hub.charter().label_holder);
     let own = of_run(store, contents.run).await?.unwrap_or_default();
-    let mut forms = of_kept_versions(store, record).await?;
-    // The version's IDs are all that is known of its customers, and the plain form would leave those as they are.
-    forms.retain(|form| *form != own && *form != IdRewriter::default());
+    let mut forms = Vec::from_iter(noted(store, record).await?.into_iter().flatten());
+    forms.retain(|form| *form != own);
     if forms.is_empty() {
         return Ok(());
     }
@@ -98,6 +101,10 @@ pub async fn require_erased_in(
     let list = load(blocking(|| Roster::from_bytes(roster)).await?.list_digest()).await?.file;
     blocking(move || {
         let erased = log.standing_erased(&Lives::default());
+        // A form cannot be undone, so nothing shows which of these IDs another form would have given an erased customer.
+        if own != IdRewriter::default() && !erased.is_empty() {
+            return Err(RunError::RewrittenIds);
+        }
         let is_back = |&id: &CustomerId| {
             !erased.contains(&id.key()) && forms.iter().any(|form| erased.contains(&under(form, id)))
         };

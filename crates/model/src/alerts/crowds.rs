@@ -50,8 +50,21 @@ impl Crowds {
         is_a_stranger
             && self.identical.contains(&(view, peak))
             && others_view(members, at, row) <= RISKY_IN_A_CROWD
-            || self.many_leap && risk_without(members, at, row, peak.saturating_sub(view)) < log_odds(cutoff)
+            || self.many_leap
+                && was_safer_than_average(members, at, row, peak)
+                && risk_without(members, at, row, peak.saturating_sub(view)) < log_odds(cutoff)
     }
+}
+
+/// Judges by the peak of the member `at`, and not by the embedding that it has now. One that is crafted against the heads
+/// moves them further than it moves the view, so [`risk_without`] cannot undo it.
+fn was_safer_than_average(members: &[Examined], at: usize, row: usize, peak: Steps) -> bool {
+    let others = members.iter().enumerate().filter(|&(other, _)| other != at);
+    let mut others = Vec::from_iter(others.map(|(_, it)| it.scale.log_odds(it.views[row])));
+    // Each of the others counts as their median, which a liar cannot move beyond the honest opinions.
+    others.sort_unstable_by(f32::total_cmp);
+    let median = others[(others.len() - 1) / 2].midpoint(others[others.len() / 2]);
+    members[at].scale.log_odds(peak) + others.len() as f32 * median < 0.0
 }
 
 /// A bound on the customer's log-odds of default, had the view of the member `at` not fallen so far.

@@ -155,6 +155,9 @@ async fn nights_refresh_the_served_model_while_a_candidate_waits_and_its_approva
     send_blank_row(&consortium, "bank", returned.as_str()).await;
     consortium.kill("coordinator").await;
     consortium.start("coordinator");
+    let mut expected = sealed.clone();
+    [left, erased, returned].iter().for_each(|it| _ = expected.remove(it.as_str()).unwrap());
+    assert!(book(&consortium, &["--version", "candidate"]).await == expected);
     // The version that saw those changes is then no longer kept.
     for (day, version) in [(2, 3), (3, 4)] {
         consortium.go_to_day(day);
@@ -162,9 +165,10 @@ async fn nights_refresh_the_served_model_while_a_candidate_waits_and_its_approva
     }
     let status = consortium.status().await;
     assert_eq!((status.model_digest, status.candidate), (Some(first.model_digest), Some(RunId(2))));
-    let mut expected = sealed.clone();
-    [left, erased, returned].iter().for_each(|it| _ = expected.remove(it.as_str()).unwrap());
-    assert!(book(&consortium, &["--version", "candidate"]).await == expected);
+    // The candidate's rows have the erased customers, so they last no longer than a version's.
+    let out = consortium.cluster.dir.join("candidate.parquet");
+    let score = ["score", "--all", "--version", "candidate", "--out", text(&out)];
+    assert_fails_naming(consortium.command(&score).await, &["`keep_versions`"]);
 
     assert_fails_naming(consortium.command(&["approve", "--by", "a\nb"]).await, &["one line"]);
     let adopted: Published = consortium.json(&["approve", "--run", "2", "--by", "B. Officer"]).await;

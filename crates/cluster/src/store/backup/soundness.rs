@@ -191,9 +191,12 @@ pub fn is_written_once(name: &str, signed: &BTreeSet<RunId>) -> bool {
         | ["sealed", _, "strangers" | "table" | folders::JOINED, _]
         | ["tables", "read", _]
         | ["approvals" | "baselines" | "handed-peaks" | "models", ..] => true,
-        ["sealed", run, "coverage" | "history-coverage" | "label-counts" | "nulls" | "patch", ..] => {
-            run.parse().is_ok_and(|run| signed.contains(&RunId(run)))
-        }
+        [
+            "sealed",
+            run,
+            "coverage" | "history-coverage" | "id-form" | "label-counts" | "nulls" | "patch",
+            ..,
+        ] => run.parse().is_ok_and(|run| signed.contains(&RunId(run))),
         _ => false,
     }
 }

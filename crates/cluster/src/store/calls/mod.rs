@@ -136,7 +136,8 @@ impl<S: Server> Calls<S> {
             let earliest_repeat = began_now + delay * repeats.clamp(1, MOST_AT_ONCE as u32);
             loop {
                 // Repeats must end too, or each that failed would be followed by another for ever.
-                let may_repeat = failures.iter().any(Option::is_none) || began.elapsed() < persistence;
+                let may_repeat = !self.persistence.is_zero()
+                    && (failures.iter().any(Option::is_none) || began.elapsed() < persistence);
                 let (progress, outcome) = tokio::select! {
                     biased;
                     Some(ended) = outcomes.next() => ended,

@@ -76,6 +76,29 @@ async fn no_change_of_the_banks_id_form_brings_an_erased_customer_back_under_ano
     assert!(!is_known(&written(1)).await && is_known(&written(2)).await);
 }
 
+/// TM1.
+#[tokio::test]
+async fn no_rollback_to_an_id_form_that_the_bank_has_dropped_brings_an_erased_customer_back() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    let (data, customers) = (consortium.settings.data.clone(), consortium.customers());
+    let written = |at: usize| format!("{}{}", if at < 3 { "#" } else { "" }, customers[at]);
+    let row = |at: usize| format!("{},{},{}\n", written(at), at % 20, usize::from(at % 20 > 12 + at % 7));
+    let rows = String::from_iter((0..customers.len()).map(row));
+    fs::remove_file(consortium.file("bank")).unwrap();
+    fs::write(data.join("bank.csv"), format!("customer_id,debt,default\n{rows}")).unwrap();
+    fs::write(data.join("bank.toml"), "source = 'bank.csv'\nid_form.remove = '#'").unwrap();
+    success(consortium.command(&["train"]).await);
+    fs::write(data.join("bank.toml"), "source = 'bank.csv'").unwrap();
+    success(consortium.command(&["refresh"]).await);
+    // With nobody erased there is nothing to lose.
+    success(consortium.command(&["rollback", "--to", "1"]).await);
+    success(consortium.command(&["refresh"]).await);
+
+    success(consortium.command(&["erase", &written(0)]).await);
+    assert_fails_naming(consortium.command(&["rollback"]).await, &["`id_form`", "--weights-of"]);
+    success(consortium.command(&["refresh", "--weights-of", "3"]).await);
+}
+
 /// TC7.
 #[tokio::test]
 async fn the_description_of_a_version_that_a_rollback_serves_again_is_not_out_of_date() {

@@ -66,7 +66,8 @@ impl Arena for Live<'_> {
         let trained = &plot.trained.clone().published_after(self.histories.0.clone());
         self.histories.1 = Some(trained.history.clone());
         let twin = InProcess.tell(attack, &Plot { trained, ..*plot }, lie)?;
-        ensure!(twin.1 == told.1, "the cluster and its twin disagree under `{}`", attack.name);
+        let differing = Vec::from_iter(told.1.iter().zip(&twin.1).filter(|(told, twin)| told != twin));
+        ensure!(twin.1 == told.1, "the cluster and its twin disagree under `{}`: {differing:?}", attack.name);
         Ok(told)
     }
 }
