@@ -44,6 +44,7 @@ use tonic::service::{Routes, interceptor::InterceptedService};
 pub use archive::check_patches;
 pub use holdings::{is_belied_by, is_belied_by_trainer};
 pub use signed::exactly as signed_manifest;
+pub use strangers::is_intact_volume;
 pub use weights::Weights;
 
 /// A node's whole life. It is boxed so as to be compiled here, since an `async fn` is compiled by the crate that awaits it,

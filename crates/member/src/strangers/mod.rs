@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use self::volume::Volume;
+pub use self::volume::is_intact_volume;
 use crate::archive::TableId;
 
 const PARALLEL_READS: usize = 64;

@@ -61,10 +61,12 @@ async fn every_stranger_is_found_and_damage_never_passes_for_an_absence() {
     let [first, second] = &strangers.volumes[..] else { panic!("they fill two volumes") };
     let file = it.folder.path().join(second.name(TABLE.run));
     let intact = fs::read(&file).unwrap();
+    assert!(is_intact_volume(&second.name(TABLE.run), &intact));
     let in_second = everyone.iter().filter(|&&key| key >= second.first).count();
     for (at, lost) in [(intact.len() - 1, 1..500), (0, in_second..in_second + 1)] {
         let mut bytes = intact.clone();
         bytes[at] ^= 1;
+        assert!(!is_intact_volume(&second.name(TABLE.run), &bytes));
         fs::write(&file, bytes).unwrap();
         let found = strangers.find(&everyone).await.unwrap();
         assert!(lost.contains(&(everyone.len() - found.len())));

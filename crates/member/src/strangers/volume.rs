@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use charter::{CustomerKey, Digest, RunId};
-use data::Packing;
+use data::{Packing, SHARD_ROWS};
 use serde::{Deserialize, Serialize};
 
 /// With 400 columns, this makes a page about as large as a full volume's head: 32 KB.
@@ -62,6 +62,24 @@ impl Volume {
             range: start(at)..start(at + 1),
         };
         head.as_chunks().0.as_chunks().0.iter().enumerate().map(page).collect()
+    }
+}
+
+/// Whether an object is a volume that matches its name in every byte. It needs neither the list nor the bins.
+pub fn is_intact_volume(name: &str, bytes: &[u8]) -> bool {
+    let ["sealed", _, "strangers", leaf] = Vec::from_iter(name.split('/'))[..] else { return false };
+    let Ok(digest) = leaf.parse::<Digest>() else { return false };
+    let splits = (1..=SHARD_ROWS.div_ceil(PAGE_ROWS)).rev();
+    let mut splits = splits.filter_map(|pages| bytes.split_at_checked(pages * HEAD_BYTES_PER_PAGE));
+    let Some((head, body)) = splits.find(|(head, _)| Digest::of(head) == digest) else { return false };
+    let digests = || head.as_chunks().0.as_chunks().0.iter().map(|&[_, digest]| Digest(digest));
+    // Only the last page can be short, which leaves few widths that a row can have.
+    let sizes = (KEY_BYTES..).map(|row_bytes| PAGE_ROWS * row_bytes);
+    let sizes = sizes.skip_while(|&size| body.len().div_ceil(size) > digests().len());
+    let mut sizes = sizes.take_while(|&size| body.len().div_ceil(size) == digests().len());
+    match digests().len() {
+        1 => digests().eq([Digest::of(body)]),
+        _ => sizes.any(|size| body.chunks(size).map(Digest::of).eq(digests())),
     }
 }
 

@@ -162,7 +162,9 @@ async fn take_in(
 
 /// The formats that the store itself does not know.
 const OWN_CHECK: backup::OwnCheck = |name, bytes| {
-    updates::is_intact(name, bytes).or_else(|| bundle::entries::is_unreadable(name, bytes).then_some(false))
+    updates::is_intact(name, bytes)
+        .or_else(|| member::is_intact_volume(name, bytes).then_some(true))
+        .or_else(|| bundle::entries::is_unreadable(name, bytes).then_some(false))
 };
 
 impl MembersStore {
