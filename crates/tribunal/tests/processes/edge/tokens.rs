@@ -206,8 +206,10 @@ async fn a_tokens_ordinary_batches_are_answered_again_after_a_burst_although_the
     add_tokens(&consortium, [token("overhead")]);
     let (address, token) = (&consortium.nodes("gateway")[0].address, token("overhead").token);
     let request = |body: String| String::from_utf8(post("/v1/score/batch", &token, body.as_bytes())).unwrap();
-    let (ordinary, malformed) =
-        (request(batch(&consortium.customers()[..1], false)), request("x".repeat(425_000)));
+    let (ordinary, malformed) = (
+        request(String::from_utf8(batch(&consortium.customers()[..1], false).into()).unwrap()),
+        request("x".repeat(425_000)),
+    );
     let is_answered = async || exchange(address, &ordinary).await.starts_with("HTTP/1.1 200");
     eventually("the file is read", is_answered).await;
 
