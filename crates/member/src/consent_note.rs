@@ -2,14 +2,15 @@
 //!
 //! The consent is in the trainers' configuration alone, and a version that was made with it may be served long after it
 //! is withdrawn. There is no note until some trainer has lacked the consent. Each node holds on to the newest that it has
-//! seen, so a store that is put back or unmounted does not bring a consent back.
+//! seen, on its disk too, so a store that is put back or unmounted does not bring a consent back.
 //!
 //! The note names the trainers that have withdrawn, and only one of those can begin to end the withdrawal. It cannot know
 //! whether the others still exist, so it asks them, and the withdrawal ends if none of them repeats it.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, convert::Infallible};
 
 use cluster::{
+    Node, Remembered,
     store::{Store, StoreError},
     wire,
 };
@@ -38,7 +39,10 @@ struct Note {
 }
 
 #[derive(Default)]
-pub struct ConsentNote(Mutex<Seen>);
+pub struct ConsentNote {
+    seen: Mutex<Seen>,
+    on_disk: Option<Remembered<Note>>,
+}
 
 #[derive(Clone, Default)]
 struct Seen {
@@ -49,23 +53,42 @@ struct Seen {
 }
 
 impl ConsentNote {
+    /// Begins from the newest note that this node has ever seen.
+    pub fn of(node: &Node) -> Self {
+        let on_disk = Remembered::in_file(node, "consent.json");
+        Self { seen: Seen { newest: on_disk.get(), ..Seen::default() }.into(), on_disk: Some(on_disk) }
+    }
+
+    /// Writes each newer note to the node's disk.
+    pub async fn keep(&self) -> Infallible {
+        match &self.on_disk {
+            Some(on_disk) => on_disk.keep().await,
+            None => std::future::pending().await,
+        }
+    }
+
+    fn remember(&self, newest: &Note) {
+        self.on_disk.iter().for_each(|it| it.modify(|kept| kept.clone_from(newest)));
+    }
+
     /// As of the last [`Self::read`]. A damaged note may have said so.
     pub fn is_withdrawn(&self) -> bool {
-        let Seen { newest, is_damaged, .. } = &*self.0.lock();
+        let Seen { newest, is_damaged, .. } = &*self.seen.lock();
         !newest.withdrawn_by.is_empty() || !newest.asked.is_empty() || *is_damaged
     }
 
     pub fn has_returned(&self) -> bool {
-        !self.is_withdrawn() && self.0.lock().newest.number > 0
+        !self.is_withdrawn() && self.seen.lock().newest.number > 0
     }
 
     /// Returns whether the store has the newest note.
     pub async fn read(&self, store: &Store) -> Result<bool, StoreError> {
         let stored =
             cluster::store::unless_lost(store.read_json::<Note>(NOTE).await)?.map(Option::unwrap_or_default);
-        let mut seen = self.0.lock();
+        let mut seen = self.seen.lock();
         if let Some(newer) = stored.as_ref().filter(|&it| *it > seen.newest) {
             *seen = Seen { newest: newer.clone(), ..Seen::default() };
+            self.remember(newer);
         }
         seen.is_damaged = stored.is_none();
         Ok(stored.as_ref() == Some(&seen.newest))
@@ -74,14 +97,14 @@ impl ConsentNote {
     /// Whether the store already has all that this trainer would [state](Self::state).
     pub async fn is_stated(&self, store: &Store, trainer: &str, consents: bool) -> Result<bool, StoreError> {
         let is_stored = self.read(store).await?;
-        let Note { withdrawn_by, asked, .. } = &self.0.lock().newest;
+        let Note { withdrawn_by, asked, .. } = &self.seen.lock().newest;
         Ok(is_stored && asked.is_empty() && withdrawn_by.contains(trainer) != consents)
     }
 
     /// For a trainer, again and again.
     pub async fn state(&self, store: &Store, trainer: &str, consents: bool) -> Result<(), StoreError> {
         let is_stored = self.read(store).await?;
-        let Seen { newest, is_damaged, mut rounds } = self.0.lock().clone();
+        let Seen { newest, is_damaged, mut rounds } = self.seen.lock().clone();
         let mut note = newest.clone();
         note.asked.remove(trainer);
         if !consents {
@@ -102,7 +125,8 @@ impl ConsentNote {
         if note != newest || !is_stored {
             store.put(NOTE, wire::json(&note)).await?;
         }
-        *self.0.lock() = Seen { newest: note, is_damaged: false, rounds };
+        self.remember(&note);
+        *self.seen.lock() = Seen { newest: note, is_damaged: false, rounds };
         Ok(())
     }
 }

@@ -24,6 +24,7 @@ impl Home {
         tokio::join!(
             repeat(timers::READ_CONSENT_EVERY, "read the trainers' consent", read),
             repeat(timers::READ_CONSENT_EVERY, "send the rows that were withheld", || self.send_withheld()),
+            self.consent.keep(),
         );
     }
 

@@ -93,7 +93,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
     }
     floor.take_if_later(declared);
     let lack = StoreCheck::default();
-    let (consent, admissions) = (ConsentNote::default(), Admissions::new(cache.store()));
+    let (consent, admissions) = (ConsentNote::of(&node), Admissions::new(cache.store()));
     let read = retry::until_ok_warning(AWAITING_THE_STORE, timers::START_RETRY, || {
         try_join3(
             lack.look(cache.store(), floor.version),

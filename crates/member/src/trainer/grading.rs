@@ -56,7 +56,7 @@ impl Session {
 impl Home {
     /// For the member's embedders.
     pub async fn keep_stating_consent(&self, address: &str, is_configured: bool) -> Infallible {
-        let (store, note) = (self.cache.store(), ConsentNote::default());
+        let (store, note) = (self.cache.store(), ConsentNote::of(&self.node));
         let state = async || {
             if note.is_stated(store, address, self.consent.raw_columns).await? {
                 return Ok(());
@@ -73,11 +73,17 @@ impl Home {
             }
             anyhow::Ok(note.state(store, address, self.consent.raw_columns).await?)
         };
-        loop {
-            if let Err(error) = state().await {
-                tracing::debug!("cannot state this trainer's consent in the store yet: {error}");
+        let keep_stating = async {
+            loop {
+                if let Err(error) = state().await {
+                    tracing::debug!("cannot state this trainer's consent in the store yet: {error}");
+                }
+                sleep(timers::LEVEL_NOTES_EVERY).await;
             }
-            sleep(timers::LEVEL_NOTES_EVERY).await;
+        };
+        tokio::select! {
+            never = keep_stating => never,
+            never = note.keep() => never,
         }
     }
 

@@ -66,3 +66,24 @@ async fn a_consenting_standbys_restart_ends_no_withdrawal() {
     restart_with(&mut it, "telecom-trainer-0", Some(Consent::FULL)).await;
     eventually("the update is taken", async || it.command(&update).await.status.success()).await;
 }
+
+#[tokio::test]
+async fn a_store_from_before_a_withdrawal_does_not_give_the_consent_back() {
+    let mut it = Consortium::under(world(), &[]).await;
+    let [ann, bob] = it.customers().as_chunks().0[0];
+    it.train().await;
+    restart_with(&mut it, "telecom-trainer", Some(Consent::default())).await;
+    let file = it.lend("telecom", &[(ann, bob)]);
+    let update = ["update", "--member", "telecom", text(&file)];
+    eventually("the update is refused", async || !it.command(&update).await.status.success()).await;
+
+    it.stop("telecom-").await;
+    fs::remove_file(it.cluster.store("telecom").join("consent/raw-columns")).unwrap();
+    it.start("telecom-embedder");
+    it.ready("telecom-embedder").await;
+    assert_fails_naming(it.command(&update).await, &["`consent.raw_columns`"]);
+
+    // The trainer must end a withdrawal that the store no longer shows.
+    restart_with(&mut it, "telecom-trainer", Some(Consent::FULL)).await;
+    eventually("the update is taken", async || it.command(&update).await.status.success()).await;
+}
