@@ -1,6 +1,6 @@
 //! What a member's audit shows of the IDs that were new to it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use charter::RunId;
 use cluster::{
@@ -9,7 +9,7 @@ use cluster::{
 };
 use serde::Serialize;
 
-use super::{Book, Kind, MATCHED, REFUSED, Verdict, day_folder, month_of, now};
+use super::{Book, Kind, MATCHED, REFUSED, Verdict, day_folder, month_of, month_start, now};
 use crate::strangers::given::added_in;
 
 #[derive(Serialize)]
@@ -54,7 +54,17 @@ impl NewIds {
     pub(crate) async fn read(store: &Store, stated: Option<Limit>) -> Result<Self, StoreError> {
         let book = Book::new(store, None);
         book.look().await?;
-        let tally = std::mem::take(&mut *book.tally());
+        let mut tally = std::mem::take(&mut *book.tally());
+        let (matched, mut additions) = (added_in(store, MATCHED).await?, BTreeMap::<_, Additions>::new());
+        let mut counted = HashSet::new();
+        for (&day, count) in &mut tally.added {
+            let mut new = added_in(store, &day_folder(day)).await?;
+            new.retain(|it| counted.insert((month_start(day), *it)));
+            *count = new.len() as u64;
+            let month = additions.entry(month_of(day).to_string()).or_default();
+            month.new_ids += new.len();
+            month.matches += new.intersection(&matched).count();
+        }
         // A run notes each step, and a later run may be let through with the list of one that was refused.
         let mut lists = Vec::from_iter(tally.asked());
         lists.sort_by_key(|(_, it)| (it.kind, it.digest, std::cmp::Reverse(it.verdict)));
@@ -62,13 +72,6 @@ impl NewIds {
         lists.retain(|(_, it)| it.new_ids > 0 || it.verdict == Verdict::Free);
         lists.sort_by_key(|&(seconds, it)| (it.run, it.kind, seconds));
 
-        let (matched, mut additions) = (added_in(store, MATCHED).await?, BTreeMap::<_, Additions>::new());
-        for &day in tally.added.keys() {
-            let new = added_in(store, &day_folder(day)).await?;
-            let month = additions.entry(month_of(day).to_string()).or_default();
-            month.new_ids += new.len();
-            month.matches += new.intersection(&matched).count();
-        }
         let list = |(unix_seconds, it): (_, &super::Asked)| List {
             run: it.run,
             unix_seconds,

@@ -8,7 +8,7 @@ mod known;
 mod tally;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     sync::Arc,
 };
 
@@ -71,6 +71,10 @@ struct Seen {
     latest: Option<Option<Bytes>>,
     /// The name of the longest edition of each note of additions.
     editions: BTreeMap<String, String>,
+    /// By note of this month's new additions, how many of its rows are counted by their IDs. Each other row counts as one.
+    compared: BTreeMap<String, u64>,
+    /// Those IDs. Two notes may have the same one, as after a restore.
+    counted: HashSet<u64>,
     /// The pieces whose IDs have yet to be put in [`Book::known`].
     unread: BTreeSet<Piece>,
     /// The pages that the store has lost. They are tried again at each look, since it may get them back.
@@ -92,13 +96,31 @@ impl Seen {
             return false;
         }
         let shorter = self.editions.insert(note.into(), name.into());
-        if let Some(day) = name.strip_prefix(NEW).and_then(|it| it.split('/').nth(1)?.parse().ok()) {
+        if let Some(day) = day_of(name) {
             let more = given::rows_in(name).saturating_sub(shorter.as_deref().map_or(0, given::rows_in));
             *self.tally.added.entry(day).or_default() += more;
         }
         shorter.map(|it| self.unread.remove(&Piece::Additions(it)));
         true
     }
+
+    /// Counts these IDs in place of the rows of an edition that has been taken.
+    fn count_by_ids(&mut self, name: &str, ids: &[u64]) {
+        let Some((day, (note, _))) = day_of(name).zip(name.rsplit_once('/')) else { return };
+        if day >= month_start(now()) {
+            let compared = self.compared.entry(note.into()).or_default();
+            let rows = given::rows_in(name).saturating_sub(*compared);
+            *compared += rows;
+            let new = ids.iter().filter(|&&id| self.counted.insert(id)).count() as u64;
+            let added = self.tally.added.entry(day).or_default();
+            *added = (*added + new).saturating_sub(rows);
+        }
+    }
+}
+
+/// The day of an edition, if it is of a note of new additions.
+fn day_of(name: &str) -> Option<u64> {
+    name.strip_prefix(NEW)?.split('/').nth(1)?.parse().ok()
 }
 
 impl Book {
@@ -191,9 +213,13 @@ impl Book {
         Ok(())
     }
 
-    /// Counts notes of additions that this node has written itself, and so need not read.
-    pub fn wrote(&self, editions: &[String]) {
-        editions.iter().for_each(|name| _ = self.seen.lock().take_edition(name));
+    /// Counts notes of additions that this node has written itself, and so need not read. It has added these `ids` to them.
+    pub fn wrote(&self, editions: &[String], ids: &[u64]) {
+        let mut seen = self.seen.lock();
+        editions.iter().for_each(|name| _ = seen.take_edition(name));
+        for (at, name) in editions.iter().enumerate() {
+            seen.count_by_ids(name, if at == 0 { ids } else { &[] });
+        }
     }
 
     /// Brings [`Self::known`] level with the tally. A call that is abandoned keeps what it has read.
@@ -210,6 +236,9 @@ impl Book {
                     Piece::Page(_, digest) => self.page(*digest).await?,
                     Piece::Additions(name) => given::prefixes(&self.store, name.clone()).await?.map(Page::of),
                 };
+                if let (Piece::Additions(name), Some(page)) = (&piece, &page) {
+                    self.seen.lock().count_by_ids(name, page.ids());
+                }
                 let known = self.known.clone();
                 let is_lost = blocking(move || page.map(|page| known.write().add_page(page))).await.is_none();
                 let mut seen = self.seen.lock();
@@ -263,5 +292,26 @@ mod tests {
         notebook.note(&Found::from_iter([(second, Vec::new())])).await.unwrap();
         book.learn().await.unwrap();
         assert!(book.known.read().has(first.prefix()));
+    }
+
+    #[tokio::test]
+    async fn an_id_that_two_notes_have_counts_once() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(&StoreConfig::folder(folder.path())).unwrap();
+        let (writer, reader) = (Book::new(&store, None), Book::new(&store, None));
+        let note = async |ids: std::ops::Range<u64>| {
+            let keys = Vec::from_iter(ids.map(|it| CustomerId::from(it).key()));
+            let mut notebook = Notebook::of_additions(&store, None, day_folder(now())).await.unwrap();
+            let editions = notebook.note(&keys.iter().map(|&it| (it, Vec::new())).collect()).await.unwrap();
+            (editions, Vec::from_iter(keys.iter().map(|it| it.prefix())))
+        };
+        note(0..600).await;
+        let (editions, ids) = note(0..601).await;
+        writer.wrote(&editions, &ids);
+        for book in [writer, reader] {
+            book.list_additions(NEW).await.unwrap();
+            book.learn().await.unwrap();
+            assert_eq!(book.tally().added.values().sum::<u64>(), 601);
+        }
     }
 }

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use charter::{Digest, RunId};
+use charter::{Digest, RunId, Step};
 use cluster::{
     config::{Consent, Limit},
     store::{Store, StoreError},
@@ -24,7 +24,7 @@ use crate::{
 /// [`Notes`], numbered by the Unix time in seconds. Like the bank's knowledge, they outlive every run.
 pub const TRAININGS: &str = "sealed/trainings";
 
-/// A training has one from before its first step, and one from after its last.
+/// A training has one from before its first step, one for each [milestone](is_milestone), and one from after its last.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Note {
     inputs: Digest,
@@ -33,6 +33,8 @@ struct Note {
     is_free: bool,
     /// A member cannot see the labels, so only the result shows whether a retry was identical.
     towers: Option<Digest>,
+    /// Set if `towers` is the digest of this step's checkpoint, and not of the finished towers.
+    step: Option<Step>,
     /// It ended beyond the limit, so those towers were not frozen. It counts all the same.
     #[serde(default)]
     is_refused: bool,
@@ -41,6 +43,7 @@ struct Note {
 }
 
 /// One training's claim on the limit.
+#[derive(Clone)]
 pub struct Allowance {
     notes: Notes,
     limit: u32,
@@ -99,7 +102,7 @@ impl Allowance {
         let notes = all(&self.notes).await?;
         let year = Year::before(self.now, &notes);
         // Inputs that have led to different towers are no longer taken for a retry's.
-        let is_a_retry = year.results.get(&self.inputs).is_some_and(|towers| towers.len() <= 1);
+        let is_a_retry = year.results.get(&self.inputs).is_some_and(|results| trainings_among(results) <= 1);
         // A run that has been counted may take any number of terms.
         let is_counted =
             |note: &Note| (note.run, note.inputs, note.is_refused) == (Some(self.run), self.inputs, false);
@@ -116,14 +119,23 @@ impl Allowance {
     /// Notes the towers that a training has ended with, before any use is made of them. A retry that ends with new ones
     /// counts after all, and is refused if that takes it beyond the limit.
     pub async fn end(&self, towers: Digest) -> Result<(), TrainerError> {
+        self.reach(None, towers).await
+    }
+
+    /// Does the same for a checkpoint, since a training that is cancelled never ends.
+    pub async fn pass(&self, step: Step, checkpoint: Digest) -> Result<(), TrainerError> {
+        self.reach(Some(step), checkpoint).await
+    }
+
+    async fn reach(&self, step: Option<Step>, towers: Digest) -> Result<(), TrainerError> {
         let mut year = Year::before(self.now, &all(&self.notes).await?);
-        let results = year.results.entry(self.inputs).or_default();
+        let results = year.results.entry(self.inputs).or_default().entry(step).or_default();
         let is_known = !results.insert(towers);
         if is_known && year.allowed.contains(&towers) {
             return Ok(());
         }
         let is_refused = results.len() > 1 && year.spent() > self.limit as usize;
-        self.keep(Note { towers: Some(towers), is_refused, ..self.note() }).await?;
+        self.keep(Note { towers: Some(towers), step, is_refused, ..self.note() }).await?;
         if is_refused { Err(TrainerError::TrainingsSpent { limit: self.limit }) } else { Ok(()) }
     }
 
@@ -136,11 +148,25 @@ impl Allowance {
     }
 }
 
+/// Whether a retry is compared with the earlier training after so many commit groups. Another training nearly always differs
+/// from its first steps, and each comparison leaves a note, so they grow rarer.
+pub fn is_milestone(groups: u64) -> bool {
+    groups.is_power_of_two() && groups.ilog2().is_multiple_of(2)
+}
+
+/// The towers that some inputs have led to, by step. `None` is the end.
+type Results = BTreeMap<Option<Step>, BTreeSet<Digest>>;
+
+/// A training that never ended has sent embeddings too, so it counts.
+fn trainings_among(results: &Results) -> usize {
+    results.values().map(BTreeSet::len).fold(1, usize::max)
+}
+
 /// The trainings of the last 365 days.
 #[derive(Default)]
 struct Year {
-    /// By their inputs, the towers that they have ended with.
-    results: BTreeMap<Digest, BTreeSet<Digest>>,
+    /// By their inputs.
+    results: BTreeMap<Digest, Results>,
     /// The towers that the limit has let through.
     allowed: BTreeSet<Digest>,
     /// The amendments that have paid for one.
@@ -152,16 +178,15 @@ impl Year {
     fn before(now: Duration, notes: &[(Duration, Note)]) -> Self {
         let mut year = Self::default();
         for (_, note) in notes.iter().filter(|(time, _)| now.saturating_sub(*time) < Consent::YEAR) {
-            year.results.entry(note.inputs).or_default().extend(note.towers);
+            year.results.entry(note.inputs).or_default().entry(note.step).or_default().extend(note.towers);
             year.allowed.extend(note.towers.filter(|_| !note.is_refused));
             year.free.extend(note.is_free.then_some(note.charter));
         }
         year
     }
 
-    /// A training that never ended has sent embeddings too, so it counts.
     fn spent(&self) -> usize {
-        self.results.values().map(|towers| towers.len().max(1)).sum::<usize>() - self.free.len()
+        self.results.values().map(trainings_among).sum::<usize>() - self.free.len()
     }
 }
 
@@ -252,6 +277,51 @@ mod tests {
         assert_eq!(
             allowed,
             [Allowed, Allowed, Allowed, RefusedAtBegin, Allowed, Allowed, RefusedAtBegin, RefusedAtBegin]
+        );
+    }
+
+    #[tokio::test]
+    async fn a_retry_that_differs_at_a_checkpoint_counts_although_it_never_ends() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(&cluster::store::StoreConfig::folder(folder.path())).unwrap();
+        let cancelled = async |run, checkpoint: &str| {
+            let (notes, digest) = (Notes::in_store(&store, TRAININGS), Digest::default());
+            let (run, now) = (RunId(run), unix_time());
+            let it =
+                Allowance { notes, limit: 1, run, now, inputs: digest, charter: digest, is_amended: false };
+            let has_begun = it.begin().await.is_ok();
+            let has_passed = has_begun && it.pass(Step(4), Digest::of(checkpoint.as_bytes())).await.is_ok();
+            (has_begun, has_passed, spent(&store).await.unwrap())
+        };
+        assert_eq!([cancelled(1, "a").await, cancelled(2, "a").await], [(true, true, 1); 2]);
+        assert_eq!([cancelled(3, "b").await, cancelled(4, "c").await], [(true, false, 2), (false, false, 2)]);
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "open bug: a training that is cancelled between two milestones is free")]
+    async fn a_retry_that_differs_counts_wherever_it_is_cancelled() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(&cluster::store::StoreConfig::folder(folder.path())).unwrap();
+        for run in [1, 2] {
+            let (notes, digest, now) = (Notes::in_store(&store, TRAININGS), Digest::default(), unix_time());
+            let it = Allowance {
+                notes,
+                limit: 2,
+                run: RunId(run),
+                now,
+                inputs: digest,
+                charter: digest,
+                is_amended: false,
+            };
+            it.begin().await.unwrap();
+            // The two runs differ from their second commit group, and are cancelled after their third.
+            for group in (1..=3).filter(|&group| is_milestone(group)) {
+                it.pass(Step(group), Digest::of_json(&(group, (group > 1).then_some(run)))).await.unwrap();
+            }
+        }
+        assert!(
+            spent(&store).await.unwrap() == 2,
+            "open bug: a training that is cancelled between two milestones is free"
         );
     }
 }

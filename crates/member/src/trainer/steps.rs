@@ -20,6 +20,7 @@ use tonic::Streaming;
 
 use super::{
     Replies,
+    allowance::is_milestone,
     session::{Material, Session},
     shares::{Deal, LostWorker, Shares},
 };
@@ -73,7 +74,7 @@ pub async fn train(
         let widths = Widths::of(&session.layout, session.member());
         let (mut trainer, actions) =
             Trainer::resume(course, widths, towers, from.map_or(Step(0), |(step, _)| step));
-        let driven = drive(&session, (&mut trainer, &failure), actions, inbox, outbox);
+        let driven = drive(&session, plan.commit_steps, (&mut trainer, &failure), actions, inbox, outbox);
         let ended = session.ended.run_until_cancelled(driven).await;
         ended.unwrap_or(Err(TrainerError::Superseded))
     });
@@ -83,12 +84,13 @@ pub async fn train(
 
 async fn drive(
     session: &Session,
+    commit_steps: u64,
     (trainer, failure): (&mut Trainer<MemberTowers>, &Failure),
     mut actions: Vec<TrainerAction>,
     mut inbox: Streaming<wire::ToTrainer>,
     outbox: mpsc::Sender<wire::FromTrainer>,
 ) -> Result<(), TrainerError> {
-    let checkpoints = session.checkpoints();
+    let (checkpoints, allowance) = (session.checkpoints(), session.allowance()?);
     let mut storing = JoinSet::new();
     loop {
         failure.check()?;
@@ -98,7 +100,14 @@ async fn drive(
                 TrainerAction::Send(message) => drop(outbox.try_send(message.into())),
                 TrainerAction::Store { step, checkpoint } => {
                     let checkpoints = checkpoints.clone();
-                    storing.spawn(async move { (step, checkpoints.save(step, checkpoint).await) });
+                    let allowance = allowance.clone().filter(|_| is_milestone(step.0.div_ceil(commit_steps)));
+                    storing.spawn(async move {
+                        let digest = checkpoints.save(step, checkpoint).await?;
+                        if let Some(allowance) = allowance {
+                            allowance.pass(step, digest).await?;
+                        }
+                        Ok::<_, TrainerError>((step, digest))
+                    });
                 }
                 TrainerAction::Discard { below } => checkpoints.discard(below),
             }
@@ -106,8 +115,8 @@ async fn drive(
         actions = tokio::select! {
             biased;
             Some(stored) = storing.join_next() => {
-                let (step, digest) = stored?;
-                trainer.stored(step, digest?)
+                let (step, digest) = stored??;
+                trainer.stored(step, digest)
             }
             // An honest coordinator never gets this far ahead of the store. A dishonest one could fill our memory.
             message = inbox.message(), if storing.len() <= UNCOMMITTED_GROUPS => {

@@ -107,7 +107,8 @@ impl Draft<'_> {
     async fn write_admitted(&self) -> Result<()> {
         let Admissions { book, unwritten, .. } = &self.home.admissions;
         let admitted = unwritten.lock().clone();
-        book.wrote(&self.sealed.newcomers.note(day_folder(now()), admitted).await?);
+        let ids = Vec::from_iter(admitted.iter().map(CustomerKey::prefix));
+        book.wrote(&self.sealed.newcomers.note(day_folder(now()), admitted).await?, &ids);
         unwritten.lock().clear();
         Ok(())
     }
