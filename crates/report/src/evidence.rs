@@ -31,7 +31,8 @@ pub struct Evidence<'a> {
 }
 
 impl Evidence<'_> {
-    /// What gateways will say of these customers.
+    /// What gateways will say of these customers, for comparing two versions. It leaves out the alerts that a loan's own terms
+    /// draw, or the launch of a product would look like a worse model.
     pub fn answers(&self) -> Vec<Answer> {
         let verdicts = self.verdicts(&self.outputs(None));
         let answer = |((&customer, alerts), verdict): ((_, &Alerts), &Verdict)| {
@@ -39,6 +40,15 @@ impl Evidence<'_> {
             Answer { customer, loan: 0, risk: verdict.risk as f32, certified }
         };
         self.customers.iter().zip(self.alerts).zip(&verdicts).map(answer).collect()
+    }
+
+    fn is_alerted(&self, row: usize) -> bool {
+        !self.alerts[row].is_empty() || self.has_unlearned_terms(row)
+    }
+
+    /// Whether gateways would refer this loan for its product, or for a field beyond the range that the heads know.
+    fn has_unlearned_terms(&self, row: usize) -> bool {
+        self.heads.alerts_with(Alerts::default(), self.terms_of(row)).out_of_range
     }
 
     /// `None` if there are no customers.
@@ -71,7 +81,7 @@ impl Evidence<'_> {
 
     fn measure(&self, outputs: &[f32], verdicts: &[Verdict]) -> Figures {
         let (everyone, layer) = (self.charter.everyone(), Layer::of(self.charter));
-        let alerted: Vec<_> = self.alerts.iter().map(|alerts| !alerts.is_empty()).collect();
+        let alerted: Vec<_> = (0..self.customers.len()).map(|row| self.is_alerted(row)).collect();
         let scored =
             ScoredBatch::new(&layer, outputs, alerted.iter().copied().zip(self.defaulted.iter().copied()));
         let offered = outputs.chunks(layer.width()).map(|outputs| layer.assess(outputs).offer_risk);
@@ -124,7 +134,9 @@ impl Evidence<'_> {
             Some(holders::Customer {
                 holders,
                 defaulted: self.defaulted[at],
-                is_referred: is_alerted || action(at, outputs) == Action::Refer,
+                is_referred: is_alerted
+                    || self.has_unlearned_terms(at)
+                    || action(at, outputs) == Action::Refer,
                 risk: verdicts[at].risk,
                 bank_alone: self.bank_alone.get(at).copied().map(f64::from),
             })

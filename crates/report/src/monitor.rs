@@ -150,6 +150,20 @@ impl Tallies {
     /// Leaves out the outcome at this place, as if the file did not have it.
     pub fn leave_out(&mut self, at: usize) {
         self.predictions[at] = Prediction::LeftOut;
+        self.forget_loan(at);
+    }
+
+    /// Once one token's answers have been added: keeps the loans that have none out of the vintages, although they have
+    /// dates of their own. Only the log can say whose a loan is.
+    pub fn leave_out_the_unanswered(&mut self) {
+        for at in 0..self.predictions.len() {
+            if matches!(self.predictions[at], Prediction::Absent) {
+                self.forget_loan(at);
+            }
+        }
+    }
+
+    fn forget_loan(&mut self, at: usize) {
         if let Known::Dated(dated) = &mut self.known {
             (dated.loans[at].began, dated.loans[at].is_null) = (None, false);
         }
@@ -323,5 +337,22 @@ mod tests {
         assert_eq!((applications, default_rate, predicted_rate, auc), (2, 0.5, 0.2, Some(1.0)));
         assert_eq!((months["1970-01"].outcomes, months["1970-02"].outcomes), (None, outcomes));
         assert_eq!((unmatched_outcomes, ambiguous_outcomes, months["1970-02"].refused), (1, 1, 1));
+    }
+
+    #[test]
+    fn one_tokens_vintages_have_only_the_loans_that_it_asked_about() {
+        let began = chrono::NaiveDate::from_ymd_opt(1970, 1, 1);
+        let loans = vec![crate::LoanDates { began, defaulted: None, is_null: false }; 3];
+        let dated =
+            DatedOutcomes { loans, as_of: began.unwrap(), horizon_months: 3, nulls: None, last_zero: None };
+        let mut tallies = Tallies::new(BTreeMap::new(), Known::Dated(dated));
+        let (version, outcome) = (Version(1), Some((1, 0)));
+        tallies.add(Served { unix_us: 0, version, action: Action::Approve, risk: Some(0.1), outcome });
+        tallies.leave_out_the_unanswered();
+        let monitoring = tallies.finish(Vec::new(), None);
+        assert_eq!(
+            (monitoring.vintages.unwrap().months["1970-01"].loans, monitoring.unmatched_outcomes),
+            (1, 2)
+        );
     }
 }

@@ -87,15 +87,11 @@ impl DatedOutcomes {
     pub(crate) fn judge(&self, answers: &[Option<Answered>]) -> (Vintages, Vec<Option<bool>>) {
         let loans = || self.loans.iter().zip(answers.iter().copied());
         let is_declined = |answer: Option<Answered>| answer.is_some_and(|it| it.action == Action::Decline);
-        // A lender that overrides declines would otherwise keep only those of them that have defaulted.
-        let lends_to_declined = loans().any(|(loan, answer)| is_declined(answer) && !loan.is_null);
         let is_no_loan = |loan: &LoanDates, answer| {
-            let by_log = is_declined(answer) && !lends_to_declined;
-            loan.is_null && self.nulls.map_or(by_log, |nulls| nulls == Nulls::LeftOut)
+            loan.is_null && self.nulls.map_or(is_declined(answer), |nulls| nulls == Nulls::LeftOut)
         };
         let is_in_doubt = |&(loan, answer): &(&LoanDates, Option<Answered>)| {
-            let is_unapproved = answer
-                .map_or(self.is_old_null(loan), |it| matches!(it.action, Action::Decline | Action::Refer));
+            let is_unapproved = answer.map_or(self.is_old_null(loan), |it| it.action == Action::Refer);
             loan.is_null && self.nulls.is_none() && is_unapproved && !is_no_loan(loan, answer)
         };
         let (mut months, mut young, mut defaulted_before_answer) = (BTreeMap::<_, Vec<_>>::new(), 0, 0);
@@ -187,7 +183,7 @@ mod tests {
     }
 
     #[test]
-    fn a_null_is_a_running_loan_unless_the_lender_says_otherwise_or_has_lent_to_nobody_who_was_declined() {
+    fn a_null_is_a_running_loan_unless_the_lender_says_otherwise_or_its_own_application_was_declined() {
         let day = NaiveDate::from_ymd_opt(2026, 1, 10).unwrap();
         let judged = |nulls, defaulter| {
             let loan =
@@ -201,7 +197,7 @@ mod tests {
             (vintages.months["2026-01"].loans, vintages.nulls_left_out, vintages.nulls_in_doubt)
         };
         assert_eq!(judged(None, Action::Approve), (3, 1, 1));
-        assert_eq!(judged(None, Action::Decline), (4, 0, 2));
+        assert_eq!(judged(None, Action::Decline), (3, 1, 1));
         assert_eq!(judged(Some(Nulls::Running), Action::Approve), (4, 0, 0));
         assert_eq!(judged(Some(Nulls::LeftOut), Action::Decline), (1, 3, 0));
     }

@@ -258,7 +258,7 @@ impl Attempt<'_> {
         let (hub, charter) = (&self.leader.hub, self.leader.hub.node.charter.clone());
         let history = assessment.history.is_some();
         let dated = assessment.history.as_ref().is_some_and(|past| past.0.loans.is_some());
-        let (mut out_of_time, mut late_products) = Default::default();
+        let (mut out_of_time, mut late_products) = (None, BTreeMap::new());
         if let Some(latest) = assessment.latest_months.take() {
             attachments::save(
                 hub.store(),
@@ -272,8 +272,18 @@ impl Attempt<'_> {
         }
         assessment.take_in(&hub.bank_alone().await);
         if !charter.products.is_empty() {
-            let learned = wire::json(&heads.learned_products());
-            attachments::save(hub.store(), LEARNED_PRODUCTS, &candidate.manifest, learned).await?;
+            let learned = heads.learned_products();
+            attachments::save(hub.store(), LEARNED_PRODUCTS, &candidate.manifest, wire::json(&learned))
+                .await?;
+            for name in late_products.keys().filter(|name| !learned.contains(*name)) {
+                let (bank, warning) = (
+                    charter.label_holder.clone(),
+                    format!(
+                        "the loans of the product `{name}` are all held out, so its applications are referred for now"
+                    ),
+                );
+                self.leader.update(move |record| record.run_mut().warn(&bank, &warning)).await;
+            }
         }
         let (answers, figures, comparison, mut products) = blocking(move || {
             let today = assessment.evidence(&charter, &heads, &sampled);

@@ -107,6 +107,9 @@ impl Monitor {
         };
         let coverage = search.for_each_application(&store, add).await?;
         drop(reading);
+        if search.token.is_some() {
+            tallies.leave_out_the_unanswered();
+        }
 
         if let Some((ids, at)) = ids.zip(tallies.unclear_null()) {
             return Err(outcomes::unclear_null(&ids, at));

@@ -166,16 +166,17 @@ async fn with_dates_a_loan_meets_its_prediction_only_at_the_horizon() {
     };
     let rows = format!("application_id,default,default_date\n{}", String::from_iter((0..400).map(row)));
     fs::write(&file, &rows).unwrap();
-    let young = monitor(&[]).await;
+    let running = async |more: &[&str]| monitor(&[&["--nulls", "running"], more].concat()).await;
+    let young = running(&[]).await;
     assert_eq!((young.outcomes, young.vintages.unwrap().young), (None, 400));
-    let at_six = monitor(&["--horizon", "6"]).await.outcomes.unwrap();
+    let at_six = running(&["--horizon", "6"]).await.outcomes.unwrap();
     assert_eq!((at_six.applications, at_six.default_rate), (400, 0.1));
-    let at_twelve = monitor(&["--as-of", &day(370).to_string(), "--challenger", "1"]).await;
+    let at_twelve = running(&["--as-of", &day(370).to_string(), "--challenger", "1"]).await;
     assert_eq!(at_twelve.outcomes.unwrap().default_rate, 0.2);
     assert_eq!(at_twelve.challenge.unwrap().challenger_outcomes.unwrap().default_rate, 0.2);
     assert!(fs::read_to_string(&page).unwrap().contains("Defaults by months on book"));
 
-    // If no declined application has an outcome, those made no loan.
+    // Unless the lender says so, a declined application with a null made no loan.
     let is_declined = |at: usize| answers[at].action == client::Action::Decline;
     let (declined, lent) = (|at| format!("A-{at},,\n"), (0..400).filter(|&at| !is_declined(at)).count());
     let all = (0..400).map(|at| if is_declined(at) { declined(at) } else { row(at) });
@@ -197,7 +198,7 @@ async fn with_dates_a_loan_meets_its_prediction_only_at_the_horizon() {
     // A mistyped year or two ages no loan.
     for strays in [format!("X,1,{}\n", day(600)), "X,1,2999-01-01\nY,1,2999-02-01\n".into()] {
         fs::write(&file, format!("{rows}{strays}")).unwrap();
-        let vintages = monitor(&[]).await.vintages.unwrap();
+        let vintages = running(&[]).await.vintages.unwrap();
         assert_eq!((vintages.as_of, vintages.young), (day(260).to_string(), 400));
     }
     for (line, words) in [

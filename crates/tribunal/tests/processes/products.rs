@@ -272,6 +272,8 @@ async fn products_are_introduced_launched_retired_and_rolled_back() {
     };
     success(consortium.command(&["refresh"]).await);
     is_served_without_cars(&consortium).await;
+    let told = consortium.json::<Report>(&["report", "--product", "auto"]).await.figures.unwrap();
+    assert_eq!((told.as_served().unwrap().refer, told.at_cutoff.certified()), (1.0, 0.0));
     success(consortium.command(&["refresh", "--refit"]).await);
     let cars = answers_for(&consortium, "auto", false).await;
     assert!(cars.iter().all(|it| !it.alerts.contains(&unlearned)));
