@@ -3,7 +3,7 @@
 //! A high-water mark would not do: a clock that leapt years ahead and came back would silence the
 //! schedule for those years. So the last few nights are remembered one by one.
 
-use charter::Night;
+use charter::{Night, Schedule};
 use serde::{Deserialize, Serialize};
 
 use crate::record::push_bounded;
@@ -25,8 +25,9 @@ pub enum Tonight {
 }
 
 impl Nights {
-    pub fn judge(&self, tonight: Night) -> Tonight {
-        if self.0.contains(&tonight) {
+    /// An amendment may have moved the schedule, so a night is done if one within half a period of it is.
+    pub fn judge(&self, schedule: &Schedule, tonight: Night) -> Tonight {
+        if self.0.iter().any(|done| done.0.abs_diff(tonight.0) <= u64::from(schedule.every_seconds / 2)) {
             Tonight::Done
         } else if self.0.iter().any(|&done| done < tonight) {
             Tonight::Due
@@ -37,7 +38,7 @@ impl Nights {
 
     /// This must be in the same write as the start of the night's run.
     pub fn mark(&mut self, night: Night) {
-        assert!(self.judge(night) != Tonight::Done, "a night is done once");
+        assert!(!self.0.contains(&night), "a night is done once");
         push_bounded(&mut self.0, night, KEPT_NIGHTS);
     }
 
@@ -52,9 +53,13 @@ mod tests {
 
     /// The nights that get a run, as the clock shows these.
     fn runs(clock: impl IntoIterator<Item = i64>) -> Vec<i64> {
-        let mut nights = Nights::default();
+        runs_every(1, clock)
+    }
+
+    fn runs_every(every_seconds: u32, clock: impl IntoIterator<Item = i64>) -> Vec<i64> {
+        let (mut nights, schedule) = (Nights::default(), Schedule { every_seconds, ..Schedule::default() });
         let runs = |&night: &i64| {
-            let tonight = nights.judge(Night(night));
+            let tonight = nights.judge(&schedule, Night(night));
             if tonight != Tonight::Done {
                 nights.mark(Night(night));
             }
@@ -80,5 +85,14 @@ mod tests {
         assert_eq!(runs([10, 11, 9000, 11, 12, 9000, 13]), [11, 9000, 12, 13]);
         assert_eq!(runs([9000, 10, 11, 12]), [11, 12]);
         assert!(runs((9000..9100).chain(10..13)).ends_with(&[9099, 11, 12]));
+    }
+
+    #[test]
+    fn a_night_whose_time_is_moved_either_way_still_runs_once() {
+        assert_eq!(runs_every(24, [0, 24, 48, 49, 73]), [24, 48, 73]);
+        assert_eq!(runs_every(24, [0, 24, 48, 47, 71]), [24, 48, 71]);
+        // It is moved between the old time and the new.
+        assert_eq!(runs_every(24, [0, 24, 48, 25, 49, 73]), [24, 48, 73]);
+        assert_eq!(runs_every(24, [0, 24, 47, 71]), [24, 47, 71]);
     }
 }

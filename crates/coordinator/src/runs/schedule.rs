@@ -21,7 +21,7 @@ impl Scheduler {
         if self.0.observe((night, record.last_run()), clock::now()) < timers::NIGHT_STEADY_FOR {
             return None;
         }
-        match record.nights.judge(night) {
+        match record.nights.judge(schedule, night) {
             Tonight::Done => {}
             Tonight::First => drop(leader.update(move |record| record.nights.mark(night)).await),
             Tonight::Due => {
