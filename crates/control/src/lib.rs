@@ -1,6 +1,7 @@
 //! The control plane. The bank's coordinators, its gateways and its operators never call each other.
 //! They share what is in the [`ledger`], and an [`operator`] gives its orders there too.
 
+mod bans;
 pub mod blanks;
 pub mod charters;
 pub mod conduct;

@@ -50,7 +50,9 @@ pub use loan_terms::{FieldProfile, LoanTerms};
 pub use month::{Moment, Month, Months};
 pub use packing::Packing;
 pub use prefetch::prefetch;
-pub use preprocessing::{Gauges, Kind, MISSING, OTHER, Preprocessing, RowBinner, Search, Sifted, has_record};
+pub use preprocessing::{
+    ByCategory, Gauges, Kind, MISSING, OTHER, Preprocessing, RowBinner, Search, Sifted, has_record,
+};
 pub use profile::Profile;
 pub use record::Record;
 pub use roster::{NewRoster, Roster};

@@ -15,7 +15,10 @@ use super::{
     approval::{decided, waiting_for_approval},
     status::Seen,
 };
-use crate::ledger::keys::{GATEWAYS, ORDER, ReadError, gateway_status};
+use crate::{
+    ledger::keys::{GATEWAYS, ORDER, ReadError, gateway_status},
+    reports::Which,
+};
 
 pub(super) const POLL: Duration = Duration::from_millis(100);
 /// A gateway that has not taken up a new version by then has died or frozen since the switch.
@@ -55,6 +58,8 @@ pub struct Waivers {
     pub cleared: Option<Clearance>,
     /// A refresh goes back to this version's weights.
     pub weights_of: Option<Version>,
+    /// A rollback may serve a version that reads a column which has since been banned.
+    pub accepts_banned_columns: bool,
 }
 
 impl Operator {
@@ -179,10 +184,23 @@ impl Operator {
             Job::Rollback { to } => {
                 let kept: Vec<_> = serving.kept().map(|kept| kept.version.0).collect();
                 ensure!(kept.contains(&to.0), "version {to} is not kept; choose one of {kept:?}");
+                if let Some(version) =
+                    serving.kept().find(|it| it.version == to && !waivers.accepts_banned_columns)
+                {
+                    let report = self.reports().get(Which::Version(to)).await.ok().flatten();
+                    let banned =
+                        crate::bans::broken_by(&self.store, &self.charter, version, report.as_ref()).await;
+                    ensure!(
+                        banned.is_empty(),
+                        "version {to} may read `{}`, which the charter has since banned; choose a later version, or give \
+                         `--accept-banned-columns` to serve it until the next `tribunal train`",
+                        banned.join("`, `")
+                    );
+                }
             }
         }
         serving.permits(job, &self.charter, &self.earlier_charters(serving.active.as_ref()).await?)?;
-        let Waivers { accepted_changes, cleared, weights_of } = waivers;
+        let Waivers { accepted_changes, cleared, weights_of, .. } = waivers;
         if let Some(version) = weights_of {
             crate::weights::require_usable(&self.store, serving, &self.charter, version).await?;
         }

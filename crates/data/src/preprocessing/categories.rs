@@ -14,9 +14,9 @@ pub(crate) const MAX_FREQUENT: usize = 24;
 pub const OTHER: u8 = 1;
 pub(super) const FIRST_FREQUENT: u8 = 2;
 /// [Plain](spelling::plain) spellings of no and of yes.
-const TRUTHS: [[&str; 5]; 2] = [["n", "no", "f", "false", "0"], ["y", "yes", "t", "true", "1"]];
+pub(super) const TRUTHS: [[&str; 5]; 2] = [["n", "no", "f", "false", "0"], ["y", "yes", "t", "true", "1"]];
 /// Plain spellings that are nulls, unless the model knows them as categories.
-const NULLS: [&str; 7] = ["", "n/a", "#n/a", "<na>", "nan", "null", "(null)"];
+pub(super) const NULLS: [&str; 7] = ["", "n/a", "#n/a", "<na>", "nan", "null", "(null)"];
 
 /// For each sampled value, the hash of its plain spelling, and that of its own.
 pub(super) type Names = Vec<[Category; 2]>;

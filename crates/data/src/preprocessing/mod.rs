@@ -5,6 +5,7 @@ mod categories;
 mod codes;
 mod column;
 mod exposure;
+mod groups;
 mod layout;
 mod lookalikes;
 mod movement;
@@ -26,6 +27,7 @@ pub use self::{
     binner::RowBinner,
     categories::OTHER,
     exposure::Gauges,
+    groups::ByCategory,
     lookalikes::{Search, Sifted},
 };
 pub(crate) use self::{

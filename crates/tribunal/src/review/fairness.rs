@@ -9,6 +9,7 @@ use std::{
 use anyhow::ensure;
 use charter::CustomerKey;
 use clap::Args;
+use data::ByCategory;
 use decisions::{Day, Logged, Search};
 use model::offer::Action;
 use serde::Serialize;
@@ -81,28 +82,32 @@ impl Fairness {
         let applications = by_customer.values().flatten().sum();
         ensure!(applications > 0, NO_APPLICATIONS);
 
-        let mut counts = vec![BTreeMap::<String, Counts>::new(); attributes.len()];
+        let mut counts = vec![ByCategory::<Counts>::default(); attributes.len()];
         source.for_each_row(&attributes, |customer, cell| {
             let Some(actions) = by_customer.remove(&customer) else { return };
             for (column, groups) in
-                counts.iter_mut().enumerate().filter(|(_, groups)| groups.len() <= MAX_GROUPS)
+                counts.iter_mut().enumerate().filter(|(_, groups)| groups.count() <= MAX_GROUPS)
             {
-                let group =
-                    Some(cell(column)).filter(|group| !group.is_empty()).unwrap_or_else(|| UNSTATED.into());
-                let sums = groups.entry(group).or_default();
-                sums.iter_mut().zip(actions).for_each(|(sum, count)| *sum += count);
+                add(groups.entry(cell(column)), actions);
             }
         })?;
         for (name, groups) in attributes.iter().zip(&counts) {
             ensure!(
-                groups.len() <= MAX_GROUPS,
+                groups.count() <= MAX_GROUPS,
                 "the column {name:?} has over {MAX_GROUPS} values; put them in bands, or leave it out"
             );
         }
         let unmatched = by_customer.values().flatten().sum();
         ensure!(unmatched < applications, "no customer in {} is in the decision log", self.groups.display());
+        let attribute = |groups: ByCategory<Counts>| {
+            let mut by_name = BTreeMap::new();
+            for (name, counts) in groups.named() {
+                add(by_name.entry(name.unwrap_or(UNSTATED.into())).or_default(), counts);
+            }
+            Attribute::of(&by_name)
+        };
         let attributes =
-            attributes.into_iter().map(String::from).zip(counts.iter().map(Attribute::of)).collect();
+            attributes.into_iter().map(String::from).zip(counts.into_iter().map(attribute)).collect();
         let findings = Findings { applications, unmatched, attributes };
         self.target.print(&findings, &findings)
     }
@@ -124,6 +129,10 @@ impl Fairness {
         coverage.gaps.iter().for_each(|gap| eprintln!("warning: {gap}"));
         Ok(by_customer)
     }
+}
+
+fn add(sums: &mut Counts, more: Counts) {
+    sums.iter_mut().zip(more).for_each(|(sum, count)| *sum += count);
 }
 
 impl Attribute {

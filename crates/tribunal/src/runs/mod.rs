@@ -52,6 +52,9 @@ pub enum Command {
         /// The version to return to [default: the one before the served one, so a second rollback undoes the first]
         #[arg(long, value_name = "VERSION")]
         to: Option<Version>,
+        /// Go on even if that version reads a column which the charter has since banned
+        #[arg(long)]
+        accept_banned_columns: bool,
     },
     /// Publish the candidate that the charter holds back for approval. `cancel` turns it down
     Approve {
@@ -114,7 +117,9 @@ impl Command {
             Self::Refresh { target, refit, weights_of, accepted } => {
                 publish(&target, if refit { Job::Refit } else { Job::Refresh }, weights_of, accepted).await
             }
-            Self::Rollback { target, to } => roll_back(&target, to).await,
+            Self::Rollback { target, to, accept_banned_columns } => {
+                roll_back(&target, to, accept_banned_columns).await
+            }
             Self::Approve { target, run, by, accepted } => approve(&target, run, by, accepted).await,
             Self::Cancel { target, run } => cancel(&target, run).await,
             Self::Status { dir, config, json } => match config.or_else(|| own::trainer_in(dir.as_ref()?)) {
@@ -132,12 +137,17 @@ async fn publish(
     accepted: Accepted,
 ) -> anyhow::Result<()> {
     let operator = target.cluster.operator()?;
-    let waivers = Waivers { accepted_changes: accepted.among(&operator.charter)?, cleared: None, weights_of };
+    let waivers =
+        Waivers { accepted_changes: accepted.among(&operator.charter)?, weights_of, ..Waivers::default() };
     let published = follow(&operator, job, waivers).await?;
     target.print(&published, summary(&published))
 }
 
-async fn roll_back(target: &Reporting, to: Option<Version>) -> anyhow::Result<()> {
+async fn roll_back(
+    target: &Reporting,
+    to: Option<Version>,
+    accepts_banned_columns: bool,
+) -> anyhow::Result<()> {
     let to = match to {
         Some(to) => to,
         None => {
@@ -149,7 +159,9 @@ async fn roll_back(target: &Reporting, to: Option<Version>) -> anyhow::Result<()
             status.past_versions.pop().context("there is no earlier version to return to")?
         }
     };
-    publish(target, Job::Rollback { to }, None, Accepted::default()).await
+    let waivers = Waivers { accepts_banned_columns, ..Waivers::default() };
+    let published = follow(&target.cluster.operator()?, Job::Rollback { to }, waivers).await?;
+    target.print(&published, summary(&published))
 }
 
 async fn approve(

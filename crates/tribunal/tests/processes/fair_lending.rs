@@ -58,8 +58,34 @@ async fn the_rates_by_group_are_those_of_the_answers_that_were_served() {
         assert!(referred > 0 && (rate * answers.len() as f64).round() == referred as f64, "{group}: {rate}");
     }
 
+    write(|at| if at < 200 { ["young", "YOUNG "][at % 2] } else { ["", "N/A"][at % 2] }.into());
+    let respelled = consortium.json::<Value>(&command[..4]).await;
+    let sizes = respelled["attributes"]["band"]["groups"].as_object().unwrap().values();
+    assert!(sizes.map(|it| it["applications"].as_u64().unwrap()).eq([400, 200]), "{respelled}");
+
     write(|at| at.to_string());
     assert_fails_naming(consortium.command(&command).await, &["band", "put them in bands"]);
     fs::write(&file, "customer_id,band\n7,young\n7,old\n").unwrap();
     assert_fails_naming(consortium.command(&command).await, &["groups.csv", "row"]);
+}
+
+#[tokio::test]
+async fn a_rollback_serves_a_column_that_has_since_been_banned_only_if_the_bank_confirms_it() {
+    let mut consortium = Consortium::without_standbys().await;
+    consortium.train().await;
+    let column = consortium.json::<Report>(&["report"]).await.columns["telecom"][0].to_uppercase();
+    crate::onboarding::rotation::amend(
+        &consortium,
+        &["--set", &format!("banned_columns = ['{column}', 'unheard_of']")],
+    )
+    .await;
+    consortium.kill("").await;
+    consortium.start("");
+    consortium.ready("").await;
+    consortium.train_accepting(&MEMBERS).await;
+
+    let refusal = format!("may read `{column}`, which");
+    assert_fails_naming(consortium.command(&["rollback"]).await, &[&refusal, "--accept-banned-columns"]);
+    success(consortium.command(&["rollback", "--accept-banned-columns"]).await);
+    success(consortium.command(&["rollback"]).await);
 }

@@ -1,0 +1,58 @@
+//! Counting by category, for a command that reads a column of them and trains nothing on it.
+
+use std::collections::BTreeMap;
+
+use super::{
+    categories::{NULLS, TRUTHS},
+    spelling::plain,
+};
+
+/// A value for each category of one column, under the spelling that came first.
+#[derive(Clone, Default)]
+pub struct ByCategory<T> {
+    /// By plain spelling. Nulls go by the empty one.
+    found: BTreeMap<Vec<u8>, (String, T)>,
+    buffer: Vec<u8>,
+}
+
+impl<T: Default> ByCategory<T> {
+    pub fn count(&self) -> usize {
+        self.found.len()
+    }
+
+    pub fn entry(&mut self, cell: String) -> &mut T {
+        let key = plain(cell.as_bytes(), &mut self.buffer);
+        let key = if is_among(key, &NULLS) { Vec::new() } else { key.to_vec() };
+        &mut self.found.entry(key).or_insert_with(|| (cell.trim().into(), T::default())).1
+    }
+
+    /// Each value with its category's name, or `None` for the nulls. If the column is a flag, all its words for yes get one
+    /// name, and so do those for no. In any other column, `F` and `N` may well be two groups.
+    pub fn named(self) -> Vec<(Option<String>, T)> {
+        let truth = |key: &[u8]| TRUTHS.iter().position(|words| is_among(key, words));
+        let is_flag = self.found.keys().all(|key| key.is_empty() || truth(key).is_some());
+        let mut names = [None, None];
+        let name = |(key, (name, value)): (Vec<u8>, (String, T))| match truth(&key).filter(|_| is_flag) {
+            Some(truth) => (Some(names[truth].get_or_insert(name).clone()), value),
+            None => ((!key.is_empty()).then_some(name), value),
+        };
+        self.found.into_iter().map(name).collect()
+    }
+}
+
+fn is_among(key: &[u8], words: &[&str]) -> bool {
+    words.iter().any(|word| word.as_bytes() == key)
+}
+
+#[test]
+fn the_spellings_of_a_category_are_one_group_and_only_a_flag_has_words_for_yes() {
+    let groups = |cells: &[&str]| {
+        let (mut column, mut sums) = (ByCategory::<u32>::default(), BTreeMap::<_, u32>::new());
+        cells.iter().for_each(|&cell| *column.entry(cell.into()) += 1);
+        column.named().into_iter().for_each(|(name, count)| *sums.entry(name).or_default() += count);
+        Vec::from_iter(sums.into_iter().map(|(name, count)| format!("{} {count}", name.unwrap_or_default())))
+    };
+    assert_eq!(groups(&["F", "f ", "M", "m", "N", "", "NULL"]), [" 2", "F 2", "M 2", "N 1"]);
+    assert_eq!(groups(&["Y", "yes", "TRUE", "N", "no", ""]), [" 1", "N 2", "TRUE 3"]);
+    assert_eq!(groups(&["Métis", "METIS", "07", "7"]), ["07 2", "Métis 2"]);
+}
