@@ -90,7 +90,13 @@ impl Node {
             ("member", charter.name(member).to_owned()),
             ("charter", charter.digest().to_string()),
         ];
-        let who = Vec::from_iter(who.into_iter().chain(config.site.clone().map(|site| ("site", site))));
+        // From these, `doctor` tells what the loss of another site would leave this node.
+        let place = config.site.iter().flat_map(|site| {
+            let ledger = config.role.ledger().map_or(String::new(), |it| it.urls.join(" "));
+            let store = config.role.store().map_or(String::new(), |it| it.endpoints.join(" "));
+            [("site", site.clone()), ("ledger", ledger), ("store", store)]
+        });
+        let who = Vec::from_iter(who.into_iter().chain(place));
         registry.register("tribunal_node", "Whose node this is, and under which charter", Info::new(who));
         registry.register("tribunal_ready", "1 while `/readyz` answers 200", ready_gauge.clone());
         registry.register(

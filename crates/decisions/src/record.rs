@@ -27,7 +27,7 @@ pub struct Decision<'a> {
     /// The name of the token that asked.
     pub token: &'a str,
     /// The application fields that the request gave, by name.
-    pub application: ArrayVec<(&'a str, f64), MAX_FIELDS>,
+    pub application: ArrayVec<(&'a str, f64), { 2 * MAX_FIELDS }>,
     /// The product that the request named.
     pub product: Option<&'a str>,
     /// The cut-off that the request named, or else its product's. There is none if it took the charter's.

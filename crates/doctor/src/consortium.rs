@@ -35,6 +35,7 @@ pub async fn consortium(dir: &Path) -> Report {
             join_all(view.config.nodes.iter().map(reach::slowness)),
         );
         findings.extend([data, stores, ledger, watched, gateways, sites, slow.concat()].concat());
+        findings.extend(stores::certificates(view.stores.values()).await);
     }
     Report::new(findings)
 }

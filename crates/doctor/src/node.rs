@@ -36,6 +36,7 @@ pub async fn node(file: &Path) -> Report {
         itself(&config, &identity),
     );
     findings.extend([data, ledger.unwrap_or_default().0, superiors, itself].concat());
+    findings.extend(stores::certificates(role.store()).await);
     findings.extend(store.into_iter().chain(version).chain(consent).chain(writer));
     Report::new(findings)
 }
@@ -55,6 +56,7 @@ pub(crate) fn on_disk(file: &Path, findings: &mut Vec<Finding>) -> Option<(NodeC
     let startable = || {
         Node::new(&config)?;
         config.check_public_listener()?;
+        config.role.tokens().map(config::Tokens::read).transpose()?;
         if let RoleConfig::Ledger { file } = &config.role {
             stores::can_write(&file.with_file_name("."))?;
         }

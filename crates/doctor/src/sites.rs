@@ -19,6 +19,8 @@ struct Placed {
     name: String,
     role: Role,
     site: Option<String>,
+    /// The servers that its own configuration lists, for the ledger and for the store.
+    servers: [Vec<String>; 2],
 }
 
 pub async fn check(config: &OperatorConfig, bank: &str) -> Vec<Finding> {
@@ -31,6 +33,8 @@ pub async fn check(config: &OperatorConfig, bank: &str) -> Vec<Finding> {
             name: node.name.clone(),
             role: node.role,
             site: label("site"),
+            servers: ["ledger", "store"]
+                .map(|it| label(it).unwrap_or_default().split_whitespace().map(String::from).collect()),
         })
     };
     let nodes = join_all(config.nodes.iter().filter(|node| ROLES.contains(&node.role)).map(place)).await;
@@ -79,9 +83,16 @@ fn judge(nodes: &[Placed], config: &OperatorConfig) -> Vec<Finding> {
                     .then(|| format!("no majority of the {whose}'s servers")),
             );
         }
+        for node in nodes.iter().filter(|node| outlasts(node)) {
+            for (listed, whose) in node.servers.iter().zip(["ledger", "store"]) {
+                if !listed.is_empty() && listed.iter().all(|url| config.sites.get(url) == Some(site)) {
+                    losses.push(format!("{} with none of the {whose}'s servers that it lists", node.name));
+                }
+            }
+        }
         let subject = Check::Sites.of(site);
         let fix = "run each of the bank's roles on both sites and an embedder on the third, and list them under `nodes` \
-                   in operator.toml. The ledger and the store need a server on each of three";
+                   in operator.toml. The ledger and the store need a server on each of three, and each node must list them all";
         findings.push(match &losses[..] {
             [] => subject.ok("the bank would go on without it"),
             _ => subject.failed(format!("its loss would leave {}", losses.join(", ")), fix),
@@ -108,7 +119,12 @@ mod tests {
         }))
         .unwrap();
         let on = |site: &str| {
-            ROLES.map(|role| Placed { name: format!("{site}-{role}"), role, site: Some(site.into()) })
+            ROLES.map(|role| Placed {
+                name: format!("{site}-{role}"),
+                role,
+                site: Some(site.into()),
+                servers: <_>::default(),
+            })
         };
         let mut nodes = Vec::from_iter(on("north").into_iter().chain(on("south")));
         nodes.extend(on("third").into_iter().filter(|node| node.role == Role::Embedder));
@@ -142,6 +158,12 @@ mod tests {
             ["north: its loss would leave no majority of the ledger's servers"]
         );
         assert_eq!(failures(|_, config| _ = config.store.endpoints.pop()).len(), 2);
+        assert_eq!(
+            failures(
+                |nodes, config| nodes[4].servers = [vec!["etcd://a".into()], config.store.endpoints.clone()]
+            ),
+            ["north: its loss would leave south-gateway with none of the ledger's servers that it lists"]
+        );
         assert_eq!(
             failures(|_, config| _ = config.sites.remove("https://c")),
             ["https://c: nothing says which site this server is on"]

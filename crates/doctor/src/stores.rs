@@ -1,6 +1,7 @@
 //! Whether a store works, and still holds the served version.
 
 use std::{
+    collections::BTreeMap,
     path::Path,
     time::{Duration, Instant},
 };
@@ -18,7 +19,7 @@ use futures::future::{join_all, select_ok, try_join_all};
 use rustix::fs::{Access, access};
 use tokio::time::timeout;
 
-use crate::{Check, Finding};
+use crate::{Check, Finding, identity::expiry};
 
 /// Enough to pass over one silent S3 server.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -99,6 +100,18 @@ pub async fn works(member: &str, config: &StoreConfig) -> Finding {
         })
     };
     examine.await.unwrap_or_else(|error| subject.failed(error, fix))
+}
+
+/// The certificate of each server that shows a valid one. [`works`] speaks of the others.
+pub async fn certificates(configs: impl IntoIterator<Item = &StoreConfig>) -> Vec<Finding> {
+    let servers =
+        configs.into_iter().flat_map(|config| config.endpoints.iter().map(move |url| (url, config)));
+    let servers = BTreeMap::from_iter(servers.filter(|(url, _)| url.starts_with("https://")));
+    let check = async |(url, config): (&String, &StoreConfig)| {
+        let fix = "give that server a new certificate, or no node will reach it";
+        Some(expiry(&Check::Certificate.of(url), config.expiry_at(url).await.ok()?, fix))
+    };
+    join_all(servers.into_iter().map(check)).await.into_iter().flatten().collect()
 }
 
 /// A failure, if the store's own bucket keeps old versions, or the decision log's cannot be written.

@@ -10,6 +10,7 @@ pub mod auditor;
 mod console;
 mod core_time;
 mod edge;
+mod former_fields;
 mod limits;
 mod log;
 mod mark;
@@ -46,6 +47,7 @@ use self::{
     admission::Admission,
     console::Console,
     edge::{Api, Edge, listener, tokens::Tokens},
+    former_fields::FormerFields,
     log::Log,
     metrics::Metrics,
     siblings::Siblings,
@@ -92,7 +94,9 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
 
     let console = Arc::new(Console::new(operator.reports()));
     let siblings = Arc::new(Siblings::new(views.clone()));
+    let former_fields = Arc::new(FormerFields::default());
     let api = Api::new(Edge {
+        former_fields: former_fields.clone(),
         node: node.clone(),
         tokens: tokens.clone(),
         admission: Admission::new(deadline),
@@ -108,6 +112,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
 
     let directory = Directory { ledger: ledger.clone(), charter: node.charter.clone() };
     let sources = console::Sources {
+        tokens: tokens.clone(),
         node: node.clone(),
         directory,
         operator,
@@ -116,7 +121,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         metrics: metrics.clone(),
     };
     let mut meter = Meter::new(metrics.totals(&node.charter));
-    let news = || news(&node, &views, &log, meter.rates(metrics.totals(&node.charter)));
+    let news = || news(&node, &views, &log, &tokens, meter.rates(metrics.totals(&node.charter)));
     let seniority = Seniority::new(&node, ledger.clone());
     let finisher = stranded_switch::Finisher {
         charter: &node.charter,
@@ -141,6 +146,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
         ended = &mut mirroring => match ended? {},
         never = siblings.keep(&ledger) => match never {},
         never = tokens.keep_allowances() => match never {},
+        never = former_fields.load(&store, &node.charter) => match never {},
         never = tokens.watch() => match never {},
         never = heartbeat::keep(&node, &ledger, news) => match never {},
         never = control::conduct::keep(&node, &store, Default::default) => match never {},
@@ -153,7 +159,7 @@ pub async fn run(node: Arc<Node>, config: GatewayConfig, socket: TcpListener) ->
 
 /// The gateway's state, for the heartbeat and the console. It takes an application's first steps, so that it knows of
 /// refusals with no traffic.
-async fn news(node: &Node, views: &Views, log: &Log, traffic: Traffic) -> News {
+async fn news(node: &Node, views: &Views, log: &Log, tokens: &Tokens, traffic: Traffic) -> News {
     let view = timeout(limits::HEARTBEAT_PIN_TIMEOUT, views.settled()).await;
     let hears_everyone = matches!(&view, Ok(Ok(view)) if view.missing.is_empty());
     let missing = match &view {
@@ -181,6 +187,7 @@ async fn news(node: &Node, views: &Views, log: &Log, traffic: Traffic) -> News {
         traffic,
         refusal: refusal.or_else(unlogged).or_else(unready),
         log_warning: log.warning(),
+        mistaken_tokens: tokens.mistaken(),
         hears_everyone,
         missing,
     }

@@ -25,6 +25,8 @@ pub const MAX_SINGLE_BYTES: usize = 2 << 10;
 pub const MAX_BATCH_BYTES: usize = 512 << 10;
 pub const MAX_BATCH_CUSTOMERS: usize = 10_000;
 pub const MAX_APPLICATION_ID_CHARS: usize = 128;
+/// The most application fields in a call by KServe's protocol. A client may send those of several charters at once.
+pub const MAX_SENT_FIELDS: usize = 8 * charter::MAX_FIELDS;
 /// How much of a body that is too large is read and thrown away.
 pub const MAX_DISCARDED_BYTES: usize = 128 << 20;
 pub const BODY_TIMEOUT: Duration = Duration::from_secs(5);

@@ -189,7 +189,9 @@ pub fn intake_in(dir: &Path, member: &str) -> anyhow::Result<Intake> {
 }
 
 fn operators(tokens: &Path) -> anyhow::Result<String> {
-    let found = Tokens::read(tokens)?.into_iter().find(|token| token.name == OPERATOR_TOKEN);
-    let missing = || format!("{} needs a token with the name {OPERATOR_TOKEN:?}", tokens.display());
+    let sifted = Tokens::sift(tokens)?;
+    let found = sifted.sound.into_iter().find(|token| token.name == OPERATOR_TOKEN);
+    let faults = String::from_iter(sifted.faults.iter().map(|fault| format!("; {fault}")));
+    let missing = || format!("{} needs a token with the name {OPERATOR_TOKEN:?}{faults}", tokens.display());
     found.map(|found| found.token).with_context(missing)
 }

@@ -8,7 +8,7 @@ use std::{
 use charter::Role;
 use serde::{Deserialize, Serialize};
 
-use super::{Consent, HttpsConfig, IdentityConfig, Tokens};
+use super::{Consent, HttpsConfig, IdentityConfig};
 use crate::{ledger::LedgerConfig, store::StoreConfig};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -211,20 +211,18 @@ impl NodeConfig {
         Ok(())
     }
 
-    /// A gateway or an intake needs a valid file of tokens, and TLS unless only this machine can reach it.
+    /// A gateway or an intake needs TLS, unless only this machine can reach it.
     pub fn check_public_listener(&self) -> anyhow::Result<()> {
-        let (section, listen, tokens) = match &self.role {
-            RoleConfig::Gateway(gateway) => ("gateway", self.listen, &gateway.tokens),
-            RoleConfig::Embedder(EmbedderConfig { intake: Some(it), .. }) => {
-                ("embedder.intake", it.listen, &it.tokens)
-            }
+        let (section, listen) = match &self.role {
+            RoleConfig::Gateway(_) => ("gateway", self.listen),
+            RoleConfig::Embedder(EmbedderConfig { intake: Some(it), .. }) => ("embedder.intake", it.listen),
             _ => return Ok(()),
         };
         anyhow::ensure!(
             self.role.https().is_some() || listen.ip().is_loopback(),
             "plain HTTP is allowed on loopback only; give `role.{section}.tls` a certificate and a key to listen on {listen}"
         );
-        Tokens::read(tokens).map(drop)
+        Ok(())
     }
 }
 
@@ -291,6 +289,14 @@ impl RoleConfig {
         match self {
             Self::Worker(worker) => Some(&worker.advertise),
             _ => self.enlist().map(|enlist| enlist.advertise.as_str()),
+        }
+    }
+
+    pub fn tokens(&self) -> Option<&Path> {
+        match self {
+            Self::Gateway(gateway) => Some(&gateway.tokens),
+            Self::Embedder(embedder) => Some(&embedder.intake.as_ref()?.tokens),
+            _ => None,
         }
     }
 

@@ -116,7 +116,8 @@ impl IdentityConfig {
 }
 
 impl Tokens {
-    /// Fails unless every entry is sound. An empty file has no tokens.
+    /// Fails unless every entry is sound, so it suits only what checks or rewrites the file. Whatever uses a token
+    /// [sifts](Self::sift) it. An empty file has no tokens.
     pub fn read(file: &Path) -> anyhow::Result<Vec<Token>> {
         let SiftedTokens { sound, faults } = Self::sift(file)?;
         faults.into_iter().next().map_or(Ok(sound), |fault| Err(anyhow::anyhow!(fault)))

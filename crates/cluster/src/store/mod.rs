@@ -13,6 +13,7 @@
 pub mod backup;
 pub(crate) mod bucket;
 mod calls;
+mod certificates;
 mod endpoint;
 pub(crate) mod failures;
 pub(crate) mod folder;

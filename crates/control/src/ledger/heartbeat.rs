@@ -44,6 +44,9 @@ pub enum News {
         refusal: Option<String>,
         /// Which copies its decision log is doing without.
         log_warning: Option<String>,
+        /// How many entries in its file of tokens do not work. Only its own log says why, since that may quote a token.
+        #[serde(default)]
+        mistaken_tokens: usize,
         /// No member is missing from all of its answers.
         #[serde(default)]
         hears_everyone: bool,

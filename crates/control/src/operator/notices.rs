@@ -61,6 +61,9 @@ pub struct Scoring {
     pub missing: BTreeSet<String>,
     /// By gateway, which copies its decision log is doing without.
     pub log_warnings: BTreeMap<String, String>,
+    /// By gateway, how many entries in its file of tokens do not work.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub mistaken_tokens: BTreeMap<String, usize>,
 }
 
 impl Scoring {
@@ -68,7 +71,8 @@ impl Scoring {
     pub fn of<'a>(running: impl IntoIterator<Item = (&'a str, &'a News)>) -> Self {
         let (mut scoring, mut is_answering) = (Self::default(), false);
         for (name, news) in running {
-            let News::Gateway { refusal, log_warning, missing, .. } = news else { continue };
+            let News::Gateway { refusal, log_warning, missing, mistaken_tokens, .. } = news else { continue };
+            scoring.mistaken_tokens.extend((*mistaken_tokens > 0).then(|| (name.into(), *mistaken_tokens)));
             if let Some(reason) = refusal {
                 scoring.refusing_gateways.insert(name.into(), reason.clone());
                 continue;
@@ -125,6 +129,10 @@ impl Status {
         }
         for (gateway, lack) in &scoring.log_warnings {
             say(Level::Warning, format!("{gateway} answers,"), format!("but {lack}."));
+        }
+        for (gateway, count) in &scoring.mistaken_tokens {
+            let detail = "for a mistake that its log names, as does `tribunal doctor --config`.";
+            say(Level::Warning, format!("{gateway} skips {count} of its tokens,"), detail.into());
         }
         for name in &self.expelled {
             let detail = "so answers are degraded until the next `tribunal train`.";
@@ -210,6 +218,7 @@ mod tests {
             traffic: Traffic::default(),
             refusal: refusal.map(Into::into),
             log_warning: None,
+            mistaken_tokens: 0,
             hears_everyone: missing.is_empty(),
             missing: missing.iter().map(|&name| name.into()).collect(),
         }

@@ -220,6 +220,7 @@ mod tests {
                 traffic: Traffic::default(),
                 refusal: None,
                 log_warning: None,
+                mistaken_tokens: 0,
                 hears_everyone: true,
                 missing: Vec::new(),
             };

@@ -20,7 +20,7 @@ use super::{
     headlines::Headlines,
     health::{Condition, NodeHealth, Roll},
 };
-use crate::{limits, log::Log, metrics::Metrics, view::Views};
+use crate::{edge::tokens::Tokens, limits, log::Log, metrics::Metrics, view::Views};
 
 /// Where an overview comes from.
 pub struct Sources {
@@ -30,6 +30,7 @@ pub struct Sources {
     pub views: Arc<Views>,
     pub log: Arc<Log>,
     pub metrics: Arc<Metrics>,
+    pub tokens: Arc<Tokens>,
 }
 
 #[derive(Serialize)]
@@ -126,7 +127,7 @@ impl Observer {
     }
 
     pub async fn look(&mut self) -> Overview {
-        let Sources { node, directory, operator, views, log, metrics } = &self.sources;
+        let Sources { node, directory, operator, views, log, metrics, tokens } = &self.sources;
         let (_, servers, etcd, status, record, served, own_news) = tokio::join!(
             promptly(self.roll.take(directory, &node.name)),
             directory.ledger.survey(),
@@ -134,7 +135,7 @@ impl Observer {
             promptly(operator.status_after(Some(&mut self.glances))),
             promptly(operator.record()),
             views.served(),
-            crate::news(node, views, log, Traffic::default()),
+            crate::news(node, views, log, tokens, Traffic::default()),
         );
         let (charter, served) = (&node.charter, served.ok());
         let is_newest = |version| {

@@ -35,8 +35,8 @@ use tracing::Instrument;
 
 use self::{reply::json, request::Rejection, rounds::Rounds, tokens::Tokens, visit::Visit};
 use super::{
-    admission::Admission, console::Console, limits::MAX_SINGLE_BYTES, log::Log, metrics::Metrics,
-    siblings::Siblings, view::Views,
+    admission::Admission, console::Console, former_fields::FormerFields, limits::MAX_SINGLE_BYTES, log::Log,
+    metrics::Metrics, siblings::Siblings, view::Views,
 };
 
 const SCORE_PATH: &str = "/v1/score";
@@ -50,6 +50,7 @@ const HEALTH_PATHS: [&str; 6] = [
 ];
 
 pub struct Edge {
+    pub former_fields: Arc<FormerFields>,
     pub node: Arc<Node>,
     pub tokens: Arc<Tokens>,
     pub admission: Admission,

@@ -87,10 +87,10 @@ fn without_receipts(list: &mut Schema) {
 }
 
 impl Details {
-    /// Fails on a cut-off that the served charter does not allow, a product that it lacks, or a field that neither charter
+    /// Fails on a cut-off that the served charter does not allow, a product that it lacks, or a field that no charter
     /// names. After an amendment, clients may so begin to send a new field, or the first products, before the first version
-    /// that reads them is served.
-    pub fn check(&self, served: &Charter, latest: &Charter) -> Result<(), Rejection> {
+    /// that reads them is served, and go on sending one of the `former` fields after it.
+    pub fn check(&self, served: &Charter, latest: &Charter, former: &[String]) -> Result<(), Rejection> {
         if self.cutoff.is_some_and(|cutoff| !served.policy.allows_cutoff(cutoff)) {
             return Err(served
                 .policy
@@ -110,8 +110,8 @@ impl Details {
                 });
             }
         }
-        let names = |charter: &Charter, name: &str| charter.application.iter().any(|field| field == name);
-        match self.fields.iter().find(|(name, _)| !names(served, name) && !names(latest, name)) {
+        let known = || served.application.iter().chain(&latest.application).chain(former);
+        match self.fields.iter().find(|(name, _)| !known().any(|field| **field == **name)) {
             Some((name, _)) => {
                 Err(Rejection::UnknownField { field: shortened(name), known: served.application.clone() })
             }

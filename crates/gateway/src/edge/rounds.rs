@@ -257,7 +257,8 @@ impl Edge {
         let (mut at, mut first) = (0, 0);
         while let Some(&Call { rows, .. }) = calls.get(at) {
             let check = |(nth, details): (usize, &Details)| {
-                let rejection = details.check(view.charter(), &self.node.charter).err()?;
+                let rejection =
+                    details.check(view.charter(), &self.node.charter, self.former_fields.names()).err()?;
                 Some(if rows == 1 { rejection } else { Rejection::InApplication(nth, rejection.into()) })
             };
             // An application with no details fits any charter that has no products.

@@ -60,8 +60,10 @@ impl Tokens {
         let hasher = SipHasher24::new_with_keys(getrandom::u64()?, getrandom::u64()?);
         let mut known = Known { earlier, hasher, ..Known::default() };
         let strangers = known.account(&node, NO_TOKEN);
-        known.replace(&node, config::Tokens::read(&file)?);
-        Ok(Self { node, file, strangers, allowances, known: RwLock::new(known) })
+        let sifted = config::Tokens::sift(&file)?;
+        let tokens = Self { node, file, strangers, allowances, known: RwLock::new(known) };
+        tokens.apply(Ok(sifted));
+        Ok(tokens)
     }
 
     pub fn holder(&self, token: &[u8]) -> Result<Holder, Rejection> {
@@ -73,6 +75,12 @@ impl Tokens {
 
     pub fn are_readable(&self) -> bool {
         !self.known.read().is_unreadable
+    }
+
+    /// How many entries of a readable file do not work.
+    pub fn mistaken(&self) -> usize {
+        let known = self.known.read();
+        if known.is_unreadable { 0 } else { known.faults.len() }
     }
 
     pub async fn keep_allowances(&self) -> Infallible {

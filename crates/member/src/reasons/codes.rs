@@ -3,8 +3,9 @@
 use std::collections::HashMap;
 
 use anyhow::{Context, Result, ensure};
-use charter::{CustomerId, Slopes, Version};
+use charter::{Charter, CustomerId, Slopes, Version, column_key};
 use data::reasons::{Effects, principal};
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use super::Cited;
@@ -15,6 +16,9 @@ use super::Cited;
 pub struct Codebook {
     #[serde(rename = "reason")]
     groups: Vec<Group>,
+    /// By column, the place of its group, since every customer has the same columns.
+    #[serde(skip)]
+    places: RwLock<HashMap<String, Option<usize>>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -50,6 +54,32 @@ pub struct Release {
 }
 
 impl Codebook {
+    /// Fails if a name matches none of a version's columns, while some column is left to `*`. That may be the one that was
+    /// meant, and its customers would be given a false reason. A column that the charter bans is known to be absent.
+    pub fn check<'a>(&self, slopes: &Slopes, columns: impl IntoIterator<Item = &'a str>) -> Result<()> {
+        let banned = Charter::from_toml(&slopes.charter)?.banned_columns;
+        self.check_names(&Vec::from_iter(columns), &banned)
+    }
+
+    fn check_names(&self, columns: &[&str], banned: &[String]) -> Result<()> {
+        let names = || self.groups.iter().flat_map(|group| &group.columns).filter(|name| *name != "*");
+        let Some(left) = columns.iter().find(|column| !names().any(|name| stands_for(name, column))) else {
+            return Ok(());
+        };
+        for name in names() {
+            ensure!(
+                columns
+                    .iter()
+                    .copied()
+                    .chain(banned.iter().map(String::as_str))
+                    .any(|it| stands_for(name, it)),
+                "`{name}` in the file of codes matches no column of this version, and no code names the column `{left}`; \
+                 correct that name, or remove it"
+            );
+        }
+        Ok(())
+    }
+
     /// One customer's codes: those whose columns counted most against them, or the likeliest if none stands clear.
     pub fn release(
         &self,
@@ -97,7 +127,12 @@ impl Codebook {
     }
 
     fn group_of(&self, column: &str) -> Option<usize> {
-        self.groups.iter().position(|group| group.has(column))
+        let known = self.places.read().get(column).copied();
+        known.unwrap_or_else(|| {
+            let place = self.groups.iter().position(|group| group.has(column));
+            self.places.write().insert(column.into(), place);
+            place
+        })
     }
 }
 
@@ -107,10 +142,26 @@ impl Group {
     }
 
     fn has(&self, column: &str) -> bool {
-        self.columns
-            .iter()
-            .any(|name| name.strip_suffix('*').map_or(name == column, |it| column.starts_with(it)))
+        self.columns.iter().any(|name| stands_for(name, column))
     }
+}
+
+/// Whether a name in a codebook covers a column, however each is spelled. `late_*` covers `Late Bills`, but not `latest`.
+fn stands_for(name: &str, column: &str) -> bool {
+    let Some(start) = name.strip_suffix('*') else { return column_key(name) == column_key(column) };
+    if column.starts_with(start) {
+        return true;
+    }
+    let (key, parts_words) = (column_key(start), |letter: char| column_key(&letter.to_string()).is_empty());
+    let ends_a_word = |((_, last), (at, next)): ((usize, char), (usize, char))| {
+        let is_between = parts_words(next)
+            || last.is_lowercase() && next.is_uppercase()
+            || last.is_numeric() != next.is_numeric();
+        is_between && column_key(&column[..at]) == key
+    };
+    column_key(column).starts_with(&key)
+        && (!start.ends_with(parts_words)
+            || column.char_indices().zip(column.char_indices().skip(1)).any(ends_a_word))
 }
 
 #[cfg(test)]
@@ -124,8 +175,8 @@ mod tests {
             text: String::new(),
             columns: vec![column.into()],
         };
-        let mut book =
-            Codebook { groups: vec![group("age", "tenure"), group("late", "late_*"), group("rest", "*")] };
+        let groups = vec![group("age", "tenure"), group("late", "late_*"), group("rest", "*")];
+        let mut book = Codebook { groups, places: RwLock::default() };
         let effects = [("tenure", 0.3), ("late_1", 0.2), ("late_2", 0.2), ("tenure_2", 0.5), ("plan", -0.6)];
         let rank = |book: &Codebook| {
             book.rank_by(effects.map(|it| it.0), |is_chosen| {
@@ -134,6 +185,26 @@ mod tests {
         };
         assert!(rank(&book).unwrap().iter().map(|it| &it.code).eq(["late", "age"]));
         book.groups.pop();
+        book.places.write().clear();
         assert!(rank(&book).unwrap_err().to_string().contains("`tenure_2` has no code"));
+    }
+
+    #[test]
+    fn a_name_finds_its_columns_in_any_spelling_and_one_that_finds_none_is_refused() {
+        for column in ["days_late_m1", "DAYS_LATE_M1", "Days Late M1", "daysLateM1", "DAYSLATE1"] {
+            assert!(stands_for("days_late_*", column) && stands_for("Days-L*", column), "{column}");
+        }
+        assert!(stands_for("durée", "DUREE") && !stands_for("days_late_*", "DAYS_LATEST"));
+
+        let group = Group {
+            code: "T".into(),
+            text: String::new(),
+            columns: ["lates_*", "*"].map(String::from).into(),
+        };
+        let book = Codebook { groups: vec![group], places: RwLock::default() };
+        assert!(book.check_names(&["late_1"], &[]).unwrap_err().to_string().contains("`lates_*`"));
+        book.check_names(&["LATES_1", "plan"], &[]).unwrap();
+        book.check_names(&["plan"], &["lates_1".into()]).unwrap();
+        book.check_names(&[], &[]).unwrap();
     }
 }

@@ -75,9 +75,12 @@ impl Releaser {
         consent: Option<ReasonCodes>,
         store: Store,
         notes: Notes,
-    ) -> Result<Self> {
-        consent.as_ref().map(|it| config::read::<Codebook>(&it.codes)).transpose()?;
-        Ok(Self(Arc::new(Desk { raw_columns, consent, store, notes, turn: Mutex::default() })))
+    ) -> Self {
+        // The file is read for each request, so a mistake in it must not stop the trainer's other work at its next start.
+        if let Some(Err(error)) = consent.as_ref().map(|it| config::read::<Codebook>(&it.codes)) {
+            logged(&error);
+        }
+        Self(Arc::new(Desk { raw_columns, consent, store, notes, turn: Mutex::default() }))
     }
 }
 
@@ -146,6 +149,7 @@ impl Desk {
             if let Err(error) = self.raw_columns.allow(&snapshot.preprocessing).await {
                 refusal = logged(&error.into());
             } else {
+                codebook.check(&slopes, snapshot.preprocessing.columns())?;
                 let (found, peers) = snapshot.rows_at(&fresh, &slopes).await?;
                 rows.extend(fresh.into_iter().zip(found));
                 scales = Some(Arc::new(Scales::new(snapshot, slopes, peers).await?));
@@ -232,4 +236,29 @@ impl Recent {
     fn today(&self) -> usize {
         self.counts.range(unix_time().as_secs() / DAY_SECONDS..).map(|(_, count)| count).sum()
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "open bug: a late note takes back the day's codes")]
+async fn a_paused_trainers_late_note_takes_back_no_answer_that_was_sent() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(&cluster::store::StoreConfig::folder(folder.path())).unwrap();
+    let (notes, question, mut recent) =
+        (Notes::in_store(&store, super::RELEASES), Digest::of(b"?"), Recent::default());
+    let release = Release {
+        member: "telecom".into(),
+        customer_id: 1.into(),
+        version: charter::Version(1),
+        row: super::Cited::default(),
+        no_record: Some(false),
+        codes: Vec::new(),
+    };
+    let (note, today) =
+        ([Released { release, question: Some(question), limit: 1 }], unix_time().as_secs() / DAY_SECONDS);
+    notes.keep(today * DAY_SECONDS + 10, &note).await.unwrap();
+    recent.catch_up(&notes).await.unwrap();
+    assert!(recent.answer(question, 1).is_some());
+    notes.keep(today * DAY_SECONDS, &note).await.unwrap();
+    recent.catch_up(&notes).await.unwrap();
+    assert!(recent.answer(question, 1).is_some(), "open bug: a late note takes back the day's codes");
 }

@@ -129,7 +129,7 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
         config.reason_codes,
         home.cache.store().clone(),
         home.releases.clone(),
-    )?;
+    );
     let enlistment = enlistment.telling(last_run.clone(), home.crew.clone());
     let witness = Witness::new(home.cache.store().clone());
     let (store, member) = (home.cache.store().clone(), node.identity.name().to_owned());

@@ -153,8 +153,8 @@ const OWN_CHECK: backup::OwnCheck = |name, bytes| {
 impl MembersStore {
     /// Opens it as the member's nodes do, which moves to the folder of their configuration.
     fn open(&self) -> anyhow::Result<(Store, Arc<Charter>, Identity)> {
-        let mut members = Vec::new();
-        for file in node_files(&absolute(&self.dir)?)? {
+        let (mut members, dir) = (Vec::new(), absolute(&self.dir)?);
+        for file in node_files(&dir)? {
             let config = enter_node(&file)?;
             let Some(store) = config.role.store() else { continue };
             let (charter, identity) = config.identity.load()?;
@@ -163,6 +163,13 @@ impl MembersStore {
                 return Ok((Store::open(store)?, charter, identity));
             }
             members.push(member.to_owned());
+        }
+        if dir.join("operator.toml").exists() {
+            let config = OperatorConfig::in_folder(&dir)?;
+            let (charter, identity) = config.identity.load()?;
+            if charter.label_holder == self.member {
+                return Ok((Store::open(&config.store)?, charter, identity));
+            }
         }
         members.sort();
         members.dedup();

@@ -261,3 +261,35 @@ async fn a_new_field_is_logged_and_passes_the_gate_on_actions_once_clients_send_
     assert_eq!(serde_json::from_str::<Value>(&receipt).unwrap()["application"], json!({"amount": 9000}));
     consortium.train().await;
 }
+
+#[tokio::test]
+async fn a_client_that_sends_the_old_and_the_new_fields_is_answered_on_both_sides_of_the_switch() {
+    let mut consortium = with_loans(&[FIELDS, "risk_rises_with = ['amount']"]).await;
+    consortium.train().await;
+    let amend_to = async |consortium: &mut Consortium, fields: &[&str]| {
+        let rises = format!("risk_rises_with = {:?}", &fields[..1]);
+        let falls = format!("risk_may_fall_with = {:?}", &fields[1..]);
+        amend(consortium, &["--set", &format!("application = {fields:?}"), "--set", &rises, "--set", &falls])
+            .await;
+        consortium.kill("").await;
+        consortium.start("");
+        consortium.ready("").await;
+    };
+    let send = async |consortium: &Consortium, fields: &[&str]| {
+        let customer = consortium.world.customer(0).to_string();
+        let terms = serde_json::Map::from_iter(fields.iter().map(|&name| (name.into(), json!(36))));
+        let tensor = |name, datatype, value| json!({"name": name, "datatype": datatype, "shape": [1], "data": [value]});
+        let mut inputs = Vec::from_iter(fields.iter().map(|&name| tensor(name, "FP64", json!(36))));
+        inputs.push(tensor("customer_id", "BYTES", json!(customer)));
+        let v1 = post(consortium, "/v1/score", json!({"customer_id": customer, "application": terms})).await;
+        (v1.0, post(consortium, "/v2/models/tribunal/infer", json!({"inputs": inputs})).await.0)
+    };
+    let all = ["amount", "term", "a", "b", "c", "d", "e", "f", "g", "h"];
+    amend_to(&mut consortium, &all[2..]).await;
+    assert_eq!(send(&consortium, &all).await, (200, 200));
+
+    amend_to(&mut consortium, &all[..1]).await;
+    assert_eq!(consortium.train_accepting(&["bank"]).await.version.0, 2);
+    assert_eq!(send(&consortium, &all[..2]).await, (200, 200));
+    assert_eq!(send(&consortium, &["amount", "income"]).await, (400, 400));
+}

@@ -34,6 +34,8 @@ mod no_record;
 mod nothing_overwritten;
 mod observability;
 mod onboarding;
+mod open_bugs;
+mod operators_files;
 mod own_records;
 mod policies;
 mod products;

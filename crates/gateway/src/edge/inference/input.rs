@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use charter::{CustomerId, MAX_FIELDS, PRODUCT};
+use charter::{CustomerId, PRODUCT};
 use cluster::config::Permission;
 
 use super::Failure;
 use crate::{
     application::{Applications, Details},
     edge::request::{self, Permissions, Rejection},
-    limits::MAX_BATCH_CUSTOMERS,
+    limits::{MAX_BATCH_CUSTOMERS, MAX_SENT_FIELDS},
 };
 
 pub const NAME: &str = "customer_id";
@@ -50,12 +50,14 @@ pub fn sort<T>(inputs: &[T], describe: impl Fn(&T) -> (&str, &str)) -> Result<So
         .collect();
     let repeats = |at: usize| inputs[..at].iter().any(|earlier| name(earlier) == name(&inputs[at]));
     match named(NAME) {
-        Some(customers) if fields.len() <= MAX_FIELDS + 1 && !(0..inputs.len()).any(repeats) => Ok(Sorted {
-            customers,
-            application_ids: named(APPLICATION_ID),
-            products: inputs.iter().find(is_products),
-            fields,
-        }),
+        Some(customers) if fields.len() <= MAX_SENT_FIELDS + 1 && !(0..inputs.len()).any(repeats) => {
+            Ok(Sorted {
+                customers,
+                application_ids: named(APPLICATION_ID),
+                products: inputs.iter().find(is_products),
+                fields,
+            })
+        }
         _ => Err(Failure::malformed(format!(
             "send one input called `{NAME}`, and at most one for `{APPLICATION_ID}`, for `{PRODUCT}`, for `{CUTOFF}` and for each application field"
         ))),

@@ -9,7 +9,7 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{get, post},
 };
-use charter::{CustomerId, MAX_FIELDS};
+use charter::CustomerId;
 use cluster::config::Permission;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -48,7 +48,7 @@ pub fn routes() -> Router<Arc<Edge>> {
 pub struct InferRequest<'a> {
     id: Option<String>,
     parameters: Option<Parameters>,
-    #[schemars(length(min = 1, max = 4 + MAX_FIELDS))]
+    #[schemars(length(min = 1, max = 4 + crate::limits::MAX_SENT_FIELDS))]
     #[serde(borrow)]
     inputs: Vec<InputJson<'a>>,
     /// Each at most once. To name none is to ask for all.

@@ -26,7 +26,7 @@ use axum::{
 };
 use charter::Digest;
 use cluster::{
-    config::{IntakeConfig, Token},
+    config::{IntakeConfig, SiftedTokens},
     net::{self, Caller, Owner, PublicListener, Site, Tls},
     wire::writer::writer_server::WriterServer,
 };
@@ -56,7 +56,7 @@ pub struct Intake {
     added: served::Added,
     home: Arc<Home>,
     tokens: PathBuf,
-    tokens_read: SharedReading<Result<Arc<Vec<Token>>, Refusal>>,
+    tokens_read: SharedReading<Result<Arc<SiftedTokens>, Refusal>>,
     stay_stored: SharedReading<Result<(), Refusal>>,
     version_stored: SharedReading<Result<(), Refusal>>,
     why_no_version: SharedReading<Refusal>,

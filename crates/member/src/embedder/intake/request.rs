@@ -98,13 +98,19 @@ impl Intake {
         }
         let (file, read) = (self.tokens.clone(), Instant::now());
         let read_tokens = blocking(move || {
-            Tokens::read(&file).map(Arc::new).map_err(|error| {
+            Tokens::sift(&file).map(Arc::new).map_err(|error| {
                 tracing::warn!("{error:#}");
                 unavailable("the embedder cannot read its tokens")
             })
         });
         let tokens = self.tokens_read.next(read_tokens).await?;
-        let found = tokens.iter().find(|known| Digest::of(known.token.as_bytes()) == shown);
+        let found = tokens.sound.iter().find(|known| Digest::of(known.token.as_bytes()) == shown);
+        if found.is_none() {
+            tokens
+                .faults
+                .iter()
+                .for_each(|fault| tracing::warn!("a token does not work until the file is mended: {fault}"));
+        }
         found.filter(|it| it.permissions.contains(&Permission::Update)).ok_or_else(refusal)?;
         *self.good_token.lock() = Some((shown, read));
         Ok(())

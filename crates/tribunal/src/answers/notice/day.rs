@@ -113,7 +113,7 @@ impl Writing {
             notice
         };
         let notices = Vec::from_iter(decisions.iter().map(&mut write));
-        let complete = notices.iter().filter(|it| it.lacks.is_empty()).count();
+        let complete = notices.iter().filter(|it| it.lacks.is_empty() && !it.is_vague()).count();
         let (written, vague) = (notices.len(), notices.iter().filter(|it| it.is_vague()).count());
         let vague_share = vague as f64 / written.max(1) as f64;
         let mut summary =

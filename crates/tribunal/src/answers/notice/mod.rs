@@ -114,6 +114,9 @@ impl Releasing {
             let notices = reasons::notices(config, slopes.clone(), self.customers.clone()).await?;
             notices.into_iter().map(|notice| (notice.effects, notice.row)).collect()
         };
+        if let Some((effects, _)) = effects.iter().find(|(effects, _)| !effects.is_empty()) {
+            codebook.check(&slopes, effects.columns())?;
+        }
         let release = |(customer, (effects, row))| codebook.release(&slopes, customer, row, &effects);
         let releases = self.customers.into_iter().zip(effects).map(release).collect::<Result<Vec<_>, _>>()?;
         reasons::note_by_hand(&store, &releases)
