@@ -32,6 +32,11 @@ impl Census {
         self.records
     }
 
+    /// Whether the other has the very same counts, as the same table gives.
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        (self.records, &self.spreads) == (other.records, &other.spreads)
+    }
+
     /// Counts some rows, whose cells come row after row.
     pub fn add(&mut self, cells: &[u8], bins: &Preprocessing) {
         if self.values.is_empty() {
@@ -80,6 +85,8 @@ impl Census {
             cohort: Cohort::default(),
             has_others_rows: false,
             is_of_periods: false,
+            is_still: false,
+            is_copy: false,
             tolerance,
             breaks: Vec::new(),
         }

@@ -8,6 +8,7 @@
 
 mod binned;
 mod binning;
+mod calendar;
 mod census;
 mod checks;
 mod customer_list;
@@ -38,13 +39,14 @@ mod transpose;
 
 pub use binned::Binned;
 pub use binning::{BinStretch, Binning, UncheckedFile};
+pub use calendar::{Calendar, Ending, Span};
 pub use census::Census;
 pub use checks::{Change, Fall, Far, Finding, Snapshot, Succession, Tables, Tolerance};
 pub use customer_list::{CustomerList, CustomerListBuilder};
 pub use doubt::Doubt;
 pub use error::{DataError, Problem};
 pub use ingest::{KeyedRows, MAX_RANGES_AT_ONCE, Merge, SortedFile, carry_on};
-pub use join::{Calendar, Join};
+pub use join::Join;
 pub use labelled::Labelled;
 pub use loan_terms::{FieldProfile, LoanTerms};
 pub use month::{Moment, Month, Months};
@@ -62,8 +64,8 @@ pub use scratch::Scratch;
 pub use source::LoanBook;
 pub use source::{
     CheckedDates, Comparison, DateSurvey, Description, Entry, Helpers, IdRewriter, Loans, MAX_COLUMNS,
-    Overlap, Period, Question, S3Access, Shape, Source, Storage, Stretch, Survey, UnclearId, digest_of_both,
-    history_in, members_in,
+    Overlap, Period, Question, S3Access, Shape, Source, Storage, Stretch, Survey, UnclearId, Views,
+    digest_of_both, history_in, members_in,
 };
 pub use spill::{KeyRange, Shelf, Spill};
 pub use table::{Shard, Table};

@@ -80,6 +80,7 @@ impl Attempt<'_> {
             inputs: inputs.iter().map(|&(digest, _)| wire::bytes(digest)).collect(),
         };
         let wire::BeginReply { lacking, signed, draw_note } = trainer.begin(request).await?.into_inner();
+        super::own_logs::require(self.leader, member, Version(signed)).await?;
         mounted::require(self.leader, member, Version(signed)).await?;
         let mut pieces = Vec::new();
         for (_, input) in inputs.iter().filter(|&&(digest, _)| lacking.contains(&wire::bytes(digest))) {
@@ -141,6 +142,8 @@ impl Attempt<'_> {
         }
         let history = history_records.zip(pinned.history.as_ref());
         let history = history.map(|(records, (roster, _))| (Table::History, records, roster.len()));
+        let loans_found =
+            history.filter(|_| pinned.loans.is_some()).map(|(_, found, loans)| (found, loans as u64));
         let mut coverage = Vec::new();
         // A member with no columns takes part without data.
         if !columns.is_empty() {
@@ -150,10 +153,16 @@ impl Attempt<'_> {
                 coverage
                     .extend(self.check_coverage(member, table, (records, roster as u64), has_shrunk).await?);
             }
+            if let Some(found) = loans_found {
+                coverage.extend(
+                    self.check_loans_found(member, found, (records, pinned.roster.len() as u64)).await?,
+                );
+            }
         }
         let pin = move |record: &mut Record| {
             record.run_mut().ingested[at] = Some(ingested);
             record.run_mut().records.insert(name.clone(), records);
+            record.run_mut().loans_found.extend(loans_found.map(|it| (name.clone(), it)));
             record.run_mut().warn(&name, &cluster::quote(warning));
             record.run_mut().warn(&name, &coverage.join("; "));
         };
@@ -190,9 +199,10 @@ pub async fn recall(leader: &Arc<Leader>, memories: Vec<Memory>) {
         draws::believed_notes(&leader.hub.secret, &notes),
     );
     notes.extend(leader.hub.spent.get().note);
+    let served = leader.hub.highest_floor.get();
     let recall = move |record: &mut Record| {
         record.reconcile_draws(&notes, has_heard_everyone);
-        record.numbered = record.numbered.max(spent);
+        record.recall_versions(spent, served);
     };
     let before = leader.record();
     let mut after = Record::clone(&before);

@@ -10,6 +10,7 @@ pub(crate) mod dated;
 mod dated_check;
 mod dated_survey;
 mod dates;
+mod days;
 mod declared;
 mod description;
 mod encoding;
@@ -47,6 +48,7 @@ mod survey;
 mod text_stretches;
 mod tolerance;
 mod undeclared_marks;
+mod views;
 mod world;
 
 use std::{
@@ -97,6 +99,7 @@ pub use self::{
     storage::{Entry, Storage},
     stretch::Stretch,
     survey::{Overlap, Survey},
+    views::Views,
 };
 use crate::{
     CustomerList, DataError, Doubt, HISTORY, ID_COLUMN, Kind, LABEL_COLUMN, Problem, Roster, doubt::Concern,
@@ -135,12 +138,17 @@ pub struct Source {
     /// The name that each column has here, with the name that it has in the files.
     columns: BTreeMap<String, String>,
     ignored: BTreeSet<String>,
+    /// The columns that [`Self::without`] has taken away.
+    left_out: BTreeSet<String>,
+    /// See [`Self::nameless_digest`].
+    nameless_digest: Arc<OnceLock<Digest>>,
     /// The columns that say what a change feed has done to each row, by their names in the files.
     marks: Vec<(String, Mark)>,
     /// Whether its files give their IDs different types.
     mixes_ids: bool,
     /// What a [check of its dates](Self::check_dates) has drawn on the way, which spares a fit one reading of the IDs.
     sampled: Arc<OnceLock<lowest::Lowest>>,
+    orders: days::Orders,
     helpers: Option<Arc<dyn Helpers>>,
     /// What has been fetched of a remote table, if that is kept. It is then also the `storage`.
     fetched: Option<Arc<Fetched>>,
@@ -247,9 +255,12 @@ impl Source {
             groups: [].into(),
             columns,
             ignored,
+            left_out: BTreeSet::new(),
+            nameless_digest: Arc::default(),
             marks: Vec::new(),
             mixes_ids: false,
             sampled: Arc::default(),
+            orders: Arc::default(),
             helpers: None,
             fetched: None,
             text_stretches: None,
@@ -328,7 +339,10 @@ impl Source {
         let is_there = |column: &str| {
             self.columns.values().chain(&self.ignored).any(|it| column_key(it) == column_key(column))
         };
-        self.description.named_features().find(|column| !is_there(column)).cloned()
+        self.description
+            .named_features()
+            .find(|column| !self.description.is_lent && !is_there(column))
+            .cloned()
     }
 
     /// The codes and words that its description declares to be nulls in a feature.
@@ -348,6 +362,11 @@ impl Source {
     /// A digest of all that its description says of how it is read and what it contains, but not of where it is kept.
     pub fn description_digest(&self) -> Result<Digest, DataError> {
         Ok(Digest::of_json(&(self.description.reading(), &self.description.csv, self.stated_position()?)))
+    }
+
+    /// A digest of what its description says of how it is read, and the columns that are [left out](Self::without) besides.
+    pub fn way_of_reading(&self) -> (Digest, &BTreeSet<String>) {
+        (Digest::of_json(&(self.description.reading(), &self.description.csv)), &self.left_out)
     }
 
     /// Another machine's table is cut into the same stretches, and read in the same way, if this is the same.
@@ -424,7 +443,7 @@ impl Source {
     /// This table, as if it did not have some of its columns.
     #[must_use]
     pub fn without(mut self, is_left_out: impl Fn(&str) -> bool) -> Self {
-        self.columns.retain(|name, _| !is_left_out(name));
+        self.left_out.extend(self.columns.extract_if(.., |name, _| is_left_out(name)).map(|(name, _)| name));
         self
     }
 

@@ -9,12 +9,12 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use charter::{CursorSet, Digest, LogCursor, MemberId, MemberSet, Revision, RunId, Version};
+use charter::{CursorSet, Digest, LogCursor, MemberId, MemberSet, Publication, Revision, RunId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{
     Boundary,
-    facts::{Event, Fact, Seen},
+    facts::{Event, Fact, Kind, Seen},
 };
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -22,6 +22,9 @@ pub struct Batch {
     pub revision: Revision,
     /// Set if it only repeats the alerts that stand in this run's checkpoint, in case that is lost.
     pub copy_of: Option<RunId>,
+    /// With such a copy: that run's version. If the bank's record loses it too, this finds its seals on a disk.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub publication: Option<Publication>,
     pub version: Version,
     /// The members' names, in the order by which the facts' `MemberId`s count.
     pub members: Vec<String>,
@@ -64,6 +67,10 @@ pub struct Coverage {
     /// How much of each member's log has been examined, by the member's name.
     pub examined: BTreeMap<String, LogCursor>,
     pub boundaries: Vec<BrokenBoundary>,
+    /// If the run has voided a table: its member, and the version that was served meanwhile. That version went on
+    /// judging the member's rows by the voided peaks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub voided_under: Option<(String, Version)>,
 }
 
 impl Coverage {
@@ -96,7 +103,7 @@ impl Coverage {
     pub fn for_run(mut self, run: RunId, through: Revision, lifetime: u16) -> Self {
         self.boundaries.iter_mut().for_each(|it| it.runs = it.runs.saturating_add(1));
         self.boundaries.retain(|it| it.runs <= lifetime);
-        Self { run, through: Some(through), ..self }
+        Self { run, through: Some(through), voided_under: None, ..self }
     }
 }
 
@@ -161,11 +168,13 @@ pub struct Reading {
     pub coverage: Coverage,
     last: Option<BatchId>,
     late: usize,
+    /// The members in whose facts it has met a gap.
+    gaps: MemberSet,
 }
 
 impl Reading {
     pub fn new(coverage: Coverage, members: Vec<String>, journal: &Journal) -> Self {
-        Self { members, coverage, last: None, late: journal.late.len() }
+        Self { members, coverage, last: None, late: journal.late.len(), gaps: MemberSet::EMPTY }
     }
 
     fn wants(&self, id: &BatchId) -> bool {
@@ -197,12 +206,23 @@ impl Reading {
                 self.coverage.advance(member, until);
             }
         }
+        self.gaps = gaps.iter().fold(self.gaps, MemberSet::with);
         for broken in &batch.boundaries {
             self.coverage.boundaries.retain(|it| (&it.member, it.number) != (&broken.member, broken.number));
             self.coverage.boundaries.push(broken.clone());
         }
-        let reseated =
-            move |fact: &Fact| Some(Fact { member: (*places.get(fact.member.index())?)?, ..*fact });
+        let voided = self.coverage.voided_under.as_ref().filter(|it| batch.version <= it.1);
+        let voided = voided.and_then(|it| place(&it.0));
+        let reseated = move |fact: &Fact| {
+            let member = (*places.get(fact.member.index())?)?;
+            let event = match fact.event {
+                Event::Raised { kind: Kind::Replay, view, threshold, .. } if voided == Some(member) => {
+                    Event::Suspected { view, threshold }
+                }
+                event => event,
+            };
+            Some(Fact { member, event, ..*fact })
+        };
         batch.facts.iter().filter_map(reseated).flat_map(move |fact| {
             let may_hide = matches!(
                 fact.event,
@@ -222,5 +242,28 @@ impl Reading {
         }
         rayon::slice::ParallelSliceMut::par_sort_by_key(&mut facts[..], |it| it.customer.stable);
         facts
+    }
+
+    /// The facts of one member's updates up to this revision, as [`Self::through`] gives them. `None` if some that its
+    /// `floor` says were served are lost.
+    pub fn updates_through(
+        mut self,
+        journal: &Journal,
+        revision: Revision,
+        (member, floor): (MemberId, &CursorSet),
+    ) -> Option<Vec<Fact>> {
+        let mut facts = self.through(journal, revision);
+        facts.retain_mut(|fact| match &mut fact.event {
+            Event::Seen(seen) if seen.is_update && fact.member == member => {
+                // These are laid over the seals of later runs, whose peaks must not drift with an earlier row.
+                seen.drift = 0;
+                true
+            }
+            _ => false,
+        });
+        // The floor may be from after that revision.
+        self.through(journal, Revision(u64::MAX));
+        (!self.gaps.contains(member) && self.coverage.covers(&self.members[member.index()], floor))
+            .then_some(facts)
     }
 }
