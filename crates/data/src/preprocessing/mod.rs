@@ -6,6 +6,7 @@ mod categories;
 mod codes;
 mod column;
 mod exposure;
+mod groups;
 mod layout;
 mod lookalikes;
 mod movement;
@@ -38,6 +39,7 @@ pub use self::{
     binner::RowBinner,
     categories::OTHER,
     exposure::Gauges,
+    groups::ByCategory,
     lookalikes::{Search, Sifted},
 };
 use crate::{
