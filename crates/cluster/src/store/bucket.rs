@@ -434,8 +434,8 @@ async fn download(
     let mut chunks = found.into_stream();
     progress.step(0);
     while let Some(chunk) = timeout(SILENCE, chunks.try_next()).await?? {
+        progress.received(bytes.len(), bytes.len() + chunk.len());
         bytes.extend_from_slice(&chunk);
-        progress.step(bytes.len());
         on_progress();
     }
     Ok(bytes.into())

@@ -52,7 +52,8 @@ impl UpdateLog {
     }
 
     fn seen_in_store(&self) -> Seen {
-        let (looked, lacked) = (self.followed.lock().unwrap_or_default(), self.index().to_put_back().clone());
+        let looked = self.followed.lock().unwrap_or_default();
+        let lacked = self.index().to_put_back().clone();
         Seen {
             ago: self.clock.uptime().saturating_sub(looked),
             lacked,

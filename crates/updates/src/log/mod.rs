@@ -326,7 +326,9 @@ impl UpdateLog {
         if let Some(mut taken_in) = Some(self.shown.lock()).filter(|it| **it == shown) {
             *taken_in = LogCursor::EMPTY;
         }
-        let (held, last_look) = (self.index().held().clone(), *self.followed.lock());
+        // A guard lasts to the end of its statement, so each lock has a statement of its own.
+        let held = self.index().held().clone();
+        let last_look = *self.followed.lock();
         let at_hand = self.at_hand.lock().clone();
         let looked = self.reader.look(depth, &at_hand, last_look).await;
         let held_now = self.index().held().clone();

@@ -29,6 +29,8 @@ use crate::{explain, retry::Backoff};
 
 /// A step that moves bytes is slow only once a sound server would have moved them, at this rate.
 const USUAL_BYTES_PER_MS: u64 = 20 << 10;
+/// A download makes a step only with this many bytes, or one that trickles would never be slow.
+const LEAST_STEP_BYTES: usize = 256 << 10;
 /// A write is slow after this long. It then looks at its server again at half this interval.
 const WRITE_DELAY: Duration = Duration::from_millis(500);
 /// A single repeat may be slow too, which at 15 calls a second would hold up a member's rows every few minutes.
@@ -268,6 +270,13 @@ impl Progress {
         let allowed = self.delay + Duration::from_millis(bytes as u64 / USUAL_BYTES_PER_MS);
         let follows_a_slow_one = self.was_slow();
         *self.step.lock() = Step { began: Instant::now(), allowed, follows_a_slow_one };
+    }
+
+    /// A download that had `before` bytes now has `after`.
+    pub fn received(&self, before: usize, after: usize) {
+        if before / LEAST_STEP_BYTES < after / LEAST_STEP_BYTES {
+            self.step(after);
+        }
     }
 
     /// When the step becomes slow, if its time runs from no earlier than `since`.

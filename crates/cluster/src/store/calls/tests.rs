@@ -203,6 +203,24 @@ async fn a_long_call_that_makes_progress_is_not_repeated() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_download_that_trickles_is_repeated_and_one_that_flows_is_not() {
+    for (first_chunks, winner) in [(1 << 10, 2), (100 << 10, 1)] {
+        let (calls, made) = (store(3, 1000).0, &Mutex::new(0));
+        let download = calls.ask("a", Kind::Read, |_, progress| async move {
+            *made.lock() += 1;
+            let attempt = *made.lock();
+            let chunk = if attempt == 1 { first_chunks } else { 100 << 10 };
+            for before in (0..8 << 20).step_by(chunk) {
+                sleep(20 * MILLISECOND).await;
+                progress.received(before, before + chunk);
+            }
+            Ok(attempt)
+        });
+        assert_eq!((download.await.unwrap(), *made.lock()), (winner, winner));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_call_fails_in_the_end_if_every_server_is_silent() {
     for (servers, kind) in [1, 3].into_iter().flat_map(|servers| KINDS.map(|kind| (servers, kind))) {
         let ((calls, _), began) = (store(servers, 1000), Instant::now());
