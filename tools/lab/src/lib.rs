@@ -7,7 +7,7 @@ pub mod churn;
 pub mod feed;
 pub mod flood;
 pub mod forger;
-mod imposter;
+pub mod imposter;
 pub mod liar;
 pub mod patrol;
 pub mod privacy;

@@ -7,6 +7,7 @@ mod floors;
 mod lagging;
 mod presence;
 mod rollout;
+mod slow_lines;
 mod stage;
 mod stays;
 mod training;

@@ -1,3 +1,5 @@
+mod restarts;
+
 use std::{collections::HashSet, fs, sync::atomic::AtomicBool};
 
 use charter::CustomerId;

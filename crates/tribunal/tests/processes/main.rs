@@ -35,6 +35,7 @@ mod no_record;
 mod nothing_overwritten;
 mod observability;
 mod onboarding;
+mod open_bugs;
 mod own_records;
 mod policies;
 mod products;

@@ -1,5 +1,6 @@
 //! One member's embedders, on a store, disks and a clock that the tests control.
 
+mod ages;
 mod backlogs;
 mod commits;
 mod copying;

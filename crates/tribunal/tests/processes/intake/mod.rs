@@ -24,6 +24,7 @@ mod new_ids;
 mod newcomers;
 mod nights;
 mod old_stores;
+mod open_bugs;
 mod reasons;
 mod restored_stores;
 mod returns;

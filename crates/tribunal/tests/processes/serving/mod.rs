@@ -11,6 +11,7 @@ mod hung_stores;
 mod leaves;
 mod lost_entries;
 mod members;
+mod open_bugs;
 mod outages;
 mod overlay;
 mod presence;
