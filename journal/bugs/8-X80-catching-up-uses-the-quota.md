@@ -6,4 +6,4 @@
 
 **Open.** No fix has been tried.
 
-**Test**, which is expected to fail: `intake::open_bugs::rows_that_a_new_version_catches_up_on_leave_the_member_its_whole_quota`.
+**Test**, which is expected to fail: `intake::open_bugs::rows_that_a_new_version_catches_up_on_leave_the_member_its_whole_quota`. It takes over two minutes, so it runs only with `--run-ignored`.

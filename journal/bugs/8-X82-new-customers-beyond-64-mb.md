@@ -6,4 +6,4 @@
 
 **Open.** No fix has been tried.
 
-**Test**, which is expected to fail: `intake::open_bugs::new_customers_are_listed_although_their_ids_take_over_64_mb`.
+**Test**, which is expected to fail: `intake::open_bugs::new_customers_are_listed_although_their_ids_take_over_64_mb`. It runs only with `--run-ignored`, since its first run met a deadlock of the bank's embedder.

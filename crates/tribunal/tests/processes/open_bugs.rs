@@ -72,7 +72,9 @@ async fn a_version_that_the_surviving_decision_log_names_is_not_used_again_after
         settings.store = Some(StoreConfig { decision_log_url, ..StoreConfig::folder(&stores) });
     })
     .await;
-    let members = Vec::from_iter(it.nodes("trainer").into_iter().map(|node| node.member));
+    // The bank's backup is the last, so that no member's has seen more of the ledger.
+    let mut members = Vec::from_iter(it.nodes("trainer").into_iter().map(|node| node.member));
+    members.sort_by_key(|member| member == "bank");
     let train = ["train", "--epochs", "1"];
     success(it.command(&train).await);
     for member in &members {
