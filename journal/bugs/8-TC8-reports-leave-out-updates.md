@@ -8,4 +8,4 @@
 
 **Fix.** **Still open.** None has been tried, for lack of time.
 
-**Test.** `open_bugs::a_report_refers_as_many_for_no_record_as_gateways_do` is expected to fail.
+**Test.** `open_bugs_in_notices::a_report_refers_as_many_for_no_record_as_gateways_do` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** **Still open.** None has been tried, for lack of time. The lists must last for `explain_days`, and erasures must reach them.
 
-**Test.** `open_bugs::a_days_notices_keep_their_reasons_once_its_version_is_retired` is expected to fail.
+**Test.** `open_bugs_in_notices::a_days_notices_keep_their_reasons_once_its_version_is_retired` is expected to fail.

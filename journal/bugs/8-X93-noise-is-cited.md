@@ -8,4 +8,4 @@
 
 **Fix.** **Still open.** None has been tried, for lack of time. A driver must be large enough to matter, and that bound needs measuring.
 
-**Test.** `open_bugs::a_member_whose_columns_tell_nothing_is_seldom_a_reason` is expected to fail.
+**Test.** `open_bugs_in_notices::a_member_whose_columns_tell_nothing_is_seldom_a_reason` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** **Still open.** A vague notice no longer counts as complete. No rule that gives more true codes has been looked for, for lack of time.
 
-**Test.** `open_bugs::few_notices_are_vague_if_every_member_has_a_code_for_each_column` is expected to fail.
+**Test.** `open_bugs_in_notices::few_notices_are_vague_if_every_member_has_a_code_for_each_column` is expected to fail.

@@ -36,6 +36,7 @@ mod nothing_overwritten;
 mod observability;
 mod onboarding;
 mod open_bugs;
+mod open_bugs_in_notices;
 mod operators_files;
 mod own_records;
 mod policies;

@@ -1,127 +1,133 @@
-//! Faults in notices and reports that are still open. Each test passes only by the panic that names its bug.
+//! Open bugs in recovery, and how the tests of open bugs wait. Each bug lasts far longer than its test waits, so a slow
+//! machine cannot hide it.
 
-use std::fs;
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
 
-use client::AlertKind;
-use cluster::config::{ReasonCodes, RoleConfig};
+use client::Application;
+use cluster::store::StoreConfig;
 use data::synth;
-use local::Records;
-use report::Report;
-use serde_json::Value;
+use lab::campaign::disk;
+use rustix::process::Signal;
+use tokio::time::sleep;
 
 use crate::support::*;
 
-const PLAIN: [&str; 2] = ["privacy.label_epsilon = 'off'", "policy.flagged = 'offer'"];
+/// Several times as long as it takes to serve a change, or to get over a moment's trouble.
+pub const SOON: Duration = Duration::from_secs(8);
+/// How long a bug is given to show itself. Only a test whose bug has been fixed waits it out.
+const WATCHED_FOR: Duration = Duration::from_secs(240);
 
-/// Has the first customers apply, and returns the day.
-async fn apply(consortium: &Consortium) -> String {
-    let seconds_left = || 86_400 - control::clock::unix_ms() / 1000 % 86_400;
-    eventually("midnight is not near", async || seconds_left() > 60).await;
-    consortium.client().score_all(&consortium.customers()[..1000], false).await.unwrap();
-    report::day_of(control::clock::unix_ms()).to_string()
+pub fn three_members() -> synth::Settings {
+    synth::Settings { customers: 3000, members: 3, absent: 0.0, ..small_world() }
 }
 
-async fn write_notices(consortium: &Consortium, day: &str) -> Value {
-    let written = consortium.json::<Value>(&["notice", "write", "--day", day]).await;
-    assert!(written["written"].as_u64().unwrap() > 20, "too few were declined: {written}");
-    written
-}
-
-/// The share of the notices that have these words in a reason.
-fn share_with(written: &Value, words: &str) -> f64 {
-    let notices = written["notices"].as_array().unwrap();
-    notices.iter().filter(|it| it["reasons"].to_string().contains(words)).count() as f64
-        / notices.len() as f64
-}
-
-#[tokio::test]
-#[should_panic(expected = "open bug: a retired version's notices cannot tell a record from none")]
-async fn a_days_notices_keep_their_reasons_once_its_version_is_retired() {
-    let consortium = Consortium::under(small_world(), &[PLAIN[0], PLAIN[1], "keep_versions = 2"]).await;
-    consortium.train().await;
-    let day = apply(&consortium).await;
-    assert_eq!(share_with(&write_notices(&consortium, &day).await, "or the lack of one"), 0.0);
-    for _ in 0..3 {
-        success(consortium.command(&["refresh"]).await);
-    }
-    let sealed = consortium.cluster.store("bank").join("sealed/1/lookalikes");
-    eventually("the version is retired", async || lab::campaign::disk::files(&sealed).unwrap().is_empty())
-        .await;
-    let unsure = share_with(&write_notices(&consortium, &day).await, "or the lack of one");
-    assert!(unsure == 0.0, "open bug: a retired version's notices cannot tell a record from none: {unsure}");
-}
-
-#[tokio::test]
-#[should_panic(expected = "open bug: notices cite a member whose columns are noise")]
-async fn a_member_whose_columns_tell_nothing_is_seldom_a_reason() {
-    let consortium = Consortium::under(synth::Settings { useless: 1, ..small_world() }, &PLAIN).await;
-    consortium.train().await;
-    let day = apply(&consortium).await;
-    let cited =
-        share_with(&write_notices(&consortium, &day).await, consortium.world.members().last().unwrap());
-    assert!(cited < 0.1, "open bug: notices cite a member whose columns are noise: {cited}");
-}
-
-#[tokio::test]
-#[should_panic(expected = "open bug: under the default label privacy, many notices are vague")]
-async fn few_notices_are_vague_if_every_member_has_a_code_for_each_column() {
-    let mut consortium = Consortium::under(small_world(), &PLAIN[1..]).await;
-    consortium.train().await;
-    for (member, columns) in consortium.json::<Report>(&["report"]).await.columns {
-        let codes = consortium.cluster.dir.join(format!("{member}.codes"));
-        let code = |name| format!("[[reason]]\ncode = '{name}'\ntext = '{name}'\ncolumns = ['{name}']\n");
-        fs::write(&codes, String::from_iter(columns.iter().map(code))).unwrap();
-        edit_config(&consortium.nodes(&format!("{member}-trainer"))[0], |config| {
-            let RoleConfig::Trainer(trainer) = &mut config.role else { panic!("it is no trainer") };
-            trainer.reason_codes = Some(ReasonCodes { codes, daily_limit: 10_000 });
-        });
-    }
-    consortium.kill("trainer").await;
-    consortium.start("trainer");
-    consortium.ready("trainer").await;
-    let day = apply(&consortium).await;
-    let written = write_notices(&consortium, &day).await;
-    assert!(written["lacking"].as_object().unwrap().is_empty(), "{}", written["lacking"]);
-    let vague = written["vague_share"].as_f64().unwrap();
-    assert!(vague <= 0.05, "open bug: under the default label privacy, many notices are vague: {vague}");
-}
-
-#[tokio::test]
-#[should_panic(expected = "open bug: a report leaves out the rows that are still updates")]
-async fn a_report_refers_as_many_for_no_record_as_gateways_do() {
-    const SENDERS: [&str; 3] = ["insurer", "payroll", "telecom"];
-    let sent = tempfile::tempdir().unwrap();
-    let consortium = Consortium::up_with(small_world(), |settings| {
-        settings.replicas = 1;
-        let customers = Records::read(&settings.data.join("bank.parquet")).unwrap().customers().unwrap();
-        let late = std::collections::HashSet::<_>::from_iter(customers.into_iter().step_by(2));
-        for name in SENDERS.map(|member| format!("{member}.parquet")) {
-            let table = Records::read(&settings.data.join(&name)).unwrap();
-            for (folder, is_late) in [(sent.path(), true), (&settings.data, false)] {
-                let part = table.customers().unwrap().into_iter().filter(|it| late.contains(it) == is_late);
-                table.borrowed(part.map(|it| (it, it))).unwrap().write(&folder.join(&name)).unwrap();
-            }
+/// Whether this goes on holding, or at least holds again [`SOON`] each time.
+pub async fn lasts(mut holds: impl AsyncFnMut() -> bool) -> bool {
+    let (began, mut held) = (Instant::now(), Instant::now());
+    while began.elapsed() < WATCHED_FOR {
+        if holds().await {
+            held = Instant::now();
+        } else if held.elapsed() > SOON {
+            return false;
         }
+        sleep(Duration::from_millis(100)).await;
+    }
+    true
+}
+
+impl Consortium {
+    /// Returns the version that has decided this application.
+    async fn decide_application(&self, id: &str) -> u64 {
+        let application =
+            Application { application_id: Some(id), ..Application::new(self.world.customer(0), false) };
+        let mut version = None;
+        eventually("it is decided", async || {
+            let answer = self.client().decide(&application).await;
+            version = answer.ok().filter(|it| it.risk.is_some()).and_then(|it| it.version);
+            version.is_some()
+        })
+        .await;
+        version.unwrap()
+    }
+
+    async fn until_the_store_has(&self, id: &str) {
+        let has_it =
+            async || String::from_utf8_lossy(&self.command(&["decisions"]).await.stdout).contains(id);
+        eventually("the store has the decision", has_it).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "open bug TO1")]
+async fn a_version_that_the_surviving_decision_log_names_is_not_used_again_after_a_restore() {
+    let places = tempfile::tempdir().unwrap();
+    let [stores, log, backups] = ["stores", "log", "backups"].map(|name| places.path().join(name));
+    let mut it = Consortium::up_with(three_members(), |settings| {
+        settings.replicas = 1;
+        settings.amendments.push("serving.lease_seconds = 8".into());
+        let decision_log_url = Some(StoreConfig::folder(&log).url);
+        settings.store = Some(StoreConfig { decision_log_url, ..StoreConfig::folder(&stores) });
     })
     .await;
-    consortium.train().await;
-    for member in SENDERS {
-        let file = sent.path().join(format!("{member}.parquet"));
-        success(consortium.command(&["update", "--member", member, text(&file)]).await);
-        fs::write(
-            consortium.settings.data.join(format!("{member}.toml")),
-            format!("source = '{member}.parquet'\ncontains_updates = 0\n"),
-        )
-        .unwrap();
+    // The bank's backup is the last, so that no member's has seen more of the ledger.
+    let mut members = Vec::from_iter(it.nodes("trainer").into_iter().map(|node| node.member));
+    members.sort_by_key(|member| member == "bank");
+    let train = ["train", "--epochs", "1"];
+    success(it.command(&train).await);
+    for member in &members {
+        success(it.command(&["backup", "--member", member, "--out", text(&backups.join(member))]).await);
     }
-    success(consortium.command(&["refresh"]).await);
-    let answers = consortium.answers().await;
-    let referred =
-        answers.iter().filter(|it| it.alerts.iter().any(|alert| alert.kind == AlertKind::NoRecord));
-    let served = referred.count() as f64 / answers.len() as f64;
-    let told = consortium.json::<Report>(&["report"]).await.figures.unwrap().no_record.unwrap();
-    assert!(
-        told < served + 0.1,
-        "open bug: a report leaves out the rows that are still updates: {told}, not {served}"
-    );
+    success(it.command(&["train", "--epochs", "2"]).await);
+    let logged = it.decide_application("before-the-loss").await;
+    assert_eq!(logged, 2);
+    it.until_the_store_has("before-the-loss").await;
+
+    it.kill("").await;
+    for lost in [stores, it.cluster.dir.join("stores"), it.cluster.dir.join("disks")] {
+        fs::remove_dir_all(lost).unwrap();
+    }
+    for member in &members {
+        success(it.command(&["restore", "--member", member, text(&backups.join(member))]).await);
+    }
+    it.start("");
+    let restore = async || it.command(&["repair", "restore-ledger"]).await.status.success();
+    eventually("the ledger is restored", restore).await;
+    it.until_the_store_has("before-the-loss").await;
+    let trained = it.json::<control::operator::Published>(&train).await.version.0;
+    assert!(trained > logged, "open bug TO1: the log has decisions of another version {trained}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "open bug TO2")]
+async fn a_log_that_moves_to_another_device_after_a_crash_has_no_gap() {
+    let mut it = Consortium::up_with(three_members(), |settings| {
+        // No file is due for an hour, so the decision is only on the two nodes' disks.
+        (settings.replicas, settings.limits.log_every_ms) = (1, 3_600_000);
+    })
+    .await;
+    success(it.command(&["train", "--epochs", "1"]).await);
+    it.decide_application("before-the-crash").await;
+    let (device, keepers) = (tempfile::tempdir().unwrap(), ["bank-gateway-0", "bank-embedder-0"]);
+    // Both stand still first, so that neither sends the store its decisions when the other dies.
+    keepers.into_iter().for_each(|name| it.signal(name, Signal::STOP));
+    for name in keepers {
+        it.kill(name).await;
+        let (node, log_dir) = (it.nodes(name).remove(0), device.path().join(name));
+        edit_config(&node, |config| config.log_dir = Some(log_dir.clone()));
+        // This is what `mv` does between two devices.
+        for folder in ["decisions", "outbox", "sent"] {
+            disk::copy(&node.data_dir.join(folder), &log_dir.join(folder)).unwrap();
+            fs::remove_dir_all(node.data_dir.join(folder)).unwrap();
+        }
+    }
+    keepers.into_iter().for_each(|name| it.start(name));
+    it.until_the_store_has("before-the-crash").await;
+    let has_no_gap = async || {
+        let checked = it.command(&["decisions", "--check"]).await;
+        !String::from_utf8_lossy(&checked.stdout).contains("unclosed")
+    };
+    assert!(lasts(has_no_gap).await, "open bug TO2: a stream stays unclosed, though both copies are whole");
 }
