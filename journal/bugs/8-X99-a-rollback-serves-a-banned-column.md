@@ -10,4 +10,6 @@
 
 **Test.** `fair_lending::a_rollback_serves_a_column_that_has_since_been_banned_only_if_the_bank_confirms_it`.
 
+**An attempt to break it.** A tester, a model, rolled back across the ban of an application field, which no report lists among the columns. 111 of 300 were declined at age 25, and none at 65. The earlier charter's fields now count too: `application_fields::a_rollback_names_a_field_that_has_since_been_banned`.
+
 **Cost.** A script that rolls back across a ban needs the option.

@@ -23,7 +23,8 @@ pub async fn broken_by(
         let is_it = |column: &String| {
             column == data::GRADE_COLUMN || charter::column_key(column) == charter::column_key(banned)
         };
-        report.is_none_or(|it| it.columns.is_empty() || it.columns.values().flatten().any(is_it))
+        earlier.as_ref().is_some_and(|it| it.has_field(banned))
+            || report.is_none_or(|it| it.columns.is_empty() || it.columns.values().flatten().any(is_it))
     };
     let is_new = |banned: &str| charter.bans(banned) && !earlier.as_ref().is_some_and(|it| it.bans(banned));
     charter.banned_columns.iter().filter(|it| is_new(it) && may_read(it)).cloned().collect()

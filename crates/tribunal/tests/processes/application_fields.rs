@@ -293,3 +293,16 @@ async fn a_client_that_sends_the_old_and_the_new_fields_is_answered_on_both_side
     assert_eq!(send(&consortium, &all[..2]).await, (200, 200));
     assert_eq!(send(&consortium, &["amount", "income"]).await, (400, 400));
 }
+
+#[tokio::test]
+async fn a_rollback_names_a_field_that_has_since_been_banned() {
+    let mut consortium = with_loans(&[FIELDS, "risk_rises_with = ['amount']"]).await;
+    consortium.train().await;
+    let terms = ["application = ['amount']", "risk_may_fall_with = []", "banned_columns = ['term']"];
+    amend(&consortium, &terms.map(|it| ["--set", it]).concat()).await;
+    consortium.kill("").await;
+    consortium.start("");
+    consortium.ready("").await;
+    consortium.train_accepting(&["bank"]).await;
+    assert_fails_naming(consortium.command(&["rollback"]).await, &["`term`", "--accept-banned-columns"]);
+}
