@@ -13,9 +13,7 @@ These faults have been seen, and have no test:
 - In ten minutes at 15,000 requests a second on an overloaded machine, 4.7% got no answer. Nobody has looked for another cause than the load.
 - [At 250 million customers](../the-number-for-release-7.md), these cost time and no data:
     - All gateways free the old version's memory in the same second. On virtual machines that report free pages, that very likely stalled their network, and a switch cost 17,711 answers.
-    - On a busy store of twelve servers, 70% of the calls were the nodes' own races between servers. The bank's three embedders then took the writer's role from each other, rows waited up to 89 s, and 112 submissions timed out.
-    - A returning embedder became the writer, and wrote nothing for 46 s while it fetched its rosters.
-    - Embedders fetch a new roster twice, since the compaction of their log does not wait for the load that is under way. Rows waited up to 51 s after the first version.
+    - On a busy store of twelve servers, rows waited up to 89 s, and 112 submissions timed out. A returning embedder wrote nothing for 46 s, and rows waited up to 51 s after the first version. X71 to X79 removed the causes that were found, but nobody has measured that size since.
     - A returning gateway takes about a minute to apply 10 million changed rows.
 - In [a pay run of ten minutes](../catching-up.md#the-pay-run), 683 of 3 million answers were late, and one submission waited 5.9 s. Neither was traced.
 - If writes to the bank's store take about 10 s for both coordinators, [the lead can still move by chance](../an-unseated-leader.md#a-second-reading).
@@ -27,10 +25,12 @@ These faults have been seen, and have no test:
 These leads were read from the code, or seen only in passing:
 
 - A row of the bank's that is acknowledged just while a repair makes that customer's erasure again may be ended by it. The two overlap in time, so either order is allowed.
-- After the ledger and the bank's store are both restored, a run that cannot catch up may go by the old floors, and doubt nobody (K12). Nor is a customer doubted whose row a repair has left out.
+- A customer whose row a repair has left out is not doubted.
+- A second recorder of answers reports a `replay` that has vanished (P27) in nearly every run, in 7.0.0 too. Nobody has traced that to the product or to the recorder.
+- The schedules of updates allow [a retry to be withheld](8-E80-a-slow-clock-hid-a-retry.md) on a slow clock, but do not require it.
+- A node that restarts more often than hourly never aborts unfinished uploads.
 - Recovery once took 79 s after a loss of power in a join of the decision log's files.
 - After a backup is killed, the log of updates is not tidied until its hold has run out, and acknowledgements on S3 slow down meanwhile.
-- A writer says from memory which erasures there are for 0.9 s after a listing, by its own clock. If that clock stopped while another embedder stored an erasure, a row that crossed it could be reported as served.
 - `doctor` [can miss a full disk](7-K50-a-full-disk-that-failed-no-write.md) that holds only one or two of a SeaweedFS bucket's six volumes, since nearly every put then finds another.
 - A customer who was refused under `consent.new_ids_a_month`, and later counted, gets no reason codes in that version. A small or mistaken first roster uses up the free one.
 - A gateway's registration that was repeated at another of the ledger's servers can land after the gateway has left. Updates then wait for its dismissal, or for one lease.
@@ -40,7 +40,6 @@ These leads were read from the code, or seen only in passing:
 - On a bucket, an idle embedder takes up to 15 s to notice a lost batch other than its newest, and 3 minutes for a pack.
 - An object whose reads a proxy cuts short seven times in a row counts as damaged.
 - If both voting embedders vanish just as a switch is decided, it waits until one is back, or for one lease.
-- J4's halt counts rows that the log has let go of as lacking, so a table that truly returns to a signed version's very bytes can halt.
 - The check for broken data passed four shuffles of 70% of the rows, and two columns out of order, that 6.0.0 halted. A shuffle that passes also lowers the resemblance that later nights must reach.
 
 These have no test, or have not been tried:

@@ -364,6 +364,7 @@ async fn a_consortium_changes_its_layer_rolls_back_and_expels_a_member() {
     anchored.iter().for_each(assert_follows_the_formula);
     success(consortium.command(&["rollback"]).await);
     // The alerts that stand outlast the rollback, and an old row may be a leap from today's peak. Nothing else changes.
+    let (customers, mut leaps) = (anchored.len(), 0);
     for ((now, then), standing) in
         outcomes(consortium.answers().await).into_iter().zip(under_panels).zip(anchored)
     {
@@ -371,6 +372,7 @@ async fn a_consortium_changes_its_layer_rolls_back_and_expels_a_member() {
         standing.retain(|it| it.kind != AlertKind::NoRecord);
         assert!(standing.iter().chain(&then.alerts).all(|it| now.alerts.contains(it)), "{now:?}");
         let mut new = now.alerts.iter().filter(|it| !standing.contains(it) && !then.alerts.contains(it));
+        leaps += usize::from(new.clone().next().is_some());
         assert!(new.all(|it| it.kind == AlertKind::Replay), "{now:?}");
         assert_eq!(
             (now.risk, now.prediction, &now.could_flip),
@@ -382,6 +384,7 @@ async fn a_consortium_changes_its_layer_rolls_back_and_expels_a_member() {
             "{now:?}"
         );
     }
+    assert!(leaps * 100 < customers, "{leaps} of {customers} have a new `replay`");
 
     let change = Change { terms: Vec::new(), expel: Some("insurer".into()), admit: None };
     consortium.cluster.amend(&change, Lifetime::Tethered).await.unwrap();
