@@ -1,26 +1,28 @@
-# Dates as ages
+# Dates as ages, and why they are left out
 
-**The problem.** A date was learned as a point on the calendar, which doubled the served risks (X35). It must be learned as the time before the loan's month, and served as the time before some month.
-
-## Which month?
+**The problem.** A date was learned as a point on the calendar, which doubled the served risks (X35). To be right it must be learned as the time before the loan's month, and served as the time before today's. But nothing says for certain which month today's table is of.
 
 | option | verdict |
 |---|---|
 | The coordinator's clock | No promise may rest on one, and a table that is replayed or simulated would be years out. |
 | The bank's latest loan | The bank would steer a member's cells, and a list of matured loans is a year behind. |
-| The member's history alone | Too early if the history lags behind today's table. |
-| **The later of the history's end and of today's dates of past events** | Chosen. Neither can be after today, so the later is the better. One date in 500 may be a stray. |
+| The member's history alone | Too early if the history lags, and too late if it has periods that are yet to begin. |
+| The later of the history's end and of today's dates of past events | Built, and removed before its release. See below. |
+| A month that the member states | Certain, but a new setting that must be edited each month, and is silently wrong if that is forgotten. |
+| **Leave the column out, and name it** | Chosen. The member knows its own today, and can export the time since the date. |
 
-A column is of past events if hardly any of its dates in the history come after their row's month. A member that has only dates of birth or of expiry, and lets its history lag, has ages that are out by that lag.
+## The wrong guess
 
-## Where it is kept
+We thought that neither a history's end nor a date of a past event could be after today, and that one date in 500 was room enough for strays. A tester, a model, broke that in three ways:
 
-Our first plan was to move the bins in each run. But their digest is what names a training, so twelve monthly refreshes would have pushed every kept training out. The signed bins therefore stay as they were fitted. The table's listing has the month, and so the ledger and the manifest pin it. A listing goes once its table has become a patch, so a note beside the bins has the month too, for embedders and `reasons`. If that is lost they fail, and do not guess.
+| | input | declines that became approvals |
+|---|---|---|
+| TE1 | one mistyped year in a sparse column | 378 of 378 |
+| TE4 | an export with payments up to the 1st | 125 of 322 |
+| TE5 | periods that begin in three months | 181 of 393 |
 
-Dates are moved, and not the bins' edges, so that codes such as 0, 1900-01-01 and 9999-12-31 stay where they are.
+One month moves every customer's ages at once, and the guards had to excuse that move, since months do turn. A better guess would still have had nothing to check it. The code is in commits 866af37b and 526ed617.
 
-## What the guards see
+## What it costs
 
-A period serves many months, and has another age in each. The join works out each loan's own. The bins and the profile must not depend on the loans, so they see a row from about the last month that it serves. From the first, every date that begins a period would be under a month old.
-
-When the month turns, a date of birth grows older and the date of a last payment does not. Either is honest, so an earlier cell is compared with whichever of the two is nearer.
+The model loses what the column could tell, until its owner exports an age. The column stays in the bins, with every cell null, so that it is not called new. The guards pass over it, or the first training after 7.0.0 would halt on its lost values.

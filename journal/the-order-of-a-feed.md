@@ -9,6 +9,7 @@
 | Make every column of order a mark | A table that has learned `_fivetran_synced` would be read differently, and `updated_at` may be both the order and a feature. |
 | Use all the columns that a file has | A warehouse's feed of a table that a loader fills has both tools' stamps, and a deleted row keeps the loader's old one. Only the outer tool counts. |
 | Time first, then the log's position | MySQL's time is the statement's start, in whole seconds. Datastream is the exception, since Google's own merge sorts by time first. |
+| Refuse whenever the position and the time disagree | A statement of MySQL's that waits for a lock has the earlier time, so sound feeds would halt. A position is refused only if the lines side with the time too (TE3). |
 | Decode base64 and Python's `b'..'` | Each spelling is one more guess, and the refusal says what to export. |
 | A row with no order is always the oldest | True of a first load, but false of a deletion that was appended by hand. It is believed only where the lines agree. |
 | A change always beats a snapshot's row | The first plan, since a snapshot is stamped as it is read. But a shuffled export may hold a later snapshot, so where lines and stamps disagree on this, it is refused. |

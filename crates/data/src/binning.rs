@@ -7,14 +7,14 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DataError, Doubt, Join, KeyRange, Month, Preprocessing, Problem, Profile, Roster, RowBinner, SortedFile,
-    Source, Stretch,
+    DataError, Doubt, Join, KeyRange, Preprocessing, Problem, Profile, Roster, RowBinner, SortedFile, Source,
+    Stretch,
     checks::Followed,
     doubt::Concern,
     ingest::carry_on,
     preprocessing::{Binner, ColumnBinner, Learnt},
     profile::Counts,
-    source::{Leaves, dated::period_in, first_error, slab_rows},
+    source::{Leaves, first_error, slab_rows},
     spill::{Entry, Run, Spill},
     transpose::transpose,
 };
@@ -101,7 +101,7 @@ impl Binning {
         let is_of_periods = source.has_periods();
         let rows = KeyRange::whole(self.runs, preprocessing.columns().len());
         let breaks = self.followed.breaks(preprocessing, &source.tolerance());
-        let is_still = self.followed.is_still(preprocessing);
+        let is_still = self.followed.is_still();
         let profile = Profile {
             is_of_periods,
             is_still,
@@ -138,19 +138,14 @@ impl BinStretch {
         let leaves = held.fetch(|| carry_on(cancelled))?;
         // Out of its turn it need not look ahead, since the stretches before it may yet show what it lacks.
         let mut binner = Binner::resume(bins, self.is_in_turn.then_some(source), self.known.clone());
-        if source.is_dated() {
-            binner.columns.iter_mut().for_each(ColumnBinner::keep_dates);
-        }
         let names = Vec::from_iter(bins.preprocessing.columns());
         let (mut runs, mut counts) = (Vec::new(), Counts::new(names.len()));
         let mut followed = Followed::default();
         let mut write = |slab: &mut Slab, columns: &mut [ColumnBinner]| {
             held.give_way();
-            let periods = || slab.entries.iter().map(|it| period_in(&it.key()));
-            columns.par_iter_mut().for_each(|column| column.age_dates(periods()));
             let bytes = Vec::from_iter(columns.iter().map(|column| &column.bytes[..]));
             let cells = transpose(&bytes, slab.entries.len());
-            let sort = || slab.sort((&cells, columns), source.is_dated(), spill);
+            let sort = || slab.sort((&cells, names.len()), source.is_dated(), spill);
             let (run, ()) = rayon::join(sort, || counts.add(&slab.entries, &bytes, &cells));
             if let Some(join) = join {
                 let highest = self.highest_followed.min(followed.highest());
@@ -158,7 +153,7 @@ impl BinStretch {
             }
             drop(cells);
             runs.extend(run?.map(|run| spill.shelve(run)).transpose()?);
-            columns.iter_mut().for_each(ColumnBinner::clear);
+            columns.iter_mut().for_each(|column| column.bytes.clear());
             slab.entries.clear();
             slab.joined.clear();
             Ok(())
@@ -176,7 +171,7 @@ impl BinStretch {
                 let matches = batches.par_iter().map(|batch| join.map(|join| join.matches(batch)));
                 for (batch, matches) in batches.iter().zip(matches.collect::<Vec<_>>()) {
                     binner.ids.add_all(&batch.ids);
-                    let placed = |(at, month, entry)| (entries.len() + at, month, entry);
+                    let placed = |(at, entry)| (entries.len() + at, entry);
                     joined.extend(matches.into_iter().flatten().map(placed));
                     for (at, &key) in batch.ids.keys.iter().enumerate() {
                         let row = batch.row_number(at).try_into().map_err(too_many)?;
@@ -206,30 +201,24 @@ impl BinStretch {
 #[derive(Default)]
 struct Slab {
     entries: Vec<Entry>,
-    /// For each loan that one of those may bear on: that one's position, the loan's month, and the entry to sort.
-    joined: Vec<(usize, Month, Entry)>,
+    /// For each loan that one of those may bear on: that one's position, and the entry to sort.
+    joined: Vec<(usize, Entry)>,
 }
 
 impl Slab {
-    /// Takes the rows' cells, and the columns that made them. `None` if no loan wants any row of a dated table.
+    /// Takes the rows' cells, and how many each has. `None` if no loan wants any row of a dated table.
     fn sort(
         &self,
-        (cells, columns): (&[u8], &[ColumnBinner]),
+        (cells, width): (&[u8], usize),
         is_dated: bool,
         spill: &Spill,
     ) -> Result<Option<Run>, DataError> {
-        let width = columns.len();
         if !is_dated {
             return spill.write(&self.entries, cells, width).map(Some);
         }
         let (rows, entries): (Vec<_>, Vec<_>) =
-            self.joined.iter().map(|&(at, _, entry)| (&cells[at * width..][..width], entry)).unzip();
-        let mut rows = rows.concat();
-        for (place, column) in columns.iter().enumerate() {
-            let cells = rows.iter_mut().skip(place).step_by(width);
-            column.see_dates_from(self.joined.iter().map(|&(at, month, _)| (at, month)), cells);
-        }
-        (!entries.is_empty()).then(|| spill.write(&entries, &rows, width)).transpose()
+            self.joined.iter().map(|&(at, entry)| (&cells[at * width..][..width], entry)).unzip();
+        (!entries.is_empty()).then(|| spill.write(&entries, &rows.concat(), width)).transpose()
     }
 }
 

@@ -29,6 +29,8 @@ pub(crate) enum Concern {
     Unlearned,
     #[error("does not reach the model, which was trained on a table without it")]
     NewColumn,
+    #[error("does not reach the model, because a date means something else in each month of a dated history")]
+    HistorysDates,
     #[error("does not reach the model, because its name is kept for the label")]
     NamedAsLabel,
     #[error("does not reach the model, because it has no name")]
@@ -90,6 +92,9 @@ impl Doubt {
                  unit, and dates as 2026-01-31"
             }
             Concern::NewColumn => "train afresh, with the column in any history, or list it under `ignore`",
+            Concern::HistorysDates => {
+                "export the time since it instead, in days or months, in the history too, or list it under `ignore`"
+            }
             Concern::NamedAsLabel => "rename it if it is a feature, and otherwise list it under `ignore`",
             Concern::Unnamed => "name it in the header, and list it under `ignore` if it is no feature",
             Concern::LikeTheUsual { .. } => "train afresh once more rows have it",

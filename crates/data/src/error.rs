@@ -244,6 +244,12 @@ pub enum Problem {
     )]
     UnclearOrder { column: String, row: u64, first: u64 },
     #[error(
+        "column `{column}`, row {row}: this change is older than the same customer's in row {first}, but `{clock}` and the \
+         lines say that it is later; if they are right, as after a failover, add `feed = {{ order = \"{clock}\" }}` to the \
+         table's TOML file, and otherwise send them apart"
+    )]
+    OrdersDisagree { column: String, clock: String, row: u64, first: u64 },
+    #[error(
         "column `{column}`, row {row}: duplicate of the ID in row {first}; keep one row for each customer, or name the \
          column that gives their order in the table's TOML file, with `feed = {{ order = \"...\" }}`"
     )]
@@ -456,6 +462,7 @@ impl Problem {
         match *self {
             Self::DuplicateRow { row, first, .. }
             | Self::UnclearOrder { row, first, .. }
+            | Self::OrdersDisagree { row, first, .. }
             | Self::Unordered { row, first, .. }
             | Self::RepeatedLoan { row, first, .. }
             | Self::TwiceAtOneDate { row, first }

@@ -74,8 +74,8 @@ impl Join {
         Ok(Self { calendar, roster, months, sieves, known })
     }
 
-    /// The batch's rows that may bear on loans, each as its position, the loan's month and the entry to sort it under.
-    pub(crate) fn matches(&self, batch: &Batch) -> Vec<(usize, Month, Entry)> {
+    /// The batch's rows that may bear on loans, each as its position and the entry to sort it under.
+    pub(crate) fn matches(&self, batch: &Batch) -> Vec<(usize, Entry)> {
         if batch.periods.shared().is_some_and(|period| self.sieves_of(period).is_empty()) {
             return Vec::new();
         }
@@ -101,11 +101,7 @@ impl Join {
             let customer = batch.ids.customers_key(at);
             (self.roster.fingerprint(row) == customer.fingerprint(&self.roster.salt())).then(|| {
                 let month = self.months.of(row);
-                (
-                    at,
-                    month,
-                    entry_of(customer, self.calendar.span(batch.periods[at]).since(month.start()), row),
-                )
+                (at, entry_of(customer, self.calendar.span(batch.periods[at]).since(month.start()), row))
             })
         };
         loans.into_iter().filter_map(confirm).collect()

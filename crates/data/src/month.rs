@@ -28,10 +28,6 @@ impl Moment {
         Self((seconds * 1e6).round() as i64)
     }
 
-    pub(crate) fn seconds(self) -> f64 {
-        self.0 as f64 / 1e6
-    }
-
     #[must_use]
     pub(crate) fn plus(self, micros: i64) -> Self {
         Self(self.0.saturating_add(micros))

@@ -31,7 +31,7 @@ pub struct Profile {
     /// Whether its rows are periods, of which a customer who often changes has more than one who does not.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_of_periods: bool,
-    /// Whether it is of a dated history in which no sampled customer's row ever changes, ages aside.
+    /// Whether it is of a dated history in which no sampled customer's row ever changes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_still: bool,
     /// What [`Self::note_copy`] found.

@@ -15,7 +15,6 @@ mod listing;
 mod new_ids;
 mod notes;
 mod nulls;
-mod pinned_month;
 mod precision;
 mod raw_columns;
 pub mod reasons;

@@ -1,7 +1,7 @@
 //! The document that stands for a member's table in a run.
 
 use charter::Digest;
-use data::{Month, Profile};
+use data::Profile;
 use serde::{Deserialize, Serialize};
 use updates::rule::Contains;
 
@@ -15,9 +15,6 @@ pub struct Listing {
     /// If the history is dated, the digest of the months of its roster's loans.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub months: Option<Digest>,
-    /// The month from which `current`'s dates are seen, if the bins read any as ages.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub today: Option<Month>,
     /// The highest position in the log of updates that `current` contains.
     pub position: u64,
     /// Exactly which updates those are. A listing from before 5.0.0 does not say, and its run cannot be resumed.

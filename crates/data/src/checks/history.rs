@@ -56,7 +56,7 @@ impl Tables {
             history.keep_accepted_months(earlier);
             history.is_copy |= history.is_still && earlier.is_copy;
         }
-        self.origin = (keeps_origin && earlier.preprocessing.as_fitted() == self.preprocessing.as_fitted())
+        self.origin = (keeps_origin && earlier.preprocessing == self.preprocessing)
             .then(|| earlier.origin.as_ref().unwrap_or(&earlier.current).clone());
         // Drift is measured only on customers who are in both, and the rows of one who was erased must not be handed on.
         self.origin.iter_mut().for_each(|origin| origin.cohort.keep_those_in(&self.current.cohort));

@@ -163,8 +163,10 @@ impl<'a> Succession<'a> {
             let found = tests.iter().filter_map(|test| test(self, column));
             found.min_by_key(|finding| !finding.halts)
         };
-        let mut findings = Vec::from_iter(gone.chain(columns.iter().filter_map(gravest)));
-        for column in columns.iter().filter(|it| it.earlier.varies && !it.now.varies && it.now.present > 1) {
+        // A column that new bins leave out has lost nothing in the file.
+        let read = columns.iter().filter(|it| !self.now.bins.column(it.at).is_left_out);
+        let mut findings = Vec::from_iter(gone.chain(read.clone().filter_map(gravest)));
+        for column in read.filter(|it| it.earlier.varies && !it.now.varies && it.now.present > 1) {
             let change = Change::Constant(column.name());
             if !column.is_volatile && findings.iter().all(|it| it.change != change) {
                 findings.push(change.warning());

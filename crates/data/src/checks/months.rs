@@ -139,12 +139,10 @@ impl Followed {
         }
     }
 
-    /// Whether nobody's row ever changes. Ages change by themselves, so they do not count.
-    pub fn is_still(&self, bins: &Preprocessing) -> bool {
-        let columns = Vec::from_iter((0..bins.columns().len()).filter(|&at| bins.column(at).ages.is_none()));
+    /// Whether nobody's row ever changes.
+    pub fn is_still(&self) -> bool {
         let is_still = |own: &BTreeMap<Month, HeldRow>| {
-            let mut pairs = own.values().zip(own.values().skip(1));
-            pairs.all(|(row, next)| columns.iter().all(|&at| row.cells[at] == next.cells[at]))
+            own.values().zip(own.values().skip(1)).all(|(row, next)| row.cells == next.cells)
         };
         !self.0.is_empty() && self.0.values().all(is_still)
     }

@@ -18,7 +18,10 @@ pub(super) fn has_changed_hundredfold(pairs: impl Iterator<Item = [u8; 2]>, amou
     let pairs = Vec::from_iter(pairs);
     [[0, 1], [1, 0]].into_iter().any(|[small, large]| {
         let pairs = pairs.iter().map(|pair| [pair[small], pair[large]]);
-        as_a_whole(pairs.clone(), size) || in_part(pairs, size)
+        let [leaps, falls] =
+            [in_part(pairs.clone(), size), in_part(pairs.clone().map(|[from, to]| [to, from]), size)];
+        // Amounts of two sizes leap both ways in every month.
+        as_a_whole(pairs, size) || leaps > 2 * falls
     })
 }
 
@@ -48,17 +51,20 @@ fn as_a_whole(pairs: impl Iterator<Item = [u8; 2]>, size: impl Fn(u8) -> f64) ->
         && before.1.iter().zip(after.1).all(|(before, after)| after >= LEAST_RATIO * before)
 }
 
-/// Whether one customer in fifty has grown by just about a hundred or a thousand, and hardly any by somewhat more or less.
-fn in_part(pairs: impl Iterator<Item = [u8; 2]>, size: impl Fn(u8) -> f64) -> bool {
+/// How many customers have grown by just about a hundred or a thousand. It is 0 unless they are one in fifty, and hardly any
+/// have grown by somewhat more or less.
+fn in_part(pairs: impl Iterator<Item = [u8; 2]>, size: impl Fn(u8) -> f64) -> usize {
     let (mut customers, mut leaps) = (0, Vec::new());
     for pair in pairs.filter(|pair| pair.iter().all(|&cell| size(cell) > 0.0)) {
         customers += 1;
         leaps.extend(Some((size(pair[1]) / size(pair[0]), pair)).filter(|it| it.0 >= PEAKS[0].1.start));
     }
-    PEAKS.iter().any(|(peak, around)| {
+    let count = |(peak, around): &(Range<f64>, Range<f64>)| {
         let within = Vec::from_iter(leaps.iter().filter(|it| peak.contains(&it.0)).map(|it| it.1));
-        within.len() >= MIN_CUSTOMERS.max(customers / 50)
+        let stand_out = within.len() >= MIN_CUSTOMERS.max(customers / 50)
             && 3 * within.len() > 2 * leaps.iter().filter(|it| around.contains(&it.0)).count()
-            && (0..2).all(|side| BTreeSet::from_iter(within.iter().map(|it| it[side])).len() >= MIN_CELLS)
-    })
+            && (0..2).all(|side| BTreeSet::from_iter(within.iter().map(|it| it[side])).len() >= MIN_CELLS);
+        if stand_out { within.len() } else { 0 }
+    };
+    PEAKS.iter().map(count).sum()
 }

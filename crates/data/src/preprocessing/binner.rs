@@ -11,13 +11,12 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Column, MISSING, Preprocessing, Shown,
-    ages::real_dates,
     column::Refusal,
     numbers::NumberIndex,
     tally::{IdTally, Tally},
 };
 use crate::{
-    Doubt, Far, ID_COLUMN, Month, Period, Problem, Rows, Source,
+    Doubt, Far, ID_COLUMN, Problem, Rows, Source,
     source::{Batch, Cells, Coded, Stored, first_error, first_placeholder},
     transpose::transpose,
 };
@@ -51,14 +50,10 @@ pub(crate) struct ColumnBinner<'a> {
     dictionary: Option<(Weak<dyn Array>, Vec<u8>)>,
     /// The [marks](Column::far_marks) of the dictionary's values.
     far_marks: Option<Vec<u8>>,
-    /// Their dates, if it [keeps](Self::keep_dates) those.
-    dictionarys_dates: Vec<f64>,
     /// How many of all the numbers that it has binned are far out.
     pub far: Far,
     /// What it has made since this was last emptied.
     pub bytes: Vec<u8>,
-    /// For each of those bytes its [date](real_dates), if it [keeps](Self::keep_dates) them.
-    dates: Option<Vec<f64>>,
 }
 
 /// All that a binner knows of some consecutive rows.
@@ -107,10 +102,8 @@ impl<'a> Binner<'a> {
             extent,
             dictionary: None,
             far_marks: None,
-            dictionarys_dates: Vec::new(),
             far: Far::default(),
             bytes: Vec::new(),
-            dates: None,
         };
         Self { columns: preprocessing.columns.iter().map(start).collect(), ids: IdTally::default(), extent }
     }
@@ -178,7 +171,6 @@ impl ColumnBinner<'_> {
             }
             // Only the rows can show whether a refused value is in use, and where.
             self.bytes.truncate(start);
-            self.dates.iter_mut().for_each(|dates| dates.truncate(start));
             self.far = far;
         }
         let cells = stored.cells();
@@ -187,48 +179,8 @@ impl ColumnBinner<'_> {
             self.tally.add(self.column, &cells, (&bytes, numbers.as_ref()), first_row);
         }
         self.far.add(&self.column.far_marks(numbers.as_ref()).unwrap_or_default());
-        self.dates.iter_mut().zip(&numbers).for_each(|(dates, numbers)| dates.extend(real_dates(numbers)));
         self.bytes.extend(bytes);
         Ok(())
-    }
-
-    /// Makes it keep the dates that it reads as ages, since a dated row's depend on the month that they are seen from.
-    pub fn keep_dates(&mut self) {
-        self.dates = self.column.ages.map(|_| Vec::new());
-    }
-
-    pub fn clear(&mut self) {
-        self.bytes.clear();
-        self.dates.iter_mut().for_each(Vec::clear);
-    }
-
-    /// Sees each kept date from its own row's month, given the rows' periods.
-    pub fn age_dates(&mut self, periods: impl Iterator<Item = Period>) {
-        let Some(ages) = self.column.ages.filter(|_| self.dates.is_some()) else { return };
-        let (mut bytes, mut last) = (std::mem::take(&mut self.bytes), None);
-        let months = periods.map(|period| {
-            last.take_if(|(known, _)| *known != period);
-            last.get_or_insert_with(|| (period, ages.month_of(period))).1
-        });
-        self.see_dates_from(months.enumerate(), bytes.iter_mut());
-        self.bytes = bytes;
-    }
-
-    /// Takes some positions, each with a month and a cell. Where it has kept a date, the cell gets its age in that month.
-    pub fn see_dates_from<'a>(
-        &self,
-        rows: impl Iterator<Item = (usize, Month)>,
-        cells: impl Iterator<Item = &'a mut u8>,
-    ) {
-        let (Some(ages), Some(dates), Some(index)) = (self.column.ages, &self.dates, self.index.get()) else {
-            return;
-        };
-        let mut last = None;
-        let moved = Vec::from_iter(rows.map(|(at, month)| {
-            last.take_if(|(known, _)| *known != month);
-            dates[at] + last.get_or_insert_with(|| (month, ages.shift_from(month))).1
-        }));
-        cells.zip(index.bin(&moved)).filter(|&(_, age)| age != MISSING).for_each(|(cell, age)| *cell = age);
     }
 
     /// A whole table's numbers are compared with the last table's instead.
@@ -245,11 +197,6 @@ impl ColumnBinner<'_> {
             let (bytes, numbers) = self.column.read(&values, &self.index, false, None).ok()?;
             (self.dictionary, self.far_marks) =
                 (Some((identity, bytes)), self.column.far_marks(numbers.as_ref()));
-            self.dictionarys_dates =
-                self.dates.iter().zip(&numbers).flat_map(|it| real_dates(it.1)).collect();
-        }
-        if let Some(dates) = &mut self.dates {
-            piece.look_up_or(f64::NAN, &self.dictionarys_dates, dates);
         }
         if let Some(of_values) = &self.far_marks {
             let mut of_rows = Vec::new();

@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Bins, CategoryBins, MIN_TO_LEARN, MISSING,
-    ages::{Ages, real_dates},
     codes::Ordinary,
     is_common,
     numbers::{NumberBins, NumberIndex},
@@ -75,9 +74,9 @@ pub(crate) struct Column {
     /// What its table's description listed under `missing`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) null_codes: Vec<NullCode>,
-    /// Set if its dates are read as the time before a month. Bins from before release 8.0.0 read none so.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub ages: Option<Ages>,
+    /// Whether it holds a dated history's [dates](super::dates), and so has no bins. Releases before 8.0.0 learned those.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_left_out: bool,
 }
 
 /// The position of the first cell that a column cannot take, and why not.
@@ -129,7 +128,7 @@ impl Column {
             codes: Vec::new(),
             ordinary: None,
             null_codes: Vec::new(),
-            ages: sample.ages,
+            is_left_out: false,
             bins: Bins::Nothing,
         };
         match sample.numbers {
@@ -267,12 +266,7 @@ impl Column {
         if self.is_flag() && self.only == Some(1.0) {
             numbers.values.iter_mut().filter(|it| **it == 0.0).for_each(|it| *it = f64::NAN);
         }
-        let moved = self.ages.map(Ages::todays_shift).filter(|&shift| shift != 0.0).map(|shift| {
-            let moved = |(date, &other): (f64, &f64)| if date.is_nan() { other } else { date + shift };
-            Vec::from_iter(real_dates(&numbers).zip(&numbers.values).map(moved))
-        });
-        let bytes = index.get_or_init(|| bins.index()).bin(moved.as_ref().unwrap_or(&numbers.values));
-        Ok((bytes, Some(numbers)))
+        Ok((index.get_or_init(|| bins.index()).bin(&numbers.values), Some(numbers)))
     }
 
     /// Writers that lose a duration's or a time's type leave its ticks, in any unit. Text can spell a time, but no duration.

@@ -96,7 +96,7 @@ impl Search {
         let in_new_bins = |row: &[u8]| {
             let cells = new.columns.iter().zip(&old_places).map(|(column, &at)| {
                 let cell = *row.get(at?).filter(|&&cell| cell != MISSING)?;
-                column.translate(&old.columns[at?], cell, cell)
+                column.bins.translate(&old.columns[at?].bins, cell, cell)
             });
             Vec::from_iter(cells.map(|cell| cell.unwrap_or(MISSING)))
         };

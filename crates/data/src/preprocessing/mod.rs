@@ -1,10 +1,10 @@
 //! How each of a member's columns becomes one byte, and which inputs those bytes become.
 
-mod ages;
 mod binner;
 mod categories;
 mod codes;
 mod column;
+mod dates;
 mod exposure;
 mod layout;
 mod lookalikes;
@@ -23,8 +23,13 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use self::numbers::NumberBins;
+pub use self::{
+    binner::RowBinner,
+    categories::OTHER,
+    exposure::Gauges,
+    lookalikes::{Search, Sifted},
+};
 pub(crate) use self::{
-    ages::month_after,
     binner::{Binner, ColumnBinner, Extent, Learnt},
     categories::CategoryBins,
     codes::ordinary_among,
@@ -33,12 +38,6 @@ pub(crate) use self::{
     movement::{Cohort, Pairs, Spread},
     reader::Shown,
     sample::{ColumnSample, SAMPLE_ROWS, Sample},
-};
-pub use self::{
-    binner::RowBinner,
-    categories::OTHER,
-    exposure::Gauges,
-    lookalikes::{Search, Sifted},
 };
 use crate::{
     DataError, Source,
@@ -103,7 +102,7 @@ pub struct Preprocessing {
 enum Bins {
     Numbers(NumberBins),
     Categories(CategoryBins),
-    /// Only nulls were seen, so the model learned nothing here, and whatever comes later counts as null.
+    /// Only nulls were seen, or [dates] that are left out, so the model learned nothing here. Whatever comes later counts as null.
     Nothing,
 }
 
@@ -255,21 +254,15 @@ impl Preprocessing {
     pub(crate) fn describe(&self, column: usize, cell: u8) -> String {
         match &self.columns[column].bins {
             _ if cell == MISSING => "(missing)".into(),
-            Bins::Numbers(bins) => format!("({})", self.describe_number(bins, column, cell)),
+            Bins::Numbers(bins) => format!("({})", bins.describe(cell)),
             Bins::Categories(_) | Bins::Nothing => "(an earlier category)".into(),
         }
-    }
-
-    fn describe_number(&self, bins: &NumberBins, column: usize, cell: u8) -> String {
-        bins.describe(cell, self.columns[column].ages.map_or(0.0, ages::Ages::todays_shift))
     }
 
     /// Describes a cell beside a value from a later file that gives the same cell. The scored value may be another.
     pub(crate) fn describe_beside(&self, column: usize, cell: u8, today: &str) -> String {
         match &self.columns[column].bins {
-            Bins::Numbers(bins) => {
-                format!("({}; today's file has {today})", self.describe_number(bins, column, cell))
-            }
+            Bins::Numbers(bins) => format!("({}; today's file has {today})", bins.describe(cell)),
             Bins::Categories(_) | Bins::Nothing => format!("(scored like {today}, which today's file has)"),
         }
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{MISSING, Preprocessing};
+use super::{Bins, MISSING, Preprocessing};
 
 const CUSTOMERS: usize = 1024;
 /// With this many different cells, a column is taken for a measurement, and not for a flag or a count.
@@ -53,6 +53,17 @@ impl Cohort {
     /// The sampled customers whom a newer table lacks, but for any whom lower keys may have crowded out of its sample.
     pub fn missing_from(&self, now: &Self) -> impl Iterator<Item = u64> {
         self.0.range(..=now.highest()).map(|(&customer, _)| customer).filter(|it| !now.0.contains_key(it))
+    }
+}
+
+impl Bins {
+    /// What a cell of `old` would be in these bins. If it could be any of several, the one nearest to `now`.
+    pub(super) fn translate(&self, old: &Self, cell: u8, now: u8) -> Option<u8> {
+        match (self, old) {
+            (Self::Numbers(new), Self::Numbers(old)) => Some(new.translate(old, cell, now)),
+            (Self::Categories(new), Self::Categories(old)) => Some(new.translate(old, cell, now)),
+            _ => None,
+        }
     }
 }
 
@@ -104,7 +115,7 @@ impl Pairs {
 fn pair([before, now]: [&[u8]; 2], (old, old_at): Place, (new, at): Place) -> Option<[u8; 2]> {
     let cell = |row: &[u8], at: usize| row.get(at).copied().filter(|&cell| cell != MISSING);
     let (before, now) = (cell(before, old_at)?, cell(now, at)?);
-    Some([new.columns[at].translate(&old.columns[old_at], before, now)?, now])
+    Some([new.columns[at].bins.translate(&old.columns[old_at].bins, before, now)?, now])
 }
 
 /// How many of a column's values have each cell.

@@ -55,12 +55,11 @@ impl NumberBins {
         self.0.iter().rev().skip(1).map(|&(highest, _)| highest)
     }
 
-    /// The numbers that get this byte, if they are moved by `shift` first.
-    pub fn describe(&self, byte: u8, shift: f64) -> String {
+    /// The numbers that get this byte.
+    pub fn describe(&self, byte: u8) -> String {
         let below = self.0.iter().take_while(|&&(_, steps)| steps < byte as i8).count();
-        let edge = |bin: usize| {
-            self.0.get(bin).map(|&(highest, _)| (highest - shift) as f32).filter(|edge| edge.is_finite())
-        };
+        let edge =
+            |bin: usize| self.0.get(bin).map(|&(highest, _)| highest as f32).filter(|edge| edge.is_finite());
         match (below.checked_sub(1).and_then(edge), edge(below)) {
             (Some(low), Some(high)) => format!("between {low} and {high}"),
             (Some(low), None) => format!("above {low}"),
@@ -69,15 +68,14 @@ impl NumberBins {
         }
     }
 
-    /// Of the bytes that these bins give to the numbers in one of `old`'s, the nearest to `now`. Those numbers may have
-    /// moved meanwhile, by anything within the `drift`.
-    pub fn translate(&self, (old, drift): (&Self, [f64; 2]), byte: u8, now: u8) -> u8 {
+    /// Of the bytes that these bins give to the numbers in one of `old`'s, the nearest to `now`.
+    pub fn translate(&self, old: &Self, byte: u8, now: u8) -> u8 {
         let bin = old.0.partition_point(|&(_, steps)| steps < byte as i8);
         let low = bin.checked_sub(1).map_or(f64::MIN, |below| old.0[below].0.next_up());
         let high = old.0.get(bin).map_or(f64::MAX, |&(highest, _)| highest);
         let steps =
             |number| self.0.get(self.0.partition_point(|bin| bin.0 < number)).map_or(i8::MAX, |bin| bin.1);
-        (now as i8).max(steps(low + drift[0])).min(steps(high + drift[1])) as u8
+        (now as i8).max(steps(low)).min(steps(high)) as u8
     }
 
     /// By byte, about what number it stands for, given the least and the greatest of the sample. It is 0 if that may be 0.

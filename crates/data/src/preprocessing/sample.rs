@@ -1,20 +1,17 @@
 //! The rows that preprocessing is fitted on: those of the file whose IDs hash lowest. So the sample does
 //! not depend on the order of the file, on any label, or on the roster, which the bank chooses.
 
-use std::collections::{HashMap, HashSet};
-
 use charter::CustomerKey;
 use rayon::prelude::*;
 
 use super::{
-    ages::Ages,
     categories::{MAX_FREQUENT, Names},
     column::is_multiple,
     spelling::{self, Category},
 };
 use crate::{
-    DataError, Month, Period, Source,
-    source::{Cells, DecimalMark, Notation, Numbers, Value, YEARS, dated::period_in},
+    DataError, Source,
+    source::{Cells, DecimalMark, Notation, Numbers, Value, YEARS},
 };
 
 pub(crate) const SAMPLE_ROWS: usize = 32_768;
@@ -30,8 +27,6 @@ pub(crate) struct Sample {
     pub(super) has_dotted_ids: Option<bool>,
     /// See [`super::Preprocessing::id_decimals`].
     pub(super) id_decimals: u32,
-    /// In a dated table, each row's period by its hash.
-    periods: HashMap<u64, Period>,
 }
 
 /// The sampled cells that are not null. They are kept both ways, since a column of text can look like numbers
@@ -67,9 +62,6 @@ pub(crate) struct ColumnSample {
     /// Whether any cell that was read is a date or a time, and how many of the sampled ones are.
     pub(super) has_any_time: bool,
     times: usize,
-    /// The place of each of those among the `numbers`, with its row's hash.
-    rows_of_times: Vec<(usize, u64)>,
-    pub(super) ages: Option<Ages>,
     /// The first few distinct ones among those.
     distinct_times: Vec<f64>,
     /// The distinct sampled numbers that are no times, up to one more than can be strays.
@@ -97,15 +89,12 @@ struct Pick {
 
 impl Sample {
     pub fn new(columns: usize) -> Self {
-        let empty =
-            ColumnSample { numbers: Some(Vec::new()), range: [f64::MAX, f64::MIN], ..Default::default() };
         Self {
             rows: 0,
-            columns: vec![empty; columns],
+            columns: vec![ColumnSample::empty(); columns],
             has_whole_ids: true,
             has_dotted_ids: None,
             id_decimals: 0,
-            periods: HashMap::new(),
         }
     }
 
@@ -117,11 +106,6 @@ impl Sample {
             has_whole_ids: !ids.has_fractions,
             has_dotted_ids,
             id_decimals: ids.decimals,
-            periods: keys
-                .iter()
-                .filter(|_| source.is_dated())
-                .map(|key| (key.prefix(), period_in(key)))
-                .collect(),
             ..Self::new(names.len())
         };
         source.pick(names, &rows, |cells, positions| sample.add(cells, positions, &keys))?;
@@ -147,16 +131,6 @@ impl Sample {
         self.columns.par_iter_mut().zip(cells).for_each(|(column, cells)| column.add(cells, &picks));
     }
 
-    /// Turns a dated table's dates into [ages](super::ages), whose origin is this month.
-    pub(super) fn see_dates_from(&mut self, origin: Month) {
-        for column in self.columns.iter_mut().filter(|it| !it.has_durations && it.stray_numbers().is_some()) {
-            let dates =
-                column.rows_of_times.iter().filter_map(|(at, row)| Some((*at, *self.periods.get(row)?)));
-            let dates = Vec::from_iter(dates);
-            column.ages = column.numbers.as_mut().and_then(|numbers| Ages::fit(numbers, &dates, origin));
-        }
-    }
-
     /// Decides which columns hold numbers, now that all the evidence is in.
     pub fn finish(mut self) -> Self {
         self.columns.par_iter_mut().for_each(ColumnSample::decide);
@@ -165,6 +139,10 @@ impl Sample {
 }
 
 impl ColumnSample {
+    pub(super) fn empty() -> Self {
+        Self { numbers: Some(Vec::new()), range: [f64::MAX, f64::MIN], ..Self::default() }
+    }
+
     pub fn presence(&self) -> Presence {
         if self.numbers.is_some() { self.numbers_present } else { self.names_present }
     }
@@ -300,7 +278,6 @@ impl ColumnSample {
         kept.push(number);
         if is_time {
             self.times += 1;
-            self.rows_of_times.push((kept.len() - 1, hash));
             note_distinct(&mut self.distinct_times, number);
         } else {
             note_distinct(&mut self.plain_numbers, number);
@@ -337,7 +314,7 @@ impl ColumnSample {
     /// Digits that their owner has typed as strings are codes if they have leading zeros, or are few and recur.
     fn are_codes(&self) -> bool {
         let are_few = || {
-            let distinct = HashSet::<_>::from_iter(&self.names).len();
+            let distinct = std::collections::HashSet::<_>::from_iter(&self.names).len();
             distinct <= MAX_FREQUENT && 2 * distinct <= self.names.len()
         };
         self.is_typed_as_strings

@@ -164,6 +164,9 @@ impl Tally {
     /// What these rows have that the bins' table did not.
     pub fn novelty(&self, column: &Column) -> Option<Concern> {
         let row = self.first_unknown?;
+        if column.is_left_out {
+            return Some(Concern::HistorysDates);
+        }
         if column.is_scored() {
             return (self.unknown > self.values / 100).then_some(Concern::FarOut { row });
         }

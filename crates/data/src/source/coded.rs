@@ -59,19 +59,14 @@ impl Coded {
 
     /// Appends a byte for each row, given one for each of the values.
     pub fn look_up(&self, bytes: &[u8], out: &mut Vec<u8>) {
-        self.look_up_or(MISSING, bytes, out);
-    }
-
-    /// Appends an item for each row, given one for each of the values and one for a `null`.
-    pub fn look_up_or<T: Copy>(&self, null: T, items: &[T], out: &mut Vec<T>) {
         let looked_up =
-            self.indices.as_ref().map(|all| Vec::from_iter(all.iter().map(|&at| items[at as usize])));
-        let (present, start) = (looked_up.as_deref().unwrap_or(items), out.len());
+            self.indices.as_ref().map(|all| Vec::from_iter(all.iter().map(|&at| bytes[at as usize])));
+        let (present, start) = (looked_up.as_deref().unwrap_or(bytes), out.len());
         if present.len() == self.valid.len() {
             return out.extend(present);
         }
-        out.resize(start + self.valid.len(), null);
+        out.resize(start + self.valid.len(), MISSING);
         let out = &mut out[start..];
-        self.valid.set_indices().zip(present).for_each(|(row, &item)| out[row] = item);
+        self.valid.set_indices().zip(present).for_each(|(row, &byte)| out[row] = byte);
     }
 }

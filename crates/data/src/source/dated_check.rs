@@ -19,13 +19,14 @@ use super::{
     piles::Piles,
 };
 use crate::{
-    Calendar, DataError, Doubt, Ending, Moment, Month, Problem, Span,
-    doubt::Concern,
-    preprocessing::{SAMPLE_ROWS, month_after},
+    Calendar, DataError, Doubt, Ending, Moment, Month, Problem, Span, doubt::Concern,
+    preprocessing::SAMPLE_ROWS,
 };
 
 /// The most clashing hashes that are kept from each pile. Chance gives hardly one, so among this many some are real.
 const MAX_SUSPECTS: usize = 64;
+/// One date in so many may be a typing error, and so says nothing of how late the others are.
+const STRAYS_ONE_IN: u64 = 500;
 
 /// The files that have passed together, which spares the next check those that have not changed. It names no customer.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -62,9 +63,17 @@ impl CheckedDates {
             .map_or_else(|| Calendar::Snapshots(self.months().into_keys().collect()), Calendar::Periods)
     }
 
-    /// The month that the history's rows reach up to.
+    /// The month that the history's rows reach up to, a few strays aside. If they reach into a month, it is the one whose
+    /// start is nearer, unless that month has just one day, and so is named by it.
     pub fn next_month(&self) -> Option<Month> {
-        month_after(&self.days())
+        let days = self.days();
+        let likely = || days.iter().filter(|(day, _)| day.is_likely());
+        let mut strays = likely().map(|it| it.1).sum::<u64>() / STRAYS_ONE_IN;
+        let (&latest, _) =
+            likely().rfind(|(_, count)| strays.checked_sub(**count).map(|left| strays = left).is_none())?;
+        let month = Month::of(latest);
+        let is_named = days.range(month.start()..month.plus(1).start()).count() == 1;
+        Some(if is_named { month.plus(1) } else { Month::of(latest.plus(16 * Moment::MICROS_PER_DAY)) })
     }
 
     /// Each month's rows in all, and on its fullest day.

@@ -9,7 +9,7 @@ use std::{
 
 use charter::{CustomerKey, column_key};
 
-use self::Role::{Position, Time, Transaction};
+use self::Role::{Clock, Number, Position, Stated, Transaction};
 use super::{
     Cells, Source,
     changes::{Change, Mark, is_named, is_snapshot},
@@ -23,8 +23,12 @@ use crate::{DataError, Problem};
 enum Role {
     /// A place in the database's log.
     Position,
-    /// A time, or a plain number.
-    Time,
+    /// A plain number that counts up.
+    Number,
+    /// When the change was made or read, as a time or a number.
+    Clock,
+    /// A time or a number that the description names. It outranks the tool's own columns.
+    Stated,
     /// It has no order itself. The next column counts only between rows that agree in this one.
     Transaction,
 }
@@ -35,75 +39,75 @@ type Columns = &'static [(&'static str, Role)];
 /// What the envelopes of Debezium, GoldenGate, Maxwell and DMS say.
 const ENVELOPES: Columns = &[
     ("event.xid", Transaction),
-    ("event.xoffset", Time),
+    ("event.xoffset", Number),
     ("event.metadata.transaction-id", Transaction),
-    ("event.metadata.transaction-record-id", Time),
+    ("event.metadata.transaction-record-id", Number),
     ("event.source.commit_lsn", Position),
     ("event.source.change_lsn", Position),
-    ("event.source.event_serial_no", Time),
+    ("event.source.event_serial_no", Number),
     ("event.source.lsn", Position),
     ("event.source.file", Position),
     ("event.source.pos", Position),
-    ("event.source.row", Time),
+    ("event.source.row", Number),
     ("event.source.commit_scn", Position),
     ("event.source.scn", Position),
     ("event.pos", Position),
     ("event.position", Position),
-    ("event.source.ts_ms", Time),
-    ("event.ts_ms", Time),
-    ("event.op_ts", Time),
-    ("event.ts", Time),
-    ("event.metadata.commit-timestamp", Time),
-    ("event.metadata.timestamp", Time),
+    ("event.source.ts_ms", Clock),
+    ("event.ts_ms", Clock),
+    ("event.op_ts", Clock),
+    ("event.ts", Clock),
+    ("event.metadata.commit-timestamp", Clock),
+    ("event.metadata.timestamp", Clock),
 ];
 /// These plain names count only beside GoldenGate's `op_type`.
-const GOLDENGATE: Columns = &[("pos", Position), ("op_ts", Time), ("current_ts", Time)];
+const GOLDENGATE: Columns = &[("pos", Position), ("op_ts", Clock), ("current_ts", Clock)];
 /// Each tool's columns. Only the first tool that a file shows counts, since a warehouse's feed may be of a table that
 /// a loader fills, and the loader's stamps are then mere cells.
 const TOOLS: &[Columns] = &[
     ENVELOPES,
-    &[("_commit_version", Time), ("_change_ordinal", Time), ("_commit_timestamp", Time)],
-    &[("_change_sequence_number", Position), ("_change_timestamp", Time)],
-    &[("sys_change_version", Time)],
-    &[("__$start_lsn", Position), ("__$command_id", Time), ("__$seqval", Position)],
-    &[("header__change_seq", Position), ("header__timestamp", Time)],
-    &[("ar_h_change_seq", Position), ("ar_h_commit_timestamp", Time), ("ar_h_timestamp", Time)],
+    &[("_commit_version", Number), ("_change_ordinal", Number), ("_commit_timestamp", Clock)],
+    &[("_change_sequence_number", Position), ("_change_timestamp", Clock)],
+    &[("sys_change_version", Number)],
+    &[("__$start_lsn", Position), ("__$command_id", Number), ("__$seqval", Position)],
+    &[("header__change_seq", Position), ("header__timestamp", Clock)],
+    &[("ar_h_change_seq", Position), ("ar_h_commit_timestamp", Clock), ("ar_h_timestamp", Clock)],
     &[
-        ("_metadata_timestamp", Time),
+        ("_metadata_timestamp", Clock),
         ("_metadata_log_file", Position),
         ("_metadata_log_position", Position),
         ("_metadata_lsn", Position),
         ("_metadata_scn", Position),
         ("_metadata_rs_id", Position),
-        ("_metadata_ssn", Time),
+        ("_metadata_ssn", Number),
     ],
     &[
         ("__commit_lsn", Position),
         ("__change_lsn", Position),
-        ("__event_serial_no", Time),
+        ("__event_serial_no", Number),
         ("__lsn", Position),
         ("__file", Position),
         ("__pos", Position),
-        ("__row", Time),
+        ("__row", Number),
         ("__commit_scn", Position),
         ("__scn", Position),
-        ("__source_ts_ms", Time),
-        ("__ts_ms", Time),
+        ("__source_ts_ms", Clock),
+        ("__ts_ms", Clock),
     ],
     GOLDENGATE,
-    &[("_hoodie_commit_time", Time), ("_hoodie_commit_seqno", Position)],
+    &[("_hoodie_commit_time", Clock), ("_hoodie_commit_seqno", Position)],
     &[
         ("_ab_cdc_lsn", Position),
         ("_ab_cdc_log_file", Position),
         ("_ab_cdc_log_pos", Position),
         ("_ab_cdc_cursor", Position),
-        ("_ab_cdc_updated_at", Time),
+        ("_ab_cdc_updated_at", Clock),
     ],
-    &[("_sdc_sequence", Time)],
-    &[("_fivetran_synced", Time)],
-    &[("_peerdb_version", Time), ("_peerdb_synced_at", Time)],
-    &[("__hevo__source_modified_at", Time), ("__hevo__ingested_at", Time)],
-    &[("_snowflake_updated_at", Time)],
+    &[("_sdc_sequence", Number)],
+    &[("_fivetran_synced", Clock)],
+    &[("_peerdb_version", Number), ("_peerdb_synced_at", Clock)],
+    &[("__hevo__source_modified_at", Clock), ("__hevo__ingested_at", Clock)],
+    &[("_snowflake_updated_at", Clock)],
 ];
 /// Rows that tie in one of these are the net result of one commit or one load, and their lines are in no order. A
 /// customer who is deleted and inserted there has been rewritten.
@@ -126,9 +130,11 @@ pub(super) fn fields_of_envelopes() -> impl Iterator<Item = &'static str> {
 }
 
 /// A submission's columns of order.
-struct Order {
+struct Order<'a> {
     columns: Vec<(String, Role)>,
     is_net: bool,
+    /// Each row's kind of change.
+    kinds: &'a [Change],
     /// Each batch's first row, with the cells of those columns, and then of those that give the kind of change.
     batches: Vec<(u64, Vec<Cells>)>,
 }
@@ -140,7 +146,7 @@ struct Standing {
     doubted: Option<usize>,
 }
 
-impl Order {
+impl Order<'_> {
     fn cells(&self, row: u64) -> (&[Cells], usize) {
         let (first, columns) = &self.batches[self.batches.partition_point(|it| it.0 <= row) - 1];
         (columns, (row - first) as usize)
@@ -155,15 +161,46 @@ impl Order {
         Problem::UnclearOrder { column: self.columns[column].0.clone(), row, first }
     }
 
+    fn stamp(&self, column: usize, row: u64) -> Stamp {
+        let ((cells, at), role) = (self.cells(row), self.columns[column].1);
+        let stamp = Stamp::read(&cells[column], at, role == Position);
+        // A database may log only a deleted row's key, and its tool then puts zeros in the other columns.
+        let is_filler = role == Stated && self.kind(row) == Change::Deleted && stamp.is_zero();
+        if is_filler { Stamp::Absent } else { stamp }
+    }
+
+    fn kind(&self, row: u64) -> Change {
+        self.kinds[row as usize - 1]
+    }
+
+    /// Takes a `column` by which `row` is older than the earlier line `first`. A log starts afresh after a failover, and a
+    /// snapshot may have no place in it, so the clock must not side with the lines. Only the first clock counts, since
+    /// the others tell when an event was sent, and an old one may be sent again.
+    fn confirm_older(&self, column: usize, [row, first]: [u64; 2], is_whole: bool) -> Result<(), Problem> {
+        if matches!(self.columns[column].1, Stated | Clock) {
+            return Ok(());
+        }
+        let by_clock = |at| {
+            let [ours, theirs] = [row, first].map(|row| self.stamp(at, row));
+            Some((at, ours.compare(&theirs).filter(|_| ours != Stamp::Absent)?))
+        };
+        let name = |at: usize| self.columns[at].0.clone();
+        match (0..self.columns.len()).filter(|&at| self.columns[at].1 == Clock).find_map(by_clock) {
+            Some((clock, Ordering::Greater)) => {
+                Err(Problem::OrdersDisagree { column: name(column), clock: name(clock), row, first })
+            }
+            Some((_, Ordering::Less)) => Ok(()),
+            _ if is_whole => Ok(()),
+            _ => Err(self.unclear(column, row, first)),
+        }
+    }
+
     /// Compares `row` with `first`, which is an earlier line.
     fn compare(&self, row: u64, first: u64) -> Result<Standing, Problem> {
         let (mut doubted, mut columns) = (None, self.columns.iter().enumerate());
         let mut unless_decided = Ordering::Equal;
         while let Some((column, &(_, role))) = columns.next() {
-            let [ours, theirs] = [row, first].map(|row| {
-                let (cells, at) = self.cells(row);
-                Stamp::read(&cells[column], at, role == Position)
-            });
+            let [ours, theirs] = [row, first].map(|row| self.stamp(column, row));
             match (&ours, &theirs) {
                 _ if role == Transaction => {
                     _ = (ours != theirs || ours == Stamp::Absent).then(|| columns.next())
@@ -179,7 +216,13 @@ impl Order {
                     Ordering::Less if self.is_of_snapshot(first) && !self.is_of_snapshot(row) => {
                         return Err(self.unclear(column, row, first));
                     }
-                    ordering => return Ok(Standing { ordering, doubted: None }),
+                    ordering => {
+                        if ordering == Ordering::Less {
+                            let is_whole = doubted.is_none_or(|at: usize| self.columns[at].1 != Position);
+                            self.confirm_older(column, [row, first], is_whole)?;
+                        }
+                        return Ok(Standing { ordering, doubted: None });
+                    }
                 },
             }
         }
@@ -219,7 +262,7 @@ impl Source {
             TOOLS.iter().filter(|&&tool| !self.is_snowflakes() && (is_goldengate || tool != GOLDENGATE));
         let own =
             tools.map(|tool| Vec::from_iter(tool.iter().filter_map(tools_own))).find(|it| !it.is_empty());
-        stated.map(|name| (name, Time)).chain(own.unwrap_or_default()).collect()
+        stated.map(|name| (name, Stated)).chain(own.unwrap_or_default()).collect()
     }
 
     fn is_snowflakes(&self) -> bool {
@@ -238,20 +281,20 @@ impl Source {
             || self.may_be_submission() && !self.columns_of_order().is_empty()
     }
 
-    fn order(&self) -> Result<Order, DataError> {
+    fn order<'a>(&self, kinds: &'a [Change]) -> Result<Order<'a>, DataError> {
         let columns = self.columns_of_order();
         let is_of_net_changes = |name: &str| OF_NET_CHANGES.iter().any(|ours| is_named(name, ours));
         let is_net = self.is_snowflakes() || columns.iter().any(|it| is_of_net_changes(&it.0));
-        let kinds = self.marks.iter().filter(|it| it.1 == Mark::Kind).map(|it| it.0.as_str());
+        let marks = self.marks.iter().filter(|it| it.1 == Mark::Kind).map(|it| it.0.as_str());
         let (names, mut batches) =
-            (Vec::from_iter(columns.iter().map(|it| it.0.as_str()).chain(kinds)), Vec::new());
+            (Vec::from_iter(columns.iter().map(|it| it.0.as_str()).chain(marks)), Vec::new());
         if let Some(feed) = self.feed() {
             let cells = |&name: &&str| Some(self.description.interpret(name, feed.cells(name)?));
             batches.push((1, names.iter().chain(&[EVENTS_KIND]).filter_map(cells).collect()));
         } else if !columns.is_empty() {
             self.scan_unmarked(&names, |batch| batches.push((batch.first_row, batch.columns)))?;
         }
-        Ok(Order { columns, is_net, batches })
+        Ok(Order { columns, is_net, kinds, batches })
     }
 
     /// For an update, the number of each customer's row that counts, and how many rows there are in all.
@@ -272,9 +315,9 @@ impl Source {
             Ok(())
         })?;
         if !repeated.is_empty() {
-            let order = self.order()?;
+            let order = self.order(&kinds)?;
             for (customer, rows) in repeated.into_values() {
-                let row = self.latest_of(&rows, &kinds, &order).map_err(|problem| self.error(problem))?;
+                let row = self.latest_of(&rows, &order).map_err(|problem| self.error(problem))?;
                 latest.insert(customer, row);
             }
         }
@@ -282,8 +325,8 @@ impl Source {
     }
 
     /// Which of one customer's rows counts. An old image never does.
-    fn latest_of(&self, rows: &[u64], kinds: &[Change], order: &Order) -> Result<u64, Problem> {
-        let kind = |row: u64| kinds[row as usize - 1];
+    fn latest_of(&self, rows: &[u64], order: &Order) -> Result<u64, Problem> {
+        let kind = |row: u64| order.kind(row);
         let (old_images, changes): (Vec<u64>, Vec<u64>) =
             rows.iter().partition(|&&it| kind(it) == Change::OldImage);
         let (mut best, mut tie) = (*changes.first().ok_or(Problem::LoneOldImage { row: rows[0] })?, None);

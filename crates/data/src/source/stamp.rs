@@ -82,6 +82,17 @@ impl Stamp {
         Some(Self::Counter { frame, sections: sections.collect::<Option<_>>()?, fraction: String::new() })
     }
 
+    /// Whether it is 0, or the first instant of 1970.
+    pub fn is_zero(&self) -> bool {
+        match self {
+            Self::Counter { sections, fraction, .. } => {
+                sections.iter().all(|it| it.0 == 0) && fraction.is_empty()
+            }
+            Self::Time(number) | Self::Rounded(number) => *number == 0.0,
+            Self::Absent | Self::Bytes(_) | Self::Unreadable(_) => false,
+        }
+    }
+
     /// `None` if they are not of one form.
     pub fn compare(&self, other: &Self) -> Option<Ordering> {
         match (self, other) {

@@ -112,7 +112,7 @@ impl Source {
         let sample = sample.finish();
         let outlines = sample.columns.iter().map(|column| outline(column, sample.rows));
         let outlines: BTreeMap<_, _> = names.iter().copied().zip(outlines).collect();
-        let fitted = Preprocessing::of(sample, &names, is_label_holder).with_null_codes_of(self);
+        let fitted = Preprocessing::of_sample_for_tower(self, sample, is_label_holder);
 
         let (mut binner, names) =
             (Binner::new(&fitted, Some(self), Extent::WholeTable), Vec::from_iter(fitted.columns()));
@@ -215,6 +215,9 @@ fn outline(column: &ColumnSample, rows: usize) -> Outline {
 }
 
 fn describe(column: &Column, outline: &Outline) -> String {
+    if column.is_left_out {
+        return "dates, which a dated history leaves out".into();
+    }
     let what = match (column.categories(), &outline.numbers) {
         _ if column.is_flag() => "a flag, which counts by whether it is filled in".into(),
         (Some(bins), _) => format!("categories, {} of them told apart", bins.told_apart()),

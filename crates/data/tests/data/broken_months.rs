@@ -105,3 +105,12 @@ fn a_history_whose_rows_never_differ_from_todays_halts_until_it_is_accepted_once
         &mut None
     ));
 }
+
+#[test]
+fn amounts_of_two_sizes_that_leap_both_ways_are_no_change_of_unit() {
+    let debit = |month: u32, id| {
+        let size = if random([id, month.into(), 7], 10) < 3 { 100 } else { 1 };
+        Some(size * (500 + random([id, month.into(), 8], 400)))
+    };
+    assert_eq!(halts(10, &debit), [""; 0]);
+}

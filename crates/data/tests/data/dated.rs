@@ -109,7 +109,7 @@ pub fn join(export: &Export, loans: &[Loan]) -> Result<(Table, Preprocessing, Sa
     let unchecked = Preprocessing::fit(&source, false)?;
     let checked = source.check_dates(&CheckedDates::default(), &|| Ok(()))?;
     assert!(Preprocessing::fit(&source, false)? == unchecked, "the check has drawn another sample");
-    let bins = Preprocessing::fit_to_history(&source, false, checked.next_month().unwrap())?;
+    let bins = Preprocessing::fit_for_tower(&source, false)?;
     let list = CustomerList::from_iter(loans.iter().map(|it| CustomerId::from(it.0)));
     let roster =
         Roster::of_stored((&list, Digest::default()), true, &Secret::new([1; 32]), |_, _| None::<()>)?.roster;
@@ -551,4 +551,16 @@ fn a_snapshot_is_checked_once_unless_it_changes_or_a_new_file_has_its_date() {
     fs::remove_file(export.0.path().join("rows/more.parquet")).unwrap();
     fs::remove_file(export.0.path().join("rows/1.parquet")).unwrap();
     assert_eq!(check().unwrap(), [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "open bug: a local midnight changes places with a nearby stamp")]
+fn periods_that_meet_at_a_local_midnight_and_soon_after_do_not_overlap() {
+    let stamps =
+        ["02-10T12:00", "02-27T00:00", "02-27T01:45", "03-21T00:00"].map(|it| format!("2025-{it}:00+09:00"));
+    let row =
+        |at: usize| format!("1,{},{},{at}\n", stamps[at], stamps.get(at + 1).map_or("", String::as_str));
+    let export = csv(PERIODS, &format!("customer_id,from,to,a\n{}", String::from_iter((0..4).map(row))));
+    let checked = export.source().unwrap().check_dates(&CheckedDates::default(), &|| Ok(()));
+    assert!(checked.is_ok(), "open bug: a local midnight changes places with a nearby stamp");
 }

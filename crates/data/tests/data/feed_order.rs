@@ -176,3 +176,49 @@ fn bigquerys_deletion_for_an_update_is_an_old_image() {
     }
     assert_refused(served(&table, format!("{header}7,1,DELETE,true\n")), &["row 1", "before a change"]);
 }
+
+#[test]
+fn a_position_that_the_clock_and_the_lines_contradict_is_refused_until_the_clock_is_named() {
+    let event = |kind, x, source| {
+        let row = format!(r#"{{"customer_id":7,"x":{x}}}"#);
+        format!(r#"{{"op":"{kind}","before":{row},"after":{row},"source":{{{source}}}}}"#) + "\n"
+    };
+    let (usual, named) = (table(""), table("feed.order = 'event.source.ts_ms'"));
+    let first = event("u", 1, r#""file":"bin.000412","pos":900,"ts_ms":5"#);
+    let (failover, snapshot) = (r#""file":"bin.000007","pos":4,"ts_ms":9"#, r#""file":"","pos":0,"ts_ms":9"#);
+    for (kind, source, expected) in
+        [("u", failover, "7,2,\n"), ("d", failover, "7,1,true\n"), ("r", snapshot, "7,2,\n")]
+    {
+        let rows = first.clone() + &event(kind, 2, source);
+        assert_refused(served(&usual, rows.clone()), &["row 2", "row 1", r#"order = "event.source.ts_ms""#]);
+        assert_eq!(served(&named, rows).unwrap(), plain(&named, expected), "{kind}");
+    }
+    let untimed = first.clone() + &event("r", 2, r#""file":"","pos":0"#);
+    assert_refused(served(&usual, untimed), &["row 2", "row 1", "order = "]);
+    // MySQL stamps a statement's start, so one that has waited for a lock has the earlier time.
+    let waited = first + &event("u", 2, r#""file":"bin.000412","pos":950,"ts_ms":4"#);
+    assert_eq!(served(&usual, waited).unwrap(), plain(&usual, "7,2,\n"));
+}
+
+#[test]
+fn a_deletions_zero_in_the_named_column_does_not_make_it_the_oldest() {
+    let table = table("feed.order = 'changed'");
+    for (stamp, zero) in [("17", "0"), (r#""2026-11-03T10:00:00Z""#, r#""1970-01-01T00:00:00Z""#)] {
+        let events = |[earlier, later]: [&str; 2]| {
+            [
+                format!(
+                    r#"{{"op":"u","after":{{"customer_id":7,"x":1,"changed":{stamp}}},"source":{{{earlier}}}}}"#
+                ),
+                format!(
+                    r#"{{"op":"d","before":{{"customer_id":7,"x":0,"changed":{zero}}},"source":{{{later}}}}}"#
+                ),
+            ]
+        };
+        let mut lines = events([r#""lsn":5"#, r#""lsn":6"#]);
+        for _ in 0..2 {
+            assert_eq!(served(&table, lines.join("\n")).unwrap(), plain(&table, "7,1,true\n"), "{zero}");
+            lines.reverse();
+        }
+        assert_refused(served(&table, events(["", ""]).join("\n")), &["`changed`, row 2"]);
+    }
+}

@@ -163,3 +163,11 @@ fn a_bad_loan_is_refused_by_its_row_however_young_it_is() {
     assert_refused(with("c,3,2026-01-31,31337,"), &["row 3", "not 0 or 1"]);
     assert_refused(read("", 0, "loan,customer_id,default\na,1,0\n").1, &["no column `day`"]);
 }
+
+#[test]
+#[should_panic(expected = "open bug: a few days of lending after a pause are refused")]
+fn a_few_days_of_lending_after_an_empty_month_are_taken() {
+    let resumed = String::from_iter((0..30).map(|at| format!("r{at},{at},2025-03-{:02},0,\n", 1 + at % 10)));
+    let (_folder, book) = read("", 6, &format!("{HEADER}{}{resumed}", lending(&[100; 12])));
+    assert!(book.is_ok(), "open bug: a few days of lending after a pause are refused");
+}

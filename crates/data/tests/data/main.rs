@@ -1,9 +1,9 @@
-mod ages;
 mod bad_input;
 mod broken_months;
 mod change_feeds;
 mod checks;
 mod codes;
+mod columns_of_dates;
 mod dated;
 mod decoding;
 mod descriptions;

@@ -42,9 +42,7 @@ impl Snapshot {
         let table = TableId::of(&contents, member);
         let member = contents.place(member).context("the manifest leaves this member out")?;
         let preprocessing = table.load(&store, "preprocessing", own(member, &contents.preprocessing)).await?;
-        let preprocessing =
-            crate::pinned_month::apply(&store, table, wire::document(&preprocessing)?).await?;
-        Ok(Self { preprocessing, store, table, member, version, contents })
+        Ok(Self { preprocessing: wire::document(&preprocessing)?, store, table, member, version, contents })
     }
 
     /// `charter` must be the one that the version was made under, which says what shape the towers have.

@@ -59,7 +59,6 @@ impl Nights {
             profile,
         };
         let listing = Listing {
-            today: None,
             months: None,
             position: 0,
             contains: <_>::default(),

@@ -156,10 +156,8 @@ impl Versions {
         )?;
         let (store, table) = (store.clone(), TableId::of(&contents, &self.member));
         let (disk, cell) = (self.own_notes.clone(), self.cell_of(&contents));
-        let bins = blocking(move || wire::document(&preprocessing)).await?;
-        let bins = crate::pinned_month::apply(&store, table, bins).await?;
         blocking(move || {
-            let binner = RowBinner::new(bins);
+            let binner = RowBinner::new(wire::document(&preprocessing)?);
             let layout = Layout::of(&Charter::from_toml(&String::from_utf8_lossy(&charter))?);
             Ok(Arc::new(Sealed {
                 highest_position: contents.positions[member.index()],

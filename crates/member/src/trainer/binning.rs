@@ -8,8 +8,8 @@ use cluster::{
     work::{Crew, PileId, Task, Workshop},
 };
 use data::{
-    BinStretch, Binning, Join, KeyRange, MAX_RANGES_AT_ONCE, Month, RowBinner, Search, Sifted, SortedFile,
-    Source, Spill,
+    BinStretch, Binning, Join, KeyRange, MAX_RANGES_AT_ONCE, RowBinner, Search, Sifted, SortedFile, Source,
+    Spill,
 };
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream::FuturesOrdered};
 use serde::{Deserialize, Serialize};
@@ -68,18 +68,7 @@ impl Reading {
         let (width, own) =
             (self.bins.preprocessing.columns().len(), (self.clone(), crew.clone(), turn.clone()));
         let join = self.join.as_ref().and_then(|(_, stored)| stored.clone());
-        (
-            binners,
-            Bin {
-                task,
-                width,
-                table,
-                month: self.bins.preprocessing.month(),
-                join,
-                pile: self.pile,
-                own: Some(own),
-            },
-        )
+        (binners, Bin { task, width, table, join, pile: self.pile, own: Some(own) })
     }
 
     pub fn bin(
@@ -172,8 +161,6 @@ pub struct Bin {
     width: usize,
     /// With the digest of its bins.
     table: Option<(Sought, Digest)>,
-    /// The month that those bins see dates from, which is not stored with them.
-    month: Option<Month>,
     join: Option<StoredJoin>,
     pile: PileId,
     /// The trainer goes on with the file that it has opened, even if another has been renamed over it.
@@ -201,7 +188,7 @@ impl Task for Bin {
     }
 
     async fn run(self, shop: Arc<Workshop>) -> Result<Self::Output, TrainerError> {
-        let (Self { task, table, month, join, pile, own, .. }, cancel) = (self, CancelOnDrop::default());
+        let (Self { task, table, join, pile, own, .. }, cancel) = (self, CancelOnDrop::default());
         let (cancelled, crew) = (cancel.0.clone(), own.as_ref().map(|it| it.1.clone()));
         let keeper = Arc::new(Keeper {
             shop: shop.clone(),
@@ -224,8 +211,7 @@ impl Task for Bin {
         }
         let (table, bins) = table.ok_or(TrainerError::OtherTable)?;
         let preprocessing = tables::preprocessing(&shop, (table.run, bins));
-        let binner = preprocessing.map_ok(|it| RowBinner::new((*it).clone().in_month(month)));
-        let bins = shop.keep(Digest::of_json(&(bins, month)), binner).await?;
+        let bins = shop.keep(bins, preprocessing.map_ok(|it| RowBinner::new((*it).clone()))).await?;
         let join = match join {
             Some(stored) => Some(stored.load(&shop).await?),
             None => None,

@@ -30,7 +30,7 @@ use crate::{
     archive::TableId,
     error::TrainerError,
     listing::{Listing, Part},
-    nulls, pinned_month, signed,
+    nulls, signed,
     strangers::Strangers,
     tables::TableRef,
     waiting::{Hints, Waiting},
@@ -166,8 +166,7 @@ impl Session {
     async fn load_tables(&self, ingested: Ingested, order: &Order) -> Result<Option<Loaded>, TrainerError> {
         let load = async |folder: String, digest| unless_lost(self.store().load(&folder, digest).await);
         let Some(listing) = load(self.listing_folder(), ingested.table).await? else { return Ok(None) };
-        let Listing { preprocessing, current, history, months, today, position, .. } =
-            wire::document(&listing)?;
+        let Listing { preprocessing, current, history, months, position, .. } = wire::document(&listing)?;
         let rosters = (current.roster, history.as_ref().map(|history| history.roster), months);
         if (rosters, preprocessing, position)
             != ((order.roster, order.history, order.months), ingested.preprocessing, ingested.position)
@@ -183,7 +182,7 @@ impl Session {
         else {
             return Ok(None);
         };
-        let preprocessing = wire::document::<Preprocessing>(&preprocessing)?.in_month(today);
+        let preprocessing: Preprocessing = wire::document(&preprocessing)?;
         let rows = async |Part { roster, shards, records, profile }, folder: String| {
             let stored = TableRef { folder, preprocessing: (self.run, ingested.preprocessing), shards };
             let table = if self.home.crew.workers().is_empty() {
@@ -215,7 +214,7 @@ impl Session {
             unless_lost(self.store().load(&folders::sealed(self.run, kind), digest).await)
         };
         let Some(listing) = load("listing", ingested.table).await? else { return Ok(false) };
-        let Listing { preprocessing, current, today, .. } = wire::document(&listing)?;
+        let Listing { preprocessing, current, .. } = wire::document(&listing)?;
         if let Some(lives) = lives
             && load("lives", lives).await?.is_none()
         {
@@ -235,7 +234,6 @@ impl Session {
         Ok(lists(self.current_folder(), current.shards).await?
             && lists(rosters, roster).await?
             && load("preprocessing", preprocessing).await?.is_some()
-            && (today.is_none() || pinned_month::load(self.store(), id).await? == today)
             && Waiting::is_stored(self.store(), id).await?
             && (!self.keeps_strangers() || Strangers::are_stored(self.store(), id).await?))
     }
@@ -278,8 +276,7 @@ impl Session {
         }
         let log = self.home.read_log().await?;
         self.require_readable_updates(order, &preprocessing, &log, &contains).await?;
-        let today = preprocessing.month();
-        let preprocessing = save("preprocessing", wire::json(&preprocessing.as_fitted())).await?;
+        let preprocessing = save("preprocessing", wire::json(&preprocessing)).await?;
         let lives = self.keep_lives(order).await?;
         let roster = self.roster(order.roster).await?;
         withheld.retain(|it, _| !lives.of(it).is_empty() && roster.row_of_key(it).is_some());
@@ -314,23 +311,11 @@ impl Session {
         doubts.extend(more.into_iter().flatten());
         let salt = Digest(*self.home.secret.derive("listings' salt").expose());
         let (position, tags, months) = (contains.highest_position(), order.tags, order.months);
-        let listing = wire::json(&Listing {
-            preprocessing,
-            current,
-            history,
-            months,
-            today,
-            position,
-            contains,
-            tags,
-            salt,
-        });
+        let listing =
+            wire::json(&Listing { preprocessing, current, history, months, position, contains, tags, salt });
         let table = save("listing", listing.clone()).await?;
         let id = TableId { run: self.run, listing: table };
         self.store().save(&id.sources(), wire::json(&source)).await?;
-        if let Some(month) = today {
-            pinned_month::save(self.store(), id, month).await?;
-        }
         if self.keeps_strangers() {
             volumes.file_under(self.store(), id).await?;
         }

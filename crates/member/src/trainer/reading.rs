@@ -150,17 +150,15 @@ impl Home {
             Some((source, _)) => Some(self.check_dates(source.clone(), turn.clone()).await?),
             None => None,
         };
-        let (home, month) = (self.clone(), dates.as_ref().and_then(CheckedDates::next_month));
+        let home = self.clone();
         let fit = move || {
-            let taught = &history.as_ref().unwrap_or(&current).0;
-            let preprocessing = match (earlier, month) {
-                (Some(earlier), _) => earlier,
-                (None, Some(month)) => {
-                    Preprocessing::fit_to_history(taught, is_label_holder, month)?.salted(&home.secret)
+            let preprocessing = match earlier {
+                Some(earlier) => earlier,
+                None => {
+                    Preprocessing::fit_for_tower(&history.as_ref().unwrap_or(&current).0, is_label_holder)?
+                        .salted(&home.secret)
                 }
-                (None, None) => Preprocessing::fit(taught, is_label_holder)?.salted(&home.secret),
             };
-            let preprocessing = preprocessing.for_run(&current.0, month)?;
             Ok::<_, TrainerError>((turn, current, history, Arc::new(RowBinner::new(preprocessing))))
         };
         let (turn, current, history, bins) = blocking(fit).await?;
@@ -170,7 +168,7 @@ impl Home {
             true => None,
             false => {
                 let folder = folders::sealed(wanted.run, "preprocessing");
-                Some(store.save(&folder, wire::json(&bins.preprocessing.as_fitted())).await?)
+                Some(store.save(&folder, wire::json(&bins.preprocessing)).await?)
             }
         };
         let unsorted = |(source, sought)| Unsorted { source, sought, bins: bins.clone(), stored_bins };

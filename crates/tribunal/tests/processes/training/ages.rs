@@ -38,15 +38,16 @@ async fn up() -> (Consortium, String) {
 
 impl Consortium {
     /// Writes a member's snapshots from before these `months`, and today's table. Its dates are as old in the last month as
-    /// they were in the month `like`.
+    /// they were in the month `like`. Beside each date is its age, in days.
     fn export_ages(&self, member: &str, months: Range<u64>, age: fn(usize, u64) -> u64, like: u64) {
         let (mut today, mut past) =
-            (String::from("customer_id,late\n"), String::from("customer_id,late,month\n"));
+            (String::from("customer_id,late,since\n"), String::from("customer_id,late,since,month\n"));
         for (at, id) in self.customers().iter().enumerate() {
-            writeln!(today, "{id},{}", first_of(months.end - 1) - Days::new(age(at, like))).unwrap();
+            let days = age(at, like);
+            writeln!(today, "{id},{},{days}", first_of(months.end - 1) - Days::new(days)).unwrap();
             for month in months.clone() {
                 let [late, end] = [age(at, month), 1].map(|days| first_of(month) - Days::new(days));
-                writeln!(past, "{id},{late},{end}").unwrap();
+                writeln!(past, "{id},{late},{},{end}", age(at, month)).unwrap();
             }
         }
         let loans = "loans = { source = '_loans.csv', id = 'loan', date = 'day', matures_months = 0 }";
@@ -66,9 +67,10 @@ impl Consortium {
 }
 
 #[tokio::test]
-async fn dates_of_the_same_age_get_the_same_risk_a_year_later_from_a_table_and_from_an_update() {
+async fn a_historys_dates_are_named_and_move_no_risk_from_a_table_or_from_an_update() {
     let (consortium, member) = up().await;
-    consortium.train().await;
+    let warning = consortium.json::<Published>(&["train"]).await.warning.unwrap();
+    assert!(warning.contains("`late` does not reach the model"), "{warning}");
     let risks = consortium.every_risk().await;
     assert!(risks.iter().any(|it| *it != risks[0]));
 
@@ -77,6 +79,10 @@ async fn dates_of_the_same_age_get_the_same_risk_a_year_later_from_a_table_and_f
     assert!(consortium.every_risk().await == risks, "after the refresh");
 
     let table = consortium.settings.data.join(format!("{member}.csv"));
+    fs::write(&table, fs::read_to_string(&table).unwrap().replacen(",2025-", ",2027-", 20)).unwrap();
+    consortium.json::<Published>(&["refresh"]).await;
+    assert!(consortium.every_risk().await == risks, "after some mistyped years");
+
     success(consortium.command(&["update", "--member", &member, text(&table)]).await);
     assert!(consortium.every_risk().await == risks, "after the update");
 }
@@ -84,7 +90,7 @@ async fn dates_of_the_same_age_get_the_same_risk_a_year_later_from_a_table_and_f
 #[tokio::test]
 async fn a_history_that_few_loans_find_or_that_is_todays_table_halts_until_it_is_accepted_once() {
     let (consortium, member) = up().await;
-    let stays = |customer, month| age(customer, 0) + (first_of(month) - first_of(0)).num_days() as u64;
+    let stays = |customer, _| age(customer, 0);
     consortium.export_ages(&member, 1..13, stays, 12);
     let words = [&member, "looks broken. Mend", "never differ from today's"];
     assert_fails_naming(consortium.command(&["train"]).await, &words);

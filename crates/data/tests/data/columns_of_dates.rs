@@ -1,11 +1,11 @@
-//! Columns of dates in a dated history, which are learned and served as the time before a month.
+//! Columns of dates in a dated history, which are left out and named.
 
 use std::sync::atomic::AtomicBool;
 
 use arrow_array::{Date32Array, types::Date32Type};
 use charter::Row;
 use chrono::{Days, NaiveDate};
-use data::{Preprocessing, Profile, SortedFile, Table, Tables};
+use data::{Doubt, MISSING, Preprocessing, Profile, SortedFile, Table, Tables};
 
 use crate::{dated::*, support::*};
 
@@ -66,75 +66,57 @@ fn periods() -> Export {
     csv(PERIODS, &text)
 }
 
-/// Reads a table of one date for each customer as a run would, and gives the cells by customer.
-fn serve(
-    bins: &Preprocessing,
-    history: u32,
-    date: impl Fn(u64) -> NaiveDate,
-) -> (Preprocessing, Vec<u8>, Profile) {
+/// Reads a table of one date for each customer as a run would, and gives its cells and doubts.
+fn serve(bins: &Preprocessing, date: impl Fn(u64) -> NaiveDate) -> (Vec<u8>, Profile, Vec<Doubt>) {
     let rows = String::from_iter((0..CUSTOMERS).map(|id| format!("{id},{}\n", date(id))));
     let (today, roster) = (Export::csv(format!("customer_id,late\n{rows}")), roster(CUSTOMERS));
     let (source, cancelled, mut shards) = (today.source().unwrap(), AtomicBool::new(false), Vec::new());
-    let bins = bins.clone().for_run(&source, Some(month(history))).unwrap();
-    let file = SortedFile::read(&source, &bins, today.0.path(), &cancelled).unwrap();
+    let file = SortedFile::read(&source, bins, today.0.path(), &cancelled).unwrap();
     let keep = |shard| {
         shards.push(shard);
         Ok(())
     };
-    let (profile, _) = file.into_shards(&roster, &cancelled, keep).unwrap();
+    let (profile, doubts) = file.into_shards(&roster, &cancelled, keep).unwrap();
     let table = Table::new(bins.clone(), shards).unwrap();
-    (
-        bins,
-        by_id(&roster, &Vec::from_iter((0..CUSTOMERS as u32).map(|row| table.cells(Row(row))[0]))),
-        profile,
-    )
+    (Vec::from_iter((0..CUSTOMERS as u32).map(|row| table.cells(Row(row))[0])), profile, doubts)
 }
 
 #[test]
-fn a_loan_learns_the_cell_that_todays_table_gives_to_a_date_of_the_same_age() {
+fn a_dated_historys_dates_reach_no_loan_and_no_customer_and_are_named() {
     let loans = in_order((0..CUSTOMERS).flat_map(|id| [(id, 3), (id, 11)]));
     for export in [snapshots(), typed_snapshots(), periods()] {
-        let (table, bins, _) = join(&export, &loans).unwrap();
-        assert_eq!(bins.month(), Some(month(END)));
-        for (then, now) in [(3, END), (11, END + 7)] {
-            let as_old = |id: u64| match id.is_multiple_of(10) {
-                true => last_late(id, then),
-                false => last_late(id, then) + (first_of(now) - first_of(then)),
-            };
-            let (_, served, _) = serve(&bins, now, as_old);
-            for (row, &(id, _)) in (0..).map(Row).zip(&loans).filter(|(_, loan)| loan.1 == then) {
-                assert_eq!(table.cells(row), [served[id as usize]], "customer {id} in month {then}");
-            }
+        let (table, bins, (_, of_history)) = join(&export, &loans).unwrap();
+        assert!((0..loans.len() as u32).all(|row| table.cells(Row(row)) == [MISSING]));
+        let (cells, _, of_today) = serve(&bins, |id| last_late(id, END));
+        assert!(cells.iter().all(|&cell| cell == MISSING));
+        for doubts in [of_history, of_today] {
+            let said = String::from_iter(doubts.iter().map(Doubt::with_advice));
+            assert!(said.contains("`late` does not reach the model, because a date"), "{said}");
         }
     }
 }
 
 #[test]
-fn the_pinned_month_keeps_up_with_todays_dates_if_the_history_lags_and_ignores_a_few_far_ones() {
-    let (_, bins, _) = join(&snapshots(), &[(1, 3)]).unwrap();
-    let far = NaiveDate::from_ymd_opt(2062, 5, 1).unwrap();
-    let (later, ..) = serve(&bins, END, |id| if id == 7 { far } else { last_late(id, END + 12) });
-    assert_eq!(later.month(), Some(month(END + 12)));
-    assert!(later != bins && later.as_fitted() == bins);
+fn an_undated_tables_dates_and_a_historys_times_of_day_are_learned() {
+    let undated = String::from_iter((0..CUSTOMERS).map(|id| format!("{id},{}\n", last_late(id, END))));
+    let times = String::from_iter((0..CUSTOMERS).map(|id| format!("{id},2025-01-31,{:02}:30:00\n", id % 24)));
+    for export in [
+        Export::csv(format!("customer_id,late\n{undated}")),
+        csv(SNAPSHOTS, &format!("customer_id,month,calls_at\n{times}")),
+    ] {
+        assert!(Preprocessing::fit_for_tower(&export.source().unwrap(), false).unwrap().tells_apart(0));
+    }
 }
 
 #[test]
-fn bins_that_were_fitted_to_the_calendar_keep_their_reading() {
-    let former = Preprocessing::fit(&snapshots().source().unwrap(), false).unwrap();
-    let [now, later] = [END, END + 12].map(|month| serve(&former, month, |id| last_late(id, END)));
-    assert!(now.0 == former && later.0.month().is_none() && now.1 == later.1);
-}
+fn bins_that_were_fitted_to_the_calendar_keep_their_reading_and_new_ones_follow_without_a_halt() {
+    let history = snapshots();
+    let former = Preprocessing::fit(&history.source().unwrap(), false).unwrap();
+    let (cells, before, _) = serve(&former, |id| last_late(id, END));
+    assert!(cells.iter().any(|&cell| cell != cells[0]));
 
-#[test]
-fn a_new_month_halts_no_run_whether_dates_stay_or_keep_up_but_a_lost_column_of_dates_does() {
-    let (_, bins, _) = join(&snapshots(), &[(1, 3)]).unwrap();
-    let halts = |before: &dyn Fn(u64) -> NaiveDate, after: &dyn Fn(u64) -> NaiveDate| {
-        let [earlier, now] = [serve(&bins, END, before), serve(&bins, END + 1, after)]
-            .map(|(bins, _, profile)| Tables::new(bins, profile, None));
-        now.findings(Some(&earlier), false, &[]).iter().any(|it| it.1.halts)
-    };
-    let paid = |before: u32| move |id| first_of(before) - Days::new(1 + id % 28);
-    assert!(!halts(&paid(END), &paid(END)));
-    assert!(!halts(&paid(END), &paid(END + 1)));
-    assert!(halts(&|id| last_late(id, END), &|_| first_of(5)));
+    let bins = Preprocessing::fit_for_tower(&history.source().unwrap(), false).unwrap();
+    let (_, now, _) = serve(&bins, |id| last_late(id, END));
+    let findings = Tables::new(bins, now, None).findings(Some(&Tables::new(former, before, None)), true, &[]);
+    assert_eq!(Vec::from_iter(findings.iter().map(|it| it.1.change.to_string())), [""; 0]);
 }
