@@ -6,4 +6,4 @@
 
 **Why it is open.** A fix needs both readings of each stamp in the check and the join, and there was no time. The refusal gives no wrong answer, and the same instants pass in UTC.
 
-**Test**, expected to fail: `dated::periods_that_meet_at_a_local_midnight_and_soon_after_do_not_overlap`.
+**Test**, expected to fail: `dated::periods_that_meet_at_a_local_midnight_and_just_before_do_not_overlap`.

@@ -66,10 +66,10 @@ fn periods() -> Export {
     csv(PERIODS, &text)
 }
 
-/// Reads a table of one date for each customer as a run would, and gives its cells and doubts.
+/// Reads a date and an amount for each customer as a run would, and gives the dates' cells.
 fn serve(bins: &Preprocessing, date: impl Fn(u64) -> NaiveDate) -> (Vec<u8>, Profile, Vec<Doubt>) {
-    let rows = String::from_iter((0..CUSTOMERS).map(|id| format!("{id},{}\n", date(id))));
-    let (today, roster) = (Export::csv(format!("customer_id,late\n{rows}")), roster(CUSTOMERS));
+    let rows = String::from_iter((0..CUSTOMERS).map(|id| format!("{id},{},{}\n", date(id), id % 50)));
+    let (today, roster) = (Export::csv(format!("customer_id,late,pay\n{rows}")), roster(CUSTOMERS));
     let (source, cancelled, mut shards) = (today.source().unwrap(), AtomicBool::new(false), Vec::new());
     let file = SortedFile::read(&source, bins, today.0.path(), &cancelled).unwrap();
     let keep = |shard| {
@@ -78,7 +78,8 @@ fn serve(bins: &Preprocessing, date: impl Fn(u64) -> NaiveDate) -> (Vec<u8>, Pro
     };
     let (profile, doubts) = file.into_shards(&roster, &cancelled, keep).unwrap();
     let table = Table::new(bins.clone(), shards).unwrap();
-    (Vec::from_iter((0..CUSTOMERS as u32).map(|row| table.cells(Row(row))[0])), profile, doubts)
+    let late = bins.columns().position(|it| it == "late").unwrap();
+    (Vec::from_iter((0..CUSTOMERS as u32).map(|row| table.cells(Row(row))[late])), profile, doubts)
 }
 
 #[test]
@@ -110,7 +111,9 @@ fn an_undated_tables_dates_and_a_historys_times_of_day_are_learned() {
 
 #[test]
 fn bins_that_were_fitted_to_the_calendar_keep_their_reading_and_new_ones_follow_without_a_halt() {
-    let history = snapshots();
+    let row = |id| format!("{id},{},{},{}\n", first_of(END), last_late(id, END), id % 50);
+    let rows = String::from_iter((0..CUSTOMERS).map(row));
+    let history = csv(SNAPSHOTS, &format!("customer_id,month,late,pay\n{rows}"));
     let former = Preprocessing::fit(&history.source().unwrap(), false).unwrap();
     let (cells, before, _) = serve(&former, |id| last_late(id, END));
     assert!(cells.iter().any(|&cell| cell != cells[0]));

@@ -555,9 +555,9 @@ fn a_snapshot_is_checked_once_unless_it_changes_or_a_new_file_has_its_date() {
 
 #[test]
 #[should_panic(expected = "open bug: a local midnight changes places with a nearby stamp")]
-fn periods_that_meet_at_a_local_midnight_and_soon_after_do_not_overlap() {
+fn periods_that_meet_at_a_local_midnight_and_just_before_do_not_overlap() {
     let stamps =
-        ["02-10T12:00", "02-27T00:00", "02-27T01:45", "03-21T00:00"].map(|it| format!("2025-{it}:00+09:00"));
+        ["02-10T12:00", "02-23T20:12", "02-23T23:55", "02-24T00:00"].map(|it| format!("2025-{it}:00-05:00"));
     let row =
         |at: usize| format!("1,{},{},{at}\n", stamps[at], stamps.get(at + 1).map_or("", String::as_str));
     let export = csv(PERIODS, &format!("customer_id,from,to,a\n{}", String::from_iter((0..4).map(row))));
