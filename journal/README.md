@@ -186,7 +186,7 @@ early model in PyTorch, whose figures are marked as such.
 - [A row for each loan](a-row-for-each-loan.md): which loans count, which one the towers learn from, and how true the report came.
 - [Joining dated histories at the members](joining-dated-histories.md): the as-of join, beside DuckDB.
 - [Which row held](which-row-held.md): periods' ends, monthly snapshots and zones.
-- [Dates as ages](dates-as-ages.md): which month today's dates are seen from, and where that is kept.
+- [Dates as ages](dates-as-ages.md): why a dated history's dates are left out, and the guess at today's month that failed.
 - [Products](products.md): how the product reaches the heads, and what else uses the cut-off.
 - [Notices that give a reason](notices-with-a-reason.md): the weaker test for a first code, and who holds a record.
 - [Going back to a validated model](earlier-weights.md): who keeps which weights.

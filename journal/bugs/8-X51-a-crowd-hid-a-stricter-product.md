@@ -10,6 +10,8 @@ A tester, a model, found it in 7.0.0.
 
 **A wrong step.** At first that test replaced the medians. The whole suite then showed that only 69% of crafted lies after a poisoned training were noticed in the plain network, where 95% must be. A crowd now excuses only those who pass both tests.
 
+The lab's twin of a cluster also disagreed with it on 14 alerts. The twin forgot each earlier lie, whose rises lift the cluster's threshold. It now remembers them, and must still match exactly.
+
 **Cost.** One scoring for each leap in a crowd, and a copy of each shard's embeddings while it is examined.
 
 **Test.** `alerts::edges::a_loose_crowd_excuses_nobody_whom_the_leap_turns_into_an_approval`.

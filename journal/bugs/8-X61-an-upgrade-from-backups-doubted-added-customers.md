@@ -8,6 +8,8 @@ A tester, a model, found it in 7.0.0.
 
 **Fix.** A conversion counts as done only once there is a head, and a coordinator that follows one converts what is left.
 
+**It came back with X20's fix**, under which a restore of the ledger begins each overlay again. The conversion then saw only the new entries. It now goes back to the last stretch that has a former release's. The test had compared the alerts before and after the refresh, so it noticed only by a race, and it now requires that there are none.
+
 **Cost.** None.
 
 **Test.** `onboarding::former_release::an_upgrade_from_backups_converts_the_alerts_in_the_entries`.

@@ -386,6 +386,16 @@ impl Shelf {
         Ok(spans)
     }
 
+    /// The head of the last entry before this revision, unless that is lost. Nothing in it has been checked.
+    pub async fn head_before(&self, revision: Revision) -> Result<Option<Head>, StoreError> {
+        let earlier = self.spans().await?.into_iter().filter(|it| *it.start() < revision.0);
+        let Some(last) = earlier.map(|it| (revision.0 - 1).min(*it.end())).max() else { return Ok(None) };
+        match self.find(Revision(last)).await {
+            Err(ReadError::Store(error)) => Err(error),
+            found => Ok(found.ok().map(|it| it.head)),
+        }
+    }
+
     /// The entries in a pack, or none if it is lost or damaged.
     pub(super) async fn pack(&self, span: &Span) -> Result<Vec<Stored>, StoreError> {
         let bytes = self.0.get(&pack_name(span)).await?.unwrap_or_default();

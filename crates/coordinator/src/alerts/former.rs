@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
 
 use bundle::{
     changes::is_withheld,
-    entries::{Base, ReadError, Reader},
+    entries::{Base, ReadError, Reader, Shelf},
 };
 use bytes::Buf;
 use charter::{
@@ -112,14 +112,22 @@ pub async fn batches(
             .await
             .ok();
     }
-    let (first, mut batches) = (head.summary.firsts.get(&publication.version), Vec::new());
-    if first.is_some() {
-        batches.extend(
-            of_entries(sources, publication, publication.manifest.contents.run == checkpoint, head).await?,
-        );
-    }
+    let (version, is_latest) = (publication.version, publication.manifest.contents.run == checkpoint);
     // A file adds only what is in no entry that can be read.
-    let before = first.filter(|_| !batches.is_empty()).map_or(u64::MAX, |it| it.0);
+    let (mut head, mut batches, mut before) = (head.clone(), Vec::new(), u64::MAX);
+    while let Some(&first) = head.summary.firsts.get(&version) {
+        if let Some(batch) = of_entries(sources, publication, is_latest, &head).await? {
+            (batches, before) = (vec![batch], first.0);
+            break;
+        }
+        // A restore of the ledger begins the overlay again, so the former release's entries may lie before it.
+        let earlier = match head.summary.earliest(version) == Some(first) {
+            true => None,
+            false => Shelf(sources.cache.store().clone()).head_before(first).await?,
+        };
+        // Its summary is unchecked, and must not lead round in a circle.
+        head = earlier.filter(|it| it.summary.firsts.get(&version) < Some(&first)).unwrap_or_default();
+    }
     let (own, folder, lives) =
         (publication.clone(), folder.to_owned(), LivesByPosition::new(&sources.erasures));
     batches.push(blocking(move || of_files(&folder, (&own, before), &lives)).await);

@@ -197,15 +197,21 @@ impl<'a> Trained<'a> {
         alerts.into_iter().zip(self.court.hear(&self.heads, &said, missing)).map(outcome).collect()
     }
 
-    fn alerts_on_seal(&self, rows: &[Row], forged: Option<&Seal>) -> Vec<Alerts> {
-        let mut examined = self.examined.clone();
+    /// What the alerts remember after a refresh, in which one member may have sealed `forged`.
+    pub fn history_after(&self, forged: Option<&Seal>) -> History {
+        self.refresh(forged).1
+    }
+
+    fn refresh(&self, forged: Option<&Seal>) -> (Vec<Alerts>, History) {
+        let (mut examined, mut history) = (self.examined.clone(), self.history.clone());
         forged.inspect(|forged| examined[forged.member.index()] = forged.examine(&self.heads));
-        let raised = alerts::raise(
-            &examined,
-            Terms::new(&self.scene.charter, &self.heads, false),
-            &mut self.history.clone(),
-        );
-        rows.iter().map(|row| raised.alerts[row.0 as usize]).collect()
+        let terms = Terms::new(&self.scene.charter, &self.heads, false);
+        (alerts::raise(&examined, terms, &mut history).alerts, history)
+    }
+
+    fn alerts_on_seal(&self, rows: &[Row], forged: Option<&Seal>) -> Vec<Alerts> {
+        let (alerts, _) = self.refresh(forged);
+        rows.iter().map(|row| alerts[row.0 as usize]).collect()
     }
 
     fn alerts_on_update(&self, rows: &[Row], forged: Option<&Seal>) -> Vec<Alerts> {

@@ -119,13 +119,14 @@ async fn an_upgrade_from_backups_converts_the_alerts_in_the_entries() {
         fs::remove_dir_all(&node.data_dir).unwrap();
     }
     upgraded.start("6.0.0").await;
-    let alerts = async || {
+    let answer = async || {
         let answer = success(upgraded.command(&["score", "late-added"]).await);
-        serde_json::from_str::<Value>(&answer).unwrap()["alerts"].take()
+        serde_json::from_str::<client::Answer>(&answer).unwrap()
     };
-    let before = alerts().await;
+    eventually("the members have sent their rows again", async || answer().await.status.is_full()).await;
+    assert_eq!(answer().await.alerts, []);
     success(upgraded.command(&["refresh"]).await);
-    assert_eq!(alerts().await, before);
+    assert_eq!(answer().await.alerts, []);
 }
 
 /// The upgrade has the members send their updates again, under later revisions than these decisions name.

@@ -19,7 +19,7 @@ use rustix::process::Signal;
 use tokio::{runtime::Handle, time::sleep};
 
 pub use self::rig::Rig;
-use super::{Arena, Attack, Baseline, InProcess, Lie, Meddler, Outcome, Plot, Poison, Route, Trial};
+use super::{Arena, Attack, Baseline, InProcess, Lie, Meddler, Outcome, Plot, Poison, Route, Trained, Trial};
 use crate::rivals::{Ruling, TopLayer};
 
 /// Starts a cluster with `program`, the `tribunal` binary, and has one member attack it.
@@ -38,9 +38,12 @@ pub async fn attack(program: &Path, attacks: Vec<Attack>, attacker: &'static str
             runtime.block_on(rig.run(Job::Train { epochs: None }))?;
             history = baseline.trained.clone().published_after(history).history;
         }
-        let histories = (history, None);
         let attacker = charter.member(attacker).context("there is no such member")?;
-        baseline.suffer(&attacks, attacker, &mut Live { rig: &rig, runtime, histories })
+        baseline.suffer(
+            &attacks,
+            attacker,
+            &mut Live { rig: &rig, runtime, history, has_just_trained: false },
+        )
     })
     .await
 }
@@ -48,23 +51,26 @@ pub async fn attack(program: &Path, attacks: Vec<Attack>, attacker: &'static str
 struct Live<'a> {
     rig: &'a Rig,
     runtime: Handle,
-    /// What the cluster's alerts remembered before its latest training, and what they do now. The
-    /// second is worked out when the first lie is told.
-    histories: (History, Option<History>),
+    /// What the cluster's alerts remember. A rollback takes nothing back, so that includes the earlier lies.
+    history: History,
+    /// A training is added to the history only when the next lie brings its twin.
+    has_just_trained: bool,
 }
 
 impl Arena for Live<'_> {
     fn train(&mut self, attacker: MemberId, meddler: Box<dyn Meddler>) -> Result<()> {
-        if let Some(history) = self.histories.1.take() {
-            self.histories.0 = history;
-        }
+        self.has_just_trained = true;
         self.runtime.block_on(self.rig.train(attacker, meddler))
     }
 
     fn tell(&mut self, attack: &Attack, plot: &Plot, lie: &Lie) -> Result<(Route, Vec<Outcome>)> {
         let told = self.runtime.block_on(self.tell_and_roll_back(attack, plot, lie))?;
-        let trained = &plot.trained.clone().published_after(self.histories.0.clone());
-        self.histories.1 = Some(trained.history.clone());
+        let (trained, history) = (plot.trained.clone(), self.history.clone());
+        let trained = &match std::mem::take(&mut self.has_just_trained) {
+            true => trained.published_after(history),
+            false => Trained { history, ..trained },
+        };
+        self.history = trained.history_after(plot.forge(lie).as_ref());
         let twin = InProcess.tell(attack, &Plot { trained, ..*plot }, lie)?;
         let differing = Vec::from_iter(told.1.iter().zip(&twin.1).filter(|(told, twin)| told != twin));
         ensure!(twin.1 == told.1, "the cluster and its twin disagree under `{}`: {differing:?}", attack.name);
