@@ -10,7 +10,7 @@ A tester, a model, found it in 7.0.0.
 
 **A wrong step.** At first that test replaced the medians. The whole suite then showed that only 69% of crafted lies after a poisoned training were noticed in the plain network, where 95% must be. A crowd now excuses only those who pass both tests.
 
-The lab's twin of a cluster also disagreed with it on 14 alerts. The twin forgot each earlier lie, whose rises lift the cluster's threshold. It now remembers them, and must still match exactly.
+The lab's twin of a cluster also disagreed with it on 14 alerts. We first blamed the crowd, and then the rises that earlier lies leave behind, and both were wrong. An earlier lie had given strangers a record, so their empty rows set no peak (X65), and the twin forgot earlier lies. It now remembers them, and must still match exactly.
 
 **Cost.** One scoring for each leap in a crowd, and a copy of each shard's embeddings while it is examined.
 

@@ -70,7 +70,16 @@ impl Arena for Live<'_> {
             true => trained.published_after(history),
             false => Trained { history, ..trained },
         };
-        self.history = trained.history_after(plot.forge(lie).as_ref());
+        let mut sealed = plot.forge(lie);
+        if let (Lie::Donors(donors), Some(seal)) = (lie, &mut sealed) {
+            // The edited file gives a record even to a customer who had none, and the next table withdraws it.
+            let held = seal.holds.clone();
+            plot.targets
+                .iter()
+                .zip(donors)
+                .for_each(|(to, from)| seal.holds[to.0 as usize] = held[from.0 as usize]);
+        }
+        self.history = trained.history_after(sealed.as_ref());
         let twin = InProcess.tell(attack, &Plot { trained, ..*plot }, lie)?;
         let differing = Vec::from_iter(told.1.iter().zip(&twin.1).filter(|(told, twin)| told != twin));
         ensure!(twin.1 == told.1, "the cluster and its twin disagree under `{}`: {differing:?}", attack.name);
