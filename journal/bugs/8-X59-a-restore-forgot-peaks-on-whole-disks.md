@@ -8,6 +8,6 @@ A tester, a model, found it in 7.0.0.
 
 **Fix.** The copy of the standing alerts names its version, and the disk keeps bundles of later runs than the record's. The next run reads that version's seals, and warns. Otherwise it doubts everyone, as in X60.
 
-**Cost.** Only the leader's disk serves for the seals. Of several lost versions only the last one's seals are read, so an earlier one's peak counts only if it had raised an alert.
+**Cost.** Only the leader's disk serves for the seals. If several runs are lost, everyone is doubted (TR6).
 
 **Test.** `intake::alert_repairs::a_coordinators_disk_gives_back_the_peaks_of_a_version_that_the_record_has_lost`.

@@ -348,11 +348,18 @@ impl Recollection {
     /// Whether the latest checkpoint is lost and nothing tells which alerts stood in it. Two things can tell: a
     /// coordinator's copy of those alerts, or an older checkpoint with the seals of every version since.
     ///
-    /// If the record has lost versions too, it takes both that copy and the last one's seals, which have its peaks.
+    /// If the record has lost versions too, it takes both that copy and the last one's seals, which have its peaks. The
+    /// seals of earlier ones cannot be found, so the numbers must also leave no room for such a run.
     pub fn is_blind(&self, journal: &Journal) -> bool {
         let has_its_seals =
             || self.passed.first().is_some_and(|it| it.0.publication.version == self.line[0].version);
-        if self.beyond == Beyond::Unknown || self.beyond == Beyond::Named && self.lost > 0 && !has_its_seals()
+        let is_the_only_one = || {
+            let (last, kept) = (&self.line[0], self.line.get(1));
+            last.version.0 == kept.map_or(0, |it| it.version.0) + 1
+                || kept.is_some_and(|it| it.manifest.contents.run.next() == last.manifest.contents.run)
+        };
+        if self.beyond == Beyond::Unknown
+            || self.beyond == Beyond::Named && self.lost > 0 && !(has_its_seals() && is_the_only_one())
         {
             return true;
         }
@@ -381,6 +388,7 @@ impl Recollection {
             carried = laid;
         }
         let (passed, counts_alerts) = (self.passed.clone(), self.counts_sealed_alerts);
+        let own_run = self.checkpoint.as_ref().map(|it| it.contents.run);
         let take_in_seals = move || {
             for (nth, (bundle, customers)) in passed.iter().enumerate().rev() {
                 let rows = customers.rows_within(&carried.keys());
@@ -392,12 +400,11 @@ impl Recollection {
                         // Only the latest seal's alerts count, since its run has ended any that it did not seal again.
                         let has_a_replay =
                             counts_alerts && nth == 0 && Alerts::from_bytes(alerts).replay.contains(was);
-                        carried.take_in_seal(
-                            customers.at(charter::Row(row as u32)),
-                            member,
-                            view,
-                            has_a_replay,
-                        );
+                        let customer = customers.at(charter::Row(row as u32));
+                        match own_run == Some(bundle.publication.manifest.contents.run) {
+                            true => carried.take_in_own_seal(customer, member, view),
+                            false => carried.take_in_seal(customer, member, view, has_a_replay),
+                        }
                     }
                 }
             }

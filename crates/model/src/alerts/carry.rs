@@ -136,6 +136,20 @@ impl Carried {
         }
     }
 
+    /// Takes in one sealed view of the checkpoint's own run, before anything later. The checkpoint knows which records
+    /// that run's table lacked, and their empty rows set no peak.
+    pub fn take_in_own_seal(&mut self, customer: Customer, member: MemberId, view: Steps) {
+        let row = self.rows_of(customer).next();
+        let is_withdrawn = match row {
+            Some(Row(row)) => self.history.members[member.index()].withdrawn.holds(row as usize),
+            None => (self.absent.get(&(customer, member)))
+                .is_some_and(|it| it.has_held && !it.holds && !it.is_updated),
+        };
+        if !is_withdrawn {
+            self.take_in_seal(customer, member, view, false);
+        }
+    }
+
     /// Takes in the `facts` since the checkpoint, which are in the order of their keys, as a run does before it judges.
     pub fn take_in(&mut self, facts: &[Fact]) {
         // Every member has caught up in the checkpoint's version, so the facts will mark again each update that is

@@ -212,6 +212,33 @@ fn a_record_that_is_withdrawn_and_put_back_unchanged_is_no_replay() {
 }
 
 #[test]
+fn voiding_a_run_leaves_no_peak_from_the_empty_rows_of_the_run_before() {
+    let mut world = first_night();
+    let (rows, table) = (world.safe_rows(10), world.opinions.clone());
+    let customers = Vec::from_iter((0..ROWS).map(customer));
+    let carried = |history: &History| {
+        let mut carried = Carried::new(MEMBERS, 0, customers.clone(), 0..=u64::MAX);
+        carried.take_over(history, &customers, &[1; MEMBERS]);
+        carried
+    };
+    world.lacking.extend(rows.iter().map(|&row| (LIAR, row)));
+    world.set(LIAR, &rows, |_| 1.5);
+    world.publish();
+    let mut without = carried(&world.history);
+    for (&customer, view) in customers.iter().zip(world.heads.views(LIAR, &world.embeddings()[LIAR.index()]))
+    {
+        without.take_in_own_seal(customer, LIAR, view);
+    }
+    world.lacking.clear();
+    world.set(LIAR, &rows, |_| 3.0);
+    world.publish();
+    let (mut voided, mut unrepaired) = (carried(&world.history), world.clone());
+    voided.void(LIAR, &without);
+    (world.history, world.opinions, unrepaired.opinions) = (voided.history, table.clone(), table);
+    assert_eq!([unrepaired, world].map(|mut it| replayed(&it.publish(), &rows)), [1.0, 0.0]);
+}
+
+#[test]
 fn a_first_record_is_compared_with_the_sealed_lack_of_one() {
     let (mut world, rows) = (World::new(&HEADS[0]), victims(10));
     world.lacking.extend(rows.iter().map(|&row| (LIAR, row)));

@@ -142,8 +142,9 @@ async fn rows_that_come_while_a_run_is_being_voided_keep_only_the_replays_that_t
 }
 
 /// The bank's store goes back to before version 2, which alone found the first customer risky, and the ledger is lost.
+/// That happens while the `last` version is served.
 /// Returns who has a `replay` after the next training, of that customer and an honest one, and the training's warning.
-async fn after_a_restore_that_loses_a_version(keeps_the_disk: bool) -> (Vec<bool>, String) {
+async fn after_a_restore_that_loses_a_version(last: u64, keeps_the_disk: bool) -> (Vec<bool>, String) {
     let mut consortium = Consortium::up_with(world(), |it| {
         it.replicas = 1;
         it.amendments.extend([EXACT, "serving.lease_seconds = 8"].map(String::from));
@@ -157,7 +158,11 @@ async fn after_a_restore_that_loses_a_version(keeps_the_disk: bool) -> (Vec<bool
     disk::snapshot(&store).unwrap();
     consortium.start("coordinator");
     consortium.refresh_with_risky_rows(&[leaper], risky).await;
-    let is_the_copy = |it: fs::DirEntry| it.file_name().to_string_lossy().starts_with("standing-2-");
+    for _ in 2..last {
+        success(consortium.command(&["refresh"]).await);
+    }
+    let is_the_copy =
+        |it: fs::DirEntry| it.file_name().to_string_lossy().starts_with(&format!("standing-{last}-"));
     eventually("the alerts are copied", async || {
         fs::read_dir(disk.join("peaks")).unwrap().flatten().any(is_the_copy)
     })
@@ -185,14 +190,21 @@ async fn after_a_restore_that_loses_a_version(keeps_the_disk: bool) -> (Vec<bool
 
 #[tokio::test]
 async fn a_coordinators_disk_gives_back_the_peaks_of_a_version_that_the_record_has_lost() {
-    let (replays, warning) = after_a_restore_that_loses_a_version(true).await;
+    let (replays, warning) = after_a_restore_that_loses_a_version(2, true).await;
     assert_eq!(replays, [true, false]);
     assert!(warning.contains("which a coordinator's disk had"), "{warning}");
 }
 
 #[tokio::test]
 async fn everyone_is_doubted_if_no_disk_has_a_version_that_the_record_has_lost() {
-    let (replays, warning) = after_a_restore_that_loses_a_version(false).await;
+    let (replays, warning) = after_a_restore_that_loses_a_version(2, false).await;
+    assert_eq!(replays, [true, true]);
+    assert!(warning.contains("every customer has a `replay`"), "{warning}");
+}
+
+#[tokio::test]
+async fn everyone_is_doubted_if_the_record_has_lost_more_runs_than_a_disk_gives_back() {
+    let (replays, warning) = after_a_restore_that_loses_a_version(3, true).await;
     assert_eq!(replays, [true, true]);
     assert!(warning.contains("every customer has a `replay`"), "{warning}");
 }
