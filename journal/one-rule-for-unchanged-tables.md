@@ -17,5 +17,5 @@ Bytes that any run has read before pass under a higher position only if they mat
 | Compare banned columns too | A column that nobody may use would halt runs, and `ignore` would keep the same hole. |
 | Compare only with the rows in the index | It has dropped those that the kept tables contain. Either a table that is put back passes, or one that truly returns halts. |
 | Take 0 as the base of bytes that stated nothing | After a halt the owner states a position for those very bytes, which differ from an update. That must pass. |
-| Halt the bank's unchanged table past a loss, as a member's | A loss of erasures alone changes no table, and the bank could not train. |
+| Only warn of the bank's unchanged table past a loss, since a loss of erasures changes no table | We built that first, and lost rows went back to older ones (TM4). The bank can write its rows in another order, as a member can. |
 | Take the files' names out of the table's digest | Every stored reading would be forgotten, and a partition's name is a column. A second digest costs no second reading. |

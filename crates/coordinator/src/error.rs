@@ -45,8 +45,8 @@ pub enum RunError {
     EarlierWeights(anyhow::Error),
     #[error(
         "the bank's new `id_form` gives {0} erased customers other IDs, under which they would be scored again; \
-         remove their rows from the table, or `tribunal erase` them once more, as the table writes them. If that is \
-         refused, put the former `id_form` back until they are erased"
+         remove their rows from the table, or `tribunal erase` them once more, as the table writes them. If you \
+         have deleted the table's TOML file, keep one without `id_form` until a run has passed"
     )]
     ErasedUnderFormerIds(usize),
     #[error(

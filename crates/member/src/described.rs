@@ -6,16 +6,15 @@
 
 use charter::{CustomerId, CustomerKey, Digest, RunId};
 use cluster::{
-    store::{Store, StoreError, unless_lost},
+    store::{Store, StoreError},
+    tables::shapes::{note_shape, shapes},
     wire,
 };
-use data::{Description, IdRewriter, Source};
+use data::{IdRewriter, Source};
 
 use crate::signed;
 
 const MARK: &str = "described/run";
-/// Each run that read the table in another [shape](Description::shape) than the one before, with that shape.
-const SHAPES: &str = "described/shapes";
 /// It is there once a run has read a table that had a `customer_id` beside its column of IDs. It stays, since the
 /// member's feeds may still send that key after its export has dropped it.
 const OTHER_CUSTOMER_ID: &str = "described/other-customer-id";
@@ -64,20 +63,6 @@ pub async fn has_other_customer_id(store: &Store) -> Result<bool, StoreError> {
     Ok(store.get(OTHER_CUSTOMER_ID).await?.is_some())
 }
 
-async fn shapes(store: &Store) -> Result<Vec<(RunId, Digest)>, StoreError> {
-    Ok(store.read_json(SHAPES).await?.unwrap_or_else(|| vec![(RunId(0), Description::default().shape())]))
-}
-
-async fn note_shape(store: &Store, run: RunId, shape: Digest) -> Result<(), StoreError> {
-    // A damaged list is begun again. Until then no embedder can tell that its description is current.
-    let mut shapes = unless_lost(shapes(store).await)?.unwrap_or_default();
-    if shapes.last().is_none_or(|&(_, last)| last != shape) {
-        shapes.push((run, shape));
-        store.put(SHAPES, wire::json(&shapes)).await?;
-    }
-    Ok(())
-}
-
 /// Whether the table once had this shape, but not in the newest run that was signed, nor since, nor in the `served`
 /// run, which a rollback makes an older one. A run that halted replaces nothing. A shape that no run has used is taken for a
 /// new one, since rows may have it before the next run.
@@ -96,7 +81,7 @@ async fn a_damaged_note_is_not_taken_for_a_plain_table_and_the_next_run_mends_it
     let folder = tempfile::tempdir().unwrap();
     let store = Store::open(&cluster::store::StoreConfig::folder(folder.path())).unwrap();
     let shape = Digest::of(b"shape");
-    for name in [MARK, SHAPES] {
+    for name in [MARK, cluster::tables::shapes::SHAPES] {
         store.put(name, "[".into()).await.unwrap();
     }
     assert!(last_run(&store).await.is_err() && is_replaced(&store, shape, None).await.is_err());

@@ -149,3 +149,70 @@ async fn snapshots_are_compared_and_restored_only_within_one_log() {
     restore(&lost, out.path(), None).await.unwrap();
     assert_eq!(contents(&lost).await, contents(&present).await);
 }
+
+/// Signs a version of this run, and returns the manifest's name.
+async fn sign(store: &Store, version: u64, run: u64) -> String {
+    let digest = charter::Digest::of(b"any");
+    let manifest = serde_json::json!({
+        "contents": {
+            "run": run, "charter": digest, "members": [], "roster": digest, "salt": charter::RosterSalt::default(),
+            "heads_commitment": digest, "towers": [], "preprocessing": [], "tables": [], "positions": [],
+        },
+        "customers": 1, "seals": [], "alerts": digest, "alerts_root": digest,
+    })
+    .to_string();
+    let name = named_by_digest(&format!("signed/{version}-"), &manifest);
+    store.put(&name, manifest.into()).await.unwrap();
+    let sealed = named_by_digest(&format!("sealed/{run}/seals/"), "{}");
+    put_all(store, &[&named_by_digest(&format!("signatures/{version}-"), "{}"), &sealed]).await;
+    name
+}
+
+/// TS3.
+#[tokio::test]
+async fn a_version_may_be_forgotten_while_a_rollback_still_uses_its_run() {
+    for is_rollback in [true, false] {
+        let [dir, out] = [(); 2].map(|()| TempDir::new().unwrap());
+        let store = folder(dir.path());
+        let first = sign(&store, 1, 1).await;
+        back_up(&store, out.path()).await.unwrap();
+        sign(&store, 2, if is_rollback { 1 } else { 2 }).await;
+        store.delete(&first).await.unwrap();
+        let backup =
+            Backup::begin(&store, Owner { member: "bank".into(), consortium: None }, out.path()).await;
+        let retention = Retention { past_versions: 6, ..Retention::default() };
+        let outcome = backup.unwrap().keeping(retention).finish(|_| ()).await;
+        match is_rollback {
+            true => _ = outcome.unwrap(),
+            false => fails(outcome, &first),
+        }
+    }
+}
+
+/// TS4.
+#[tokio::test]
+#[should_panic(expected = "open bug: a first backup passes a log that lacks a batch")]
+async fn a_first_backup_misses_a_batch_from_the_middle_of_the_log() {
+    let [dir, out] = [(); 2].map(|()| TempDir::new().unwrap());
+    let store = folder(dir.path());
+    put_all(&store, &[&"updates/log/10-stream-1".into(), &"updates/log/30-stream-3".into()]).await;
+    assert!(
+        back_up(&store, out.path()).await.is_err(),
+        "open bug: a first backup passes a log that lacks a batch"
+    );
+}
+
+/// TS2.
+#[tokio::test]
+#[should_panic(expected = "open bug: two logs without an identity pass for one")]
+async fn the_backups_of_a_member_that_an_earlier_release_admitted_again_are_told_apart() {
+    let [former, present, lost, out] = [(); 4].map(|()| TempDir::new().unwrap());
+    let [former, present, lost] = [&former, &present, &lost].map(|it| folder(it.path()));
+    let signed = |version: u64| named_by_digest(&format!("signed/{version}-"), "{}");
+    put_all(&former, &[&signed(1), &"updates/log/10-former-1".into()]).await;
+    put_all(&present, &[&signed(3), &"updates/log/20-present-1".into()]).await;
+    back_up(&former, out.path()).await.unwrap();
+    back_up_as_it_is(&present, out.path()).await;
+    let outcome = restore(&lost, out.path(), None).await;
+    assert!(outcome.is_ok(), "open bug: two logs without an identity pass for one");
+}

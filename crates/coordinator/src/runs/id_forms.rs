@@ -3,7 +3,7 @@
 //! An erasure keeps only a hash of each ID, so it does not follow a customer whom another form gives another ID. No
 //! version is therefore published that has an erased customer under such a second ID. The bank must erase that too.
 
-use charter::{CustomerId, CustomerKey, Lives, RunId};
+use charter::{Contents, CustomerId, CustomerKey, Lives, RunId};
 use cluster::{
     blocking, folders,
     shards::Source,
@@ -13,7 +13,10 @@ use cluster::{
 };
 use commit::Record;
 use data::{CustomerList, Description, IdRewriter, Roster};
-use updates::tables::{Erased, MembersLog};
+use updates::{
+    rule::Contains,
+    tables::{Erased, MembersLog},
+};
 
 use crate::{error::RunError, hub::Hub};
 
@@ -68,8 +71,17 @@ pub fn require_still_erased(
         Err(error) if error.is_bad_input() => return Ok(()),
         written => written?,
     };
+    require_none_back(&written, &today, earlier, erased)
+}
+
+fn require_none_back(
+    written: &CustomerList,
+    today: &IdRewriter,
+    earlier: &[IdRewriter],
+    erased: &Erased,
+) -> Result<(), RunError> {
     let is_back = |&id: &CustomerId| {
-        let now = under(&today, id);
+        let now = under(today, id);
         !(erased.gone.contains(&now) || erased.returned.contains_key(&now))
             && earlier.iter().any(|form| erased.gone.contains(&under(form, id)))
     };
@@ -79,26 +91,58 @@ pub fn require_still_erased(
     }
 }
 
-/// Fails if a kept version has a customer who has been erased under another version's form, and not under its own.
-pub async fn require_erased_in(
+/// A version whose form is not that of all the others.
+struct Odd {
+    own: IdRewriter,
+    others: Vec<IdRewriter>,
+    log: MembersLog,
+    customers: CustomerList,
+}
+
+impl Odd {
+    async fn of(hub: &Hub, record: &Record, contents: &Contents) -> Result<Option<Self>, RunError> {
+        let (store, bank) = (hub.store(), &hub.charter().label_holder);
+        let own = of_run(store, contents.run).await?.unwrap_or_default();
+        let mut others = Vec::from_iter(noted(store, record).await?.into_iter().flatten());
+        others.retain(|form| *form != own);
+        if others.is_empty() {
+            return Ok(None);
+        }
+        let served = hub.announced().await.summary.floor(bank).clone();
+        let log = MembersLog::once_refilled(store, bank, hub.node.own_key(), &served).await;
+        let log = log.map_err(RunError::Erasures)?;
+        let folder = bundle::folder(contents.run);
+        let load = async |digest| hub.cache.cut(&folder, digest).await.map_err(RunError::irreplaceable);
+        let roster = load(contents.roster).await?.file;
+        let list = load(blocking(|| Roster::from_bytes(roster)).await?.list_digest()).await?.file;
+        let customers = blocking(|| CustomerList::from_bytes(list)).await?;
+        Ok(Some(Self { own, others, log, customers }))
+    }
+}
+
+/// Fails if a run's candidate has a customer who has been erased under another form since its table was read.
+pub async fn require_none_erased_since(
     hub: &Hub,
     record: &Record,
-    contents: &charter::Contents,
+    contents: &Contents,
 ) -> Result<(), RunError> {
-    let (store, bank) = (hub.store(), &hub.charter().label_holder);
-    let own = of_run(store, contents.run).await?.unwrap_or_default();
-    let mut forms = Vec::from_iter(noted(store, record).await?.into_iter().flatten());
-    forms.retain(|form| *form != own);
-    if forms.is_empty() {
+    let Some(Odd { others, log, customers, .. }) = Odd::of(hub, record, contents).await? else {
         return Ok(());
-    }
-    let served = hub.announced().await.summary.floor(bank).clone();
-    let log = MembersLog::once_refilled(store, bank, hub.node.own_key(), &served).await;
-    let log = log.map_err(RunError::Erasures)?;
-    let folder = bundle::folder(contents.run);
-    let load = async |digest| hub.cache.cut(&folder, digest).await.map_err(RunError::irreplaceable);
-    let roster = load(contents.roster).await?.file;
-    let list = load(blocking(|| Roster::from_bytes(roster)).await?.list_digest()).await?.file;
+    };
+    let contains = Contains::up_to(contents.positions[hub.charter().bank().index()]);
+    blocking(move || {
+        let erased = log.erased(&contains).map_err(|loss| RunError::Erasures(loss.into()))?;
+        // The candidate's IDs are rewritten already.
+        require_none_back(&customers, &IdRewriter::default(), &others, &erased)
+    })
+    .await
+}
+
+/// Fails if a kept version has a customer who has been erased under another version's form, and not under its own.
+pub async fn require_erased_in(hub: &Hub, record: &Record, contents: &Contents) -> Result<(), RunError> {
+    let Some(Odd { own, others, log, customers }) = Odd::of(hub, record, contents).await? else {
+        return Ok(());
+    };
     blocking(move || {
         let erased = log.standing_erased(&Lives::default());
         // A form cannot be undone, so nothing shows which of these IDs another form would have given an erased customer.
@@ -106,9 +150,9 @@ pub async fn require_erased_in(
             return Err(RunError::RewrittenIds);
         }
         let is_back = |&id: &CustomerId| {
-            !erased.contains(&id.key()) && forms.iter().any(|form| erased.contains(&under(form, id)))
+            !erased.contains(&id.key()) && others.iter().any(|form| erased.contains(&under(form, id)))
         };
-        match CustomerList::from_bytes(list)?.iter().filter(is_back).count() {
+        match customers.iter().filter(is_back).count() {
             0 => Ok(()),
             count => Err(RunError::ErasedUnderLaterIds(count)),
         }

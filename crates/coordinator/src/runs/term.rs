@@ -286,6 +286,11 @@ impl Attempt<'_> {
     }
 
     async fn announce(&self, excused: Option<MemberId>) -> Result<Ending, RunError> {
+        let (job, candidate) = self.pinned(|run| (run.job, run.candidate.clone()));
+        if let Some(Candidate { manifest, .. }) = candidate.filter(|_| !matches!(job, Job::Rollback { .. })) {
+            let record = self.leader.record();
+            super::id_forms::require_none_erased_since(&self.leader.hub, &record, &manifest.contents).await?;
+        }
         let mut publication = self.sign().await?;
         if let Some(member) = excused {
             self.carry_over(member, &mut publication).await?;

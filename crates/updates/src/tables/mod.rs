@@ -112,7 +112,10 @@ async fn check_statement(
     }
     let contains = Contains::up_to(stated);
     let warning = match readings.iter().rfind(|it| it.has_bytes_of(table)) {
-        Some(known) => log.require_borne_out(table, known.believed_of(table), stated).await?,
+        Some(known) => {
+            log.require_borne_out(table, known.believed_of(table), stated).await?;
+            None
+        }
         None if stated > 0
             && signed == Some(&contains)
             && !log.differing(table, &contains).await?.is_empty() =>

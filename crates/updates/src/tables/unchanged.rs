@@ -28,16 +28,15 @@ struct Claimed {
 }
 
 impl MembersLog {
-    /// Fails unless the table, which is believed to contain the updates up to `had`, matches the rest up to `stated`. It
-    /// may give a warning.
+    /// Fails unless the table, which is believed to contain the updates up to `had`, matches the rest up to `stated`.
     pub(super) async fn require_borne_out(
         &self,
         table: &Arc<Table>,
         had: u64,
         stated: u64,
-    ) -> Result<Option<String>, TableError> {
+    ) -> Result<(), TableError> {
         if stated <= had {
-            return Ok(None);
+            return Ok(());
         }
         let halt = |why: String| Err(TableError::NotExportedAgain { had, stated, why });
         let is_claimed = |it: &Loss| it.last > had && it.first <= stated;
@@ -47,11 +46,8 @@ impl MembersLog {
             let left_to_a_table = index.write_offs().into_iter().filter(|it| it.in_table).map(|it| it.loss);
             left_to_a_table.chain(index.gap()).find(is_claimed)
         };
-        let lost =
-            lost.map(|Loss { first, last }| format!("its store has lost the updates from {first} to {last}"));
-        // The bank may have lost only erasures, which need not change its table.
-        if let Some(lost) = lost.clone().filter(|_| !table.is_label_holder) {
-            return halt(lost);
+        if let Some(Loss { first, last }) = lost {
+            return halt(format!("its store has lost the updates from {first} to {last}"));
         }
 
         let mut latest = HashMap::<CustomerKey, LoggedRow>::new();
@@ -73,12 +69,7 @@ impl MembersLog {
             unreadable.iter().map(|row| row.customer).chain(differing).partition(|it| ended.contains(it));
         let table = table.clone();
         match differing.len() + blocking(move || table.source.ids_of(&doubted)).await?.len() {
-            0 => Ok(lost.map(|lost| {
-                format!(
-                    "its table has not changed, but states `contains_updates = {stated}`, and {lost}; export it again \
-                     unless those were all erasures"
-                )
-            })),
+            0 => Ok(()),
             rows => halt(format!("it does not match {rows} of the rows that were updated since")),
         }
     }

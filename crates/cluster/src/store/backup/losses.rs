@@ -125,7 +125,10 @@ pub async fn lost(
                 _ => kept_runs.contains(&run),
             }),
             [SIGNED, _] => earlier_manifests.iter().any(|(&(version, its), Manifest { contents, .. })| {
-                let is_kept = latest.contains(&version.0) && has_sealed(now, contents.run);
+                // After a rollback, a run's objects may be there for the later version alone.
+                let is_reused =
+                    manifests.iter().any(|(later, it)| later.0 > version && it.contents.run == contents.run);
+                let is_kept = latest.contains(&version.0) && has_sealed(now, contents.run) && !is_reused;
                 // A member forgets a version together with its note of when that was retired, and never the highest.
                 its == name
                     && (is_kept || Some(version.0) > highest || now.has(&format!("retired/{version}")))

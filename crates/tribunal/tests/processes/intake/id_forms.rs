@@ -99,6 +99,77 @@ async fn no_rollback_to_an_id_form_that_the_bank_has_dropped_brings_an_erased_cu
     success(consortium.command(&["refresh", "--weights-of", "3"]).await);
 }
 
+/// Gives the bank a table in which the first three IDs begin with `#`, and a form that removes that.
+fn write_ids_with_a_mark(consortium: &Consortium) {
+    let (data, customers) = (&consortium.settings.data, consortium.customers());
+    let row = |(at, customer): (usize, &CustomerId)| {
+        let mark = if at < 3 { "#" } else { "" };
+        format!("{mark}{customer},{},{}\n", at % 20, usize::from(at % 20 > 12 + at % 7))
+    };
+    let rows = String::from_iter(customers.iter().enumerate().map(row));
+    fs::remove_file(consortium.file("bank")).unwrap();
+    fs::write(data.join("bank.csv"), format!("customer_id,debt,default\n{rows}")).unwrap();
+    let description = "source = 'bank.csv'\ncontains_updates = 0\nid_form.remove = '#'";
+    fs::write(data.join("bank.toml"), description).unwrap();
+}
+
+fn drop_the_form(consortium: &Consortium) {
+    fs::write(consortium.settings.data.join("bank.toml"), "source = 'bank.csv'\ncontains_updates = 0")
+        .unwrap();
+}
+
+async fn is_scored(consortium: &Consortium, id: &str) -> bool {
+    let answers = consortium.ask_each(id.parse().unwrap()).await;
+    answers.iter().any(|it| it.reason.as_deref() != Some("unknown customer"))
+}
+
+/// TM5.
+#[tokio::test]
+async fn the_erasure_that_a_run_asks_for_is_taken_after_the_bank_has_dropped_its_id_form() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    let customers = consortium.customers();
+    let [erased, spared] = [0, 1].map(|at| format!("#{}", customers[at]));
+    write_ids_with_a_mark(&consortium);
+    success(consortium.command(&["train"]).await);
+    success(consortium.command(&["erase", customers[0].as_str()]).await);
+
+    drop_the_form(&consortium);
+    assert_fails_naming(consortium.command(&["refresh"]).await, &["1 erased customers", "`id_form`"]);
+    success(consortium.command(&["erase", &erased]).await);
+    success(consortium.command(&["refresh"]).await);
+    assert!(!is_scored(&consortium, &erased).await && is_scored(&consortium, &spared).await);
+}
+
+/// TM6.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_approval_brings_back_a_customer_who_was_erased_while_another_id_form_waited() {
+    let consortium = Consortium::under(world(), &["gates.approval = true"]).await;
+    let customers = consortium.customers();
+    let [erased, spared] = [0, 1].map(|at| format!("#{}", customers[at]));
+    let train_while_erasing = async |customer: Option<&str>| {
+        let (mut run, operator) = (tokio::task::JoinSet::new(), consortium.operator());
+        run.spawn(consortium.command(&["train", "--epochs", "1"]));
+        let is_held = async || operator.record().await.unwrap().active_run().is_some_and(|it| it.is_held());
+        eventually("the candidate is held", is_held).await;
+        if let Some(customer) = customer {
+            success(consortium.command(&["erase", customer]).await);
+        }
+        // The training's own result says how the run ended.
+        operator.approve(None, <_>::default(), |_| ()).await.ok();
+        run.join_all().await.remove(0)
+    };
+    write_ids_with_a_mark(&consortium);
+    success(train_while_erasing(None).await);
+
+    drop_the_form(&consortium);
+    let halted = train_while_erasing(Some(customers[0].as_str())).await;
+    assert_fails_naming(halted, &["1 erased customers", "`id_form`"]);
+    success(consortium.command(&["erase", &erased]).await);
+    // This customer has one ID under both forms.
+    success(train_while_erasing(Some(customers[3].as_str())).await);
+    assert!(!is_scored(&consortium, &erased).await && is_scored(&consortium, &spared).await);
+}
+
 /// TC7.
 #[tokio::test]
 async fn the_description_of_a_version_that_a_rollback_serves_again_is_not_out_of_date() {

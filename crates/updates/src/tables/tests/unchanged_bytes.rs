@@ -121,19 +121,29 @@ async fn a_table_may_return_to_earlier_bytes_once_the_log_has_dropped_the_rows_i
 }
 
 #[tokio::test]
-async fn a_members_unchanged_table_cannot_make_up_for_lost_rows_but_the_bank_may_have_lost_only_erasures() {
+async fn no_unchanged_table_makes_up_for_lost_rows_until_it_is_written_again() {
     for (is_bank, is_written_off) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut member = Member { is_bank, ..Member::new() };
-        member.sign("1,1", "contains_updates = 0").await;
+        member.sign("1,1 2,2", "contains_updates = 0").await;
         let ([lost], log) = member.lose(["1,7"]).await;
         if is_written_off {
             log.write_off(crate::Loss { first: 0, last: lost }, true).await.unwrap();
         }
-        match is_bank {
-            true => assert!(member.state("1,1", lost).await.unwrap().warning.unwrap().contains("has lost")),
-            false => assert!(member.is_not_exported_again("1,1", lost).await),
-        }
+        assert!(member.is_not_exported_again("1,1 2,2", lost).await);
+        member.sign_again("2,2 1,1", lost).await;
     }
+}
+
+/// TM3.
+#[tokio::test]
+#[should_panic(expected = "open bug: a restored store has forgotten which bytes were read")]
+async fn a_signed_table_is_known_again_after_a_restore_from_before_its_run() {
+    let mut member = Member::new();
+    member.sign("1,1 2,2", "contains_updates = 0").await;
+    let last = append(&member.embedder("disk").await, member.rows("1,7")).await;
+    fs::remove_dir_all(member.folder.path().join("store/tables/read")).unwrap();
+    let halts = member.is_not_exported_again("1,1 2,2", last).await;
+    assert!(halts, "open bug: a restored store has forgotten which bytes were read");
 }
 
 #[tokio::test]
