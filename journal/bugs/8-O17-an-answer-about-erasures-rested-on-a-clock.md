@@ -15,4 +15,13 @@
 
 **Cost.** One listing before `/v1/served` answers at a member, and one for each clearance at the bank, which runs beside the entry's announcement. The bank's other embedders are now asked after 150 ms and not 40, or half of the clearances would ask them all.
 
+**Measured.** `bench/fresh.py` ran three times on each build, alternately, on 32 otherwise idle cores with simulated S3. The table has the medians, in seconds, and covers X71 to X79 and the other fixes too. The acknowledgement did not move, so this listing is the likeliest cause, but nobody has shown that. One of each build's runs met a busy host.
+
+| p50 and p99 | 7.0.0 | with the fixes |
+|---|---|---|
+| steady, acknowledged | 0.19, 0.46 | 0.18, 0.40 |
+| steady, served | 0.35, 0.64 | 0.44, 0.75 |
+| pay run, acknowledged | 0.27, 0.58 | 0.28, 0.59 |
+| pay run, served | 0.49, 0.88 | 0.61, 1.02 |
+
 **Test.** `tests::takeovers::a_deposed_writer_whose_clock_has_stopped_still_learns_of_every_erasure`, in `updates`.

@@ -19,7 +19,6 @@ These faults have been seen, and have no test:
 - If writes to the bank's store take about 10 s for both coordinators, [the lead can still move by chance](../an-unseated-leader.md#a-second-reading).
 - After a pause of one of [Ceph's](../ceph.md) machines, some updates waited 9 to 14 s longer than Ceph stalled. That was not traced.
 - While one of two sites is silent, a request for a receipt [can get 502](../audit-rounds.md#what-the-reports-meant) after 5 s, at the other site too.
-- An ID can count twice against `consent.new_ids_a_month`, mostly after a member's store is restored. At most 10 did, of 161 to 190.
 - Once, on an overloaded machine, the witness reported updates lost in restores, and a failed order (seed 71103). Its record is gone, and 25 later runs did not repeat it.
 
 These leads were read from the code, or seen only in passing:
@@ -28,6 +27,12 @@ These leads were read from the code, or seen only in passing:
 - A customer whose row a repair has left out is not doubted.
 - A second recorder of answers reports a `replay` that has vanished (P27) in nearly every run, in 7.0.0 too. Nobody has traced that to the product or to the recorder.
 - The schedules of updates allow [a retry to be withheld](8-E80-a-slow-clock-hid-a-retry.md) on a slow clock, but do not require it.
+- `restore` does not put back the decision log's pointer, so until the nodes start, a backup into a new folder passes with the log unmounted.
+- Once, `train` did not end in 40 s after a member was expelled and admitted again on an empty store, with no training between.
+- `backup --since` also excuses lost `approvals/` and `models/` objects by their date.
+- An intake's mistaken token shows in its log and in `doctor`, but not in `status`.
+- No test on real processes checks `monitor`'s default rule for nulls beside an overridden decline.
+- In the upgrade tests, one customer gains a lasting `replay` for the retailer, and in 4.0.0's another gains one for the bank. They may be leaps that a crowd once excused. The tests now expect them, and nobody has shown why.
 - A node that restarts more often than hourly never aborts unfinished uploads.
 - Recovery once took 79 s after a loss of power in a join of the decision log's files.
 - After a backup is killed, the log of updates is not tidied until its hold has run out, and acknowledgements on S3 slow down meanwhile.
@@ -47,7 +52,56 @@ These have no test, or have not been tried:
 - The container image and the systemd units, as installed.
 - Seniority in the simulator.
 
-## Open
+## Open in 8.0.0
+
+Some are open only in part. Testers, who are models, found those marked X in 7.0.0. They found those marked T since, in that release or in the fixes.
+
+- [X80](8-X80-catching-up-uses-the-quota.md). A new version's catching up uses the member's quota.
+- [X81](8-X81-a-pause-has-all-additions-sent-again.md). Each short pause has all additions sent again.
+- [X82](8-X82-new-customers-beyond-64-mb.md). `export new-customers` fails beyond 64 MB.
+- [X83](8-X83-the-only-answering-gateway-is-dismissed.md). The only gateway that can answer is dismissed.
+- [X84](8-X84-a-slow-gateway-is-dismissed-again-and-again.md). A gateway on a slow line is dismissed again and again.
+- [X85](8-X85-a-restart-without-the-ledger-stops-anchored-answers.md). An embedder's restart in an outage of the ledger stops anchored answers.
+- [X86](8-X86-a-switch-with-one-embedder-needs-the-ledger.md). With one embedder down, a ledger's failure in a switch stops scoring.
+- [X87](8-X87-one-lost-call-holds-erasures-up.md). One lost call holds erasures up for five minutes.
+- [X88](8-X88-restarts-make-a-fresh-update-overdue.md). Restarting embedders in turn makes a fresh update overdue.
+- [X89](8-X89-erase-waits-after-an-orderly-restart.md). After an orderly `down` and `start`, `erase` waits for a lease.
+- [X90](8-X90-nothing-is-reported-served-after-a-sites-loss.md). After a site's loss, changes are reported as served only after a lease.
+- [X92](8-X92-notices-lose-their-reasons.md). Four versions later, a day's notices lose their reasons.
+- [X93](8-X93-noise-is-cited.md). A member whose data is noise is cited.
+- [X94](8-X94-vague-notices.md). Under the default label privacy, most notices are vague.
+- [X101](8-X101-cancelled-trainings-are-free.md). Cancelled trainings passed a spent limit.
+- [TC8](8-TC8-reports-leave-out-updates.md). A report leaves out rows that are still updates.
+- [TC13](8-TC13-dropped-rows.md). A deletion with no order, and a customer named `suma`, were dropped.
+- [TD2](8-TD2-a-broader-prefix-hides-a-mistyped-name.md). A broader prefix hides a mistyped name among the reason codes.
+- [TD3](8-TD3-a-third-value-splits-a-flag.md). One third value splits the groups Y and yes again.
+- [TD4](8-TD4-former-fields-after-a-bare-mount-point.md). A gateway that starts on a bare mount point rejects former fields.
+- [TD5](8-TD5-a-refresh-after-a-restore-counts-ids-twice.md). A refresh just after a restore counts added IDs twice.
+- [TD6](8-TD6-an-empty-disk-cannot-end-a-withdrawal.md). A trainer with an empty disk cannot end a withdrawal that only embedders remember.
+- [TE2](8-TE2-local-midnights-overlap.md). Local midnights make sound periods overlap (open).
+- [TE7](8-TE7-two-sound-histories-halted.md). Two sound histories halted (the second is open).
+- [TM2](8-TM2-a-night-that-halts-on-the-banks-file-leaves-no-reading.md). A night that halts on the bank's file leaves no reading of a member's table.
+- [TM3](8-TM3-a-restore-forgets-which-bytes-were-read.md). A restore forgets which bytes were read.
+- [TM6](8-TM6-an-approval-undid-an-erasure.md). An approval undid an erasure that was made while another `id_form` waited.
+- [TN1](8-TN1-a-hung-folder-after-an-entry-stops-scoring.md). A folder that hangs just after an entry stops all scoring.
+- [TN6](8-TN6-a-late-note-takes-back-codes.md). A paused trainer's late note takes back the day's codes.
+- [TO1](8-TO1-a-version-that-the-log-names-is-used-again.md). A version's number is used again, though the surviving log names it.
+- [TO2](8-TO2-moving-log-dir-after-a-crash-leaves-false-gaps.md). Moving `log_dir` after a crash leaves false gaps.
+- [TO6](8-TO6-restarts-note-every-addition-again.md). Restarts and rollbacks use up the notes of additions.
+- [TR1](8-TR1-trainings-refer-honest-bands.md). Trainings refer whole bands of honest customers (open).
+- [TR2](8-TR2-void-run-keeps-rows-of-added-customers.md). `void-run` keeps a broken table's peaks for added customers (open).
+- [TR3](8-TR3-void-run-brings-back-a-cleared-replay.md). `void-run` brings back a replay that was cleared (open).
+- [TR4](8-TR4-a-rollbacks-replays-cannot-be-cleared.md). `clear-alerts` makes the replays that a rollback shows last (open).
+- [TR5](8-TR5-a-rollback-and-a-refresh-undo-a-clearing.md). A rollback and a refresh undo a clearing (open).
+- [TR6](8-TR6-a-restore-of-two-versions-lost-peaks.md). A restore that lost two runs forgot peaks, and makes empty rows peaks (half open).
+- [TR7](8-TR7-an-accepted-withdrawal-makes-a-replay.md). After an accepted withdrawal, the same record is a replay (open).
+- [TR9](8-TR9-a-crowd-turns-referrals-into-approvals.md). A crowd's excuse still turns referrals into approvals (open).
+- [TS2](8-TS2-x7-remains-for-a-member-readmitted-before-the-upgrade.md). X7 remains for a member that was admitted again before the upgrade.
+- [TS4](8-TS4-a-first-backup-passes-a-log-with-a-lost-update.md). A first backup passes a log that has lost an update.
+- [TS5](8-TS5-restoring-the-ledger-throws-away-served-updates.md). Restoring only the ledger throws away the bank's sound entries.
+- [TW2](8-TW2-erasures-hand-the-role-back-to-a-broken-embedder.md). Erasures hand the writer's role back to an embedder that cannot take calls.
+
+## Open before 7.0.0
 
 Some are open only in part. Each entry says what has been tried.
 
@@ -68,6 +122,142 @@ Each entry shows why, and [the limits](../../docs/limits.md) state what happens.
 - [K21](6-K21-an-erasure-lost-with-the-banks-secret.md). An erasure that is lost with the bank's secret does not count.
 - [K27](6-K27-two-torn-copies-leave-a-stream-unclosed.md). A stream stays `unclosed` after two torn copies, although nothing is missing.
 - [K32](6-K32-a-rollback-beside-a-hung-store.md). After a rollback, a member whose store hangs is missing.
+
+## Fixed in 8.0.0
+
+- [X1](8-X1-a-returning-garage-server-destroyed-objects.md). A Garage server that returned after two days destroyed finished objects.
+- [X2](8-X2-a-slow-clock-turned-the-precautions-off.md). A slow clock turned off the precautions for Garage.
+- [X3](8-X3-a-backup-of-an-unmounted-decision-log.md). A backup of an unmounted decision log became the snapshot that was restored.
+- [X4](8-X4-a-backup-with-another-decision-log-url.md). A backup with another `decision_log_url` saved no decisions.
+- [X5](8-X5-a-lost-file-of-the-served-version.md). `backup` and `restore` succeeded without a file of the served version.
+- [X6](8-X6-a-changed-digit-passed-for-a-later-note.md). A changed digit in a version's record passed for a later note.
+- [X7](8-X7-a-former-memberships-updates.md). `restore` sent a readmitted member to a snapshot of its former membership.
+- [X8](8-X8-a-listed-erasure-was-skipped.md). A repair skipped a listed erasure once a journal had put back an earlier row.
+- [X9](8-X9-first-at-was-ignored.md). A repair ignored `--first-at` once a journal had put back part of the loss.
+- [X10](8-X10-an-earlier-restore-placed-the-files.md). A repair filed lost updates under an earlier restore.
+- [X11](8-X11-a-merged-file-put-old-rows-back.md). A merged file put rows from before the backup over newer ones.
+- [X12](8-X12-a-repair-erased-a-customer-who-was-returning.md). A repair erased customers whom the bank was adding again.
+- [X13](8-X13-a-reading-outlived-a-ban.md). A stale export passed under a ban, and discarded updates once that was lifted.
+- [X14](8-X14-a-failed-export-brought-back-a-withdrawn-row.md). A failed export brought back returned customers' withdrawn rows.
+- [X15](8-X15-a-failed-export-after-a-halted-night.md). A failed export after a halted night discarded the day's updates.
+- [X16](8-X16-a-sound-export-with-earlier-bytes-halted.md). A sound export that returned to earlier bytes halted every run.
+- [X17](8-X17-an-old-folder-hid-the-new-export.md). On S3, an old folder hid the new export of the same name.
+- [X18](8-X18-a-gateway-from-an-old-image.md). A gateway from an old image certified with an expelled member.
+- [X19](8-X19-status-named-an-older-version.md). `status` named an older version than a client had seen.
+- [X20](8-X20-a-revision-was-used-again.md). After a restore, one revision had two sets of answers.
+- [X21](8-X21-an-erasure-under-the-former-key.md). An erasure under the bank's former key was ignored, though two members had it.
+- [X22](8-X22-erased-rows-in-every-profile.md). Erased customers' rows were copied into every later profile.
+- [X23](8-X23-a-waiting-candidate-kept-erased-data.md). A candidate that was set aside kept erased customers' data.
+- [X24](8-X24-another-tables-deletion.md). A deletion from another table withdrew the customer's record.
+- [X25](8-X25-order-ignored.md). Airbyte's order was ignored, and older rows were served.
+- [X26](8-X26-order-by-length.md). SQL Server's positions, as pandas saves them, were sorted by their length.
+- [X27](8-X27-bigquerys-old-image.md). BigQuery's old image was taken for a deletion.
+- [X28](8-X28-avros-wrappers.md). Avro's wrapped cells became unknown categories.
+- [X29](8-X29-dms-order.md). DMS's file with two changes of a customer was refused.
+- [X30](8-X30-control-records.md). DMS's control records were taken for rows.
+- [X31](8-X31-a-local-month-served-its-own-loans.md). A month stamped at local midnight served its own loans.
+- [X32](8-X32-periods-that-end-at-their-last-instant.md). Periods that ended at 23:59:59.997, or with a month, lost three loans in ten.
+- [X33](8-X33-summer-time-made-periods-overlap.md). Summer time made sound periods overlap.
+- [X34](8-X34-rows-on-each-customers-own-day.md). Rows dated by each customer's own day reached 4% of the loans.
+- [X35](8-X35-dates-were-points-on-the-calendar.md). A column of dates doubled the served risks.
+- [X36](8-X36-far-dates-matured-every-loan.md). A few dates of 9999-12-31 matured every young loan.
+- [X37](8-X37-quiet-months-were-dropped.md). Quiet months were dropped as typing errors.
+- [X38](8-X38-the-loans-ignored-missing.md). The table of loans ignored `missing`.
+- [X39](8-X39-us-dates-of-loans-were-refused.md). Dates such as 03/09/2024 were refused, though their column showed the order.
+- [X40](8-X40-a-label-lost-its-loan.md). The towers lost a customer whose loan moved or left.
+- [X41](8-X41-todays-table-passed-with-dates.md). Today's table passed for a history once it had dates.
+- [X42](8-X42-months-in-cents-passed-as-nature.md). Three months in cents passed as the column's nature.
+- [X43](8-X43-a-month-in-cents-passed-as-a-season.md). A month in cents passed as a season.
+- [X44](8-X44-a-payment-holiday-halted-training.md). An honest month with empty values halted the first training.
+- [X45](8-X45-changed-rows-were-read-as-the-history.md). A grader read changed rows by its history's description.
+- [X46](8-X46-exposure-pooled-all-months.md). A grader's exposure pooled all months.
+- [X47](8-X47-a-grader-passed-lost-values.md). A grader passed an export that had lost 40% of a column.
+- [X48](8-X48-a-grader-refused-todays-table.md). A grader refused its history's own last snapshot.
+- [X49](8-X49-a-new-grader-halted-the-training.md). With a history, a change of grader halted the training.
+- [X50](8-X50-a-crowd-hid-declined-customers.md). A crowd of identical rows hid the replay of declined customers.
+- [X51](8-X51-a-crowd-hid-a-stricter-product.md). A crowd excused customers whom a product would have declined.
+- [X52](8-X52-thirty-rows-ended-ten-replays.md). A member ended its replays by lifting its threshold.
+- [X53](8-X53-small-steps-rode-on-an-old-alert.md). Small steps rode on an alert that was about to age out.
+- [X54](8-X54-a-clearing-accepted-later-lies.md). `clear-alerts` accepted lies that were told after it.
+- [X55](8-X55-an-approved-clearing-ended-unseen-alerts.md). A clearing that was approved after a night ended alerts that nobody saw.
+- [X56](8-X56-void-run-forgot-an-earlier-table.md). `void-run` forgot an earlier table for updated customers.
+- [X57](8-X57-void-run-skipped-a-missing-run.md). `void-run` forgot a run that was no longer kept.
+- [X58](8-X58-rows-during-void-run-kept-false-replays.md). Rows that came during `void-run` kept false replays.
+- [X59](8-X59-a-restore-forgot-peaks-on-whole-disks.md). A restore of the ledger and the store forgot peaks that a disk had.
+- [X60](8-X60-a-restore-ended-replays.md). A restore of the ledger and the store ended replays.
+- [X61](8-X61-an-upgrade-from-backups-doubted-added-customers.md). An upgrade from backups doubted every added customer.
+- [X62](8-X62-a-rollback-compared-no-old-rows.md). A rollback did not compare old rows with today's peaks.
+- [X63](8-X63-a-rollback-undid-a-clearing.md). A rollback brought back cleared alerts.
+- [X64](8-X64-a-withdrawal-by-update-could-not-be-cleared.md). A withdrawal by update could not be cleared.
+- [X65](8-X65-a-row-that-came-back-was-a-replay.md). A record that was deleted and inserted again was a replay.
+- [X66](8-X66-a-rollback-gave-new-customers-replays.md). A rollback gave yesterday's new customers lasting replays.
+- [X67](8-X67-new-customers-accused-every-member.md). A night with new customers accused every member of withdrawing records.
+- [X68](8-X68-records-served-by-update-counted-as-withdrawn.md). Records that were served by update counted as withdrawn.
+- [X69](8-X69-a-row-that-waited-ended-no-replay.md). A true row that waited for its customer ended no replay.
+- [X70](8-X70-unchanged-rows-raised-anomalies.md). Unchanged rows raised anomalies.
+- [X71](8-X71-races-kept-up-an-overload.md). One stall of a store with many addresses became a lasting flood.
+- [X72](8-X72-each-submission-asked-a-stalled-store.md). After one stall, each submission asked the store by itself.
+- [X73](8-X73-notes-of-additions-were-put-in-turn.md). Notes of added customers were put one after another.
+- [X74](8-X74-a-roster-was-fetched-twice.md). A roster was fetched twice.
+- [X75](8-X75-slow-puts-had-embedders-depose-each-other.md). With slow puts, two embedders deposed each other.
+- [X76](8-X76-a-returning-embedder-took-over-before-it-could-write.md). A returning embedder took over before it could write.
+- [X77](8-X77-a-hung-folder-stopped-the-healthy-peer.md). One embedder's hung folder stopped erasures at its healthy peer.
+- [X78](8-X78-a-large-submission-was-always-deposed.md). A large submission was never taken while embedders could not reach each other.
+- [X79](8-X79-wrong-ids-drew-no-warning-after-a-takeover.md). After a takeover, rows with wrong IDs drew no warning.
+- [X91](8-X91-a-code-misses-its-column.md). A reason code missed its column by capitals.
+- [X95](8-X95-groups-split-by-capitals.md). `review fairness` split a group by its capitals.
+- [X96](8-X96-one-overridden-decline.md). One overridden decline made every decline a repaid loan.
+- [X97](8-X97-one-tokens-vintages.md). `monitor --token` counted every token's loans.
+- [X98](8-X98-the-report-approves-an-unlearned-product.md). The report approved a product that gateways refer.
+- [X99](8-X99-a-rollback-serves-a-banned-column.md). A rollback served a banned column in silence.
+- [X100](8-X100-check-faulted-a-right-404.md). `check` faulted a right 404.
+- [X102](8-X102-new-ids-count-twice.md). After a restore, new IDs counted twice.
+- [X103](8-X103-one-mistaken-token.md). One mistaken token kept every gateway from restarting.
+- [X104](8-X104-a-replaced-field-is-rejected.md). Replacing an application field rejected every call.
+- [X105](8-X105-v2-takes-fewer-fields.md). `/v2` took fewer fields than `/v1`.
+- [X106](8-X106-an-unsendable-id-passed-for-an-outage.md). Python waited out its deadline on an ID that it could not send.
+- [X107](8-X107-a-moved-schedule-runs-twice.md). Moving the schedule started a second run at once.
+- [X108](8-X108-a-stores-certificate.md). `doctor` said nothing of a store's certificate.
+- [TC1](8-TC1-an-id-form-brought-erased-customers-back.md). A new `id_form` at the bank brought erased customers back.
+- [TC2](8-TC2-a-changed-id.md). An event that changed a customer's ID was taken.
+- [TC3](8-TC3-one-odd-word.md). One odd word turned a file's deletions into live rows.
+- [TC4](8-TC4-products-were-paired-by-position.md). `score_frame` gave rows other rows' products.
+- [TC5](8-TC5-a-grader-ignored-dates.md). A grader learned dated loans from today's rows, and dropped a history's dates.
+- [TC6](8-TC6-deleted-at-in-utc.md). Rows whose `deleted_at` ended in `UTC` were served.
+- [TC7](8-TC7-a-rolled-back-description-stopped-updates.md). After a mistaken TOML file was rolled back, every update and erasure was refused.
+- [TC9](8-TC9-prefixed-marks.md). Rows marked `dbt_is_deleted` were served.
+- [TC10](8-TC10-feeds-skipped-the-test-of-range.md). A grader skipped the test of Range for feeds.
+- [TC11](8-TC11-marker-and-limit.md). An empty `_temporary/` marker, and a limit that no page stated.
+- [TC12](8-TC12-deleted-loans.md). Deleted loans were learned from.
+- [TE1](8-TE1-one-mistyped-date-aged-everyone.md). One mistyped date moved every customer's ages.
+- [TE3](8-TE3-a-position-outranked-line-and-time.md). A log's position outranked both the line and the time.
+- [TE4](8-TE4-dates-of-the-first-aged-everyone.md). An export with dates up to the 1st aged everyone by a month.
+- [TE5](8-TE5-future-periods-aged-everyone.md). Periods that begin in the future moved today's month.
+- [TE6](8-TE6-a-named-order-dropped-a-deletion.md). A named order dropped Debezium's deletion.
+- [TM1](8-TM1-a-rollback-to-a-dropped-id-form-scored-erased-customers.md). A rollback to a dropped `id_form` scored erased customers.
+- [TM4](8-TM4-the-banks-unchanged-table-made-up-for-lost-rows.md). The bank's unchanged table made up for lost rows.
+- [TM5](8-TM5-refresh-and-erase-each-asked-for-the-other.md). `refresh` and `erase` each asked for the other.
+- [TN2](8-TN2-a-rollback-accepted-a-missing-column.md). After a rollback, `train` published over updates that it could not read.
+- [TN3](8-TN3-one-burst-locked-a-token-out.md). One burst locked a token out for good.
+- [TN4](8-TN4-an-expired-id-passed-for-a-loss.md). `/v1/served` called a submission lost once its ID had expired.
+- [TN5](8-TN5-check-faulted-a-refusal-for-a-withdrawal.md). `check` faulted a right refusal while the bank's withdrawal waited.
+- [TO3](8-TO3-start-gave-back-a-deleted-consent.md). In a trial, `start` gave back a consent that was deleted.
+- [TO4](8-TO4-doctor-never-looked-at-log-dir.md). `doctor --config` passed a `log_dir` with which the node could not start.
+- [TO5](8-TO5-an-unfinished-month-counted-day-by-day.md). With `matures_months = 0`, an unfinished month counted day by day.
+- [TO7](8-TO7-a-restore-gives-back-a-consent.md). A restore gave back a withdrawn consent.
+- [TO8](8-TO8-nodes-list-one-sites-servers.md). `doctor` passed nodes that list only one site's servers.
+- [TO9](8-TO9-backup-refuses-the-operators-folder.md). `backup` refused the operator's configuration.
+- [TR8](8-TR8-void-run-made-an-empty-row-a-peak.md). `void-run` made an empty row a peak.
+- [TS1](8-TS1-no-backup-of-a-readmitted-member-could-be-restored.md). No backup of a readmitted member could be restored.
+- [TS3](8-TS3-backup-called-a-forgotten-version-lost.md). `backup` called a forgotten version lost.
+- [TW1](8-TW1-a-read-never-left-a-server-that-trickled.md). A read never left a server that trickled.
+- [TW3](8-TW3-an-embedder-deadlocked.md). An embedder deadlocked under large submissions.
+- [E80](8-E80-a-slow-clock-hid-a-retry.md). A retry that a slow clock had numbered below the loss counted as new.
+- [J4 and O1](8-J4-what-a-stated-position-can-still-hide.md). What a stale export can still hide.
+- [J29 and J30](8-J30-a-repeat-in-another-format.md). A returned customer's row was withheld if a repair had it in another format.
+- [O17](8-O17-an-answer-about-erasures-rested-on-a-clock.md). A writer answered about erasures by its own clock.
+- [Y11](8-Y11-a-check-gave-up-on-one-slow-handshake.md). `decisions --check` gave up after one slow handshake with the ledger.
+- [A forwarded submission that was cut short passed for a whole body](8-a-cancelled-forward-passed-for-a-whole-body.md).
 
 ## Fixed in part in 6.0.0, and whole in 7.0.0
 
