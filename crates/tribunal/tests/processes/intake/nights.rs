@@ -109,7 +109,7 @@ async fn an_update_keeps_a_banned_column_for_the_versions_that_read_it() {
     let latest = log.index().history(&safe.key()).pop().unwrap();
     let row = log.rows(&[latest]).await.unwrap().remove(0).rows;
     assert!(row.to_bytes().windows(banned.len()).any(|name| name == banned.as_bytes()));
-    success(consortium.command(&["rollback"]).await);
+    success(consortium.command(&["rollback", "--accept-banned-columns"]).await);
     consortium.update_with("payroll", risky, risky).await;
     let held = consortium.held_from("payroll").await;
     assert_eq!(held[&safe.key()], held[&risky.key()]);
