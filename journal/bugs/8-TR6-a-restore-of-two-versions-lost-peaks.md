@@ -13,3 +13,5 @@ A tester, a model, found it before 8.0.0 was released.
 **Test.** `intake::alert_repairs::everyone_is_doubted_if_the_record_has_lost_more_runs_than_a_disk_gives_back`.
 
 **Open: (b),** wherever seals stand in for a checkpoint. It refers honest customers and hides no lie. Put each member's records in the coordinators' copy of the standing alerts, or beside the bundle, and skip the empty rows as in TR8.
+
+**Test of (b).** `alerts::open_bugs::seals_that_stand_in_for_a_checkpoint_make_no_empty_row_a_peak` is expected to panic. It takes the coordinator's steps by hand, so a fix there must be made in it too.

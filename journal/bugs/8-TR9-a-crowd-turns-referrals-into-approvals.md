@@ -9,3 +9,5 @@ A tester, a model, found it before 8.0.0 was released. The fixes of X50 and X51 
 **What to do.** Scale the fall by the member's weight in each panel, or keep each customer's highest panel score in the checkpoint and excuse only those whom it approved. Either refers more honest customers, so measure it together with TR1.
 
 **A gap in the tests.** The tester also reports that the oracle of `alert_schedules` excuses any `replay` of a customer who was ever risky, even after a clearing, and that the schedules seal no empty rows. So they cannot find TR3, TR5, TR7 or TR8. That is not mended.
+
+**Test.** `alerts::open_bugs::a_crowd_excuses_nobody_whom_the_leap_turns_into_a_certified_approval` is expected to panic.

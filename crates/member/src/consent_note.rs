@@ -177,3 +177,26 @@ async fn a_new_consent_overrules_a_trainer_that_is_gone_but_none_that_runs() {
     }
     assert!(first.has_returned());
 }
+
+#[tokio::test]
+#[should_panic(expected = "open bug TD6")]
+async fn a_trainer_with_an_empty_disk_ends_its_withdrawal_after_a_restore() {
+    let stays_withdrawn = async |keeps_its_disk: bool| {
+        let folder = tempfile::tempdir().unwrap();
+        let open =
+            |name| Store::open(&cluster::store::StoreConfig::folder(&folder.path().join(name))).unwrap();
+        let [store, restored] = ["store", "restored"].map(open);
+        let [trainer, embedder] = std::array::from_fn(|_| ConsentNote::default());
+        trainer.state(&store, "trainer", false).await.unwrap();
+        embedder.read(&store).await.unwrap();
+        assert!(embedder.is_withdrawn());
+        let trainer = if keeps_its_disk { trainer } else { ConsentNote::default() };
+        for _ in 0..3 * ROUNDS_TO_OBJECT {
+            trainer.state(&restored, "trainer", true).await.unwrap();
+            embedder.read(&restored).await.unwrap();
+        }
+        embedder.is_withdrawn()
+    };
+    assert!(!stays_withdrawn(true).await);
+    assert!(!stays_withdrawn(false).await, "open bug TD6: the new consent ends nothing");
+}

@@ -314,4 +314,37 @@ mod tests {
             assert_eq!(book.tally().added.values().sum::<u64>(), 601);
         }
     }
+
+    #[tokio::test]
+    #[should_panic(expected = "open bug TD5")]
+    async fn an_id_that_a_roster_and_a_note_of_additions_both_have_counts_once() {
+        let spent = async |is_put_back: bool| {
+            let folder = tempfile::tempdir().unwrap();
+            let store = Store::open(&StoreConfig::folder(folder.path())).unwrap();
+            let (book, began) = (Book::new(&store, None), now());
+            let keys = Vec::from_iter((0..150).map(|it: u64| CustomerId::from(it).key()));
+            let page = Page::of(keys.iter().map(|it| it.prefix()).collect());
+            let pages = book.store_pages(vec![page]).await.unwrap();
+            let (run, digest) = (charter::RunId(2), Digest::of(b"a roster"));
+            let asked = Asked {
+                run,
+                kind: Kind::Roster,
+                digest,
+                ids: 150,
+                new_ids: 150,
+                verdict: Verdict::Counted,
+                pages,
+            };
+            book.keep(&Note::Asked(asked)).await.unwrap();
+            if is_put_back {
+                let mut notebook = Notebook::of_additions(&store, None, day_folder(began)).await.unwrap();
+                notebook.note(&keys.iter().map(|&it| (it, Vec::new())).collect()).await.unwrap();
+            }
+            book.look().await.unwrap();
+            book.learn().await.unwrap();
+            book.tally().spent(began, &[])
+        };
+        assert_eq!(spent(false).await, 150);
+        assert_eq!(spent(true).await, 150, "open bug TD5: the added IDs count twice");
+    }
 }

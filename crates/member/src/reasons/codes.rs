@@ -207,4 +207,18 @@ mod tests {
         book.check_names(&["plan"], &["lates_1".into()]).unwrap();
         book.check_names(&[], &[]).unwrap();
     }
+
+    #[test]
+    #[should_panic(expected = "open bug TD2")]
+    fn a_mistyped_name_is_refused_although_a_broader_prefix_takes_its_column() {
+        let is_refused = |broader: &str| {
+            let group =
+                |name: &str| Group { code: name.into(), text: String::new(), columns: vec![name.into()] };
+            let book =
+                Codebook { groups: ["days_lates_*", broader].map(group).into(), places: RwLock::default() };
+            book.check_names(&["days_late_m1", "days_employed"], &[]).is_err()
+        };
+        assert!(is_refused("*"));
+        assert!(is_refused("days_*"), "open bug TD2: a name that matches nothing passes");
+    }
 }

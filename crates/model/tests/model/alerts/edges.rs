@@ -4,7 +4,7 @@ use model::alerts::Absent;
 
 use super::*;
 
-fn first_night() -> World<'static> {
+pub(super) fn first_night() -> World<'static> {
     World::published().next().unwrap()
 }
 
@@ -16,7 +16,7 @@ impl World<'_> {
     }
 
     /// Rows that the liar finds safer than an empty one, and that no member finds risky.
-    fn safe_rows(&self, count: usize) -> Vec<usize> {
+    pub(super) fn safe_rows(&self, count: usize) -> Vec<usize> {
         let is_safe = |&row: &usize| {
             self.opinions.iter().all(|it| it[row] < 0.3)
                 && (-1.5..-0.5).contains(&self.opinions[LIAR.index()][row])
@@ -25,7 +25,7 @@ impl World<'_> {
     }
 
     /// Makes the next version on a roster that lacks the last row's customer, and watches the updates to it.
-    fn watch_without_the_last(&self, earlier: &Served, is_rollback: bool) -> Served {
+    pub(super) fn watch_without_the_last(&self, earlier: &Served, is_rollback: bool) -> Served {
         let customers = Vec::from_iter((0..ROWS).map(customer));
         let mut carried = Carried::new(MEMBERS, 0, customers[..ROWS - 1].into(), 0..=u64::MAX);
         carried.take_over(&self.history, &customers, &[self.towers; MEMBERS]);
@@ -48,12 +48,12 @@ impl World<'_> {
         Served { watch, journal: Journal::default(), sealed }
     }
 
-    fn night(&mut self, served: &Served) -> Served {
+    pub(super) fn night(&mut self, served: &Served) -> Served {
         self.take_in(served);
         self.watch()
     }
 
-    fn rolled_back(&self, earlier: &Served) -> Served {
+    pub(super) fn rolled_back(&self, earlier: &Served) -> Served {
         let mut served = self.roll_back(earlier);
         served.receive(LIAR, &[], &[], [true; 2]);
         served
