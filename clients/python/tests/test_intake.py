@@ -107,9 +107,9 @@ def test_unmatched_rows_are_counted_by_another_embedder_if_the_first_cannot_tell
         return 200, json.dumps({"rows": 2, "position": 7, "revision": 17, "unmatched": counts[embedder.url]}).encode()
 
     monkeypatch.setattr(Gateway, "send", send)
-    with Intake([writer, dead, asked], "token") as member:
-        with pytest.warns(IntakeWarning, match="2 of 2 rows matched no customer"):
-            member.update(b"rows", id="feed-1")
+    warned = pytest.warns(IntakeWarning, match="2 of 2 rows matched no customer")
+    with Intake([writer, dead, asked], "token") as member, warned:
+        member.update(b"rows", id="feed-1")
 
 
 def test_by_default_it_outlasts_a_dead_gateways_lease(clock: Clock, monkeypatch: pytest.MonkeyPatch) -> None:
