@@ -27,4 +27,4 @@ One month moves every customer's ages at once, and the guards had to excuse that
 
 The model loses what the column could tell, until its owner exports an age. The column stays in the bins, with every cell null, so that it is not called new. The guards pass over it, or the first training after 7.0.0 would halt on its lost values.
 
-A customer who has nothing but dates then has no record. If many are like that, the first training halts once, on lost customers.
+A customer who has nothing but dates then has no record. If many are like that, the first training halts once, on lost customers. If all are, [every run halts](bugs/8-TL2-a-history-of-only-dates-halts-every-run.md).

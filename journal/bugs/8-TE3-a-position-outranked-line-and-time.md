@@ -9,3 +9,5 @@
 **Cost.** Such a feed needs that line. A failover whose lines are shuffled too can still go by the position, and Maxwell's events with no position go by their time.
 
 **Test.** `feed_order::a_position_that_the_clock_and_the_lines_contradict_is_refused_until_the_clock_is_named`.
+
+**An attempt to break it.** A tester, a model, gave the snapshot a time of 0, and the older row was served for 100 of 100 customers. Zero now counts as no time, so that feed is refused too.

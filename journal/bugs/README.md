@@ -33,6 +33,9 @@ These leads were read from the code, or seen only in passing:
 - An intake's mistaken token shows in its log and in `doctor`, but not in `status`.
 - No test on real processes checks `monitor`'s default rule for nulls beside an overridden decline.
 - In the upgrade tests, one customer gains a lasting `replay` for the retailer, and in 4.0.0's another gains one for the bank. They may be leaps that a crowd once excused. The tests now expect them, and nobody has shown why.
+- Removing a column of dates that the model leaves out halts a `refresh`, and updates must still carry it.
+- A change to MySQL that waited for a lock, and is sent again, is refused. The `order` that the error suggests would then pick the older row.
+- The test of a rollback across layers allows a new `replay` on under 1% of the customers, and does not check that each is a leap.
 - A node that restarts more often than hourly never aborts unfinished uploads.
 - Recovery once took 79 s after a loss of power in a join of the decision log's files.
 - After a backup is killed, the log of updates is not tidied until its hold has run out, and acknowledgements on S3 slow down meanwhile.
@@ -80,6 +83,7 @@ Some are open only in part. Testers, who are models, found those marked X in 7.0
 - [TD6](8-TD6-an-empty-disk-cannot-end-a-withdrawal.md). A trainer with an empty disk cannot end a withdrawal that only embedders remember.
 - [TE2](8-TE2-local-midnights-overlap.md). Local midnights make sound periods overlap (open).
 - [TE7](8-TE7-two-sound-histories-halted.md). Two sound histories halted (the second is open).
+- [TL2](8-TL2-a-history-of-only-dates-halts-every-run.md). A history of nothing but dates halts every run.
 - [TM2](8-TM2-a-night-that-halts-on-the-banks-file-leaves-no-reading.md). A night that halts on the bank's file leaves no reading of a member's table.
 - [TM3](8-TM3-a-restore-forgets-which-bytes-were-read.md). A restore forgets which bytes were read.
 - [TM6](8-TM6-an-approval-undid-an-erasure.md). An approval undid an erasure that was made while another `id_form` waited.

@@ -182,7 +182,8 @@ impl Order<'_> {
         }
         let by_clock = |at| {
             let [ours, theirs] = [row, first].map(|row| self.stamp(at, row));
-            Some((at, ours.compare(&theirs).filter(|_| ours != Stamp::Absent)?))
+            // A snapshot may have zero for its time, as for its place in the log.
+            Some((at, ours.compare(&theirs).filter(|_| ours != Stamp::Absent && !ours.is_zero())?))
         };
         let name = |at: usize| self.columns[at].0.clone();
         match (0..self.columns.len()).filter(|&at| self.columns[at].1 == Clock).find_map(by_clock) {

@@ -193,8 +193,10 @@ fn a_position_that_the_clock_and_the_lines_contradict_is_refused_until_the_clock
         assert_refused(served(&usual, rows.clone()), &["row 2", "row 1", r#"order = "event.source.ts_ms""#]);
         assert_eq!(served(&named, rows).unwrap(), plain(&named, expected), "{kind}");
     }
-    let untimed = first.clone() + &event("r", 2, r#""file":"","pos":0"#);
-    assert_refused(served(&usual, untimed), &["row 2", "row 1", "order = "]);
+    for untimed in [r#""file":"","pos":0"#, r#""file":"","pos":0,"ts_ms":0"#] {
+        let rows = first.clone() + &event("r", 2, untimed);
+        assert_refused(served(&usual, rows), &["row 2", "row 1", "order = "]);
+    }
     // MySQL stamps a statement's start, so one that has waited for a lock has the earlier time.
     let waited = first + &event("u", 2, r#""file":"bin.000412","pos":950,"ts_ms":4"#);
     assert_eq!(served(&usual, waited).unwrap(), plain(&usual, "7,2,\n"));
