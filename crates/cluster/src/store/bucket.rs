@@ -432,7 +432,7 @@ async fn download(
     let mut bytes = Vec::new();
     bytes.try_reserve_exact((found.range.end - found.range.start).try_into()?)?;
     let mut chunks = found.into_stream();
-    progress.step(0);
+    progress.downloads(0);
     while let Some(chunk) = timeout(SILENCE, chunks.try_next()).await?? {
         progress.received(bytes.len(), bytes.len() + chunk.len());
         bytes.extend_from_slice(&chunk);

@@ -75,6 +75,7 @@ struct Step {
     began: Instant,
     allowed: Duration,
     follows_a_slow_one: bool,
+    is_downloading: bool,
 }
 
 /// One server's try at a call. One that is abandoned while it is overdue counts against the server. Otherwise a caller
@@ -226,8 +227,13 @@ impl<S: Server> Calls<S> {
             // A server that answers other calls is at work on a write too.
             let due = |it: &Attempt| it.progress.due_after(it.standing.last_answer().filter(|_| is_write));
             let due = attempts.iter().map(due).fold(earliest, Ord::max);
+            // A download may be slow because the link is full, and each copy then slows the others. So it gets one
+            // repeat, and only if that can go to another server.
+            let downloads = attempts.iter().filter(|it| it.progress.step.lock().is_downloading).count();
             if Instant::now() < due {
                 sleep_until(due).await;
+            } else if downloads >= self.servers.len().min(2) {
+                sleep(latest.progress.delay).await;
             } else if is_write && !latest.standing.is_silent_since(latest.began) {
                 self.look_at(latest.server).await;
             } else if self.budget.spend() {
@@ -261,7 +267,8 @@ impl<S: Server> Calls<S> {
 
 impl Progress {
     fn new(delay: Duration) -> Self {
-        let step = Step { began: Instant::now(), allowed: delay, follows_a_slow_one: false };
+        let step =
+            Step { began: Instant::now(), allowed: delay, follows_a_slow_one: false, is_downloading: false };
         Self { delay, step: Arc::new(step.into()) }
     }
 
@@ -269,13 +276,20 @@ impl Progress {
     pub fn step(&self, bytes: usize) {
         let allowed = self.delay + Duration::from_millis(bytes as u64 / USUAL_BYTES_PER_MS);
         let follows_a_slow_one = self.was_slow();
-        *self.step.lock() = Step { began: Instant::now(), allowed, follows_a_slow_one };
+        *self.step.lock() =
+            Step { began: Instant::now(), allowed, follows_a_slow_one, is_downloading: false };
+    }
+
+    /// The server has answered, and is sending the bytes. So many have come.
+    pub fn downloads(&self, bytes: usize) {
+        self.step(bytes);
+        self.step.lock().is_downloading = true;
     }
 
     /// A download that had `before` bytes now has `after`.
     pub fn received(&self, before: usize, after: usize) {
         if before / LEAST_STEP_BYTES < after / LEAST_STEP_BYTES {
-            self.step(after);
+            self.downloads(after);
         }
     }
 

@@ -203,6 +203,21 @@ async fn a_long_call_that_makes_progress_is_not_repeated() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_download_over_a_full_link_is_repeated_once_at_most_and_never_at_its_own_server() {
+    for (servers, attempts) in [(1, 1), (3, 2)] {
+        let (calls, made) = (store(servers, 1000).0, &Mutex::new(0));
+        let download = calls.ask("a", Kind::Read, |_, progress| async move {
+            *made.lock() += 1;
+            progress.downloads(0);
+            sleep(20 * SECOND).await;
+            Ok(())
+        });
+        download.await.unwrap();
+        assert_eq!(*made.lock(), attempts);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_download_that_trickles_is_repeated_and_one_that_flows_is_not() {
     for (first_chunks, winner) in [(1 << 10, 2), (100 << 10, 1)] {
         let (calls, made) = (store(3, 1000).0, &Mutex::new(0));
