@@ -4,7 +4,7 @@
 //! that reads a plain table may have lost the file too, and halt for that, so the mark holds until a later run is served.
 //! Beside it is every way in which runs have read the table, so that an embedder can tell that its own copy is out of date.
 
-use charter::{CustomerId, CustomerKey, Digest, RunId};
+use charter::{CustomerId, CustomerKey, Digest, RunId, Version};
 use cluster::{
     store::{Store, StoreError},
     tables::shapes::{note_shape, shapes},
@@ -63,17 +63,39 @@ pub async fn has_other_customer_id(store: &Store) -> Result<bool, StoreError> {
     Ok(store.get(OTHER_CUSTOMER_ID).await?.is_some())
 }
 
-/// Whether the table once had this shape, but not in the newest run that was signed, nor since, nor in the `served`
-/// run, which a rollback makes an older one. A run that halted replaces nothing. A shape that no run has used is taken for a
+/// Whether the table once had this shape, but not in the newest run that was signed, nor since, nor in the run of a
+/// later `served` version, which is a rollback. A run that halted replaces nothing. A shape that no run has used is taken for a
 /// new one, since rows may have it before the next run.
-pub async fn is_replaced(store: &Store, shape: Digest, served: Option<RunId>) -> anyhow::Result<bool> {
+pub async fn is_replaced(
+    store: &Store,
+    shape: Digest,
+    served: Option<(Version, RunId)>,
+) -> anyhow::Result<bool> {
     let shapes = shapes(store).await?;
-    if shapes.iter().rfind(|&&(run, _)| Some(run) <= served).is_some_and(|&(_, used)| used == shape) {
-        return Ok(false);
-    }
     let replaced_by = shapes.iter().rposition(|&(_, used)| used == shape).and_then(|at| shapes.get(at + 1));
     let Some(&(run, _)) = replaced_by else { return Ok(false) };
-    Ok(signed::manifests(store).await?.iter().any(|manifest| manifest.contents.run >= run))
+    let mut signed = signed::numbered_manifests(store).await?;
+    signed.retain(|(_, manifest)| manifest.contents.run >= run);
+    let Some(replacement) = signed.iter().map(|&(version, _)| version).max() else { return Ok(false) };
+    Ok(!served.is_some_and(|served| is_served_again(&shapes, shape, served, replacement)))
+}
+
+/// An embedder that has yet to hear of the `replacement` serves the former shape too, but under an earlier version.
+fn is_served_again(
+    shapes: &[(RunId, Digest)],
+    shape: Digest,
+    (version, run): (Version, RunId),
+    replacement: Version,
+) -> bool {
+    version > replacement && shapes.iter().rfind(|it| it.0 <= run).is_some_and(|it| it.1 == shape)
+}
+
+#[test]
+fn only_a_rollback_serves_a_replaced_shape_again() {
+    let [old, new] = [b"old", b"new"].map(|it| Digest::of(it));
+    let shapes = [(RunId(1), old), (RunId(2), new)];
+    let is_served = |version, run| is_served_again(&shapes, old, (Version(version), RunId(run)), Version(2));
+    assert_eq!([is_served(1, 1), is_served(2, 2), is_served(3, 1)], [false, false, true]);
 }
 
 #[tokio::test]

@@ -129,7 +129,7 @@ impl Describer {
         match (is_replaced(None).await.map_err(unavailable)?, self.home.served_version()) {
             (true, Some(served)) => {
                 let run = self.home.versions.get(&served).await.map_err(unavailable)?.contents.run;
-                is_replaced(Some(run)).await.map_err(unavailable)
+                is_replaced(Some((served.version, run))).await.map_err(unavailable)
             }
             (is_replaced, _) => Ok(is_replaced),
         }
