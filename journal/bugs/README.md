@@ -86,6 +86,7 @@ Some are open only in part. Testers, who are models, found those marked X in 7.0
 - [TL2](8-TL2-a-history-of-only-dates-halts-every-run.md). A history of nothing but dates halts every run.
 - [TM2](8-TM2-a-night-that-halts-on-the-banks-file-leaves-no-reading.md). A night that halts on the bank's file leaves no reading of a member's table.
 - [TM3](8-TM3-a-restore-forgets-which-bytes-were-read.md). A restore forgets which bytes were read.
+- [TM4](8-TM4-the-banks-unchanged-table-made-up-for-lost-rows.md). The bank's unchanged table made up for lost rows.
 - [TM6](8-TM6-an-approval-undid-an-erasure.md). An approval undid an erasure that was made while another `id_form` waited.
 - [TN1](8-TN1-a-hung-folder-after-an-entry-stops-scoring.md). A folder that hangs just after an entry stops all scoring.
 - [TN6](8-TN6-a-late-note-takes-back-codes.md). A paused trainer's late note takes back the day's codes.
@@ -239,7 +240,6 @@ Each entry shows why, and [the limits](../../docs/limits.md) state what happens.
 - [TE5](8-TE5-future-periods-aged-everyone.md). Periods that begin in the future moved today's month.
 - [TE6](8-TE6-a-named-order-dropped-a-deletion.md). A named order dropped Debezium's deletion.
 - [TM1](8-TM1-a-rollback-to-a-dropped-id-form-scored-erased-customers.md). A rollback to a dropped `id_form` scored erased customers.
-- [TM4](8-TM4-the-banks-unchanged-table-made-up-for-lost-rows.md). The bank's unchanged table made up for lost rows.
 - [TM5](8-TM5-refresh-and-erase-each-asked-for-the-other.md). `refresh` and `erase` each asked for the other.
 - [TN2](8-TN2-a-rollback-accepted-a-missing-column.md). After a rollback, `train` published over updates that it could not read.
 - [TN3](8-TN3-one-burst-locked-a-token-out.md). One burst locked a token out for good.
