@@ -2,7 +2,9 @@
 
 const PATIENCE_MS = 6000;
 
-export class BadToken extends Error {}
+export class BadToken extends Error {
+  message = "This gateway does not know that token.";
+}
 
 export const token = {
   get: () => sessionStorage.getItem("token"),

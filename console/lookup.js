@@ -25,7 +25,7 @@ const NAMELESS_ALERTS = {
 const REFUSALS = {
   "unknown customer":
     "This ID is not one of the bank's customers, or has been erased. The bank adds one with an update.",
-  "too few members": "A score needs every member but one.",
+  "too few members": "A score needs the bank, and enough of the other members.",
   overload: "The gateway is full. Try again in a moment.",
   "no version": "Nothing has been published yet.",
   "this gateway cannot write its decision log": "No answer is given before two disks have it. The top of this page says more.",
@@ -42,8 +42,11 @@ export function startLookUp(permissions) {
   withdrawAnswer();
   byId("lookup").addEventListener("submit", (event) => {
     event.preventDefault();
-    lookUp(byId("customer").value);
+    if (byId("answer").ariaBusy !== "true") lookUp(byId("customer").value);
   });
+  // Each look-up is logged as a decision, so a double click or a held key counts once.
+  byId("score").addEventListener("click", (event) => event.detail > 1 && event.preventDefault());
+  byId("lookup").addEventListener("keydown", (event) => event.key === "Enter" && event.repeat && event.preventDefault());
   byId("lookup").addEventListener("input", ({ target }) => {
     withdrawAnswer();
     sent.boxes.delete(target);
@@ -101,21 +104,29 @@ export async function lookUp(customer) {
   const filled = [...byId("lookup").querySelectorAll("input:not(#customer)")].filter(({ value }) => value);
   sent = { customer, boxes: new Set(filled) };
   byId("answer").ariaBusy = "true";
-  const drawn = await answerFor(customer).catch((error) => notice("bad", "No answer.", error.message));
+  const failed = (error) => ({ drawn: notice("bad", "No answer.", error.message) });
+  const { drawn, isNobody } = await answerFor(customer).catch(failed);
   if (turn !== lookUps) return;
+  // An ID that names nobody is about to be corrected, and the application stays the same.
+  if (isNobody) sent.boxes.clear();
   byId("answer").ariaBusy = "false";
   show("answer", drawn);
 }
 
 async function answerFor(customer) {
   if (!customer || new TextEncoder().encode(customer).length > MAX_ID_BYTES) {
-    return notice("warn", "That is not a customer ID.", `An ID has from 1 to ${MAX_ID_BYTES} bytes.`);
+    const drawn = notice("warn", "That is not a customer ID.", `An ID has from 1 to ${MAX_ID_BYTES} bytes.`);
+    return { drawn, isNobody: true };
   }
   const [answer, { served }] = await Promise.all([
     api.score(customer, byId("application").value.trim(), { fields: typedFields(), product: byId("product")?.value }, mayExplain),
     // The decision is logged whether or not this fails, so it is shown either way.
     api.overview().catch(() => ({})),
   ]);
+  return { drawn: draw(answer, served), isNobody: answer.reason === "unknown customer" };
+}
+
+function draw(answer, served) {
   const { status, risk, risk_bounds: bounds, offer } = answer;
   return [
     html("div", {}, html("h3", {}, "Customer ", html("code", { id: "answer-customer" }, answer.customer_id)), meaning(answer)),

@@ -11,8 +11,11 @@ import { showTraining } from "./training.js";
 import { showVersions } from "./versions.js";
 
 const REFRESH_MS = 1000;
+/** A sound gateway has an overview ready within a refresh. */
+const OVERDUE_MS = 1500;
 
 const TOKEN_IN_LINK = "A link cannot sign you in, since browsers keep links. Have the token that was in it replaced.";
+const TOKEN_WITHDRAWN = "You were signed out, since this gateway no longer takes your token.";
 
 /** A link may carry `#customer=…`, which should not stay in the address bar. */
 function takeFragment() {
@@ -30,8 +33,9 @@ function askForToken(complaint) {
 }
 
 /** Reloading leaves nothing of the data behind. */
-function signOut() {
+function signOut(complaint = "") {
   api.token.forget();
+  sessionStorage.setItem("complaint", complaint);
   location.reload();
 }
 
@@ -40,9 +44,7 @@ async function signIn() {
   try {
     ({ permissions } = await api.session());
   } catch (error) {
-    return askForToken(
-      error instanceof api.BadToken ? "This gateway does not know that token." : error.message,
-    );
+    return askForToken(error.message);
   }
   if (!byId("console").hidden) return;
   byId("sign-in").reset();
@@ -54,12 +56,15 @@ async function signIn() {
 }
 
 async function keepFresh(permissions) {
-  let heard = new Date();
+  let [heard, shown] = [new Date(), null];
   for (;;) {
     const rest = new Promise((done) => setTimeout(done, REFRESH_MS));
+    const overdue = setTimeout(() => shown && showSummary(shown, { isOverdue: true }), OVERDUE_MS);
     const overview = await api.overview().catch((error) => error);
-    if (overview instanceof api.BadToken) return signOut();
+    clearTimeout(overdue);
+    if (overview instanceof api.BadToken) return signOut(TOKEN_WITHDRAWN);
     const failed = overview instanceof Error;
+    shown = failed ? null : overview;
     byId("console").classList.toggle("stale", failed);
     if (failed) {
       const advice = `What you see is from ${heard.toLocaleTimeString()}. Still trying. Every gateway has a console.`;
@@ -95,13 +100,14 @@ byId("sign-in").addEventListener("submit", (event) => {
   api.token.set(byId("token").value.trim());
   signIn();
 });
-byId("sign-out").addEventListener("click", signOut);
+byId("sign-out").addEventListener("click", () => signOut());
 addEventListener("hashchange", () => location.reload());
 
 const link = takeFragment();
 if (link.has("token")) askForToken(TOKEN_IN_LINK);
 else if (api.token.get()) signIn();
-else askForToken();
+else askForToken(sessionStorage.getItem("complaint"));
+sessionStorage.removeItem("complaint");
 
 function cutoffs({ cutoff, products }) {
   const own = Object.entries(products).map(([name, product]) => `${roundPercent(product.cutoff)} for ${name}`);

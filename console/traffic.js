@@ -11,6 +11,7 @@ const CAUSES = {
   member_missing: "a member is missing",
   log_unavailable: "refused: no decision log",
 };
+const ANSWERED = ["flagged", "alert", "member_missing"];
 const [LEAST_SPAN_MS, MOST_SPAN_MS] = [30_000, 300_000];
 /** Shares are taken over this long, so that they can be read. */
 const RECENT_MS = 10_000;
@@ -28,6 +29,17 @@ function recentShare(count) {
 }
 
 export const markShare = (member, mark) => recentShare((sample) => sample.marks[`${member}/${mark}`]);
+
+export const statusShare = (status) => recentShare((sample) => sample.answers[status]);
+
+/** The share refused for each reason: in the last second or of late, whichever is more, so that a change shows at once. */
+export function refusals() {
+  const causes = new Set(samples.flatMap((sample) => Object.keys(sample.referrals)));
+  const now = (cause) => samples.at(-1).referrals[cause] / rate(samples.at(-1)) || 0;
+  return [...causes]
+    .filter((cause) => !ANSWERED.includes(cause))
+    .map((cause) => ({ cause, share: Math.max(now(cause), recentShare((sample) => sample.referrals[cause]) || 0) }));
+}
 
 export function showTraffic({ at_unix_ms: at, traffic, gateway, served }) {
   samples = [
@@ -106,7 +118,7 @@ function showMix(served) {
   const upTo = (end) => (sample) =>
     sum(statuses.slice(0, end).map((status) => sample.answers[status] ?? 0)) / rate(sample);
   const figure = (status) => {
-    const share = recentShare((sample) => sample.answers[status]);
+    const share = statusShare(status);
     const isSlight = (part) => part > 0 && part < 0.1;
     return fact([key(status), status], percent(share, isSlight(share) || isSlight(1 - share) ? 1 : 0), {
       class: !share && "muted",

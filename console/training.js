@@ -4,6 +4,14 @@ import { badge, code, empty, fact, heading, html, notice, show, svg } from "./do
 import { NOTHING, duration, list, moment, whole } from "./format.js";
 
 const STAGES = { ingest: "Ingest", training: "Train", refit: "Refit", sealing: "Seal", rollout: "Roll out" };
+const OUTCOMES = {
+  served: "published",
+  exported: "labels exported",
+  cancelled: "cancelled",
+  set_aside: "set aside",
+  halted: "halted",
+  rejected: "rejected",
+};
 const TONES = { idle: "quiet", running: "busy", paused: "warn", halted: "bad" };
 
 export function showTraining({ status, history, awaits_approval: isHeld, at_unix_ms: now }) {
@@ -26,6 +34,7 @@ export function showTraining({ status, history, awaits_approval: isHeld, at_unix
       "dl",
       { class: "facts" },
       fact(training.stage ? "Run" : "Last run", [training.run, run && ` · ${jobOf(run)}`]),
+      run?.outcome && fact("Outcome", outcomeOf(run), { id: "outcome" }),
       training.steps > 0 &&
         fact("Steps committed", `${whole(training.committed_step)} of ${whole(training.steps)}`),
       fact(training.stage ? "Running for" : "Took", took ?? NOTHING),
@@ -41,7 +50,6 @@ export function showTraining({ status, history, awaits_approval: isHeld, at_unix
         html("br"),
         training.reason,
       ),
-    lastHalt(training, history),
     training.warning && notice("warn", "Warning:", training.warning),
   );
 }
@@ -76,11 +84,5 @@ function stages({ stage, state, step, committed_step: committed, steps }) {
   return html("ol", { class: "stages" }, Object.values(STAGES).map(item));
 }
 
-function lastHalt(training, history) {
-  // The summary has the reason for a halt that still stands.
-  if (training.state === "halted") return null;
-  const { run, outcome } =
-    history?.runs.find((run) => run.outcome?.halted || run.outcome === "cancelled") ?? {};
-  if (outcome?.halted) return notice("quiet", `Earlier, run ${run} halted:`, outcome.halted.reason);
-  return outcome === "cancelled" && notice("quiet", `Run ${run} was cancelled.`);
-}
+/** The summary has the reason for a halt or a rejection. */
+const outcomeOf = ({ outcome }) => OUTCOMES[typeof outcome === "string" ? outcome : Object.keys(outcome)[0]];

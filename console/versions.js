@@ -39,8 +39,8 @@ export function showVersions({ status, history }, mayReadReports) {
     if (version === null) return rejection ? badge("warn", "rejected") : badge("quiet", "not published");
     if (version === status.version) return badge("good", "served");
     if (version > status.version) return badge("busy", "rolling out");
-    if (undone.includes(version)) return badge("warn", "rolled back");
-    return html("span", { class: "muted" }, kept.includes(version) ? "kept" : "retired");
+    const storage = html("span", { class: "muted" }, kept.includes(version) ? "kept" : "retired");
+    return [undone.includes(version) && [badge("warn", "rolled back"), " "], storage];
   };
   show(
     "versions",

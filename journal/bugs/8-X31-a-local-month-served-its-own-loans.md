@@ -8,4 +8,6 @@
 
 **Test.** `spellings::*` in `data`, and `loans::any_row_may_show_the_order_of_the_loans_dates_and_a_local_midnight_is_its_own_day`.
 
-**Cost.** The program carries `chrono-tz`'s zones. Each history is checked and joined once more after the upgrade. A file that states no zone, as Spark's, still cannot be told from one in UTC.
+**Cost.** The program carries `chrono-tz`'s zones. Each history is checked and joined once more after the upgrade.
+
+**Files with no zone**, as Spark and DuckDB write them, kept the leak, and the manual called that a limit. Nothing in such a file tells Berlin's first midnight of February from a job at 23:00 on 31 January, so it is now refused until `zone` in the TOML file settles it. That happens only if all of a file's starts are in UTC, on a quarter of an hour, and within 14 hours before a midnight, and one is on a month's last day. A sound export of that shape must say `zone = "UTC"`. Test: `dated::local_midnights_that_were_turned_to_utc_are_refused_until_their_zone_is_stated`.

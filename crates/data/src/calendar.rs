@@ -3,6 +3,8 @@
 //! - A snapshot is a month's rows, and holds until the next month that has any. Each customer's latest row in it counts.
 //! - A period that ends within a day of the start of its customer's next lasts until then. Any other ends as most of its
 //!   table's do.
+//! - A period that begins and ends on the first day of a longer one is passed over. A local midnight counts as its day's
+//!   start in UTC, so the evening before can seem to follow it. Such a period holds at no month's start.
 
 use std::ops::RangeInclusive;
 
@@ -110,11 +112,20 @@ impl Span {
         let (mut before, mut held) = (None, None);
         with_ends(spans).filter_map(move |(at, span, end)| {
             // Of two rows with the very same dates, nothing says which is the later.
-            let twin = (before.replace(span) == Some(span)).then(|| at - 1);
+            let twin = before.replace((at, span)).filter(|it| it.1 == span).map(|it| it.0);
             (span.from < end).then_some(())?;
             let other = held.replace((at, end)).filter(|&(_, end)| span.from < end);
             Some([twin.or(other.map(|it| it.0))?, at])
         })
+    }
+
+    /// Whether it lies within the hours by which the start of an `earlier` span may have been moved back to a day's.
+    fn is_eve_of(self, earlier: Self) -> bool {
+        let day = earlier.from.plus(Moment::MICROS_PER_MINUTE).midnight();
+        let is_a_day = earlier.from == day || earlier.from.is_in_last_minute();
+        is_a_day
+            && day < self.from
+            && self.from.max(self.end) < earlier.to.min(day.plus(Moment::LARGEST_OFFSET))
     }
 
     /// This span, with its times counted from a moment.
@@ -129,6 +140,7 @@ fn with_ends(spans: impl IntoIterator<Item = Span>) -> impl Iterator<Item = (usi
     let mut spans = spans.into_iter().enumerate().peekable();
     std::iter::from_fn(move || {
         let (at, span) = spans.next()?;
+        while spans.next_if(|(_, next)| next.is_eve_of(span)).is_some() {}
         let next = spans.peek().map(|(_, next)| next.from);
         Some((
             at,

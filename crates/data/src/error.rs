@@ -361,6 +361,16 @@ pub enum Problem {
          those, or as plain dates"
     )]
     UnknownZone(String),
+    #[error(
+        "column `{0}` has times in UTC, late on a month's last day, that may be local midnights of the next month's first; \
+         add their zone to the table's TOML file, as in `zone = \"Europe/Berlin\"`, or `zone = \"UTC\"` if they are not"
+    )]
+    NoZone(String),
+    #[error(
+        "has only columns of dates, which a dated history leaves out; export the time since each date instead, such as \
+         `months_since_late`"
+    )]
+    OnlyDates,
     #[error("column `{column}`, row {row}: the period ends before it begins; correct it, or remove the row")]
     EndsFirst { column: String, row: u64 },
     #[error(

@@ -23,6 +23,8 @@ pub struct Month(u16);
 impl Moment {
     pub const MICROS_PER_DAY: i64 = 86_400_000_000;
     pub(crate) const MICROS_PER_MINUTE: i64 = 60_000_000;
+    /// How far any zone's clocks are from UTC, at most.
+    pub(crate) const LARGEST_OFFSET: i64 = 14 * 60 * Self::MICROS_PER_MINUTE;
 
     pub(crate) fn of_seconds(seconds: f64) -> Self {
         Self((seconds * 1e6).round() as i64)

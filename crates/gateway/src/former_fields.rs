@@ -1,39 +1,44 @@
 //! The application fields that earlier charters had. A client cannot stop sending one at the very instant of a switch, and a
 //! rollback may want it again, so it is logged and ignored.
 
-use std::{collections::BTreeSet, convert::Infallible, sync::OnceLock};
+use std::convert::Infallible;
 
-use charter::Charter;
+use charter::{Charter, Digest};
 use cluster::{
-    retry,
-    store::{Store, StoreError},
+    retry::{self, Backoff},
+    store::Store,
 };
+use parking_lot::{RwLock, RwLockReadGuard};
 
-use crate::limits::LOAD_RETRY;
+use crate::limits::{FORMER_CHARTER_RETRY, LOAD_RETRY};
 
 #[derive(Default)]
-pub struct FormerFields(OnceLock<Vec<String>>);
+pub struct FormerFields(RwLock<Vec<String>>);
 
 impl FormerFields {
-    /// There are none until the store has been read.
-    pub fn names(&self) -> &[String] {
-        self.0.get().map_or(&[], Vec::as_slice)
+    /// The fields of the earlier charters that have been found so far.
+    pub fn names(&self) -> RwLockReadGuard<'_, Vec<String>> {
+        self.0.read()
     }
 
+    /// Looks until it has found every charter that `latest` amends, since a store that lacks one may be a bare mount point.
     pub async fn load(&self, store: &Store, latest: &Charter) -> Infallible {
-        let read = || async {
-            let mut names = BTreeSet::new();
-            for &earlier in &latest.amends {
-                let filed = bundle::charters::intact(store, earlier).await?;
-                names.extend(
-                    filed.iter().flat_map(|it| Charter::from_toml(&it.text)).flat_map(|it| it.application),
-                );
+        let (mut wanted, mut rest): (Vec<Digest>, Backoff) = (latest.amends.clone(), FORMER_CHARTER_RETRY);
+        while !wanted.is_empty() {
+            for earlier in std::mem::take(&mut wanted) {
+                let read = || bundle::charters::intact(store, earlier);
+                match retry::until_ok_warning("cannot read the earlier charters yet", LOAD_RETRY, read).await
+                {
+                    Some(filed) => self
+                        .0
+                        .write()
+                        .extend(Charter::from_toml(&filed.text).into_iter().flat_map(|it| it.application)),
+                    None => wanted.push(earlier),
+                }
             }
-            Ok::<_, StoreError>(Vec::from_iter(names))
-        };
-        self.0
-            .set(retry::until_ok_warning("cannot read the earlier charters yet", LOAD_RETRY, read).await)
-            .ok();
+            tokio::time::sleep(rest.wait()).await;
+            rest = rest.doubled();
+        }
         std::future::pending().await
     }
 }
@@ -46,7 +51,6 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    #[should_panic(expected = "open bug TD4")]
     async fn former_fields_are_found_once_the_store_is_back() {
         let member = |name: &str| Member {
             name: name.into(),
@@ -59,34 +63,21 @@ mod tests {
         earlier.application = vec!["term".into()];
         latest.amends = vec![earlier.digest()];
         let filed = SignedCharter { text: earlier.to_toml(), signatures: <_>::default() };
-        let found = async |is_bare: bool| {
-            let folder = tempfile::tempdir().unwrap();
-            let store = Store::open(&StoreConfig::folder(folder.path())).unwrap();
-            let fields = FormerFields::default();
-            let has_read = async || {
-                while fields.0.get().is_none() {
-                    tokio::time::sleep(LOAD_RETRY / 50).await;
-                }
-            };
-            let file =
-                async || store.put(&folders::charter(earlier.digest()), wire::json(&filed)).await.unwrap();
-            let story = async {
-                if is_bare {
-                    tokio::time::timeout(60 * LOAD_RETRY, has_read()).await.ok();
-                    file().await;
-                    tokio::time::sleep(3 * LOAD_RETRY).await;
-                }
-                has_read().await;
-            };
-            if !is_bare {
-                file().await;
-            }
-            tokio::select! {
-            never = fields.load(&store, &latest) => match never {},
-            () = story => fields.names().to_vec(),
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(&StoreConfig::folder(folder.path())).unwrap();
+        let fields = FormerFields::default();
+        let story = async {
+            tokio::time::sleep(LOAD_RETRY).await;
+            assert!(fields.names().is_empty());
+            store.put(&folders::charter(earlier.digest()), wire::json(&filed)).await.unwrap();
+            while fields.names().is_empty() {
+                tokio::time::sleep(LOAD_RETRY / 50).await;
             }
         };
-        assert_eq!(found(false).await, ["term"]);
-        assert_eq!(found(true).await, ["term"], "open bug TD4: the earlier charter is never read again");
+        tokio::select! {
+            never = fields.load(&store, &latest) => match never {},
+            found = tokio::time::timeout(200 * LOAD_RETRY, story) => found.expect("the charter is read again"),
+        }
+        assert_eq!(*fields.names(), ["term"]);
     }
 }

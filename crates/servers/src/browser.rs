@@ -107,6 +107,32 @@ impl Browser {
         })
     }
 
+    /// Clicks an element twice with the mouse, and calls `between` after the first click.
+    pub fn double_click(
+        &mut self,
+        selector: &str,
+        between: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        let place =
+            self.evaluate(&format!("document.querySelector({selector:?}).getBoundingClientRect().toJSON()"))?;
+        let [x, y] = ["x", "y"].map(|axis| place[axis].as_f64().unwrap_or_default() + 5.0);
+        let click = |browser: &mut Self, count: u8| {
+            ["mousePressed", "mouseReleased"].into_iter().try_for_each(|kind| {
+                let event = json!({"type": kind, "x": x, "y": y, "button": "left", "clickCount": count});
+                browser.call("Input.dispatchMouseEvent", event).map(drop)
+            })
+        };
+        click(self, 1)?;
+        between(self)?;
+        click(self, 2)
+    }
+
+    /// Makes the window as narrow as a phone's.
+    pub fn narrow(&mut self) -> Result<()> {
+        let screen = json!({"width": 360, "height": 740, "deviceScaleFactor": 1, "mobile": false});
+        self.call("Emulation.setDeviceMetricsOverride", screen).map(drop)
+    }
+
     /// Opens a link to a console that is signed out, and signs in.
     pub fn sign_in(&mut self, link: &str, token: &str) -> Result<()> {
         self.open(link)?;

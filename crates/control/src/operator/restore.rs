@@ -66,6 +66,9 @@ impl Operator {
             let stored = bundle::entries::Shelf(self.store.clone()).newest().await?.revision;
             let earlier = restored.leap.unwrap_or_default();
             restored.leap = Some(leap_past(restored.last_run(), stored.max(earlier.revision)));
+            let logged =
+                decisions::newest_version(&self.store).await.context("cannot read the decision log")?;
+            restored.skip_past(logged.unwrap_or_default());
             self.drop_order_beyond(&restored).await?;
             mirror::drop_abandoned_heads(&self.store, &restored, &copies).await?;
         }

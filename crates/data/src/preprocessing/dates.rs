@@ -4,16 +4,20 @@
 //! need today's month, which no file gives for certain, and a wrong month would move every customer's risk.
 
 use super::{ColumnSample, Preprocessing, Sample};
-use crate::{DataError, Moment, Source};
+use crate::{DataError, Moment, Problem, Source};
 
 impl Preprocessing {
     /// [Fits](Self::fit) the bins that a member's tower learns from. If the table is dated, its dates count as nulls.
     pub fn fit_for_tower(source: &Source, is_label_holder: bool) -> Result<Self, DataError> {
         let names = source.features(is_label_holder);
-        Ok(Self::of_sample_for_tower(source, Sample::draw(source, &names)?, is_label_holder))
+        Self::of_sample_for_tower(source, Sample::draw(source, &names)?, is_label_holder)
     }
 
-    pub(crate) fn of_sample_for_tower(source: &Source, mut sample: Sample, is_label_holder: bool) -> Self {
+    pub(crate) fn of_sample_for_tower(
+        source: &Source,
+        mut sample: Sample,
+        is_label_holder: bool,
+    ) -> Result<Self, DataError> {
         let (names, mut left_out) = (source.features(is_label_holder), Vec::new());
         for (column, &name) in sample.columns.iter_mut().zip(&names) {
             if source.is_dated() && has_several_dates(column) {
@@ -21,9 +25,12 @@ impl Preprocessing {
                 left_out.push(name);
             }
         }
+        if !is_label_holder && !names.is_empty() && left_out == names {
+            return Err(source.error(Problem::OnlyDates));
+        }
         let mut bins = Self::of(sample, &names, is_label_holder).with_null_codes_of(source);
         bins.columns.iter_mut().for_each(|it| it.is_left_out = left_out.contains(&it.name.as_str()));
-        bins
+        Ok(bins)
     }
 
     /// The names of the columns whose dates reach the model.

@@ -6,7 +6,11 @@ use charter::CustomerKey;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use super::{Cells, Description, Source, days::are_months, parts::Part};
+use super::{
+    Cells, Description, Source,
+    days::{AsLocalMidnights, are_months},
+    parts::Part,
+};
 use crate::{DataError, Moment, Problem, known_keys::IdHash};
 
 /// The columns of a table whose rows each held for a while.
@@ -49,6 +53,7 @@ pub(crate) struct Periods {
     all: Vec<Period>,
     /// Whether their ends are written as months, with no day.
     pub end_in_months: bool,
+    pub(super) starts: AsLocalMidnights,
 }
 
 impl Periods {
@@ -128,9 +133,12 @@ impl Source {
             columns.iter_mut().for_each(|cells| *cells = cells.slice(0, 1));
         }
         let end_in_months = columns.get(1).is_some_and(are_months);
+        let mut starts = None;
         let read = |(name, mut cells): (&str, Cells)| {
             self.interpret((part, name), &mut cells, deleted, first_row)?;
-            self.moments(&cells, name, first_row)
+            let moments = self.moments(&cells, name, first_row)?;
+            starts.get_or_insert_with(|| AsLocalMidnights::of(&cells, &moments));
+            Ok::<_, Problem>(moments)
         };
         let columns: Vec<_> = self.date_columns().zip(columns).map(read).collect::<Result<_, _>>()?;
         let name = |column: usize| self.date_columns().nth(column).unwrap_or_default().into();
@@ -149,7 +157,7 @@ impl Source {
             }
         };
         let all = columns.first().into_iter().flatten().enumerate().map(period).collect::<Result<_, _>>()?;
-        Ok(Periods { all, end_in_months })
+        Ok(Periods { all, end_in_months, starts: starts.unwrap_or_default() })
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A time is an instant, and counts in UTC. But databases also write a *day* as a time: its first instant or its last
 //! minute, on the clock of their own zone. Such a stamp is that day, or a month that begins east of Greenwich would pass
-//! for the month before.
+//! for the month before. A stamp that has been turned to UTC has lost its zone, which the description must then state.
 
 use std::{collections::BTreeMap, sync::Arc, thread};
 
@@ -12,6 +12,7 @@ use arrow_schema::{DataType, TimeUnit};
 use chrono::{DateTime, FixedOffset, NaiveDate, Offset, TimeZone};
 use chrono_tz::Tz;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::{
     Cells, Description, Notation, Source, Value, YEARS,
@@ -32,7 +33,7 @@ impl Source {
         first_row: u64,
     ) -> Result<Vec<Option<Moment>>, Problem> {
         let are_ends = self.description.valid.iter().any(|it| it.to == column);
-        let reading = Reading { column, first_row, are_ends };
+        let reading = Reading { column, first_row, are_ends, zone: self.description.zone };
         match (cells.text(), cells.typed()) {
             (Some(text), _) => match reading.of_text(&text, cells.notation()) {
                 Err(Problem::Ambiguous { .. }) if cells.notation().order.is_none() => reading
@@ -88,8 +89,12 @@ impl Source {
 
 /// Whether a column of dates is written in months, such as `2026-01` or `202601`, going by its first value.
 pub(super) fn are_months(cells: &Cells) -> bool {
-    let first = (0..cells.len()).find(|&at| !cells.is_null(at)).map(|at| cells.value(at)).unwrap_or_default();
+    let first = first_value(cells);
     first.parse().is_ok_and(has_only_a_month) || dates::parse_month(&first).is_some()
+}
+
+fn first_value(cells: &Cells) -> String {
+    (0..cells.len()).find(|&at| !cells.is_null(at)).map(|at| cells.value(at)).unwrap_or_default()
 }
 
 /// Some cells of one column.
@@ -97,6 +102,8 @@ struct Reading<'a> {
     column: &'a str,
     first_row: u64,
     are_ends: bool,
+    /// The zone of stamps that have none of their own.
+    zone: Option<Zone>,
 }
 
 impl Reading<'_> {
@@ -109,7 +116,8 @@ impl Reading<'_> {
             let read = |text: &str| { notation }.read(in_whole_micros(text).as_bytes());
             let instant = self.of_value(at, read(cell))?;
             let local = before_offset(cell).and_then(|clock| self.of_value(at, read(clock)).ok()?);
-            Ok(local.filter(|&it| it == it.midnight() || it.is_in_last_minute()).or(instant))
+            let day = local.filter(|&it| it == it.midnight() || it.is_in_last_minute());
+            Ok(day.or_else(|| self.zone?.day_at(instant?)).or(instant))
         };
         in_runs(text.iter().map(Option::unwrap_or_default), read)
     }
@@ -117,8 +125,8 @@ impl Reading<'_> {
     fn of_stamps(&self, stamps: &dyn Array) -> Result<Vec<Option<Moment>>, Problem> {
         let DataType::Timestamp(unit, zone) = stamps.data_type() else { return Err(self.bad(0)) };
         let unknown = || Problem::UnknownZone(self.column.into());
-        let zone = zone.as_deref().filter(|&it| it != "UTC").map(|it| Zone::named(it).ok_or_else(unknown));
-        let zone = zone.transpose()?;
+        let zone = zone.as_deref().filter(|it| !is_utc(it)).map(|it| Zone::named(it).ok_or_else(unknown));
+        let zone = zone.transpose()?.or(self.zone);
         let moment = |ticks: i64| {
             let instant = Moment(match unit {
                 TimeUnit::Second => ticks.saturating_mul(1_000_000),
@@ -166,10 +174,29 @@ impl Reading<'_> {
     }
 }
 
-#[derive(Clone, Copy)]
-enum Zone {
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub(super) enum Zone {
     Fixed(FixedOffset),
     Named(Tz),
+}
+
+impl TryFrom<String> for Zone {
+    type Error = &'static str;
+
+    fn try_from(name: String) -> Result<Self, Self::Error> {
+        Self::named(&name)
+            .ok_or("`zone` must be a name such as \"Europe/Berlin\", or an offset such as \"+01:00\"")
+    }
+}
+
+impl From<Zone> for String {
+    fn from(zone: Zone) -> Self {
+        match zone {
+            Zone::Fixed(offset) => offset.to_string(),
+            Zone::Named(zone) => zone.name().into(),
+        }
+    }
 }
 
 impl Zone {
@@ -197,6 +224,48 @@ impl Zone {
         }
         clock.is_in_last_minute().then_some(clock)
     }
+}
+
+/// What some stamps with no zone of their own would be if they were midnights east of Greenwich. Together, two sets of
+/// stamps are the greater.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum AsLocalMidnights {
+    #[default]
+    SameMonth,
+    /// One would be the first instant of the next month.
+    NextMonth,
+    /// They are no such midnights.
+    Impossible,
+}
+
+impl AsLocalMidnights {
+    pub fn of(cells: &Cells, moments: &[Option<Moment>]) -> Self {
+        let is_in_utc = match cells.typed().map(Array::data_type) {
+            Some(DataType::Timestamp(_, zone)) => zone.as_deref().is_none_or(is_utc),
+            _ => UTC.iter().any(|it| first_value(cells).trim_end().ends_with(it)),
+        };
+        let mut all = if is_in_utc { Self::SameMonth } else { Self::Impossible };
+        for &moment in moments.iter().flatten() {
+            let day = moment.midnight().plus(Moment::MICROS_PER_DAY);
+            let offset = day.0.saturating_sub(moment.0);
+            if all == Self::Impossible
+                || offset > Moment::LARGEST_OFFSET
+                || offset % (15 * Moment::MICROS_PER_MINUTE) != 0
+            {
+                return Self::Impossible;
+            }
+            if all == Self::SameMonth && day.end_of_named_month().is_some() {
+                all = Self::NextMonth;
+            }
+        }
+        all
+    }
+}
+
+const UTC: [&str; 5] = ["UTC", "Z", "+00", "+0000", "+00:00"];
+
+fn is_utc(zone: &str) -> bool {
+    UTC.contains(&zone.trim_start_matches("Etc/"))
 }
 
 /// A time without the offset that ends it, as `+01:00` or `-0500` does, if it has one.

@@ -17,6 +17,7 @@ use super::{
     changes::is_first_mark,
     dated::{Loans, Valid},
     dates::DateOrder,
+    days::Zone,
     declared::{ByColumn, DatePattern, NullCode},
     feed_settings::FeedSettings,
     id_form::IdForm,
@@ -58,6 +59,8 @@ pub struct Description {
     /// In a history of whole snapshots, the column that has each one's date.
     pub(super) as_of: Option<String>,
     pub(super) valid: Option<Valid>,
+    /// The zone whose midnights stand for days, where a history's dates have none of their own.
+    pub(super) zone: Option<Zone>,
     /// Only in the bank's history.
     pub loans: Option<Loans>,
     /// In a table of loans, the column of their IDs. Like the customers', it holds no code and no date.
@@ -272,6 +275,7 @@ impl Description {
         let digest = if more == Default::default() { digest } else { digest.then(Digest::of_json(&more)) };
         let dates = (&self.as_of, &self.valid);
         let digest = if self.is_dated() { digest.then(Digest::of_json(&dates)) } else { digest };
+        let digest = self.zone.map_or(digest, |zone| digest.then(Digest::of_json(&zone)));
         if self.missing.is_none() && self.change_marks.is_empty() {
             return digest;
         }

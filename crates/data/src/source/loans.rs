@@ -16,6 +16,8 @@ use crate::{
 const LAST_LENDING_DAY: u32 = 28;
 /// After more months than this with no loan, lending must go on for three before it is believed.
 const LONGEST_PAUSE: i32 = 12;
+/// Lending that has only just resumed is believed once it has so many loans and days. One day's batch may share a wrong year.
+const FEWEST_RESUMED: [usize; 2] = [10, 3];
 
 /// The loans that have a label and have matured, in a roster's order, and each customer's from the first on.
 pub struct LoanBook {
@@ -121,7 +123,7 @@ impl Description {
     /// The description of a table of loans that has none: as much of the history's as holds for any of the bank's
     /// tables.
     fn lent_to(&self, loans: &Loans) -> Self {
-        let Self { id, id_form, csv, missing, change_marks, label, s3, .. } = self.clone();
+        let Self { id, id_form, csv, missing, change_marks, label, s3, zone, .. } = self.clone();
         let (source, loan_id) = (loans.source.clone(), Some(loans.id.clone()));
         Self {
             source,
@@ -132,6 +134,7 @@ impl Description {
             change_marks,
             label,
             s3,
+            zone,
             loan_id,
             is_lent: true,
             ..Self::default()
@@ -214,7 +217,10 @@ fn last_month(loans: &[Loan]) -> Option<Month> {
     for (start, end) in runs {
         let year = first.max(last.plus(-11))..=last;
         let length = last.since(*year.start()) as usize + 1;
-        let are_many = 2 * length * sum(start..=end, 0) >= sum(year, 0);
+        let (count, usual) = (sum(start..=end, 0), sum(year, 0));
+        let are_many = 2 * length * count >= usual
+            || days_of_lending(loans, start..=end)
+                .is_some_and(|days| 2 * length * count * 30 >= usual * days);
         // A warehouse gives all its undrawn applications one far date, however many they are.
         let is_credible = start.since(last) <= LONGEST_PAUSE
             || end.since(start) >= 2
@@ -224,6 +230,18 @@ fn last_month(loans: &[Loan]) -> Option<Month> {
         }
     }
     Some(last)
+}
+
+/// How many days the loans of some months span, unless they are too few to show a pace.
+fn days_of_lending(loans: &[Loan], months: RangeInclusive<Month>) -> Option<usize> {
+    let within = months.start().start()..months.end().plus(1).start();
+    let mut days =
+        Vec::from_iter(loans.iter().filter(|it| within.contains(&it.began)).map(|it| it.began.midnight()));
+    let count = days.len();
+    days.sort_unstable();
+    days.dedup();
+    let span = (days.last()?.0 - days[0].0) / Moment::MICROS_PER_DAY + 1;
+    (count >= FEWEST_RESUMED[0] && days.len() >= FEWEST_RESUMED[1]).then_some(span as usize)
 }
 
 /// The last month whose loans have matured. They do so together, or members would learn the day of each.

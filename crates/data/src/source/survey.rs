@@ -112,7 +112,7 @@ impl Source {
         let sample = sample.finish();
         let outlines = sample.columns.iter().map(|column| outline(column, sample.rows));
         let outlines: BTreeMap<_, _> = names.iter().copied().zip(outlines).collect();
-        let fitted = Preprocessing::of_sample_for_tower(self, sample, is_label_holder);
+        let fitted = Preprocessing::of_sample_for_tower(self, sample, is_label_holder)?;
 
         let (mut binner, names) =
             (Binner::new(&fitted, Some(self), Extent::WholeTable), Vec::from_iter(fitted.columns()));

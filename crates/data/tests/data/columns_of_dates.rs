@@ -2,7 +2,7 @@
 
 use std::sync::atomic::AtomicBool;
 
-use arrow_array::{Date32Array, types::Date32Type};
+use arrow_array::{Date32Array, Int32Array, types::Date32Type};
 use charter::Row;
 use chrono::{Days, NaiveDate};
 use data::{Doubt, MISSING, Preprocessing, Profile, SortedFile, Table, Tables};
@@ -29,9 +29,11 @@ fn last_late(customer: u64, before: u32) -> NaiveDate {
 }
 
 fn snapshots() -> Export {
-    let row = |(month, id)| format!("{id},{},{}\n", first_of(month) - Days::new(1), last_late(id, month));
+    let row = |(month, id)| {
+        format!("{id},{},{},{}\n", first_of(month) - Days::new(1), last_late(id, month), id % 50)
+    };
     let rows = (1..=END).flat_map(|month| (0..CUSTOMERS).map(move |id| (month, id))).map(row);
-    csv(SNAPSHOTS, &format!("customer_id,month,late\n{}", String::from_iter(rows)))
+    csv(SNAPSHOTS, &format!("customer_id,month,late,pay\n{}", String::from_iter(rows)))
 }
 
 /// In Parquet, whose dictionaries are binned once for all their rows.
@@ -47,19 +49,21 @@ fn typed_snapshots() -> Export {
         column("month", days(|month, _| first_of(month).pred_opt())),
         // No loan learns from the fifth month.
         column("late", days(|month, id| (month != 5 || id % 3 > 0).then(|| last_late(id, month)))),
+        column("pay", Int32Array::from_iter_values(rows.iter().map(|it| it.1 as i32 % 50))),
     ];
     history(SNAPSHOTS, [("all.parquet".into(), parquet_bytes(columns, 20_000))])
 }
 
 fn periods() -> Export {
-    let mut text = String::from("customer_id,from,to,late\n");
+    let mut text = String::from("customer_id,from,to,late,pay\n");
     for id in 0..CUSTOMERS {
         let mut days = Vec::from_iter((0..=END).map(|month| last_late(id, month)));
         days.dedup();
         for (at, from) in days.iter().enumerate() {
             text += &format!(
-                "{id},{from},{},{from}\n",
-                days.get(at + 1).map(ToString::to_string).unwrap_or_default()
+                "{id},{from},{},{from},{}\n",
+                days.get(at + 1).map(ToString::to_string).unwrap_or_default(),
+                id % 50
             );
         }
     }
@@ -87,7 +91,8 @@ fn a_dated_historys_dates_reach_no_loan_and_no_customer_and_are_named() {
     let loans = in_order((0..CUSTOMERS).flat_map(|id| [(id, 3), (id, 11)]));
     for export in [snapshots(), typed_snapshots(), periods()] {
         let (table, bins, (_, of_history)) = join(&export, &loans).unwrap();
-        assert!((0..loans.len() as u32).all(|row| table.cells(Row(row)) == [MISSING]));
+        let late = bins.columns().position(|it| it == "late").unwrap();
+        assert!((0..loans.len() as u32).all(|row| table.cells(Row(row))[late] == MISSING));
         let (cells, _, of_today) = serve(&bins, |id| last_late(id, END));
         assert!(cells.iter().all(|&cell| cell == MISSING));
         for doubts in [of_history, of_today] {
@@ -122,4 +127,14 @@ fn bins_that_were_fitted_to_the_calendar_keep_their_reading_and_new_ones_follow_
     let (_, now, _) = serve(&bins, |id| last_late(id, END));
     let findings = Tables::new(bins, now, None).findings(Some(&Tables::new(former, before, None)), true, &[]);
     assert_eq!(Vec::from_iter(findings.iter().map(|it| it.1.change.to_string())), [""; 0]);
+}
+
+#[test]
+fn a_members_history_of_nothing_but_dates_is_refused_as_that() {
+    let rows = String::from_iter(
+        (0..CUSTOMERS).map(|id| format!("{id},{},{}\n", first_of(END), last_late(id, END))),
+    );
+    let history = csv(SNAPSHOTS, &format!("customer_id,month,late\n{rows}"));
+    let fitted = Preprocessing::fit_for_tower(&history.source().unwrap(), false);
+    assert_refused(fitted.map(drop), &["only columns of dates", "time since"]);
 }

@@ -553,14 +553,64 @@ fn a_snapshot_is_checked_once_unless_it_changes_or_a_new_file_has_its_date() {
     assert_eq!(check().unwrap(), [""; 0]);
 }
 
+/// The values of `a` that customer 1's loans of some months get.
+fn assert_serves(export: &Export, expected: &[(u32, f64)]) {
+    let (table, bins, _) = join(export, &Vec::from_iter(expected.iter().map(|it| (1, it.0)))).unwrap();
+    for (row, &(month, value)) in (0..).zip(expected) {
+        assert_eq!(table.cells(Row(row)), bins.bin_numbers(&[value]), "in month {month}");
+    }
+}
+
 #[test]
-#[should_panic(expected = "open bug: a local midnight changes places with a nearby stamp")]
 fn periods_that_meet_at_a_local_midnight_and_just_before_do_not_overlap() {
-    let stamps =
-        ["02-10T12:00", "02-23T20:12", "02-23T23:55", "02-24T00:00"].map(|it| format!("2025-{it}:00-05:00"));
-    let row =
-        |at: usize| format!("1,{},{},{at}\n", stamps[at], stamps.get(at + 1).map_or("", String::as_str));
-    let export = csv(PERIODS, &format!("customer_id,from,to,a\n{}", String::from_iter((0..4).map(row))));
-    let checked = export.source().unwrap().check_dates(&CheckedDates::default(), &|| Ok(()));
-    assert!(checked.is_ok(), "open bug: a local midnight changes places with a nearby stamp");
+    let periods = |stamps: &[&str], offset: &str| {
+        let stamp = |at: usize| stamps.get(at).map(|it| format!("2025-{it}{offset}")).unwrap_or_default();
+        let rows = (0..stamps.len()).map(|at| format!("1,{},{},{at}\n", stamp(at), stamp(at + 1)));
+        csv(PERIODS, &format!("customer_id,from,to,a\n{}", String::from_iter(rows)))
+    };
+    for day in ["02-24T00:00:00", "02-23T23:59:30"] {
+        let stamps = ["01-10T12:00:00", "02-23T20:12:00", "02-23T23:55:00", day, "04-02T09:00:00"];
+        for offset in ["-05:00", "-11:00", "+09:00"] {
+            assert_serves(&periods(&stamps, offset), &[(2, 0.0), (3, 3.0), (4, 3.0), (5, 4.0)]);
+        }
+    }
+    // In UTC, the evening's rows begin after February does.
+    let at_months_end = ["01-10T12:00:00", "01-31T20:12:00", "01-31T23:55:00", "02-01T00:00:00"];
+    assert_serves(&periods(&at_months_end, "-05:00"), &[(2, 0.0), (3, 3.0)]);
+
+    let overlapping = "customer_id,from,to,a\n1,2025-01-10,,0\n1,2025-01-10T09:00:00,2025-02-11T09:00:00,1\n";
+    assert_refused(join(&csv(PERIODS, overlapping), &[(1, 2)]).map(drop), &["row 2", "row 1"]);
+}
+
+#[test]
+fn local_midnights_that_were_turned_to_utc_are_refused_until_their_zone_is_stated() {
+    // The first instants of February and April in Berlin.
+    let stamps = ["2025-01-31T23:00:00Z", "2025-03-31T22:00:00Z"];
+    let as_text = format!("customer_id,month,a\n1,{},1\n1,{},2\n", stamps[0], stamps[1]);
+    let millis = stamps.map(|it| chrono::DateTime::parse_from_rfc3339(it).unwrap().timestamp_millis());
+    let as_parquet = |zone: Option<&str>| {
+        let months = TimestampMillisecondArray::from(millis.to_vec()).with_timezone_opt(zone);
+        parquet_bytes(
+            vec![ids([1, 1]), column("month", months), column("a", Int32Array::from(vec![1, 2]))],
+            10,
+        )
+    };
+    for (name, file) in
+        [("a.csv", as_text.into()), ("a.parquet", as_parquet(None)), ("a.parquet", as_parquet(Some("UTC")))]
+    {
+        let with = |line: &str| history(&format!("{SNAPSHOTS}\n{line}"), [(name.into(), file.clone())]);
+        assert_refused(join(&with(""), &[(1, 2)]).map(drop), &["`month`", "zone = "]);
+        assert_serves(&with("zone = 'Europe/Berlin'"), &[(2, f64::NAN), (3, 1.0), (4, 1.0), (5, 2.0)]);
+        assert_serves(&with("zone = 'UTC'"), &[(2, 1.0), (4, 2.0)]);
+        assert_refused(with("zone = 'Berlin'").source().map(drop), &["`zone` must be"]);
+    }
+    // A job's own time, a clock with no zone, another zone's evening, and a day that ends no month.
+    for sound in
+        ["01-31T23:00:07Z", "01-31T09:00:00Z", "01-31 23:00:00", "01-31T18:00:00+01:00", "01-30T23:00:00Z"]
+    {
+        assert_serves(
+            &csv(SNAPSHOTS, &format!("customer_id,month,a\n1,2025-{sound},1\n2,2024-06-30,2\n")),
+            &[(2, 1.0)],
+        );
+    }
 }

@@ -165,9 +165,15 @@ fn a_bad_loan_is_refused_by_its_row_however_young_it_is() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: a few days of lending after a pause are refused")]
-fn a_few_days_of_lending_after_an_empty_month_are_taken() {
-    let resumed = String::from_iter((0..30).map(|at| format!("r{at},{at},2025-03-{:02},0,\n", 1 + at % 10)));
-    let (_folder, book) = read("", 6, &format!("{HEADER}{}{resumed}", lending(&[100; 12])));
-    assert!(book.is_ok(), "open bug: a few days of lending after a pause are refused");
+fn a_few_days_of_lending_after_an_empty_month_are_taken_but_no_strays_and_no_single_batch() {
+    let latest = |count: u32, days: u32, step: u32| {
+        let loan = |at| format!("r{at},{at},2025-03-{:02},0,\n", 1 + at % days * step);
+        let table = format!("{HEADER}{}{}", lending(&[100; 12]), String::from_iter((0..count).map(loan)));
+        read("", 6, &table).1.map(|book| book.latest.date().to_string())
+    };
+    assert_eq!(latest(30, 10, 1).unwrap(), "2025-03-10");
+    assert_eq!(latest(10, 3, 1).unwrap(), "2025-03-03");
+    for strays in [latest(12, 12, 2), latest(30, 1, 1), latest(4, 4, 1)] {
+        assert_refused(strays, &["`day`, row 1201", "after a month with none"]);
+    }
 }

@@ -254,11 +254,10 @@ impl Edge {
 
     /// Takes out the calls that ask for what the version's charter does not allow.
     fn reject_misfits(&self, Round { applications, calls, .. }: &mut Round, view: &View) {
-        let (mut at, mut first) = (0, 0);
+        let (mut at, mut first, former_fields) = (0, 0, self.former_fields.names());
         while let Some(&Call { rows, .. }) = calls.get(at) {
             let check = |(nth, details): (usize, &Details)| {
-                let rejection =
-                    details.check(view.charter(), &self.node.charter, self.former_fields.names()).err()?;
+                let rejection = details.check(view.charter(), &self.node.charter, &former_fields).err()?;
                 Some(if rows == 1 { rejection } else { Rejection::InApplication(nth, rejection.into()) })
             };
             // An application with no details fits any charter that has no products.

@@ -46,6 +46,7 @@ mod replays;
 mod serving;
 mod spliced_receipts;
 mod support;
+mod surviving_log;
 mod tables;
 mod training;
 mod true_records;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use charter::CustomerId;
 use client::{Action, Status};
 use data::synth;
+use rustix::process::Signal;
 use serde_json::Value;
 use servers::Browser;
 use tokio_util::task::AbortOnDropHandle;
@@ -72,8 +73,46 @@ async fn stopped_nodes_stay_listed_and_a_total_outage_reads_as_one() -> anyhow::
     both_say(&mut browser, &consortium, "every application is refused: too few members, with bank missing")
         .await?;
     assert_eq!(browser.evaluate("document.querySelector('#summary .degraded')")?, Value::Null);
+    browser.submit("#customer", &consortium.world.customer(0).to_string())?;
+    browser.sees("#answer", "A score needs the bank")?;
     consortium.start("bank-embedder");
+    browser.sees(VERDICT, "Serving version 1.")?;
+    assert_eq!(
+        browser.evaluate("/bank/.test(document.querySelector('#summary .degraded')?.textContent)")?,
+        false
+    );
     both_say(&mut browser, &consortium, "Serving version 1.").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_verdict_is_not_green_beside_refusals_a_warning_or_a_frozen_gateway() -> anyhow::Result<()> {
+    let consortium = Consortium::under(synth::Settings { members: 3, ..small_world() }, &[]).await;
+    consortium.train().await;
+    let mut browser = watch(&consortium)?;
+    let is_not_green_beside =
+        |browser: &mut Browser, words: &str| browser.sees("#summary:not(:has(.good))", words);
+    // So small a world always draws a warning, which the page is then spared.
+    is_not_green_beside(&mut browser, "Run 1 gave a warning")?;
+    browser.evaluate(
+        "Response.prototype.json = async function () {
+            return JSON.parse(await this.text(), (key, value) => (key === 'warning' ? null : value));
+        }, 0",
+    )?;
+    browser.sees("#summary .good", "Serving version 1.")?;
+
+    // The page may have said more by the time that the test looks, so the page notes what it has said.
+    browser.evaluate(
+        "new MutationObserver(() => window.said += document.querySelector('#summary:not(:has(.good))')?.textContent)
+            .observe(document.querySelector('#summary'), { subtree: true, childList: true }), window.said = ''",
+    )?;
+    consortium.signal("gateway-0", Signal::STOP);
+    is_not_green_beside(&mut browser, "The gateway did not answer")?;
+    assert_eq!(browser.evaluate("said.includes('This gateway is slow to answer')")?, true);
+    consortium.signal("gateway-0", Signal::CONT);
+
+    browser.sees("#summary .good", "Serving version 1.")?;
+    let _asking = keep_asking(&consortium, vec![CustomerId::from(u64::MAX); 10]);
+    is_not_green_beside(&mut browser, "Most recent applications were refused: unknown customer.")
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -108,5 +147,6 @@ async fn a_waiting_candidate_and_a_rollback_show_among_the_versions() -> anyhow:
     }
     success(consortium.command(&["rollback"]).await);
     browser.sees("#versions [data-version='3']", "served rollback to 1")?;
-    browser.sees("#versions [data-version='2']", "rolled back")
+    browser.sees("#versions [data-version='2']", "rolled back kept")?;
+    browser.sees("#outcome", "published")
 }

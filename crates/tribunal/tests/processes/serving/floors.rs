@@ -696,7 +696,7 @@ async fn embedders_that_were_down_during_an_erasure_learn_of_it_from_their_membe
 }
 
 async fn the_ledger_forgets_an_embedder(restarts_the_gateway: bool) {
-    let mut scene = Scene::with_short_leases().await;
+    let mut scene = Scene::with_stored_stays().await;
     let customer = scene.world.customer(0);
     // No gateway can tell this from one that is cut off.
     scene.kill("payroll-embedder-0").await;
@@ -732,6 +732,15 @@ async fn a_new_gateway_learns_from_the_banks_store_that_the_ledger_has_forgotten
 }
 
 impl Scene {
+    /// Both stores know of both of payroll's embedders, which they may learn only after the first version is served.
+    async fn with_stored_stays() -> Self {
+        let scene = Self::with_short_leases().await;
+        for owner in ["bank", "payroll"] {
+            scene.until_stored(owner, 2).await;
+        }
+        scene
+    }
+
     /// Kills one of payroll's embedders, and takes it out of both of the bank's records.
     async fn forget_an_embedder_twice(&mut self) {
         let parts = ["ledger", "coordinator", "gateway"];
@@ -759,8 +768,7 @@ impl Scene {
 }
 
 async fn both_records_forget_an_embedder(restarts_its_peer: bool) {
-    let mut scene = Scene::with_short_leases().await;
-    scene.until_stored("payroll", 2).await;
+    let mut scene = Scene::with_stored_stays().await;
     scene.forget_an_embedder_twice().await;
     if restarts_its_peer {
         scene.kill("payroll-embedder-1").await;
@@ -794,7 +802,7 @@ async fn an_embedder_that_starts_learns_of_a_forgotten_peer_from_its_members_sto
 /// The peer is left as if it had been cut off for the whole life of the other.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_new_gateway_allows_for_a_forgotten_embedder_of_which_its_peer_never_heard() {
-    let mut scene = Scene::with_short_leases().await;
+    let mut scene = Scene::with_stored_stays().await;
     let store = scene.cluster.store("payroll");
     scene.kill("payroll-embedder-1").await;
     scene.forget_an_embedder_twice().await;
