@@ -5,8 +5,8 @@ use std::{io::Write, sync::Arc};
 
 use anyhow::{Result, bail};
 use arrow_array::{
-    Array, ArrayRef, BooleanArray, Date32Array, Int8Array, RecordBatch, TimestampMicrosecondArray,
-    UInt8Array, cast::AsArray, new_empty_array,
+    Array, ArrayRef, BooleanArray, Date32Array, Int8Array, RecordBatch, StringArray,
+    TimestampMicrosecondArray, UInt8Array, cast::AsArray, new_empty_array,
 };
 use arrow_cast::{cast, display::array_value_to_string};
 use arrow_ord::{
@@ -15,7 +15,7 @@ use arrow_ord::{
 };
 use arrow_schema::DataType;
 use arrow_select::{concat::concat, filter::filter, take::take};
-use data::{GRADE_COLUMN, ID_COLUMN, Moment, Period, SHARD_ROWS, Source};
+use data::{Calendar, Ending, GRADE_COLUMN, ID_COLUMN, Moment, Month, Period, SHARD_ROWS, Source};
 use parquet::{arrow::ArrowWriter, basic::Compression, file::properties::WriterProperties};
 
 use crate::grader::Grade;
@@ -27,6 +27,8 @@ pub(crate) struct Graded {
     /// The names of a dated table's [columns of dates](Source::date_columns), and each row's period.
     date_columns: Vec<String>,
     periods: Vec<Period>,
+    /// Whether a period's end names its last month, which a time would not show.
+    ends_in_months: bool,
 }
 
 /// The graded file for a feed that had nothing to say.
@@ -35,8 +37,13 @@ pub fn write_no_grades(out: impl Write + Send) -> Result<()> {
 }
 
 impl Graded {
-    pub fn like(table: &Source) -> Self {
-        Self { date_columns: table.date_columns().map(String::from).collect(), ..Self::default() }
+    pub fn like(table: &Source, calendar: Option<Calendar>) -> Self {
+        let ends_in_months = calendar == Some(Calendar::Periods(Ending::LastMonth));
+        Self {
+            date_columns: table.date_columns().map(String::from).collect(),
+            ends_in_months,
+            ..Self::default()
+        }
     }
 
     /// A dated table's deleted rows have no period, and are left out.
@@ -57,8 +64,18 @@ impl Graded {
         match self.date_columns.len() {
             0 => Vec::new(),
             1 => vec![Arc::new(Date32Array::from_iter_values(days))],
+            _ if self.ends_in_months => vec![times(|it| it.from), self.last_months(&times(|it| it.to))],
             _ => vec![times(|it| it.from), times(|it| it.to)],
         }
+    }
+
+    /// The periods' `ends` as text, with each month's first instant as that month.
+    fn last_months(&self, ends: &ArrayRef) -> ArrayRef {
+        let text = |(at, Period { to, .. }): (usize, &Period)| match Month::of(*to) {
+            month if month.start() == *to => Some(month.to_string()),
+            _ => array_value_to_string(ends, at).ok().filter(|_| ends.is_valid(at)),
+        };
+        Arc::new(StringArray::from_iter(self.periods.iter().enumerate().map(text)))
     }
 
     /// Returns the number of rows. It writes nothing if an undated table has two grades for one customer.

@@ -161,10 +161,21 @@ impl Grader {
     /// Writes `customer_id` and `grade` for each of the table's rows, as Parquet, sorted by ID. A dated table also
     /// keeps its columns of dates, under their names.
     pub fn apply(&self, table: &Source, out: impl Write + Send) -> Result<Applied> {
-        let (bins, mut census, mut graded) = (&self.preprocessing, Census::default(), Graded::like(table));
-        if table.is_dated() {
-            // The trainer would name the rows of the graded file, which are in another order.
-            table.check_dates(&CheckedDates::default(), &|| Ok(()))?;
+        // The trainer would name the rows of the graded file, which are in another order.
+        let checked = table.is_dated().then(|| table.check_dates(&CheckedDates::default(), &|| Ok(())));
+        let calendar = checked.transpose()?.map(|it| it.calendar());
+        let (bins, mut census, mut graded) =
+            (&self.preprocessing, Census::default(), Graded::like(table, calendar));
+        if !self.accepts_change
+            && table
+                .customers_if_stamps_delete()?
+                .is_some_and(|count| 2 * count as u64 >= self.census.records().max(MIN_CHECKED_ROWS))
+        {
+            bail!(
+                "some customers have a live row and a later deleted one, and the file is large enough to be the whole \
+                 table, in which the live row would count; leave its deleted rows out or, if these are only changed \
+                 rows, add `--accept-data-change`"
+            );
         }
         let doubts = table.for_each_binned(bins, |binned| {
             census.add(&binned.cells, bins);
@@ -193,9 +204,8 @@ impl Grader {
     /// Finds that a customer's row in this table would get another grade if it came alone, with no description. That is
     /// no matter for a history, which gets no changed rows.
     fn mismatch(&self, table: &Source) -> Option<String> {
-        let is_history = table.is_dated()
-            || self.fitted_shape.as_ref().is_some_and(|it| it.lines_unlike(table).is_empty());
-        let lines = self.shape.lines_unlike(table);
+        let is_history = table.is_dated() || self.fitted_shape.as_ref().is_some_and(|it| it.may_be_of(table));
+        let lines = self.shape.lines_unlike(table, self.fitted_shape.as_ref().unwrap_or(&self.shape));
         (!is_history && !lines.is_empty()).then(|| {
             format!(
                 "this table's description differs from the grader's in `{}`, so the grader would read changed rows \

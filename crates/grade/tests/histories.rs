@@ -307,3 +307,64 @@ fn a_feed_meets_the_test_of_range() {
         assert_eq!(apply(feed).unwrap().rows, CUSTOMERS);
     }
 }
+
+#[test]
+fn a_code_that_has_left_todays_description_is_noticed() {
+    let member = Member::new();
+    let grader = member.fit(member.history(&score_or(""), Form::Monthly), None).0;
+    let told = grader.reading_as(&member.today(&score_or("100"), "missing = { x = [100] }")).unwrap();
+    let grader = Grader::from_json(&told.to_json().unwrap()).unwrap();
+    member.grades(&grader, &member.today(&score_or("100"), "missing = { x = [100] }")).unwrap();
+    let refusal = member.grades(&grader, &member.today(&score_or(""), "")).unwrap_err();
+    assert!(refusal.contains("`missing`"), "{refusal}");
+}
+
+#[test]
+fn graded_periods_that_end_in_months_still_do() {
+    let member = Member::new();
+    let grader = member.fit(member.history(&steady, Form::Periods), None).0;
+    let rows =
+        [",2025-01,2025-03", ",2025-06,2025-08", ",2025-11,"].map(|dates| member.rows(&steady, 1, dates));
+    member.write("spells.csv", format!("customer_id,sign,x,since,until\n{}", rows.concat()));
+    let valid = "valid = { from = 'since', to = 'until' }";
+    let raw = member.write("spells.toml", format!("source = 'spells.csv'\n{valid}"));
+    grader.apply(&raw, fs::File::create(member.folder.path().join("graded.parquet")).unwrap()).unwrap();
+    let graded = member.write("graded.toml", format!("source = 'graded.parquet'\n{valid}"));
+    for table in [raw, graded] {
+        let calendar = table.check_dates(&<_>::default(), &|| Ok(())).unwrap().calendar();
+        assert_eq!(calendar, data::Calendar::Periods(data::Ending::LastMonth));
+    }
+}
+
+#[test]
+fn a_whole_tables_old_deleted_row_never_withdraws_the_live_one() {
+    let member = Member::new();
+    let grader = member.fit(member.today(&steady, ""), None).0;
+    let live = member.rows(&steady, MONTHS, ",false,2026-11-02 03:00:00");
+    let file = |live: &str| {
+        let header = "customer_id,sign,x,_fivetran_deleted,_fivetran_synced";
+        member.write("loaded.csv", format!("{header}\n0,1,100,true,2026-11-03 03:00:00\n{live}"))
+    };
+    let refusal = member.grades(&grader, &file(&live)).unwrap_err();
+    assert!(refusal.contains("a live row and a later deleted one"), "{refusal}");
+    let changes = String::from_iter(live.split_inclusive('\n').take(300));
+    assert_eq!(member.grades(&grader, &file(&changes)).unwrap()[0], "");
+    assert_eq!(member.grades(&grader.accepting_change(), &file(&live)).unwrap()[0], "");
+}
+
+#[test]
+fn another_tables_events_are_refused_in_a_folder_too() {
+    let member = Member::new();
+    let grader = member.fit(member.today(&steady, "feed = { table = 'staff' }"), None).0;
+    let folder = member.folder.path().join("changes");
+    let apply = |table: &str| {
+        fs::create_dir_all(&folder).unwrap();
+        for (id, table) in [(0, "staff"), (1, table)] {
+            let rows = format!("customer_id,sign,x,__deleted,__table\n{id},1,100,true,{table}\n");
+            fs::write(folder.join(format!("part-{id}.csv")), rows).unwrap();
+        }
+        member.grades(&grader, &grader.shape().open(&folder).unwrap().unwrap())
+    };
+    assert_eq!(apply("staff").unwrap(), ["", ""]);
+    assert!(apply("bonuses").unwrap_err().contains("row 2"));
+}

@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 use super::{
     Cells, Description, Source,
     days::{AsLocalMidnights, are_months},
+    declared::DatePattern,
     parts::Part,
 };
 use crate::{DataError, Moment, Problem, known_keys::IdHash};
@@ -132,7 +133,9 @@ impl Source {
         if deleted.is_none() && columns.iter().all(are_all_alike) {
             columns.iter_mut().for_each(|cells| *cells = cells.slice(0, 1));
         }
-        let end_in_months = columns.get(1).is_some_and(are_months);
+        let pattern = self.date_columns().nth(1).and_then(|to| self.description.date_patterns()?.of(to));
+        let end_in_months =
+            pattern.is_some_and(DatePattern::is_of_months) || columns.get(1).is_some_and(are_months);
         let mut starts = None;
         let read = |(name, mut cells): (&str, Cells)| {
             self.interpret((part, name), &mut cells, deleted, first_row)?;

@@ -76,6 +76,13 @@ impl DatePattern {
         time.and_utc().format(&self.0).write_to(&mut text).ok().map(|()| text)
     }
 
+    /// Whether it has no day.
+    pub fn is_of_months(&self) -> bool {
+        self.example()
+            .and_then(|it| self.read(&self.items(), &it))
+            .is_some_and(|it| it.starts_with("2026-11-01"))
+    }
+
     /// The length of every date, if they are written as digits alone.
     fn digits(&self) -> Option<usize> {
         self.example().filter(|it| it.bytes().all(|byte| byte.is_ascii_digit())).map(|it| it.len())

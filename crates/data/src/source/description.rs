@@ -291,7 +291,7 @@ impl Description {
         self.missing.as_ref().and_then(|it| it.of(column)).map_or(&[], Vec::as_slice)
     }
 
-    fn date_patterns(&self) -> Option<&ByColumn<DatePattern>> {
+    pub(super) fn date_patterns(&self) -> Option<&ByColumn<DatePattern>> {
         if let Some(Dates::Patterns(patterns)) = &self.csv.dates { Some(patterns) } else { None }
     }
 

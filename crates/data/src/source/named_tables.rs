@@ -73,7 +73,10 @@ impl Source {
     pub(crate) fn refuse_rows_of_other_tables(&self) -> Result<(), DataError> {
         let all = Vec::from_iter(self.columns.values().chain(&self.ignored).map(String::as_str));
         let names = Vec::from_iter(naming_columns(all.iter().copied()).into_iter().map(|at| all[at]));
-        if names.is_empty() || self.feed().is_some() || !self.may_be_submission() {
+        // A whole table may be made of shards, and nothing in it withdraws a record.
+        let is_plain_table =
+            !self.may_be_submission() && self.marks.is_empty() && self.description.feed.table.is_empty();
+        if names.is_empty() || self.feed().is_some() || is_plain_table {
             return Ok(());
         }
         let (mut tables, mut outcome) = (Tables::of(&self.description), Ok(()));

@@ -4,7 +4,7 @@
 
 use std::{
     cmp::Ordering,
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
 };
 
 use charter::{CustomerKey, column_key};
@@ -29,7 +29,7 @@ enum Role {
     Clock,
     /// A time or a number that the description names. It outranks the tool's own columns.
     Stated,
-    /// It has no order itself. The next column counts only between rows that agree in this one.
+    /// It has no order itself. A number that follows it counts only between rows that agree in this one.
     Transaction,
 }
 
@@ -63,7 +63,8 @@ const ENVELOPES: Columns = &[
 /// These plain names count only beside GoldenGate's `op_type`.
 const GOLDENGATE: Columns = &[("pos", Position), ("op_ts", Clock), ("current_ts", Clock)];
 /// Each tool's columns. Only the first tool that a file shows counts, since a warehouse's feed may be of a table that
-/// a loader fills, and the loader's stamps are then mere cells.
+/// a loader fills, and the loader's stamps are then mere cells. But if the warehouse has only inserted a customer's rows,
+/// its table is the second tool's log, whose order then counts too.
 const TOOLS: &[Columns] = &[
     ENVELOPES,
     &[("_commit_version", Number), ("_change_ordinal", Number), ("_commit_timestamp", Clock)],
@@ -123,6 +124,9 @@ const OF_NET_CHANGES: [&str; 10] = [
     "__hevo__ingested_at",
     "_snowflake_updated_at",
 ];
+
+/// The columns in which a warehouse's own feed says what kind of change a row is.
+const WAREHOUSES_KINDS: [&str; 2] = ["_change_type", "metadata$action"];
 
 /// The paths of the fields that give an envelope's order, each after [`EVENT`].
 pub(super) fn fields_of_envelopes() -> impl Iterator<Item = &'static str> {
@@ -198,13 +202,14 @@ impl Order<'_> {
 
     /// Compares `row` with `first`, which is an earlier line.
     fn compare(&self, row: u64, first: u64) -> Result<Standing, Problem> {
-        let (mut doubted, mut columns) = (None, self.columns.iter().enumerate());
+        let (mut doubted, mut columns) = (None, self.columns.iter().enumerate().peekable());
         let mut unless_decided = Ordering::Equal;
         while let Some((column, &(_, role))) = columns.next() {
             let [ours, theirs] = [row, first].map(|row| self.stamp(column, row));
             match (&ours, &theirs) {
                 _ if role == Transaction => {
-                    _ = (ours != theirs || ours == Stamp::Absent).then(|| columns.next())
+                    columns
+                        .next_if(|(_, next)| next.1 == Number && (ours != theirs || ours == Stamp::Absent));
                 }
                 (Stamp::Absent, Stamp::Absent) => {}
                 // A first load has no place in the log, and comes before the changes.
@@ -240,8 +245,12 @@ impl Source {
         }
     }
 
-    /// The columns that the description names, and then the tool's own.
     fn columns_of_order(&self) -> Vec<(String, Role)> {
+        self.columns_of_tools(1)
+    }
+
+    /// The columns that the description names, and then those of the first few tools that the file shows.
+    fn columns_of_tools(&self, count: usize) -> Vec<(String, Role)> {
         let names = self.names_with_envelopes();
         let find =
             |is_it: &dyn Fn(&str) -> bool| names.iter().find(|name| is_it(name)).map(|&it| it.to_owned());
@@ -258,12 +267,12 @@ impl Source {
             find(&|name| is_named(name, ours)).or_else(|| find(&is_flattened)).map(|name| (name, role))
         };
         let is_goldengate = find(&|name| is_named(name, GOLDENGATES_KIND)).is_some();
-        // Snowflake's streams have no order, whatever stamps their table has.
-        let tools =
-            TOOLS.iter().filter(|&&tool| !self.is_snowflakes() && (is_goldengate || tool != GOLDENGATE));
-        let own =
-            tools.map(|tool| Vec::from_iter(tool.iter().filter_map(tools_own))).find(|it| !it.is_empty());
-        stated.map(|name| (name, Stated)).chain(own.unwrap_or_default()).collect()
+        let tools = TOOLS.iter().filter(|&&tool| is_goldengate || tool != GOLDENGATE);
+        let shown =
+            tools.map(|tool| Vec::from_iter(tool.iter().filter_map(tools_own))).filter(|it| !it.is_empty());
+        // Snowflake's streams are a tool with no order.
+        let own = shown.take(count - usize::from(self.is_snowflakes())).flatten();
+        stated.map(|name| (name, Stated)).chain(own).collect()
     }
 
     fn is_snowflakes(&self) -> bool {
@@ -282,10 +291,12 @@ impl Source {
             || self.may_be_submission() && !self.columns_of_order().is_empty()
     }
 
-    fn order<'a>(&self, kinds: &'a [Change]) -> Result<Order<'a>, DataError> {
-        let columns = self.columns_of_order();
+    /// The order by the first few `tools`. The last of them says whether the changes are net.
+    fn order<'a>(&self, tools: usize, kinds: &'a [Change]) -> Result<Order<'a>, DataError> {
+        let columns = self.columns_of_tools(tools);
         let is_of_net_changes = |name: &str| OF_NET_CHANGES.iter().any(|ours| is_named(name, ours));
-        let is_net = self.is_snowflakes() || columns.iter().any(|it| is_of_net_changes(&it.0));
+        let of_last = &columns[if tools == 1 { 0 } else { self.columns_of_tools(tools - 1).len() }..];
+        let is_net = tools == 1 && self.is_snowflakes() || of_last.iter().any(|it| is_of_net_changes(&it.0));
         let marks = self.marks.iter().filter(|it| it.1 == Mark::Kind).map(|it| it.0.as_str());
         let (names, mut batches) =
             (Vec::from_iter(columns.iter().map(|it| it.0.as_str()).chain(marks)), Vec::new());
@@ -296,6 +307,45 @@ impl Source {
             self.scan_unmarked(&names, |batch| batches.push((batch.first_row, batch.columns)))?;
         }
         Ok(Order { columns, is_net, kinds, batches })
+    }
+
+    /// If this is a warehouse's feed of another tool's table, whether the warehouse has inserted each row.
+    fn insertions(&self) -> Result<Option<Vec<bool>>, DataError> {
+        let kind = self.change_marks().find(|name| WAREHOUSES_KINDS.iter().any(|it| is_named(name, it)));
+        let Some(kind) = kind.filter(|_| self.columns_of_tools(2).len() > self.columns_of_tools(1).len())
+        else {
+            return Ok(None);
+        };
+        let mut all = Vec::new();
+        self.scan_unmarked(&[kind], |batch| {
+            let cells = &batch.columns[0];
+            all.extend((0..cells.len()).map(|at| cells.value(at).trim().eq_ignore_ascii_case("insert")));
+        })?;
+        Ok(Some(all))
+    }
+
+    /// How many customers it has, if a loader's stamps alone let a deleted row beat a live one. In a whole table that
+    /// is an old row beside its customer's present one, which counts there.
+    pub fn customers_if_stamps_delete(&self) -> Result<Option<usize>, DataError> {
+        let has_only_stamps = self.feed().is_none() && !self.has_kinds_of_change() && !self.is_dated();
+        if !has_only_stamps
+            || self.marks.iter().all(|it| it.1 != Mark::Deleted)
+            || !self.may_repeat_customers()
+        {
+            return Ok(None);
+        }
+        let (latest, mut live, mut deleted) = (self.latest_rows()?.0, HashSet::new(), Vec::new());
+        self.scan(&[], |batch| {
+            for (at, &customer) in batch.ids.keys.iter().enumerate() {
+                match batch.change(at) {
+                    Change::Live => _ = live.insert(customer),
+                    _ => deleted
+                        .extend((latest.get(&customer) == Some(&batch.row_number(at))).then_some(customer)),
+                }
+            }
+            Ok(())
+        })?;
+        Ok(deleted.iter().any(|it| live.contains(it)).then_some(latest.len()))
     }
 
     /// For an update, the number of each customer's row that counts, and how many rows there are in all.
@@ -316,9 +366,13 @@ impl Source {
             Ok(())
         })?;
         if !repeated.is_empty() {
-            let order = self.order(&kinds)?;
+            let (outer, inserted) = (self.order(1, &kinds)?, self.insertions()?);
+            let inner = inserted.as_ref().map(|_| self.order(2, &kinds)).transpose()?;
             for (customer, rows) in repeated.into_values() {
-                let row = self.latest_of(&rows, &order).map_err(|problem| self.error(problem))?;
+                let are_inserted =
+                    inserted.as_ref().is_some_and(|all| rows.iter().all(|&row| all[row as usize - 1]));
+                let order = inner.as_ref().filter(|_| are_inserted).unwrap_or(&outer);
+                let row = self.latest_of(&rows, order).map_err(|problem| self.error(problem))?;
                 latest.insert(customer, row);
             }
         }

@@ -35,6 +35,8 @@ pub struct Shape {
     change_marks: BTreeMap<String, bool>,
     #[serde(default, skip_serializing_if = "FeedSettings::is_empty")]
     feed: FeedSettings,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    was_dated: bool,
 }
 
 impl Source {
@@ -50,7 +52,7 @@ impl Source {
             csv.delimiter = Some(layout.delimiter.into());
         }
         let Description { id, id_form, ignore, missing, change_marks, feed, .. } = table;
-        Shape { id, id_form, ignore, csv, missing, change_marks, feed }
+        Shape { id, id_form, ignore, csv, missing, change_marks, feed, was_dated: self.is_dated() }
     }
 
     pub(super) fn may_be_submission(&self) -> bool {
@@ -96,19 +98,29 @@ impl Shape {
         source.map(Some)
     }
 
+    /// Whether the table that had this shape may be this one.
+    pub fn may_be_of(&self, table: &Source) -> bool {
+        self.was_dated == table.is_dated() && self.lines_unlike(table, self).is_empty()
+    }
+
     /// The lines by which a table's own description gives some rows another meaning than this shape does. There are none
     /// if the table was opened by a shape. What can only get rows refused, as another delimiter, does not count.
-    pub fn lines_unlike(&self, table: &Source) -> Vec<&'static str> {
+    /// The bins know the codes of the table that they were `fitted` to, whatever describes another.
+    pub fn lines_unlike(&self, table: &Source, fitted: &Self) -> Vec<&'static str> {
         let (ours, theirs) = (&self.description(Path::new("")), &table.description);
         let names = || table.columns.values().chain(&table.ignored);
-        // The bins know the codes of their own table, whatever describes another.
-        let has_more_codes =
-            |name: &String| theirs.null_codes(name).iter().any(|it| !ours.null_codes(name).contains(it));
+        let fitted = fitted.description(Path::new(""));
+        let has_other_codes = |name: &String| {
+            let lacks =
+                |one: &Description, code| ![one, &fitted].iter().any(|it| it.null_codes(name).contains(code));
+            theirs.null_codes(name).iter().any(|it| lacks(ours, it))
+                || ours.null_codes(name).iter().any(|it| lacks(theirs, it))
+        };
         let has_comma = |it: &Description| it.csv.decimal == Some(DecimalMark::Comma);
         let lines = [
             ("id", ours.id() != theirs.id() && names().any(|name| name == ours.id())),
             ("id_form", ours.id_form != theirs.id_form),
-            ("missing", table.columns.values().filter(|it| *it != theirs.id()).any(has_more_codes)),
+            ("missing", table.columns.values().filter(|it| *it != theirs.id()).any(has_other_codes)),
             ("change_marks", ours.change_marks != theirs.change_marks),
             ("feed", !theirs.feed.is_empty() && ours.feed != theirs.feed),
             ("csv.decimal", has_comma(ours) != has_comma(theirs)),
@@ -119,7 +131,7 @@ impl Shape {
     }
 
     fn description(&self, source: &Path) -> Description {
-        let Self { id, id_form, ignore, csv, missing, change_marks, feed } = self.clone();
+        let Self { id, id_form, ignore, csv, missing, change_marks, feed, .. } = self.clone();
         Description {
             source: source.into(),
             id,

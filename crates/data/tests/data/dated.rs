@@ -614,3 +614,19 @@ fn local_midnights_that_were_turned_to_utc_are_refused_until_their_zone_is_state
         );
     }
 }
+
+#[test]
+fn a_period_whose_pattern_has_no_day_lasts_through_its_last_month() {
+    let lines = format!("{PERIODS}\ncsv.dates = {{ from = '%b-%y', to = '%b-%y' }}");
+    let export = csv(&lines, "customer_id,from,to,a\n1,Jan-25,Mar-25,1\n1,Jul-25,,2\n");
+    assert_serves(&export, &[(2, 1.0), (4, 1.0), (5, f64::NAN), (8, 2.0)]);
+}
+
+#[test]
+#[should_panic(expected = "open bug UK6")]
+fn a_deletion_in_a_months_later_snapshot_outranks_that_months_earlier_row() {
+    let rows = "1,2025-01-14,5,false\n2,2025-01-14,6,false\n1,2025-01-28,5,true\n2,2025-01-28,7,false\n";
+    let (table, ..) =
+        join(&csv(SNAPSHOTS, &format!("customer_id,month,a,__deleted\n{rows}")), &[(1, 2)]).unwrap();
+    assert_eq!(table.cells(Row(0)), [MISSING], "open bug UK6: the loan gets the row that was deleted");
+}

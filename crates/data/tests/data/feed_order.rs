@@ -66,7 +66,17 @@ fn every_envelopes_order_is_obeyed_for_rows_and_deletions() {
         (maxwell, r#""ts":5,"xid":9,"xoffset":3"#, r#""ts":6,"xid":8,"xoffset":0"#),
         (maxwell, r#""ts":5,"xid":9,"xoffset":3"#, r#""ts":5,"xid":9,"commit":true"#),
         (maxwell, r#""ts":5,"position":"master.06:900""#, r#""ts":5,"position":"master.06:1000""#),
+        (
+            maxwell,
+            r#""ts":5,"xid":9,"position":"master.06:900""#,
+            r#""ts":5,"xid":8,"position":"master.06:1000""#,
+        ),
         (dms, r#""timestamp":"2026-11-03T10:00:00.25Z""#, r#""timestamp":"2026-11-03T10:00:00.5Z""#),
+        (
+            dms,
+            r#""transaction-id":9,"timestamp":"2026-11-03T10:00:00Z""#,
+            r#""transaction-id":8,"timestamp":"2026-11-03T10:00:01Z""#,
+        ),
     ] {
         let line = |kind, (id, x), stamp| {
             let row = format!(r#"{{"customer_id":{id},"x":{x}}}"#);
@@ -222,5 +232,30 @@ fn a_deletions_zero_in_the_named_column_does_not_make_it_the_oldest() {
             lines.reverse();
         }
         assert_refused(served(&table, events(["", ""]).join("\n")), &["`changed`, row 2"]);
+    }
+}
+
+#[test]
+fn events_that_a_warehouse_has_only_appended_go_by_their_own_tools_order() {
+    let table = table("");
+    for (names, insert, delete) in [
+        ("_change_type,_commit_version", "insert,17", "delete,17"),
+        ("METADATA$ACTION,METADATA$ISUPDATE", "INSERT,false", "DELETE,false"),
+    ] {
+        // Customer 9's row was rewritten by the warehouse itself, so its old position is a mere cell.
+        let mut lines = [
+            format!("7,1,,99,{insert}\n8,1,true,101,{insert}\n9,1,,500,{delete}\n"),
+            format!("7,1,true,100,{insert}\n8,2,,102,{insert}\n9,2,,400,{insert}\n"),
+        ];
+        for _ in 0..2 {
+            for rows in formats(&format!("customer_id,x,__deleted,__lsn,{names}\n{}", lines.concat())) {
+                assert_eq!(
+                    served(&table, rows).expect(names),
+                    plain(&table, "7,1,true\n8,2,\n9,2,\n"),
+                    "{names}"
+                );
+            }
+            lines.reverse();
+        }
     }
 }
