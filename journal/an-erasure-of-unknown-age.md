@@ -15,3 +15,5 @@ We also read the kept replies about added customers, for 75 s after each of the 
 | Keep the rule, and say it | Chosen. It touches only customers whose served row is already out of date. [The manual](../docs/serving.md#revisions) now says so. |
 
 **The audit.** It now also allows the refusal if the customer's own erasure was sent before the end of a fault that restarted all of the bank's embedders, and the reply came after that. `an_erasure_is_overdue_early_only_if_every_embedder_of_the_bank_has_restarted_since` plants nine violations round that edge. The fault log must list `bank-embedder` as `silenced`, which that run's did not, so we checked its 41 replies against the rule with a script.
+
+**Since 8.0.0** an age outlasts a restart on the same boot, and that exception is gone: see [X88](bugs/8-X88-restarts-make-a-fresh-update-overdue.md).

@@ -39,11 +39,6 @@ impl Fault {
         self.silenced.contains(&format!("{member}-{role}"))
     }
 
-    /// Whether every node of this role was gone and started afresh, which a pause or a partition does not do.
-    pub fn restarts(&self, member: &str, role: &str) -> bool {
-        self.silences(member, role) && self.lifted_us.is_none()
-    }
-
     pub fn overlaps(&self, from_us: u64, to_us: u64) -> bool {
         self.from_us <= to_us && from_us <= self.to_us
     }

@@ -1,11 +1,13 @@
-# TM3. A restore forgets which bytes were read
+# TM3. A restore forgot which bytes were read
 
-**Open.** A tester, a model, found it while checking the fixes for X13 to X16. 7.0.0 has it too.
+A tester, a model, found it while checking the fixes for X13 to X16. 7.0.0 has it too.
 
-**Trigger.** Payroll backs up on Sunday, and Monday's export is published. On Tuesday it sends 200 rows and restores its store, and the journals put every update back. Its export fails and leaves Monday's file, its script states Tuesday's position, and the bank trains. 156 of the 200 answers go back, 13 from decline to approve.
+**Trigger.** Payroll backed up on Sunday, and Monday's export was published. On Tuesday it sent 200 rows and restored its store, and the journals put every update back. Its export failed and left Monday's file, and its script stated Tuesday's position. 156 of the 200 answers went back, 13 from decline to approve.
 
-**Cause.** Readings are kept only in the store (`updates/tables/readings.rs`), so `check_statement` takes the bytes for new.
+**Cause.** Only the store remembered the bytes.
 
-**What we would do.** Keep the list on the trainer's disk too, as its notes of signatures are (`member/trainer/copies.rs`), and join the two lists by digest. Comparing every stated position after a restore would halt sound exports, which may be newer than an update.
+**Fix.** [Sightings](../one-rule-for-unchanged-tables.md) are on every trainer's disk too, and a run levels the two before it judges its table. They are lost only with the store and all those disks.
 
-**Test.** `a_signed_table_is_known_again_after_a_restore_from_before_its_run` is expected to fail. A fix must give it the disk's copy.
+**Cost.** One small object for each table, which is never deleted, and four listings in each run.
+
+**Test.** `intake::stale_exports::a_failed_export_halts_although_the_store_is_from_before_that_table`. The test that was expected to fail had no disk, and is now `a_signed_table_is_known_again_by_its_sighting_alone`.

@@ -6,10 +6,10 @@ A tester, a model, found it while checking the fixes for X13 to X16. 7.0.0 has i
 
 **Cause.** We had let the bank off the halt, since it may have lost only erasures.
 
-**Fix.** The exception and its warning are gone.
+**A first fix** took that exception out. It halted a bank that had lost only an erasure, and whose table had no reason to change. An older case showed that.
 
-**Cost.** A bank that lost only erasures, and states a position past them, must change its table's bytes, as by writing the rows in another order.
+**Fix.** An erasure's signed origin now says whether its batch held any row. Members hand erasures back, so the run can tell. An unchanged table passes a loss only if every lost batch is shown to have had none.
 
-**Test.** `no_unchanged_table_makes_up_for_lost_rows_until_it_is_written_again`, which replaces the test that asked for the warning.
+**Cost.** Erasures have one more field. If no member has the lost erasure, or an earlier release made it, nothing shows what its batch held. The run then halts until the table's rows are written in another order.
 
-**Open: the fix halts a sound table.** If the bank has lost only an erasure and gives that up, its table has no reason to change, but the run halts. Every application is refused until the rows are written in another order. An older case, which holds on 7.0.0, showed that twice. It has no test yet. The run needs to know whether a loss held any row, as the bank's floor might tell it.
+**Tests.** `no_unchanged_table_makes_up_for_lost_rows_until_it_is_written_again`, and `the_banks_unchanged_table_passes_a_loss_only_if_that_is_shown_to_have_held_no_rows`.

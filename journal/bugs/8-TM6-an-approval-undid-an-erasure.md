@@ -6,10 +6,10 @@ A tester, a model, found it while checking the fix for TC1.
 
 **Cause.** Erasures were compared across forms only when the table was read.
 
-**Fix.** The candidate's own list of customers is compared again just before it is signed.
+**A first fix** compared the candidate's IDs again before the signing. That missed an erasure between the signing and the switch, and any ID from which the new form had removed something. It also threw the candidate away.
 
-**What stays open.** An erasure by the former ID is still missed if it comes between the signing and the switch. It is also missed if the new form removes something that the former one kept, and the erasure did not go through the new form, since the candidate's IDs have then lost what connects them. One that gives the ID as the table writes it, through the new TOML file, always holds. To close both, a run would keep the pairs of IDs that differ, and the intake would erase both of a pair.
+**Fix.** A run whose form is not the served one stores the pairs of keys that differ (`cluster/tables/new_keys.rs`). Until its version is served, the intake erases both keys of a pair. An erasure that comes just while the pairs are being stored can miss them, so the run still checks before the signing, now by the pairs, and halts if one has.
 
-**Cost.** A few small reads in each run. While the kept versions' forms differ, a run also reads the bank's log and the candidate's list once more. A candidate that halts here is lost.
+**Cost.** Each erasure lists one folder, while it waits for a ping anyway. In a run that changes the form, the coordinator holds 16 bytes for each changed ID, the store holds 64 until the run ends, and an erasure reads up to 4 MB for each customer. We did not measure that at scale.
 
-**Test.** `no_approval_brings_back_a_customer_who_was_erased_while_another_id_form_waited`.
+**Tests.** `no_approval_brings_back_a_customer_who_was_erased_while_another_id_form_waited`, which asked for the halt and now asks for the erasure, and `an_erasure_by_the_served_id_holds_in_a_candidate_whose_ids_no_longer_show_it`. None erases between the signing and the switch, which takes the same path.

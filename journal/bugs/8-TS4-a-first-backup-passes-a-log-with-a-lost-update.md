@@ -1,13 +1,17 @@
-# TS4. A first backup passes a log that has lost an update
+# TS4. A first backup passed a log that had lost an update
 
-**Open.** A tester, a model, found it while checking the fix for X5. 7.0.0 has it too.
+A tester, a model, found it while checking the fix for X5. 7.0.0 has it too.
 
-**Trigger.** With the nodes stopped, a store loses one batch from the middle of `updates/log/`. A backup into a new folder exits 0, and so does its restore. Then every answer is degraded, and `refresh` pauses on the loss. In 7.0.0 the refresh pauses too, but the answers stayed full. An operator who has deleted the old folder has lost the batch.
+**Trigger.** With the nodes stopped, a store lost one batch from the middle of `updates/log/`. A backup into a new folder exited 0, and so did its restore. A new folder also passed without several other objects of a kept version, and any folder with a changed digit in a signed run's `profile`.
 
-A new folder also passes without a kept version's `signed/N`, `overlay/entries/*` or `models/versions/N`, or the served run's `alert-history`, `seals`, `charter`, `blanks` or `strangers`. In any folder, a changed digit passed in a signed run's `profile`.
+**Cause.** Those were compared only with the last snapshot.
 
-**Cause.** `regress::with_lost_batches` compares only with the last snapshot, and `records::named` knows nothing of the log.
+**Fix.** `backup` reads the log's labels, and the whole log if they show a hole. It fails on a loss that no repair has written off. It also requires the served version's `seals`, `charter`, `strangers` and `models/versions/N`, at the bank each kept version's `alert-history` and `blanks`, and the manifest of each kept run. A signed run's profile counts as written once.
 
-**What we would do.** Have `backup` read the log as a trainer does, and fail on `Index::gap`. A gap in a stream's numbers alone will not do, since a loss that was repaired leaves one for good. Add the other kinds to `records::named` wherever a manifest implies them. Until then the runbook says to back up into the old folder first.
+**Two leads, fixed with it.** `restore` now writes the decision log's pointer even if the log needed no put. `--since` no longer excuses `approvals/`, and excuses a version's `models/` and `baselines/` only if a later version had been published by that day.
 
-**Test.** `a_first_backup_misses_a_batch_from_the_middle_of_the_log` is expected to fail.
+**Open.** A first backup still passes without one of `overlay/entries/`. Revisions leap, and a loss that was collected again leaves a hole for good, so a hole proves nothing. The coordinator collects the updates again, and only receipts are lost. `a_first_backup_misses_an_entry_of_the_served_updates` is expected to fail. Nor can a store show by itself that the very last batch of its log is gone.
+
+**Cost.** One small read for each pack, and after a repair the memory of a run's reading. Backups fail, with their snapshots saved, until a loss is repaired.
+
+**Tests.** `a_first_backup_misses_a_batch_from_the_middle_of_the_log_until_that_is_repaired`, `a_first_backup_misses_what_every_kept_version_has`, `a_restore_puts_back_the_pointer_to_a_decision_log_that_has_survived` and `the_first_day_that_is_kept_excuses_only_the_versions_that_had_been_replaced_by_then`.

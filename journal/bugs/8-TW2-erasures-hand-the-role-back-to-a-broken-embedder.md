@@ -1,11 +1,13 @@
-# TW2. Erasures hand the writer's role back to an embedder that cannot take calls
+# TW2. Erasures handed the writer's role back to an embedder that could not take calls
 
-**Open.** A tester, a model, found it while checking the fix for X77. 7.0.0 has it too. Nothing is lost.
+A tester, a model, found it while checking the fix for X77. 7.0.0 has it too. Nothing was lost.
 
-**Trigger.** At the embedder of payroll's that the coordinator asks, the table's TOML file is malformed or its folder hangs. The bank erases 4 customers a second for 30 s, while payroll sends 2 submissions a second to its healthy embedder. The store takes 60 ms for a put. The role changed hands up to 51 times, submissions waited up to 16 s, and up to 42 tries got 503. With no fault the longest wait was 2.9 s.
+**Trigger.** At the embedder of payroll's that the coordinator asks, the table's TOML file was malformed. The bank erased 4 customers a second, while payroll sent 2 submissions a second to its healthy embedder. The role changed hands up to 51 times in 30 s, submissions waited up to 16 s, and up to 42 tries got 503.
 
-**Cause,** by reading. `store_erasures` (`updates/log/mod.rs`) takes the role by itself in each exchange. The healthy peer's calls are then forwarded to the broken embedder or deposed, and use up their six turns (`intake/forwarding.rs`).
+**Cause.** An embedder took the role to store the erasures of each exchange.
 
-**What we would do.** Hand the erasures to the present writer, as submissions are, and take the role only if that does not answer.
+**Fix.** It hands them to the writer (`Writer.Erase`), and then reads the log. It takes the role only if they are still lacking: the writer has refused, been silent for 1 s, or taken 5 s.
 
-**Test.** None yet. It should count takeovers, with two embedders and a steady stream of erasures.
+**Cost.** One listing and one call for each exchange that brings erasures to an embedder which is not the writer. If that writer is frozen or cut off, they wait 1 s more, and 5 s if it only hangs.
+
+**Test.** `intake::writers::erasures_leave_the_role_with_the_writer_whichever_embedder_the_bank_sends_them_to`.

@@ -426,35 +426,6 @@ fn the_bank_alone_causes_a_refusal_only_for_an_erasure_that_waits_behind_an_over
     assert!(is_broken(update(BANK, FIRST_NEWCOMER + 1, 0, 80, 95), 30));
 }
 
-#[test]
-fn an_erasure_is_overdue_early_only_if_every_embedder_of_the_bank_has_restarted_since() {
-    let is_broken = |plant: Plant| {
-        let mut evidence = faithful();
-        evidence.record.updates = vec![update(BANK, FIRST_NEWCOMER, 0, 80, 95)];
-        let (from_us, to_us, silenced) = (82 * SECOND_US, 85 * SECOND_US, vec!["bank-embedder".into()]);
-        evidence.faults = vec![Fault { from_us, to_us, silenced, ..Fault::default() }];
-        let refused = Answer { action: REFER, missing: 1 << BANK, ..Answer::bare(REFUSED) };
-        evidence.record.replies = vec![Reply { http: 503, ..reply(90, FIRST_NEWCOMER, 3, refused) }];
-        plant(&mut evidence);
-        examine(&evidence).promises[&RepliesFollowTheTable].broken > 0
-    };
-    assert!(!is_broken(|_| {}));
-    let plants: [(&str, Plant); 9] = [
-        ("another customer is refused", |e| e.record.replies[0].customer += 1),
-        ("the update is no erasure", |e| e.record.updates[0].rows[0].1 = 1),
-        ("the erasure has been served", |e| e.record.updates[0].served_us = Some(89 * SECOND_US)),
-        ("the erasure came after the restart", |e| e.record.updates[0].sent_us = 85 * SECOND_US + 1),
-        ("the restart came after the reply", |e| e.faults[0].to_us = 91 * SECOND_US),
-        ("the embedders were only paused", |e| e.faults[0].lifted_us = Some(86 * SECOND_US)),
-        ("another member restarted", |e| e.faults[0].silenced = vec!["insurer-embedder".into()]),
-        ("only the gateway restarted", |e| (e.faults[0].silenced, e.faults[0].gateways) = (vec![], vec![0])),
-        ("the bank is not named", |e| answer(e, 0).missing = 0),
-    ];
-    for (what, plant) in plants {
-        assert!(is_broken(plant), "{what}");
-    }
-}
-
 /// The figures are worked by hand: `b` is −2.9, and the terms are 0.08, 0.4 for 0.8, −0.3 for −0.8, and 0.
 #[test]
 fn anchored_answers_are_held_to_the_documented_rule() {

@@ -105,20 +105,15 @@ fn check_erasure(reply: &Reply, at_bank: &[Change], findings: &mut Findings) {
 }
 
 /// Once an update of the bank's has waited too long, a customer whose erasure waits is refused, with the bank as missing.
-/// An erasure counts as having waited too long if all of the bank's embedders have restarted since, as none knows its age.
 pub fn awaits_erasure(evidence: &Evidence, reply: &Reply) -> bool {
     let waiting = evidence.record.updates.iter().filter(|update| {
         update.member == BANK
             && update.sent_us <= reply.received_us
             && update.served_us.is_none_or(|served_us| reply.sent_us <= served_us)
     });
-    let is_overdue = waiting.clone().any(|update| update.sent_us + WAIT_US <= reply.received_us);
-    let has_lost_its_age = |erasure: &Update| {
-        let mut restarts = evidence.faults.iter().filter(|fault| fault.restarts("bank", "embedder"));
-        restarts.any(|fault| (erasure.sent_us..=reply.received_us).contains(&fault.to_us))
-    };
-    let mut erasures = waiting.filter(|update| update.rows.contains(&(reply.customer, 0)));
-    reply.answer.missing & 1 << BANK != 0 && erasures.any(|erasure| is_overdue || has_lost_its_age(erasure))
+    reply.answer.missing & 1 << BANK != 0
+        && waiting.clone().any(|update| update.rows.contains(&(reply.customer, 0)))
+        && waiting.clone().any(|update| update.sent_us + WAIT_US <= reply.received_us)
 }
 
 fn against_exemplars(

@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer, ser::SerializeStruct};
 
 use crate::{BatchId, CustomerKey, Digest, LogCursor, PublicKey, Secret, Signature};
 
@@ -63,22 +63,45 @@ impl ErasureBounds {
 }
 
 /// Where in the bank's log an erasure was made. It orders erasures across a loss, with no clock.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ErasureOrigin {
     pub batch: BatchId,
     /// Covers the batches that were known to be lost by then. It is the same in all records of one name.
-    #[serde(default, skip_serializing_if = "LogCursor::is_empty")]
+    #[serde(default)]
     pub lost: LogCursor,
     /// An erasure that records no origin counts among the lost if it lies at or below this position.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default)]
     pub lost_through: Option<u64>,
+    /// The batch held only erasures, so no table need make up for its loss. Releases before 8.0.0 did not say.
+    #[serde(default)]
+    pub has_no_rows: bool,
 }
 
 impl ErasureOrigin {
-    pub fn new(batch: BatchId, lost: LogCursor) -> Self {
-        // Logs store fields by their order, so the last is left out whenever the one before it is.
-        Self { batch, lost_through: (!lost.is_empty()).then(|| lost.position()), lost }
+    pub fn new(batch: BatchId, lost: LogCursor, has_no_rows: bool) -> Self {
+        Self { batch, lost_through: (!lost.is_empty()).then(|| lost.position()), lost, has_no_rows }
+    }
+}
+
+/// An origin is signed, so it leaves out the fields that an earlier release did. Logs store fields by their order, so
+/// only the last ones may go.
+impl Serialize for ErasureOrigin {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let is_set = [true, !self.lost.is_empty(), self.lost_through.is_some(), self.has_no_rows];
+        let last = is_set.iter().rposition(|&it| it).unwrap_or(0);
+        let mut fields = serializer.serialize_struct("ErasureOrigin", last + 1)?;
+        fields.serialize_field("batch", &self.batch)?;
+        if last >= 1 {
+            fields.serialize_field("lost", &self.lost)?;
+        }
+        if last >= 2 {
+            fields.serialize_field("lost_through", &self.lost_through)?;
+        }
+        if last >= 3 {
+            fields.serialize_field("has_no_rows", &self.has_no_rows)?;
+        }
+        fields.end()
     }
 }
 
@@ -333,7 +356,7 @@ mod tests {
         let (secret, ann, stream) = (Secret::new([1; 32]), CustomerKey::of("ann"), <_>::default());
         let made = |number: u64, lost, after| {
             let lost = LogCursor::new([(stream, crate::StreamMark::whole(lost, lost))], 0);
-            let origin = Some(ErasureOrigin::new(BatchId { stream, number }, lost));
+            let origin = Some(ErasureOrigin::new(BatchId { stream, number }, lost, false));
             Erasure { origin, ..erasure(&number.to_string(), number, after, &secret) }
         };
         let ends_the_life = |repaired, late| {

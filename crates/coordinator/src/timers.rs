@@ -120,6 +120,8 @@ pub const EXCUSED_AFTER: Duration = Duration::from_secs(6);
 /// A run that makes no step in this long is reported as paused.
 pub const STEP_STALLED_AFTER: Duration = Duration::from_secs(1);
 pub const STEP_POLL: Duration = Duration::from_millis(50);
+/// How long a halt waits for the members to note the tables that the run has not read. They go on afterwards.
+pub const SIGHTING_AWAITED_FOR: Duration = Duration::from_secs(2);
 /// While a backup puts it off.
 pub const RETIRE_AGAIN_AFTER: Duration = Duration::from_secs(10);
 pub const RETIRE_TIMEOUT: Duration = Duration::from_secs(600);

@@ -20,6 +20,8 @@ pub const LEVEL_IDLE_NOTES_EVERY: Duration = Duration::from_mins(2);
 pub const READ_COLUMNS_EVERY: Duration = Duration::from_secs(5);
 /// A run that has its table needs no file, so one that hangs holds it up for no longer than this.
 pub const COLUMNS_TIMEOUT: Duration = Duration::from_secs(10);
+/// How often a trainer looks for an export that no run has read. A failed one is caught only by the updates since.
+pub const LOOK_AT_TABLE_EVERY: Duration = Duration::from_mins(5);
 /// How long a worker may take to load a shard or do half a step. A dead or paused one is noticed far sooner.
 pub const WORKER_SILENCE: Duration = Duration::from_mins(1);
 pub const REPEAT_AFTER: Duration = Duration::from_millis(500);
@@ -51,6 +53,8 @@ pub const TEND_EVERY: Duration = Duration::from_secs(2);
 /// How often an embedder makes sure that it could serve a rollback without its store.
 pub const PREPARE_FALLBACK_EVERY: Duration = Duration::from_secs(5);
 pub const TIDY_EVERY: Duration = Duration::from_secs(2);
+/// A restart can add this much to a waiting update's age.
+pub const KEEP_LOOKS_EVERY: Duration = Duration::from_secs(1);
 pub const READ_STAYS_EVERY: Duration = Duration::from_secs(1);
 /// How long an embedder that is stopping waits for its store to take its leave.
 pub const LEAVE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -74,6 +78,8 @@ pub const NEWS_AWAITED_FOR: Duration = Duration::from_secs(1);
 pub const LOAD_AWAITED_FOR: Duration = Duration::from_millis(300);
 /// How long a question about a backlog waits for its version to load. It holds up no other, but is given up after 3 s.
 pub const BACKLOGS_LOAD_AWAITED_FOR: Duration = Duration::from_secs(2);
+/// How long the bank's erasures wait for another embedder, which is the writer and answers its probes.
+pub const ERASURES_HANDED_ON_FOR: Duration = commit::writer::role::STALL;
 /// An embedder that has had no question for this long is not the one that the coordinator asks, or has no gateway.
 pub const ASKED_WITHIN: Duration = Duration::from_secs(3);
 

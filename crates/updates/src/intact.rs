@@ -5,6 +5,7 @@ use cluster::store::backup::BatchRun;
 use serde::de::IgnoredAny;
 
 use crate::{
+    BatchSet,
     batch_set::Span,
     pack::{Layout, Pack, decode},
     shelf::{DEAD, INDEX, LOG, MISSED, PACKS, WAITS},
@@ -29,16 +30,20 @@ pub fn is_intact(name: &str, bytes: &Bytes) -> Option<bool> {
     is_ours.then(|| Pack::from_bytes(bytes).is_ok())
 }
 
-/// The batches that a pack's label lists. `None` if this is no pack, or its label cannot be read.
+/// The batches that a pack's label lists, or that a note says are missed. `None` if this is neither, or cannot be read.
 pub fn batches_in_pack(name: &str, bytes: &Bytes) -> Option<Vec<BatchRun>> {
-    name.strip_prefix(PACKS)?;
-    let (label, _) = Layout::read(bytes).and_then(|layout| layout.label(bytes)).ok()?;
+    let batches = if name.starts_with(MISSED) {
+        BatchSet::of(&decode(bytes).ok()?)
+    } else {
+        name.strip_prefix(PACKS)?;
+        Layout::read(bytes).and_then(|layout| layout.label(bytes)).ok()?.0.batches
+    };
     let run = |it: Span| BatchRun {
         stream: it.stream.to_string(),
         first: it.after.number + 1,
         last: it.through.number,
     };
-    Some(label.batches.spans().map(run).collect())
+    Some(batches.spans().map(run).collect())
 }
 
 #[test]

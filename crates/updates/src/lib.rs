@@ -52,7 +52,7 @@ pub use self::{
     dead::Needs,
     expiry::{expire, expired_below},
     fetch::Fetched,
-    index::{Index, Known, LoggedRow, Step, StepKind, WriteOff},
+    index::{Index, Known, LoggedRow, Look, Step, StepKind, WriteOff},
     intact::{batches_in_pack, is_intact},
     likeness::Likeness,
     log::{Deposed, Settings, Tenure, UpdateLog},

@@ -113,6 +113,8 @@ pub(crate) struct Draft<'a> {
     erasures: Register,
     unregistered: Vec<Arc<Erasure>>,
     ids_lost_through: u64,
+    /// Every submission in the group is an erasure.
+    only_erases: bool,
 }
 
 impl<'a> Draft<'a> {
@@ -134,6 +136,7 @@ impl<'a> Draft<'a> {
             erasures,
             unregistered,
             ids_lost_through: index.ids_lost_through(),
+            only_erases: false,
         }
     }
 
@@ -159,6 +162,7 @@ impl<'a> Draft<'a> {
     /// Numbers a group of submissions. Retries that keep an earlier position go first, since a batch's positions must
     /// rise.
     pub fn take_all(&mut self, group: &[Submission]) -> Vec<Appended> {
+        self.only_erases = group.iter().all(Submission::erases);
         let mut order = Vec::from_iter(0..group.len());
         order.sort_by_key(|&at| self.intended_position(&group[at]).unwrap_or(u64::MAX));
         let taken = BTreeMap::from_iter(order.into_iter().map(|at| (at, self.take(&group[at]))));
@@ -224,7 +228,7 @@ impl<'a> Draft<'a> {
                 let intended = self.attempts_at(submission).filter_map(|it| it.lost.as_ref());
                 let lost =
                     intended.min_by_key(Digest::of_json).cloned().unwrap_or_else(|| self.index.gap_cursor());
-                let origin = ErasureOrigin::new(self.end().next(), lost);
+                let origin = ErasureOrigin::new(self.end().next(), lost, self.only_erases);
                 let lost = Some(&origin.lost).filter(|it| !it.is_empty()).map(Digest::of_json);
                 for (at, (customers, own)) in
                     self.records(customers, *erased_at, position).into_iter().enumerate()

@@ -14,7 +14,7 @@ use crate::folders::{LOG_IDENTITY, SIGNED};
 pub struct LogIdentity {
     /// The number that has been filed.
     pub filed: Version,
-    first_signed: Option<Version>,
+    pub first_signed: Option<Version>,
 }
 
 impl LogIdentity {

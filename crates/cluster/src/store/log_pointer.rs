@@ -25,6 +25,19 @@ impl Store {
         }
     }
 
+    /// Writes the pointer for a restored store, whose log may have survived apart from it and needed no put.
+    pub(super) async fn restore_log_pointer<'a>(
+        &self,
+        mut names: impl Iterator<Item = &'a String>,
+    ) -> Result<(), StoreError> {
+        match self.log_pointer.as_deref() {
+            Some((url, _)) if names.any(|name| super::is_of_the_decision_log(name)) => {
+                self.point_to_log(url).await
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Fails if the store's nodes keep the decision log elsewhere than this process would look for it.
     pub async fn require_its_log(&self) -> Result<()> {
         let Some(pointer) = self.get(LOG_POINTER).await? else { return Ok(()) };

@@ -1,6 +1,7 @@
 //! Opens a member's table wherever it is kept. The `data` crate reads it, and is given only bytes, so that
 //! it and `grade` have no network code. Every call here blocks.
 
+pub mod new_keys;
 pub mod shapes;
 pub mod watched;
 

@@ -189,30 +189,59 @@ async fn a_version_may_be_forgotten_while_a_rollback_still_uses_its_run() {
     }
 }
 
-/// TS4.
-#[tokio::test]
-#[should_panic(expected = "open bug: a first backup passes a log that lacks a batch")]
-async fn a_first_backup_misses_a_batch_from_the_middle_of_the_log() {
-    let [dir, out] = [(); 2].map(|()| TempDir::new().unwrap());
-    let store = folder(dir.path());
-    put_all(&store, &[&"updates/log/10-stream-1".into(), &"updates/log/30-stream-3".into()]).await;
-    assert!(
-        back_up(&store, out.path()).await.is_err(),
-        "open bug: a first backup passes a log that lacks a batch"
-    );
-}
-
 /// TS2.
 #[tokio::test]
-#[should_panic(expected = "open bug: two logs without an identity pass for one")]
 async fn the_backups_of_a_member_that_an_earlier_release_admitted_again_are_told_apart() {
-    let [former, present, lost, out] = [(); 4].map(|()| TempDir::new().unwrap());
-    let [former, present, lost] = [&former, &present, &lost].map(|it| folder(it.path()));
     let signed = |version: u64| named_by_digest(&format!("signed/{version}-"), "{}");
-    put_all(&former, &[&signed(1), &"updates/log/10-former-1".into()]).await;
-    put_all(&present, &[&signed(3), &"updates/log/20-present-1".into()]).await;
-    back_up(&former, out.path()).await.unwrap();
-    back_up_as_it_is(&present, out.path()).await;
-    let outcome = restore(&lost, out.path(), None).await;
-    assert!(outcome.is_ok(), "open bug: two logs without an identity pass for one");
+    // A store that misses the former batches has only lost them, and so has one that still has a batch of their stream.
+    for sign_of_one_log in [None, Some("updates/missed/key/1"), Some("updates/log/15-former-2")] {
+        let [former, present, lost, out] = [(); 4].map(|()| TempDir::new().unwrap());
+        let [former, present, lost] = [&former, &present, &lost].map(|it| folder(it.path()));
+        put_all(&former, &[&signed(1), &"updates/log/10-former-1".into()]).await;
+        put_all(&present, &[&signed(3), &"updates/log/20-present-1".into()]).await;
+        back_up(&former, out.path()).await.unwrap();
+        if let Some(name) = sign_of_one_log {
+            put_all(&present, &[&name.into()]).await;
+            back_up_as_it_is(&present, out.path()).await;
+            fails(restore(&lost, out.path(), None).await, "`--snapshot 1`");
+        } else {
+            back_up(&present, out.path()).await.unwrap();
+            assert_eq!(restored(out.path(), None).await, contents(&present).await);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_restore_puts_back_the_pointer_to_a_decision_log_that_has_survived() {
+    let [own, lost, log, away, out, new] = [(); 6].map(|()| TempDir::new().unwrap());
+    let store = with_log_in(own.path(), log.path());
+    put_all(&store, &[&decisions(1, "0-1"), &"note".into()]).await;
+    back_up(&store, out.path()).await.unwrap();
+    restore(&with_log_in(lost.path(), log.path()), out.path(), None).await.unwrap();
+
+    std::fs::rename(log.path().join("decisions"), away.path().join("decisions")).unwrap();
+    fails(back_up(&with_log_in(lost.path(), log.path()), new.path()).await, "is it mounted?");
+}
+
+#[tokio::test]
+async fn the_first_day_that_is_kept_excuses_only_the_versions_that_had_been_replaced_by_then() {
+    let names = [
+        "approvals/1",
+        "baselines/1",
+        "baselines/2",
+        "models/blanks/2",
+        "models/versions/1",
+        "models/versions/2",
+    ];
+    for name in names {
+        let [dir, out] = [(); 2].map(|()| TempDir::new().unwrap());
+        let store = folder(dir.path());
+        put_all(&store, &names.map(String::from).each_ref()).await;
+        back_up(&store, out.path()).await.unwrap();
+        store.delete(name).await.unwrap();
+        let backup = Backup::begin(&store, Owner { member: "bank".into(), consortium: None }, out.path());
+        let retention = Retention { since: Some("9999-01-01".into()), ..Retention::default() };
+        let outcome = backup.await.unwrap().keeping(retention).finish(|_| ()).await;
+        assert_eq!(outcome.is_ok(), ["baselines/1", "models/versions/1"].contains(&name), "{name}");
+    }
 }

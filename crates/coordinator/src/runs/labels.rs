@@ -351,6 +351,7 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
         .map_err(RunError::Erasures)?;
     let (runtime, earlier_forms) =
         (Handle::current(), id_forms::of_kept_versions(hub.store(), record).await?);
+    let served_form = id_forms::of_served_version(hub.store(), record).await?;
     let (store, run_id) = (hub.store().clone(), run.id);
     let read = move || {
         let history = watched::history_in(&data)?;
@@ -359,7 +360,12 @@ async fn read_file(leader: &Leader, run: &Run) -> Result<(BankFile, Vec<String>)
         let (digest, max_loss) = (table.digest()?, table.tolerance().max_loss());
         let contains = runtime.block_on(tables::expect(&log, table.stated_position()?, digest));
         let erased = contains.and_then(|contains| Ok(log.erased(&contains)?)).map_err(RunError::Erasures)?;
-        let still_erased = id_forms::require_still_erased(&description, &earlier_forms, &erased);
+        let still_erased = id_forms::carry_erasures_over(
+            (&store, run_id),
+            &description,
+            (&earlier_forms, served_form.as_ref()),
+            &erased,
+        );
         if matches!(still_erased, Err(RunError::ErasedUnderFormerIds(_))) {
             // The trainer will not get to note this, and embedders would refuse the erasures that the error asks for.
             runtime.block_on(cluster::tables::shapes::note_shape(&store, run_id, description.shape()))?;

@@ -26,6 +26,7 @@ mod steps;
 mod swap_set;
 mod term;
 mod trainers;
+mod unread_tables;
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
@@ -250,6 +251,7 @@ async fn carry_out(leader: &Arc<Leader>, gateways: &Gateways, run: RunId) {
             true => Outcome::Rejected { reason: NOT_APPROVED.into() },
             false => outcome,
         };
+        unread_tables::have_sighted(&leader.hub, run, &outcome).await;
         tracing::warn!(?outcome, "the run has ended");
         let end = |record: &mut Record| {
             record.run_mut().reach(Stage::Ended, clock::unix_ms());

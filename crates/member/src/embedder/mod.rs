@@ -15,6 +15,7 @@ mod gateways;
 mod idle;
 mod intake;
 mod lack;
+mod last_looks;
 mod loaded_once;
 mod mirror;
 mod newcomers;
@@ -146,6 +147,7 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         node: node.clone(),
     });
     let _following = AbortOnDropHandle::new(tokio::spawn(cluster::vital(home.clone().follow_log())));
+    let _dating = AbortOnDropHandle::new(tokio::spawn(cluster::vital(home.clone().keep_last_looks())));
     let _heeding = AbortOnDropHandle::new(tokio::spawn(cluster::vital(home.clone().follow_consent())));
     let _loading = AbortOnDropHandle::new(tokio::spawn(cluster::vital(
         home.clone().load_ahead(config.intake.is_some()),

@@ -125,7 +125,7 @@ impl Home {
         signed.clone()
     }
 
-    /// For how long the updates outside this cursor have waited. One whose age a restore or a restart has hidden counts
+    /// For how long the updates outside this cursor have waited. One whose age a restore or a reboot has hidden counts
     /// as overdue.
     fn waited_ms(&self, cursor: &LogCursor) -> u64 {
         match self.log.waited(cursor) {

@@ -24,15 +24,6 @@ const JOURNAL_DAYS: u32 = 7;
 pub async fn open_log(node: &Node, config: &EmbedderConfig, store: &Store, secret: &Secret) -> UpdateLog {
     let days = node.charter.explain_days.clamp(1, JOURNAL_DAYS);
     let open = async || {
-        let settings = Settings {
-            bank_key: Some(node.charter.members[node.charter.bank().index()].public_key.clone()),
-            own_key: Some(node.own_key().clone()),
-            is_bank: node.identity.peer().member == node.charter.bank(),
-            journal_kept_for: Duration::from_hours(24) * days,
-            journal_bytes: config.journal_megabytes.map_or(JOURNAL_MEGABYTES, |it| it.get() as usize) << 20,
-            idle_check_every: store.is_bucket().then_some(timers::IDLE_CHECK_EVERY),
-            address: config.address_for_peers().into(),
-        };
         let journal = node.data_dir.join("updates");
         crate::upgrade::convert_log(node, store, secret, Some(&journal)).await?;
         if updates::former::has_journal(&journal) {
@@ -44,6 +35,17 @@ pub async fn open_log(node: &Node, config: &EmbedderConfig, store: &Store, secre
             };
             store.until_settled(mend).await?;
         }
+        let settings = Settings {
+            bank_key: Some(node.charter.members[node.charter.bank().index()].public_key.clone()),
+            own_key: Some(node.own_key().clone()),
+            is_bank: node.identity.peer().member == node.charter.bank(),
+            journal_kept_for: Duration::from_hours(24) * days,
+            journal_bytes: config.journal_megabytes.map_or(JOURNAL_MEGABYTES, |it| it.get() as usize) << 20,
+            idle_check_every: store.is_bucket().then_some(timers::IDLE_CHECK_EVERY),
+            address: config.address_for_peers().into(),
+            // Their ages are by now, so nothing slow may follow.
+            earlier_looks: super::last_looks::read(node).await,
+        };
         let surroundings = Surroundings::real(store.clone(), &journal);
         let log = UpdateLog::open(surroundings, settings).await;
         let store = store.clone();

@@ -1,5 +1,5 @@
 //! A trainer's copy of all that its member's audit lists, from which it fills a store that was restored, and of
-//! the profile that the next table is checked against.
+//! the profile and the sightings that the next table is checked against.
 
 use std::convert::Infallible;
 
@@ -51,6 +51,7 @@ impl Home {
             tracing::debug!("cannot copy the newest profile to this disk yet: {error:#}");
         }
         self.releases.level().await?;
+        self.level_sightings().await?;
         signed::note_all(store, self.node.identity.name()).await?;
         for folder in [SIGNATURES, PARTS] {
             Notes::open(store, &self.disk, folder).level().await?;

@@ -18,6 +18,7 @@ pub(crate) mod seal_tasks;
 mod session;
 mod shares;
 mod shelf;
+mod sighting;
 mod steps;
 mod table;
 
@@ -118,6 +119,7 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
         max_input_mb: config.max_roster_mb,
         step: node.register("trainer_step", "The step of the weights in memory", Gauge::default()),
         reader: Reader::default(),
+        sighting: Arc::default(),
         storing: Storing::default(),
         losses: Losses::default(),
         headway: AtomicBool::default(),
@@ -188,6 +190,7 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
     };
     tokio::select! {
         ended = async { tokio::try_join!(serve, enlist, tidy, convert, count) } => Ok(ended.map(drop)?),
+        never = home.keep_sighting_files() => match never {},
         never = last_run.keep() => match never {},
         never = home.keep_stating_consent(&config.enlist.advertise, config.consent.is_some()) => match never {},
     }
@@ -223,6 +226,8 @@ struct Home {
     max_input_mb: f64,
     step: Gauge,
     reader: Reader,
+    /// Held while the table is [sighted](sighting) outside a run.
+    sighting: Arc<tokio::sync::Mutex<()>>,
     storing: Storing,
     losses: Losses,
     /// Set for each shard that is stored, loaded or embedded.
@@ -487,6 +492,14 @@ impl trainer_server::Trainer for Trainer {
         let signature = session.sign(Version(version), &wire::document(&manifest_json)?).await?;
         self.home.has_signed.notify_one();
         Ok(Response::new(wire::SignReply { signature: signature.0.to_vec().into() }))
+    }
+
+    async fn sight(&self, request: Request<wire::SightRequest>) -> Reply<wire::Empty> {
+        self.home.note_floor(&wire::cursor_set(&request.get_ref().floor)?);
+        if let Err(error) = self.home.sight_table().await {
+            tracing::info!(%error, "cannot note the bytes of the table that the last run did not read");
+        }
+        Ok(Response::new(wire::Empty {}))
     }
 
     async fn retire(&self, request: Request<wire::RetireRequest>) -> Reply<wire::Empty> {

@@ -187,10 +187,14 @@ impl Home {
         let table = Arc::new(Table { source, digest: current.digest, preprocessing, is_label_holder });
         described::note(&store, wanted.run, &table.source).await?;
         // This may read the table again, so it keeps the turn until it has ended, even if nobody waits for it.
-        let preprocessing = table.preprocessing.clone();
+        let (preprocessing, home) = (table.preprocessing.clone(), self.clone());
         let find = async move {
             let _turn = turn;
-            let found = tables::find(&log, table.clone(), last_signed.as_ref().map(|it| &it.0)).await?;
+            drop(home.sighting.lock().await);
+            home.level_sightings().await?;
+            let found = tables::find(&log, table.clone(), last_signed.as_ref().map(|it| &it.0)).await;
+            home.level_sightings().await?;
+            let found = found?;
             if is_label_holder {
                 return Ok((found, WithheldReturns::new(), LeftOut::new()));
             }

@@ -23,7 +23,7 @@ use tokio::{runtime::Handle, sync::mpsc};
 use crate::error::TrainerError;
 
 /// The table as its towers see it. It blocks.
-fn open(node: &Node, data: &Path, is_history: bool) -> Result<Source, DataError> {
+pub fn open(node: &Node, data: &Path, is_history: bool) -> Result<Source, DataError> {
     let (charter, name) = (&node.charter, node.identity.name());
     // The bank's application fields are a past loan's, and requests bring their own.
     let is_left_out =

@@ -23,6 +23,7 @@ use control::operator::Operator;
 use decisions::{Stream, Vouchers, Witnessed};
 use indicatif::DecimalBytes;
 use local::LocalCluster;
+use updates::Loss;
 
 use super::answered;
 use crate::{
@@ -89,6 +90,11 @@ impl Backup {
             heard = Some(spinning("waiting for the latest decisions", answered).await?);
         }
         let (gaps, witnessed) = heard.unzip();
+        // This comes first, since a journal may put the batches back after the backup has chosen its objects.
+        let key = &charter.members[identity.peer().member.index()].public_key;
+        let loss =
+            spinning("reading the log of updates", updates::tables::open_loss(&store, &self.of.member, key))
+                .await;
         let mut backup = backup::Backup::begin(&store, self.of.owner(&charter), &folder).await?;
         if let Some(witnessed) = witnessed {
             let witnessed = Witnessed { identity: Some(identity), ..witnessed };
@@ -111,6 +117,17 @@ impl Backup {
             .await?;
         if let Some(gaps) = gaps {
             gaps.accept_gaps().await?;
+        }
+        if !self.accept_losses
+            && let Some(Loss { first, last }) =
+                loss.context("the snapshot is saved, but its log of updates is unchecked")?
+        {
+            anyhow::bail!(
+                "snapshot {} is saved, but the store has lost the updates at positions {first} to {last}. Keep your \
+                 other backups, and restore one that has them. Or start the embedders, which put back what their \
+                 journals have, and run `tribunal repair lost-updates` for the rest",
+                copied.snapshot
+            );
         }
         self.of.print("Saved", &copied)
     }

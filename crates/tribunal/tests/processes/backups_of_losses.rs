@@ -22,7 +22,7 @@ use crate::support::*;
 const SPARE: [&str; 8] =
     ["chain", "handed-peaks", "retired", "scratch", "stays", "tables/read-", "updates/writer", "writer"];
 /// The kinds that nodes rewrite, and that have no checksum. A change that leaves one readable passes for a rewriting.
-const NOTES: [&str; 12] = [
+const NOTES: [&str; 11] = [
     "conduct",
     "consent",
     "described",
@@ -32,7 +32,6 @@ const NOTES: [&str; 12] = [
     "scratch",
     "sealed/errors",
     "sealed/past-views",
-    "sealed/profile",
     "sealed/views",
     "updates/writer",
 ];
@@ -206,6 +205,92 @@ async fn a_first_backup_misses_each_part_of_a_kept_version() {
         assert!(outcome.is_err_and(|it| it.to_string().contains("has no copy")), "{name}");
         store.put(name, objects[name].clone()).await.unwrap();
     }
+}
+
+/// What a first backup says of this store, less the objects whose names begin so.
+async fn first_backup_without((member, objects): &(&str, Objects), prefix: &str) -> anyhow::Result<u64> {
+    let [folder, out] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let store = Store::open(&StoreConfig::folder(folder.path())).unwrap();
+    assert!(objects.keys().any(|name| name.starts_with(prefix)), "{member} has no {prefix}");
+    for (name, bytes) in objects.iter().filter(|(name, _)| !name.starts_with(prefix)) {
+        store.put(name, bytes.clone()).await.unwrap();
+    }
+    back_up(&store, member, out.path()).await
+}
+
+/// TS4.
+#[tokio::test]
+async fn a_first_backup_misses_what_every_kept_version_has() {
+    let [bank, member] = used_stores().await;
+    let own: [(_, &[&str]); 2] = [
+        (&bank, &["models/versions/2", "sealed/2/alert-history/", "sealed/2/blanks/"]),
+        (&member, &["sealed/2/strangers/"]),
+    ];
+    for (store, own) in own {
+        for prefix in ["signed/1-", "sealed/2/seals/", "sealed/2/charter/"].iter().chain(own) {
+            let error = first_backup_without(store, prefix).await.expect_err(prefix).to_string();
+            assert!(error.contains(prefix.trim_end_matches('-')), "{error}");
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "open bug: a first backup passes without an entry")]
+async fn a_first_backup_misses_an_entry_of_the_served_updates() {
+    let [bank, _] = used_stores().await;
+    let newest = bank.1.keys().rfind(|name| name.starts_with("overlay/entries/")).unwrap();
+    let outcome = first_backup_without(&bank, newest).await;
+    assert!(outcome.is_err(), "open bug: a first backup passes without an entry");
+}
+
+/// TS4.
+#[tokio::test]
+async fn a_first_backup_misses_a_batch_from_the_middle_of_the_log_until_that_is_repaired() {
+    let mut it = three_members(&[]).await;
+    it.train().await;
+    for changed in 1..=3 {
+        update(&it, "telecom", changed, 0).await;
+    }
+    it.kill("telecom-embedder").await;
+    let store = Store::open(&StoreConfig::folder(&it.cluster.store("telecom"))).unwrap();
+    store.delete(&store.list("updates/log").await.unwrap()[1]).await.unwrap();
+    let out = tempfile::tempdir().unwrap();
+    let [first, second] = ["first", "second"].map(|name| out.path().join(name));
+    let failed = it.command(&["backup", "--member", "telecom", "--out", text(&first)]).await;
+    assert_fails_naming(failed, &["snapshot 1 is saved", "lost the updates at positions"]);
+
+    fs::remove_dir_all(&it.nodes("telecom-embedder")[0].data_dir).unwrap();
+    it.start("telecom-embedder");
+    let repair =
+        async || it.command(&["repair", "lost-updates", "--member", "telecom"]).await.status.success();
+    eventually("the loss is left to the next table", repair).await;
+    success(it.command(&["backup", "--member", "telecom", "--out", text(&second)]).await);
+}
+
+/// O19.
+#[tokio::test]
+#[should_panic(expected = "open bug: a run's number is used again")]
+async fn no_runs_number_is_used_again_after_every_disk_has_gone_back_to_one_moment() {
+    let mut it = three_members(&[]).await;
+    it.train().await;
+    let (copy, mut runs) = (tempfile::tempdir().unwrap(), Vec::new());
+    for history in 0..2 {
+        it.kill("").await;
+        for folder in ["stores", "disks"] {
+            let (own, copy) = (it.cluster.dir.join(folder), copy.path().join(folder));
+            if history == 0 {
+                lab::campaign::disk::copy(&own, &copy).unwrap();
+            } else {
+                fs::remove_dir_all(&own).and_then(|()| lab::campaign::disk::copy(&copy, &own)).unwrap();
+            }
+        }
+        it.start("");
+        it.ready("ledger").await;
+        let out = copy.path().join(format!("{history}.parquet"));
+        success(it.command(&["export", "labels", "--out", text(&out)]).await);
+        runs.push(it.operator().record().await.unwrap().last_run());
+    }
+    assert_ne!(runs[0], runs[1], "open bug: a run's number is used again");
 }
 
 #[tokio::test]

@@ -246,7 +246,7 @@ impl Index {
             let mut heads = self.heads_from(step.batch().stream, step.batch().number);
             heads.find(|held| held.head.contents().any(|content| self.is_backlog(content)))
         });
-        oldest.map(|held| held.arrived.map_or(Duration::MAX, |arrived| now.saturating_sub(arrived))).max()
+        oldest.map(|held| held.arrived.map_or(Duration::MAX, |arrived| arrived.ago(now))).max()
     }
 }
 

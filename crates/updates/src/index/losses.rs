@@ -1,6 +1,9 @@
 //! Which batches the store lacks, and what has been done about them.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use charter::{BatchId, Digest, Erasure, LogCursor};
 
@@ -8,6 +11,7 @@ use super::{Index, LoggedRow};
 use crate::{
     BatchSet, Loss,
     batch::{Content, Head, Keep, Part},
+    batch_set::Span,
     numbering::has_only_notes,
 };
 
@@ -177,6 +181,20 @@ impl Index {
             Some(WriteOff { loss: batches.positions()?, batches, in_table, position })
         });
         write_offs.collect()
+    }
+
+    /// The losses that a table would have to make up for. A repair from files has made up for its own, or given that up.
+    /// Nor does a batch count if an erasure that has been handed back shows that it had no rows.
+    pub(crate) fn losses_of_rows(&self) -> Vec<Loss> {
+        let origins = self.register.iter().filter_map(|it| it.origin.as_ref());
+        let rowless = BTreeSet::from_iter(origins.filter(|it| it.has_no_rows).map(|it| it.batch));
+        let may_have_had_rows = |batches: &BatchSet| {
+            let is_rowless =
+                |it: Span| rowless.range(it.ids()).count() as u64 == it.through.number - it.after.number;
+            self.lacks_names() || !batches.spans().all(is_rowless)
+        };
+        let left = self.write_offs().into_iter().filter(|it| it.in_table && may_have_had_rows(&it.batches));
+        left.map(|it| it.loss).chain(self.gap().filter(|_| may_have_had_rows(self.gaps()))).collect()
     }
 
     /// What the journals have put back since the last write-off.

@@ -1,6 +1,7 @@
 //! What one reader knows of the log. It is a function of the batches that it was given, in whatever order, and it
 //! reads no file and no clock.
 
+mod ages;
 mod blind;
 mod bounds;
 mod cursors;
@@ -16,12 +17,16 @@ use std::{
 use charter::{BatchId, CustomerKey, Digest, Life, LogCursor, Register, StreamId, StreamMark};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::bounds::{Recall, Saved};
-use self::losses::Losses;
 pub use self::{
+    ages::Look,
     cursors::{Step, StepKind},
     losses::WriteOff,
 };
+pub(crate) use self::{
+    ages::Looks,
+    bounds::{Recall, Saved},
+};
+use self::{ages::Time, losses::Losses};
 use crate::{
     BatchSet, Likeness, RowKind,
     batch::{Content, Head, Keep, Receipt, RowHead, RowList},
@@ -63,13 +68,15 @@ pub struct Index {
     losses: Losses,
     /// The least cursor that has every change whose age is unknown.
     overdue: LogCursor,
+    /// Those of the process before this one.
+    earlier_looks: Looks,
     is_bank: bool,
 }
 
 struct Held {
     head: Arc<Head>,
-    /// The last uptime at which the batch was known not to be stored yet. `None` if its age is unknown.
-    arrived: Option<Duration>,
+    /// The last time at which the batch was known not to be stored yet. `None` if its age is unknown.
+    arrived: Option<Time>,
 }
 
 /// Where one of a customer's rows is. It counts only if a head has that row.
@@ -148,6 +155,11 @@ impl LoggedRow {
 impl Index {
     pub(crate) fn new(register: Register, is_bank: bool) -> Self {
         Self { register, is_bank, ..Self::default() }
+    }
+
+    #[must_use]
+    pub(crate) fn after(self, earlier_looks: Looks) -> Self {
+        Self { earlier_looks, ..self }
     }
 
     /// An exact cursor of every batch that is known of, whether it is held, lost, or has only been named.
@@ -428,8 +440,10 @@ impl Index {
                 self.thin(id, |row| copies.get(&id).map_or(Keep::Nothing, |copy| copy.has(row.offset)));
             }
         }
+        let arrived = arrived.map(Time::at);
         for head in heads {
             if !self.held.contains(head.id) {
+                let arrived = arrived.or_else(|| self.earlier_looks.before(head.position));
                 self.add_head(head.clone(), arrived.filter(|_| !self.losses.is_absent(head.id)));
             }
         }
@@ -443,7 +457,7 @@ impl Index {
         self.losses.note_stored(&label.batches);
     }
 
-    fn add_head(&mut self, head: Arc<Head>, arrived: Option<Duration>) {
+    fn add_head(&mut self, head: Arc<Head>, arrived: Option<Time>) {
         self.taken_in += head.len();
         self.name(&head.seen);
         if !head.unlisted.is_empty() {

@@ -32,8 +32,9 @@ use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
 
 pub use self::writing::{Deposed, Tenure};
 use crate::{
-    Appended, BatchSet, Clock, Fetched, Index, LoggedRow, Loss, ReadAhead, Submission, Surroundings,
+    Appended, BatchSet, Clock, Fetched, Index, LoggedRow, Look, Loss, ReadAhead, Submission, Surroundings,
     batch::{Batch, Content, Head},
+    index::Looks,
     intent::{Attempts, Unfinished},
     journal::Journal,
     numbering::{Draft, NOTES, Start, StreamEnd, has_only_notes, highest_shown},
@@ -62,6 +63,8 @@ pub struct Settings {
     pub idle_check_every: Option<Duration>,
     /// Where the member's other embedders reach this one.
     pub address: String,
+    /// The [last looks](UpdateLog::last_looks) of the process before this one, and how long ago they are now.
+    pub earlier_looks: Vec<Look>,
 }
 
 impl Default for Settings {
@@ -74,6 +77,7 @@ impl Default for Settings {
             journal_bytes: cluster::config::JOURNAL_MEGABYTES << 20,
             idle_check_every: None,
             address: String::new(),
+            earlier_looks: Vec::new(),
         }
     }
 }
@@ -111,6 +115,7 @@ pub struct UpdateLog {
     looks_begun: AtomicU64,
     /// The uptime at which the last look began that succeeded.
     followed: Mutex<Option<Duration>>,
+    looks: Mutex<Looks>,
     /// The batches that pings have [shown](Self::show), for the next look to take in. A ping must not wait for the
     /// index.
     shown: Mutex<LogCursor>,
@@ -165,6 +170,7 @@ struct Numbered {
 impl UpdateLog {
     /// Reads the journal. The store is first read by [`Self::look`].
     pub async fn open(Surroundings { store, disk, clock }: Surroundings, settings: Settings) -> Self {
+        let looks = Looks::of(&settings.earlier_looks, clock.uptime());
         let journal =
             Journal::open(disk, clock.clone(), settings.journal_kept_for, settings.journal_bytes).await;
         let own_key = Digest::of_json(&settings.own_key);
@@ -187,12 +193,13 @@ impl UpdateLog {
             address: settings.address,
             reader: Reader {
                 finishes_puts: true,
-                ..Reader::new(store, Index::new(register, settings.is_bank))
+                ..Reader::new(store, Index::new(register, settings.is_bank).after(looks.clone()))
             },
             at_hand: journal.batches().clone().into(),
             found_at_start: OnceLock::new(),
             looks_begun: AtomicU64::default(),
             followed: Mutex::default(),
+            looks: looks.into(),
             shown: journal.named(own_key).into(),
             own_key,
             shown_more: Notify::new(),
@@ -279,9 +286,14 @@ impl UpdateLog {
     }
 
     /// For how long the oldest change outside the cursor has waited, if there is one. It is [`Duration::MAX`] if that
-    /// is unknown, because a change was there at the start, has been put back, or is lost.
+    /// is unknown, because a change came before any look that is remembered, has been put back, or is lost.
     pub fn waited(&self, cursor: &LogCursor) -> Option<Duration> {
         self.index().waited(cursor, self.clock.uptime())
+    }
+
+    /// What a successor needs to tell how long the changes that it finds have waited.
+    pub fn last_looks(&self) -> Vec<Look> {
+        self.looks.lock().as_of(self.clock.uptime())
     }
 
     /// For how long another embedder's batches may have gone unseen. It is `None` until a look has succeeded.
@@ -341,6 +353,8 @@ impl UpdateLog {
         looked?;
         self.found_at_start.get_or_init(|| self.index().held().clone());
         *self.followed.lock() = Some(began);
+        let reached = self.index().cursor().position();
+        self.looks.lock().note(began, reached);
         *last_good = number;
         Ok(())
     }

@@ -5,11 +5,13 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use charter::{Digest, LogCursor, PublicKey, StreamId};
+use charter::{CursorSet, Digest, LogCursor, PublicKey, StreamId};
+use cluster::store::Store;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::MembersLog;
 use crate::{
-    BatchSet, Objects,
+    BatchSet, Loss, Objects, former,
     numbering::has_only_notes,
     shelf::{self, Read},
 };
@@ -32,6 +34,16 @@ pub async fn may_have_lost_after(store: &dyn Objects, key: &PublicKey, position:
         }
     }
     Ok(true)
+}
+
+/// What the log shows by itself that it has lost, and that neither a journal nor a repair has made up for. It reads the
+/// rows' heads only if something may be missing.
+pub async fn open_loss(store: &Store, member: &str, key: &PublicKey) -> Result<Option<Loss>> {
+    if !former::is_converted(store).await? || !may_have_lost_after(store, key, 0).await? {
+        return Ok(None);
+    }
+    let log = MembersLog::once_refilled(store, member, key, CursorSet::empty()).await?;
+    Ok(log.view.index().gap())
 }
 
 /// The batches in the objects that reach beyond the position, and all that those have seen. `None` if one cannot be read.

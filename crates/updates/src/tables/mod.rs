@@ -13,7 +13,7 @@
 //! 4. Otherwise the run halts. A row that differs from its update may be older or newer, and only its owner knows.
 //!
 //! A stated position must be 0, or lie among those that the log has given out or reported as lost. It is believed only
-//! of new bytes: [those that a run has read before](unchanged) must bear it out. A run also halts on a table that lacks
+//! of new bytes: those that have been [sighted](sightings) before must [bear it out](unchanged). A run also halts on a table that lacks
 //! updates which the log has let go of. It only warns if a changed table repeats the last position and differs from later
 //! updates.
 
@@ -24,6 +24,7 @@ mod left_out;
 mod pending;
 mod readings;
 mod roster;
+mod sightings;
 #[cfg(test)]
 mod tests;
 mod unchanged;
@@ -37,9 +38,10 @@ use self::readings::Reading;
 pub use self::{
     dropped::{require_later_updates, will_drop},
     error::TableError,
-    later_losses::may_have_lost_after,
+    later_losses::{may_have_lost_after, open_loss},
     pending::MembersLog,
     roster::Erased,
+    sightings::{SIGHTINGS, sight_files},
 };
 use crate::rule::Contains;
 
@@ -68,19 +70,23 @@ pub async fn find(
     let store = log.store();
     let readings = Reading::all(store).await?;
     let known = readings.iter().find(|it| it.digest == table.digest);
+    let last = readings.iter().rfind(|it| it.has_bytes_of(&table));
+    // Releases before 8.0.0 kept only readings.
+    let vouched = log.sighted_at(&table.source).await?.or(last.map(|it| it.contains().highest_position()));
     let plainly = |contains| Found { contains, warning: None };
-    let found = match (table.source.stated_position()?, known.and_then(|it| Some((it, it.claim()?)))) {
-        (Some(stated), _) => check_statement(log, &table, stated, &readings, signed).await,
+    let stated = table.source.stated_position()?;
+    let found = match (stated, known.and_then(|it| Some((it, it.claim()?)))) {
+        (Some(stated), _) => {
+            let believed = vouched.map(|it| it.max(last.map_or(0, |last| last.borne_out_for(&table))));
+            check_statement(log, &table, stated, believed, &readings, signed).await
+        }
         (None, Some((known, claim))) => confirm(log, &table, known, claim).await.map(plainly),
         (None, None) => compare(log, &table).await.map(plainly),
     };
-    // Remember even a table that halts the run or is too old, since a failed export may leave it for the next. Remember
-    // even the last one again, or a put that failed in an earlier run could still land and replace it.
-    let last = readings.iter().rfind(|it| it.has_bytes_of(&table));
-    if found.is_ok() || last.is_none() {
-        Reading::of(&table, found.as_ref().ok(), last, log.position())?.remember(store).await?;
-    }
+    log.sight_at(&table.source, vouched.into_iter().chain(stated.filter(|_| found.is_ok())).min()).await?;
     let found = found?;
+    // Remember even the last one again, or a put that failed in an earlier run could still land and replace it.
+    Reading::of(&table, &found, last)?.remember(store).await?;
     require_later_updates(store, &found.contains).await?;
     log.require_order_with_repairs(&found.contains)?;
     Ok(found)
@@ -96,10 +102,12 @@ pub async fn expect(log: &MembersLog, stated: Option<u64>, digest: Digest) -> an
     Ok(known.and_then(|it| it.claim()).unwrap_or_else(|| Contains::up_to(log.position())))
 }
 
+/// `believed` is the highest position that these bytes may state unchecked, unless they are new.
 async fn check_statement(
     log: &MembersLog,
     table: &Arc<Table>,
     stated: u64,
+    believed: Option<u64>,
     readings: &[Reading],
     signed: Option<&Contains>,
 ) -> Result<Found, TableError> {
@@ -111,9 +119,9 @@ async fn check_statement(
         }
     }
     let contains = Contains::up_to(stated);
-    let warning = match readings.iter().rfind(|it| it.has_bytes_of(table)) {
-        Some(known) => {
-            log.require_borne_out(table, known.believed_of(table), stated).await?;
+    let warning = match believed {
+        Some(believed) => {
+            log.require_borne_out(table, believed, stated).await?;
             None
         }
         None if stated > 0

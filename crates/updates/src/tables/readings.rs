@@ -46,16 +46,11 @@ pub struct Reading {
 /// What a reading rests on.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Basis {
-    /// The highest position that the owner's word alone can give these bytes: the lowest that was stated for them, or else
-    /// the log's when they were first read.
-    vouched: u64,
     /// See [`data::Source::nameless_digest`].
     bytes: Option<Digest>,
     /// See [`data::Source::way_of_reading`].
     way: Digest,
     left_out: BTreeSet<String>,
-    /// The run halted, so the reading says nothing of what the bytes contain.
-    has_halted: bool,
 }
 
 impl Basis {
@@ -67,29 +62,14 @@ impl Basis {
 }
 
 impl Reading {
-    /// `found` is `None` if the run halts, `known` is the last reading of the same bytes, and `head` is the log's position.
-    pub fn of(
-        table: &Table,
-        found: Option<&Found>,
-        known: Option<&Self>,
-        head: u64,
-    ) -> Result<Self, TableError> {
-        let Contains { stated: position, compared } = found.map(|it| it.contains.clone()).unwrap_or_default();
-        let stated = table.source.stated_position()?.filter(|_| found.is_some());
-        let disagrees = |known: &Self| {
-            !known.has_halted() && (known.is_in_doubt || known.contains().highest_position() != position)
-        };
-        let has_warning = found.is_some_and(|it| it.warning.is_some());
-        let is_in_doubt = stated.is_some() && (has_warning || known.is_some_and(disagrees));
-        let vouched = known.map(Self::vouched).into_iter().chain(stated).min().unwrap_or(head);
+    /// `known` is the last reading of the same bytes.
+    pub fn of(table: &Table, found: &Found, known: Option<&Self>) -> Result<Self, TableError> {
+        let Contains { stated: position, compared } = found.contains.clone();
+        let disagrees = |known: &Self| known.is_in_doubt || known.contains().highest_position() != position;
+        let is_in_doubt = table.source.stated_position()?.is_some()
+            && (found.warning.is_some() || known.is_some_and(disagrees));
         let (way, left_out) = table.source.way_of_reading();
-        let basis = Some(Basis {
-            vouched,
-            bytes: table.source.nameless_digest(),
-            way,
-            left_out: left_out.clone(),
-            has_halted: found.is_none(),
-        });
+        let basis = Some(Basis { bytes: table.source.nameless_digest(), way, left_out: left_out.clone() });
         let description = Some(table.source.description_digest()?);
         let reading =
             Self { digest: table.digest, position, compared, description, is_in_doubt, basis, check: None };
@@ -110,23 +90,15 @@ impl Reading {
         self.digest == table.digest || bytes.is_some() && bytes == table.source.nameless_digest()
     }
 
-    fn has_halted(&self) -> bool {
-        self.basis.as_ref().is_some_and(|it| it.has_halted)
-    }
-
-    fn vouched(&self) -> u64 {
-        self.basis.as_ref().map_or(self.contains().highest_position(), |it| it.vouched)
-    }
-
-    /// The highest position that this table, which has the same bytes, may state without being compared with the log.
-    pub fn believed_of(&self, table: &Table) -> u64 {
+    /// How far it has held this table, which has the same bytes, against the log.
+    pub fn borne_out_for(&self, table: &Table) -> u64 {
         let is_read_alike = self.basis.as_ref().is_some_and(|it| it.covers(table));
-        self.vouched().max(if is_read_alike { self.contains().highest_position() } else { 0 })
+        if is_read_alike { self.contains().highest_position() } else { 0 }
     }
 
     /// What it says that the same bytes contain, if they state nothing.
     pub fn claim(&self) -> Option<Contains> {
-        (!self.is_in_doubt && !self.has_halted()).then(|| self.contains())
+        (!self.is_in_doubt).then(|| self.contains())
     }
 
     /// Whether it holds for this table, which has the same bytes. It is `None` if the description is the same, and the

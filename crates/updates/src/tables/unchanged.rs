@@ -1,4 +1,4 @@
-//! The check of a position that is stated for bytes which a run has read before.
+//! The check of a position that is stated for bytes which have been [sighted](super::sightings) before.
 //!
 //! **Such bytes pass under a higher position only if they match each customer's latest update among those newly
 //! claimed.** An export that fails leaves the last file, and its script may still write tonight's position. It does not
@@ -40,12 +40,7 @@ impl MembersLog {
         }
         let halt = |why: String| Err(TableError::NotExportedAgain { had, stated, why });
         let is_claimed = |it: &Loss| it.last > had && it.first <= stated;
-        let lost = {
-            let index = self.view.index();
-            // A repair from files has made up for its loss, or given that up.
-            let left_to_a_table = index.write_offs().into_iter().filter(|it| it.in_table).map(|it| it.loss);
-            left_to_a_table.chain(index.gap()).find(is_claimed)
-        };
+        let lost = self.view.index().losses_of_rows().into_iter().find(is_claimed);
         if let Some(Loss { first, last }) = lost {
             return halt(format!("its store has lost the updates from {first} to {last}"));
         }

@@ -131,6 +131,25 @@ async fn room_is_held_for_a_batch_that_may_still_land_until_its_retry_or_the_nex
     assert_eq!(log.room_in_flight(other, Version(2)), 0);
 }
 
+/// O34.
+#[tokio::test]
+#[should_panic(expected = "open bug: a failed addition still holds its room")]
+async fn room_that_a_failed_addition_has_held_is_free_within_an_hour() {
+    let member = Member::default();
+    member.cut_short(&member.embedder().await, rows("ann,1").taking_room(Version(2), 70_000)).await;
+    let log = member.embedder().await;
+    for _ in 0..2 {
+        member.wait(Duration::from_mins(30));
+        send(&log, rows("bob,1")).await;
+        log.tend().await.unwrap();
+    }
+    assert_eq!(
+        log.room_in_flight(Digest::default(), Version(2)),
+        0,
+        "open bug: a failed addition still holds its room"
+    );
+}
+
 #[tokio::test]
 async fn a_row_knows_of_an_erasure_that_a_peer_or_a_deposed_writer_has_stored() {
     for is_late in [false, true] {

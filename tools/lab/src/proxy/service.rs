@@ -165,6 +165,10 @@ impl Trainer for Service {
         self.pass(Call::Sign, self.trainer.clone().sign(request.into_inner())).await
     }
 
+    async fn sight(&self, request: Request<wire::SightRequest>) -> Reply<wire::Empty> {
+        self.trainer.clone().sight(request.into_inner()).await
+    }
+
     async fn retire(&self, request: Request<wire::RetireRequest>) -> Reply<wire::Empty> {
         self.pass(Call::Retire, self.trainer.clone().retire(request.into_inner())).await
     }

@@ -104,7 +104,8 @@ impl Copier<'_> {
     ) -> Result<BTreeSet<String>> {
         let Backup { shelf, owner, retention, read_pack, accepts_losses, .. } = self.backup;
         let none = BTreeMap::new();
-        let last = if *accepts_losses { Objects { shelf, saved: &none } } else { self.last };
+        let is_former = regress::has_begun_anew(shelf, (self.last.saved, &saved(taken)), *read_pack).await?;
+        let last = if *accepts_losses || is_former { Objects { shelf, saved: &none } } else { self.last };
         let mut sought = BTreeSet::new();
         // A record that is found may name more.
         loop {

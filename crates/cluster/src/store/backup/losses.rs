@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use bytes::Bytes;
-use charter::{Digest, KEPT_TRAININGS, Manifest, Revision, RunId, Version, latest_trainings};
+use charter::{Digest, KEPT_TRAININGS, Manifest, Publication, Revision, RunId, Version, latest_trainings};
 
 use super::{
     Soundness,
@@ -36,13 +36,24 @@ impl Default for Retention {
 }
 
 impl Retention {
-    /// Whether the operator may have let this object expire. One with no day in its name goes by its date.
+    /// Whether the operator may have let an object of the decision log expire, or a version's heads or charter. One with
+    /// no day in its name goes by its date.
     fn has_expired(&self, name: &str, objects: Objects) -> bool {
         let written = || time::OffsetDateTime::from(objects.saved[name].written).date().to_string();
         self.since.as_ref().is_some_and(|since| decision_day(name).map_or_else(written, Into::into) < *since)
     }
+
+    /// The first version that may have made a decision which is kept. Each earlier one had been replaced by then.
+    fn first_version(&self, objects: Objects) -> u64 {
+        objects
+            .numbered(VERSIONS)
+            .iter()
+            .rfind(|(_, name)| self.has_expired(name, objects))
+            .map_or(0, |it| it.0)
+    }
 }
 
+const VERSIONS: &str = "models/versions";
 const ENTRIES: &str = "overlay/entries";
 const ENTRY_PACKS: &str = "overlay/packs";
 
@@ -72,6 +83,7 @@ pub async fn lost(
         let known = last.under(folder).chain(now.under(folder)).filter_map(|name| training_in(name));
         latest_trainings(known, KEPT_TRAININGS)
     });
+    let first_version = retention.first_version(last).max(retention.first_version(now));
     let tops = BTreeMap::from_iter(SERIES.map(|it| (it, (last.highest(it), now.highest(it)))));
 
     let is_lost = |name: &String| {
@@ -92,9 +104,12 @@ pub async fn lost(
                 let latest = &trainings[usize::from(name.starts_with("sealed"))];
                 training_in(name).is_some_and(|(_, training)| latest.contains_key(&training))
             }
-            ["approvals" | "baselines" | "models", ..] => !retention.has_expired(name, last),
+            // Those that a later version still names are found below.
+            ["models", "objects", _] => !retention.has_expired(name, last),
+            ["baselines" | "models", ..] => leading_number(name).is_none_or(|it| it >= first_version),
             [
-                "charters"
+                "approvals"
+                | "charters"
                 | "checked-dates"
                 | "conduct"
                 | "described"
@@ -106,7 +121,7 @@ pub async fn lost(
                 ..,
             ]
             | ["consent", "raw-columns"]
-            | ["tables", "opened", _]
+            | ["tables", "opened" | "seen", _]
             | ["updates", "converted" | "expired" | "index" | "missed" | "waits", ..]
             | [
                 "sealed",
@@ -156,11 +171,58 @@ pub async fn lost(
     // The highest version is never forgotten.
     let last_signed = now.highest(SIGNATURES).filter(|&it| Some(it) > highest && lost.is_empty());
     lost.extend(last_signed.map(|version| format!("{SIGNED}/{version}")));
-    for name in now.under("models/versions").filter(|name| !retention.has_expired(name, now)) {
+    for (_, name) in now.numbered(VERSIONS).into_iter().filter(|it| it.0 >= first_version) {
         let digests = now.json::<PastVersion>(name).await?.into_iter().flat_map(|it| it.digests);
         lost.extend(digests.map(|it| format!("models/objects/{it}")).filter(|it| !now.has(it)));
     }
+    if lost.is_empty() {
+        lost = lacked_by_kept_versions(now, &manifests, first_version, retention).await?;
+    }
     Ok(lost)
+}
+
+/// What every kept version has, although no record gives its name. So no earlier snapshot is needed to miss it. A folder
+/// that must not be empty is named with [`ANY`].
+async fn lacked_by_kept_versions(
+    now: Objects<'_>,
+    manifests: &BTreeMap<(Version, &String), Manifest>,
+    first_version: u64,
+    retention: &Retention,
+) -> Result<BTreeSet<String>> {
+    let (mut names, mut kinds) = (Vec::new(), Vec::new());
+    // Versions have had the last kind of each list since they have had lives.
+    let of_its_time = |Manifest { contents, .. }: &Manifest, kinds: &[&str]| {
+        let kinds = &kinds[..kinds.len() - usize::from(contents.lives.is_none())];
+        Vec::from_iter(kinds.iter().map(|kind| folders::sealed(contents.run, kind)))
+    };
+    if let Some(record) = now.record().await? {
+        for Publication { version, manifest, .. } in kept(&record) {
+            kinds.extend(of_its_time(manifest, &["charter", "seals", "alert-history", "blanks"]));
+            let is_served = record.serving.version() == Some(*version) && version.0 >= first_version;
+            names.extend(is_served.then(|| format!("{VERSIONS}/{version}")));
+        }
+    } else if let Some(((version, _), manifest)) = manifests.last_key_value()
+        && now.highest("served") == Some(version.0)
+    {
+        kinds.extend(of_its_time(manifest, &["charter", "seals", "strangers"]));
+    }
+    names.retain(|name| !now.has(name));
+    names.extend(kinds.iter().filter(|it| now.under(it).next().is_none()).map(|it| format!("{it}/{ANY}")));
+
+    for (version, name) in now.numbered(SIGNATURES).into_iter().rev().take(retention.past_versions + 1) {
+        let Some(Signature { run }) = now.json(name).await? else { continue };
+        if has_sealed(now, run) && manifests.values().all(|it| it.contents.run != run) {
+            names.push(format!("{SIGNED}/{version}"));
+        }
+    }
+    Ok(names.into_iter().collect())
+}
+
+const ANY: &str = "any";
+
+#[derive(serde::Deserialize)]
+struct Signature {
+    run: RunId,
 }
 
 /// The folders whose older objects are deleted once there is one with a higher number.

@@ -7,7 +7,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Owner, Saved, Shelf, Snapshot};
-use crate::{folders, store::LogIdentity};
+use crate::{
+    folders,
+    store::{LogIdentity, top_folder},
+};
 
 /// Batches in a row of one stream in the log of updates, by their numbers. Decisions and entries are counted likewise.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -17,7 +20,7 @@ pub struct BatchRun {
     pub last: u64,
 }
 
-/// The batches in the object with this name and these bytes, if it is a pack. This crate does not know that format.
+/// The batches in the object with this name and these bytes, if it is a pack, or those that it says are missed. This crate does not know that format.
 pub type ReadPack = fn(&str, &Bytes) -> Option<Vec<BatchRun>>;
 
 /// A set of batches, as runs sorted by stream and then number. No two runs touch.
@@ -69,7 +72,9 @@ pub async fn require_furthest(
     for earlier in (1..number).rev() {
         // One that cannot be read could not be restored either.
         let Ok(Snapshot { objects, disowned, .. }) = shelf.whole_snapshot(earlier, owner) else { continue };
-        if LogIdentity::among(objects.keys()).differs_from(log) {
+        if LogIdentity::among(objects.keys()).differs_from(log)
+            || reader.has_begun_anew(&objects, own).await?
+        {
             continue;
         }
         let mut runs = Vec::from_iter(reader.batches(&objects).await?.into_iter().map(|it| it.1));
@@ -87,6 +92,15 @@ pub async fn require_furthest(
         "snapshot {number} lacks versions, updates or decisions that snapshot {latest} has, so its store had gone back. \
          Restore {steps}and then `--snapshot {number}`"
     )
+}
+
+/// See [`Reader::has_begun_anew`].
+pub async fn has_begun_anew(
+    shelf: &Shelf,
+    (last, now): (&BTreeMap<String, Saved>, &BTreeMap<String, Saved>),
+    read_pack: ReadPack,
+) -> Result<bool> {
+    Reader { shelf, read_pack, unrecorded: HashMap::new() }.has_begun_anew(last, now).await
 }
 
 /// The objects in `last` that hold a batch which `now` lacks.
@@ -108,13 +122,37 @@ struct Reader<'a> {
 }
 
 impl Reader<'_> {
+    /// Whether a member's later store has signed versions on a log that neither has nor misses any batch of the earlier
+    /// one. Its tables then take no account of those batches, which would replace newer rows. That is how a member looks
+    /// that was admitted again before logs had [identities](LogIdentity). The bank never is.
+    async fn has_begun_anew(
+        &mut self,
+        earlier: &BTreeMap<String, Saved>,
+        later: &BTreeMap<String, Saved>,
+    ) -> Result<bool> {
+        let is_the_banks = earlier.keys().any(|name| top_folder(name) == folders::LEDGER_COPIES);
+        let first_signed = LogIdentity::among(later.keys()).first_signed.map(|it| it.0);
+        if is_the_banks || highest_signed(earlier.keys()).is_none_or(|last| first_signed <= Some(last)) {
+            return Ok(false);
+        }
+        let mut known = BTreeSet::from_iter(self.batches(later).await?.into_iter().map(|it| it.1.stream));
+        for (name, saved) in later.iter().filter(|(name, _)| name.starts_with(MISSED)) {
+            let missed =
+                self.shelf.find(name, saved.digest).await?.and_then(|it| (self.read_pack)(name, &it));
+            let Some(missed) = missed else { return Ok(false) };
+            known.extend(missed.into_iter().map(|it| it.stream));
+        }
+        let former = self.batches(earlier).await?;
+        Ok(!former.is_empty() && former.iter().all(|it| !known.contains(&it.1.stream)))
+    }
+
     /// Each after the name of its object.
     async fn batches<'a>(
         &mut self,
         objects: &'a BTreeMap<String, Saved>,
     ) -> Result<Vec<(&'a String, BatchRun)>> {
         let mut runs = Vec::new();
-        for (name, saved) in objects {
+        for (name, saved) in objects.iter().filter(|(name, _)| !name.starts_with(MISSED)) {
             let own = if let Some(recorded) = &saved.batches {
                 recorded.clone()
             } else if name.starts_with(PACKS) {
@@ -150,6 +188,7 @@ pub fn decision_day(name: &str) -> Option<&str> {
 }
 
 const PACKS: &str = "updates/packs/";
+const MISSED: &str = "updates/missed/";
 
 /// The batch in a loose object of the log, whose name is `POSITION-STREAM-NUMBER`.
 fn loose_batch(name: &str) -> Option<BatchRun> {

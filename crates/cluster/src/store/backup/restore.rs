@@ -165,6 +165,7 @@ impl Restore {
                 self.shelf.newest()? >= Some(self.number),
                 "the backup has gone away, so the restore is cut short; mount it, and run this again"
             );
+            self.store.restore_log_pointer(self.objects.keys()).await?;
             self.store.delete_even_if_held(RESTORING).await?;
             anyhow::Ok(outcomes)
         };

@@ -153,7 +153,7 @@ pub fn is_named_by_digest(name: &str) -> bool {
             ..,
         ]
         | ["declared" | "draw-notes" | "reports" | "served" | folders::SIGNATURES, ..]
-        | ["tables", "opened", _]
+        | ["tables", "opened" | "seen", _]
         | ["updates", "dropped", _]
         | ["sealed", "added" | "releases" | "runs" | "trainings", ..]
         | ["sealed", "weights", _, _]
@@ -194,7 +194,7 @@ pub fn is_written_once(name: &str, signed: &BTreeSet<RunId>) -> bool {
         [
             "sealed",
             run,
-            "coverage" | "history-coverage" | "id-form" | "label-counts" | "nulls" | "patch",
+            "coverage" | "history-coverage" | "id-form" | "label-counts" | "nulls" | "patch" | "profile",
             ..,
         ] => run.parse().is_ok_and(|run| signed.contains(&RunId(run))),
         _ => false,

@@ -1,11 +1,11 @@
 //! `POST /v1/erasures`: the bank signs an erasure, which says where it falls in each member's log.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use axum::http::StatusCode;
 use bundle::entries::Shelf;
 use charter::{CustomerId, CustomerKey, Digest, Erasure, ErasureBounds};
-use cluster::blocking;
+use cluster::{blocking, store::unless_lost, tables::new_keys::NewKeys};
 use commit::overlay::Head;
 use data::IdRewriter;
 use serde::Deserialize;
@@ -29,16 +29,17 @@ struct Erasures {
 /// One customer who is to be erased, under each ID that may name them.
 ///
 /// The table's `id_form` says what the bank's ID means now. A kept version may be from before that form, and an erasure
-/// must hold there too, so the ID is also erased as it was written.
+/// must hold there too, so the ID is also erased as it was written. A run that is under way may have yet another form.
 #[derive(Clone)]
 struct Named {
     written: CustomerId,
-    rewritten: Option<CustomerKey>,
+    /// Their keys under the other forms.
+    others: Vec<CustomerKey>,
 }
 
 impl Named {
     fn keys(&self) -> impl Iterator<Item = CustomerKey> {
-        std::iter::once(self.written.key()).chain(self.rewritten)
+        std::iter::once(self.written.key()).chain(self.others.iter().copied())
     }
 }
 
@@ -55,16 +56,17 @@ impl Intake {
         let tenure = self.prepare_to_write(posted.repair_after.is_some()).await?;
         let form = self.description().await?.id_rewriter();
         let (body, parser) = (posted.body.clone(), self.parsers.clone().acquire_owned().await);
-        let (ids, keys, digest) = blocking(move || {
+        let (mut ids, digest) = blocking(move || {
             let (_parser, ids) = (parser, parse(&body, &form)?);
-            let keys = Vec::from_iter(ids.iter().flat_map(Named::keys));
             // Two clients may write the same list as different JSON.
             let digest = Digest::of(&Vec::from_iter(ids.iter().flat_map(|it| it.written.key().0)));
-            Ok((ids, keys, digest))
+            Ok((ids, digest))
         })
         .await?;
 
-        let mut bounds = self.bounds_of_members().await;
+        let (mut bounds, added) = tokio::join!(self.bounds_of_members(), self.add_new_keys(&mut ids));
+        added.map_err(unavailable)?;
+        let keys = Vec::from_iter(ids.iter().flat_map(Named::keys));
         let Some(after) = posted.repair_after else {
             let rows = ids.len();
             let position =
@@ -87,6 +89,27 @@ impl Intake {
             _ => self.commit(posted, erasure, tenure).await?,
         };
         Ok(json!({ "rows": rows, "position": position, "unknown": self.unknown(ids).await }))
+    }
+
+    /// Adds the keys that a run with another form gives these customers, unless its version is served already.
+    async fn add_new_keys(&self, ids: &mut [Named]) -> anyhow::Result<()> {
+        let (store, mut new) = (&self.home.store, HashMap::<_, Vec<_>>::new());
+        for list in NewKeys::latest(store).await? {
+            // An erasure needs no version, which a store that is an old copy may lack.
+            let served = async { self.home.versions.get(&self.home.served_version()?).await.ok() };
+            if served.await.is_none_or(|it| it.contents.run < list.run) {
+                let pairs = unless_lost(list.of(store, ids.iter().flat_map(Named::keys).collect()).await)?;
+                pairs
+                    .into_iter()
+                    .flatten()
+                    .for_each(|[served, key]| new.entry(served).or_default().push(key));
+            }
+        }
+        for id in ids.iter_mut().filter(|_| !new.is_empty()) {
+            let keys = BTreeSet::from_iter(id.keys().filter_map(|key| new.get(&key)).flatten().copied());
+            id.others.extend(&keys - &id.keys().collect());
+        }
+        Ok(())
     }
 
     /// Makes the submission of an erasure, which may repair a `lost` one.
@@ -187,7 +210,7 @@ fn parse(body: &[u8], form: &IdRewriter) -> Result<Vec<Named>, Refusal> {
     }
     let named = |written| {
         let rewritten = form.rewrite(written).map_err(malformed)?;
-        Ok(Named { written, rewritten: rewritten.map(|it| it.key()) })
+        Ok(Named { written, others: rewritten.iter().map(CustomerId::key).collect() })
     };
     customer_ids.into_iter().map(named).collect()
 }

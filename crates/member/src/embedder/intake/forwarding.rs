@@ -14,7 +14,7 @@ use cluster::{
     net::{self, Channel},
     wire::{
         self,
-        writer::{Answer, Nothing, Piece, Report, writer_client::WriterClient, writer_server},
+        writer::{Answer, Erasures, Nothing, Piece, Report, writer_client::WriterClient, writer_server},
     },
 };
 use commit::writer::role::{Route, SILENCE};
@@ -248,6 +248,21 @@ impl writer_server::Writer for Forwarded {
             is_doubtful: report.is_doubtful,
             offers_role: report.offers_role,
         }))
+    }
+
+    async fn erase(&self, request: tonic::Request<Erasures>) -> Result<Response<Nothing>, Status> {
+        self.admit(&request)?;
+        let home = self.0.home.clone();
+        if home.log.tenure().is_none() {
+            return Err(Status::failed_precondition("this embedder is not the writer"));
+        }
+        let erasures = wire::document(&request.get_ref().json)?;
+        // A commit that is dropped would end the tenure.
+        let stored = tokio::spawn(async move { home.store_erasures(erasures, false).await }).await;
+        match stored {
+            Ok(Ok(())) => Ok(Response::new(Nothing {})),
+            _ => Err(Status::unavailable("the writer has not stored the erasures")),
+        }
     }
 
     async fn forward(&self, request: tonic::Request<Streaming<Piece>>) -> Result<Response<Answer>, Status> {

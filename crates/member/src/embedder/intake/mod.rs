@@ -111,7 +111,7 @@ impl Intake {
     }
 
     pub fn for_peers(self: &Arc<Self>) -> WriterServer<Forwarded> {
-        WriterServer::new(Forwarded(self.clone()))
+        WriterServer::new(Forwarded(self.clone())).max_decoding_message_size(usize::MAX)
     }
 
     pub async fn serve(self: Arc<Self>) -> Result<()> {

@@ -467,3 +467,46 @@ async fn a_waiting_erasure_refuses_only_its_own_row_of_an_inference_call() {
     );
     assert!(answer.decision_id.is_some(), "an answer that names a version must be in the log");
 }
+
+/// X88.
+#[tokio::test]
+async fn a_waiting_update_keeps_its_age_when_its_embedder_is_killed_and_started_again() {
+    let mut consortium = Consortium::under(world(), &["serving.lease_seconds = 60"]).await;
+    consortium.train().await;
+    let [customer, donor] = consortium.customers().as_chunks().0[0];
+    let file = consortium.nodes("payroll-embedder")[0].data_dir.join("last-looks");
+    consortium.kill("payroll-embedder").await;
+    fs::remove_file(&file).ok();
+    let began = std::time::Instant::now();
+    consortium.start("payroll-embedder");
+    eventually("a look is kept", async || fs::metadata(&file).is_ok_and(|it| it.len() > 0)).await;
+    consortium
+        .intake("payroll")
+        .update("waiting", consortium.lent("payroll", &[(customer, donor)]))
+        .await
+        .unwrap();
+    let acknowledged = std::time::Instant::now();
+
+    let active = consortium.operator().record().await.unwrap().serving.active.unwrap();
+    let place = active.manifest.contents.place("payroll").unwrap();
+    let version = active.signed_versions().nth(place.index()).unwrap();
+    // A ping with no cursor comes from a gateway that has no update.
+    let ping = cluster::wire::PresenceRequest { versions: vec![(&version).into()], ..<_>::default() };
+    let (gateway, embedder) =
+        (consortium.nodes("gateway").remove(0), consortium.nodes("payroll-embedder").remove(0));
+    let (identity, peer) = (gateway.identity().unwrap(), embedder.identity().unwrap().peer());
+    let channel = || net::channel(&identity, &embedder.address, peer).unwrap();
+    for _ in 0..2 {
+        consortium.kill("payroll-embedder").await;
+        consortium.start("payroll-embedder");
+        consortium.ready("payroll-embedder").await;
+        let least = acknowledged.elapsed().min(Duration::from_mins(1));
+        let reply = EmbedderClient::new(channel()).ping(ping.clone()).await.unwrap().into_inner();
+        let waited = Duration::from_millis(reply.waited_ms[0] + 1);
+        assert!(
+            (least..=began.elapsed()).contains(&waited),
+            "{waited:?} is not from {least:?} to {:?}",
+            began.elapsed()
+        );
+    }
+}

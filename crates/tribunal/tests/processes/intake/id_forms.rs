@@ -162,12 +162,44 @@ async fn no_approval_brings_back_a_customer_who_was_erased_while_another_id_form
     success(train_while_erasing(None).await);
 
     drop_the_form(&consortium);
-    let halted = train_while_erasing(Some(customers[0].as_str())).await;
-    assert_fails_naming(halted, &["1 erased customers", "`id_form`"]);
-    success(consortium.command(&["erase", &erased]).await);
-    // This customer has one ID under both forms.
-    success(train_while_erasing(Some(customers[3].as_str())).await);
+    success(train_while_erasing(Some(customers[0].as_str())).await);
+    // The former ID means nothing once the new form is served.
+    success(consortium.command(&["erase", customers[1].as_str()]).await);
     assert!(!is_scored(&consortium, &erased).await && is_scored(&consortium, &spared).await);
+}
+
+/// TM6. The new form removes what the former one kept, and the embedders have yet to be given it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_erasure_by_the_served_id_holds_in_a_candidate_whose_ids_no_longer_show_it() {
+    let mut consortium = Consortium::under(world(), &["gates.approval = true"]).await;
+    let (customers, operator) = (consortium.customers(), consortium.operator());
+    let embedders = consortium.cluster.dir.join("embedders-data");
+    write_ids_with_a_mark(&consortium);
+    let description = consortium.settings.data.join("bank.toml");
+    let with_the_form = fs::read(&description).unwrap();
+    drop_the_form(&consortium);
+    fs::create_dir(&embedders).and_then(|()| fs::copy(&description, embedders.join("bank.toml"))).unwrap();
+    consortium.kill("bank-embedder").await;
+    edit_config(&consortium.nodes("bank-embedder")[0], |config| {
+        let cluster::config::RoleConfig::Embedder(embedder) = &mut config.role else { unreachable!() };
+        embedder.intake.as_mut().unwrap().data = embedders.clone();
+    });
+    consortium.start("bank-embedder");
+
+    for erased in [None, Some(format!("#{}", customers[0]))] {
+        let mut run = tokio::task::JoinSet::new();
+        run.spawn(consortium.command(&["train", "--epochs", "1"]));
+        let is_held = async || operator.record().await.unwrap().active_run().is_some_and(|it| it.is_held());
+        eventually("the candidate is held", is_held).await;
+        if let Some(erased) = erased {
+            success(consortium.command(&["erase", &erased]).await);
+        }
+        operator.approve(None, <_>::default(), |_| ()).await.ok();
+        success(run.join_all().await.remove(0));
+        fs::write(&description, &with_the_form).unwrap();
+    }
+    assert!(!is_scored(&consortium, customers[0].as_str()).await);
+    assert!(is_scored(&consortium, customers[1].as_str()).await);
 }
 
 /// TC7.

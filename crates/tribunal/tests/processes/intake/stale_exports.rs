@@ -143,3 +143,53 @@ async fn an_old_export_does_not_keep_a_position_whose_line_was_removed() {
         debts.assert_serves(7).await;
     }
 }
+
+impl Debts {
+    async fn until_sighted(&self, folder: &std::path::Path, tables: usize) {
+        let count = || fs::read_dir(folder.join(updates::tables::SIGHTINGS)).map_or(0, Iterator::count);
+        eventually("the table is sighted", async || count() >= tables).await;
+    }
+
+    /// The export fails and leaves the last file, and its script goes on.
+    async fn failed_export_halts(&self, position: u64) {
+        let halted = self.night_on(&self.source(), &format!("contains_updates = {position}")).await;
+        assert_fails_naming(halted, &[self.member, "not exported again"]);
+        self.export(7, &format!("contains_updates = {position}"));
+        success(self.consortium.command(&["refresh"]).await);
+        self.assert_serves(7).await;
+    }
+}
+
+/// TM2.
+#[tokio::test]
+async fn a_failed_export_halts_although_the_last_run_ended_before_it_read_that_table() {
+    let debts = Debts::trained("payroll", 1).await;
+    // The member's own reading stops short too, in case it is quicker than the bank's.
+    let (banks, history) = (debts.consortium.file("bank"), debts.consortium.settings.data.join("history"));
+    let sound = fs::read(&banks).unwrap();
+    debts.export(2, "contains_updates = 0");
+    fs::write(&banks, "").unwrap();
+    fs::create_dir(&history).and_then(|()| fs::write(history.join("bank.csv"), "")).unwrap();
+    assert!(!debts.consortium.command(&["refresh"]).await.status.success());
+    debts.until_sighted(&debts.consortium.cluster.store("payroll"), 2).await;
+
+    fs::write(&banks, sound).and_then(|()| fs::remove_dir_all(history)).unwrap();
+    debts.failed_export_halts(debts.update(7).await).await;
+}
+
+/// TM3.
+#[tokio::test]
+async fn a_failed_export_halts_although_the_store_is_from_before_that_table() {
+    let mut debts = Debts::trained("payroll", 1).await;
+    let (tables, earlier) =
+        (debts.consortium.cluster.store("payroll").join("tables"), tempfile::tempdir().unwrap());
+    lab::campaign::disk::copy(&tables, &earlier.path().join("tables")).unwrap();
+    debts.night_serves(2).await;
+    let position = debts.update(7).await;
+
+    debts.consortium.kill("payroll-trainer").await;
+    fs::remove_dir_all(&tables).unwrap();
+    lab::campaign::disk::copy(&earlier.path().join("tables"), &tables).unwrap();
+    debts.consortium.start("payroll-trainer");
+    debts.failed_export_halts(position).await;
+}

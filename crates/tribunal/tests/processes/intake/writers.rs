@@ -200,3 +200,50 @@ async fn only_a_members_own_embedders_may_forward_a_submission() {
     })
     .await;
 }
+
+/// TW2.
+#[tokio::test]
+async fn erasures_leave_the_role_with_the_writer_whichever_embedder_the_bank_sends_them_to() {
+    const ERASURES: usize = 10;
+    let mut consortium = Consortium::up().await;
+    consortium.train().await;
+    // The test takes its place, so as to choose the embedder. That one cannot read a submission.
+    consortium.kill("coordinator").await;
+    let (other, broken) =
+        (consortium.nodes("payroll-embedder").remove(0), consortium.cluster.dir.join("broken"));
+    fs::create_dir(&broken).and_then(|()| fs::write(broken.join("payroll.toml"), "[")).unwrap();
+    consortium.kill(&other.name).await;
+    edit_config(&other, |config| {
+        let RoleConfig::Embedder(embedder) = &mut config.role else { panic!() };
+        embedder.intake.as_mut().unwrap().data = broken;
+    });
+    consortium.start(&other.name);
+    consortium.ready(&other.name).await;
+    let customers = consortium.customers();
+    let (body, intakes) =
+        (consortium.lent("payroll", &[(customers[0], customers[1])]), consortium.each_intake());
+    let banks = consortium.nodes("bank-embedder").remove(0);
+    let RoleConfig::Embedder(config) = config_of(&banks).role else { panic!() };
+    let secret = cluster::config::read_secret(&banks.config.with_file_name("").join(config.secret)).unwrap();
+    let takeovers = async || {
+        let names = consortium.store_of("payroll").list(cluster::folders::WRITER).await.unwrap();
+        let claims = names.iter().filter_map(|name| name.split_once("/claim-")?.1.parse().ok());
+        claims.map(|it: commit::claim::Claim| it.round()).max().unwrap()
+    };
+    let embedder = consortium.embedder_of("payroll");
+    intakes[1].update("first", body.clone()).await.unwrap();
+
+    let (mut register, before) = (charter::Register::default(), takeovers().await);
+    for customer in &customers[2..2 + ERASURES] {
+        let name = charter::Digest::of(customer.as_str().as_bytes());
+        let erasure = charter::Erasure::sign(name, vec![customer.key()], <_>::default(), &secret);
+        let request = wire::ExchangeRequest { erasures: vec![wire::json(&erasure)], ..<_>::default() };
+        register.insert(erasure);
+        let reply = embedder.clone().exchange(request).await.unwrap().into_inner();
+        assert_eq!(reply.register, wire::bytes(register.digest()));
+        intakes[1].update(customer.as_str(), body.clone()).await.unwrap();
+    }
+    // On a busy machine a writer may seem silent now and then.
+    let takeovers = takeovers().await - before;
+    assert!(takeovers < ERASURES as u64, "{takeovers} takeovers");
+}

@@ -134,16 +134,70 @@ async fn no_unchanged_table_makes_up_for_lost_rows_until_it_is_written_again() {
     }
 }
 
-/// TM3.
+/// TM4.
 #[tokio::test]
-#[should_panic(expected = "open bug: a restored store has forgotten which bytes were read")]
-async fn a_signed_table_is_known_again_after_a_restore_from_before_its_run() {
+async fn the_banks_unchanged_table_passes_a_loss_only_if_that_is_shown_to_have_held_no_rows() {
+    // What is lost beside the erasure: nothing, a row in its batch, or a row in another.
+    for (groups, halts) in
+        [(vec![vec![]], false), (vec![vec!["1,7"]], true), (vec![vec![], vec!["1,7"]], true)]
+    {
+        let mut member = Member { is_bank: true, ..Member::new() };
+        member.sign("1,1 2,2", "contains_updates = 0").await;
+        let sign = |name, customers, _, origin| {
+            Erasure::sign_at(Some(origin), name, customers, <_>::default(), &Secret::new([0; 32]))
+        };
+        let erased = vec![CustomerKey::of("2")];
+        let mut erasure = Some(Submission::of_erasures(Digest::of(b"id"), Digest::of(b"2"), erased, sign));
+        let log = member.embedder("away").await;
+        for rows in groups {
+            let group =
+                Vec::from_iter(erasure.take().into_iter().chain(rows.iter().map(|it| member.rows(it))));
+            log.append(&group).await.unwrap();
+        }
+        let handed_back = log.index().register().iter().map(|it| Erasure::clone(it)).collect();
+        member.floor = log.index().cursor().clone();
+        member.lose_the_log();
+
+        let log = member.embedder("new").await;
+        let lost = log.index().gap().unwrap();
+        log.write_off(lost, true).await.unwrap();
+        assert!(member.is_not_exported_again("1,1 2,2", lost.last).await, "nothing shows yet what was lost");
+        log.store_erasures(handed_back).await.unwrap();
+        let found = member.state("1,1 2,2", lost.last).await;
+        assert_eq!(matches!(found, Err(TableError::NotExportedAgain { .. })), halts, "{found:?}");
+        assert_eq!(found.is_err(), halts);
+    }
+}
+
+#[tokio::test]
+async fn files_that_no_run_has_read_may_state_only_the_updates_that_had_come_when_they_were_noticed() {
+    let member = Member::new();
+    let (log, description) = (member.embedder("disk").await, member.folder.path().join("table.toml"));
+    let stating = |position: u64| {
+        fs::write(&description, format!("source = 'table.csv'\ncontains_updates = {position}")).unwrap();
+        Source::at(&description).unwrap()
+    };
+    let monday = append(&log, member.rows("1,7")).await;
+    // Its position has yet to be written, and its first row has changed again with no update.
+    sight_files(&member.store, &stating(0)).await.unwrap();
+    let tuesday = append(&log, member.rows("2,7")).await;
+    for (position, halts) in [(tuesday, true), (monday, false)] {
+        let (source, preprocessing) = (stating(position), member.binner.preprocessing.clone());
+        sight_files(&member.store, &source).await.unwrap();
+        let table = Table { digest: source.digest().unwrap(), source, preprocessing, is_label_holder: false };
+        let found = find(&member.log().await, table.into(), None).await;
+        assert_eq!(matches!(found, Err(TableError::NotExportedAgain { .. })), halts, "{found:?}");
+        assert_eq!(found.is_err(), halts);
+    }
+}
+
+#[tokio::test]
+async fn a_signed_table_is_known_again_by_its_sighting_alone() {
     let mut member = Member::new();
     member.sign("1,1 2,2", "contains_updates = 0").await;
     let last = append(&member.embedder("disk").await, member.rows("1,7")).await;
     fs::remove_dir_all(member.folder.path().join("store/tables/read")).unwrap();
-    let halts = member.is_not_exported_again("1,1 2,2", last).await;
-    assert!(halts, "open bug: a restored store has forgotten which bytes were read");
+    assert!(member.is_not_exported_again("1,1 2,2", last).await);
 }
 
 #[tokio::test]
