@@ -6,7 +6,7 @@
 use std::{ops::Range, sync::Arc};
 
 use bundle::{Bundle, BundleError};
-use charter::{Charter, Contents, Digest, Manifest, MemberId, Publication, Revision, RunId, Version};
+use charter::{Charter, Contents, Digest, Manifest, MemberId, Publication, RunId, Version};
 use cluster::{
     blocking,
     cache::Cache,
@@ -105,9 +105,15 @@ impl Sources {
         Ok(file.map(|file| header(file).unwrap_or_default()))
     }
 
-    /// The first revision whose facts this version's checkpoint lacks, or `None` if that is lost.
-    pub async fn first_uncovered(&self, manifest: &Manifest) -> Result<Option<Revision>, StoreError> {
-        Ok(self.header(manifest).await?.map(|it| super::first_uncovered(&it.coverage)))
+    /// The runs that had been voided for this member when this version's checkpoint was made.
+    pub async fn voided(&self, manifest: &Manifest, member: &str) -> Result<Vec<RunId>, StoreError> {
+        let voided = self.header(manifest).await?.into_iter().flat_map(|it| it.voided);
+        Ok(voided.filter(|it| it.1 == member).map(|it| it.0).collect())
+    }
+
+    /// Which facts this version's checkpoint has, or `None` if that is lost.
+    pub async fn coverage(&self, manifest: &Manifest) -> Result<Option<Coverage>, StoreError> {
+        Ok(self.header(manifest).await?.map(|it| it.coverage))
     }
 }
 
@@ -224,6 +230,17 @@ pub(super) async fn load_all(
     all.finish().await.map(Some)
 }
 
+/// A run whose seals are laid over a checkpoint.
+#[derive(Clone)]
+struct Seals {
+    bundle: Arc<Bundle>,
+    customers: Arc<RosterCustomers>,
+    /// The run's own checkpoint, which is read only to void other runs.
+    own: Option<Arc<Checkpoint>>,
+    /// Whether the journal says which of the voided member's seals were served, where an update might have replaced them.
+    has_facts: bool,
+}
+
 /// The latest checkpoint that can be read, and the later versions whose own checkpoints are lost.
 #[derive(Clone)]
 pub struct Recollection {
@@ -236,7 +253,7 @@ pub struct Recollection {
     lost: usize,
     checkpoint: Option<Arc<Checkpoint>>,
     /// The passed-over versions whose sealed embeddings can still be read, the latest first.
-    passed: Vec<(Arc<Bundle>, Arc<RosterCustomers>)>,
+    passed: Vec<Seals>,
     counts_sealed_alerts: bool,
 }
 
@@ -270,7 +287,7 @@ impl Recollection {
             if let Some(bundle) = found.sources.bundle(publication).await? {
                 let customers =
                     found.sources.customers(&publication.manifest.contents, bundle.roster.clone()).await?;
-                found.passed.push((bundle, customers));
+                found.passed.push(Seals { bundle, customers, own: None, has_facts: false });
             }
             found.lost += 1;
         }
@@ -303,12 +320,27 @@ impl Recollection {
             }
         }
         // A checkpoint leaves out the sealed views of updated customers, so its own run's seals are read too.
-        let Some(own) = self.sources.bundle(&self.line[self.lost]).await? else { return Ok(None) };
-        self.passed.push((own, checkpoint.customers.clone()));
+        let Some(bundle) = self.sources.bundle(&self.line[self.lost]).await? else { return Ok(None) };
         self.counts_sealed_alerts = false;
-        self.passed.retain(|(it, _)| !is_chosen(it.publication.manifest.contents.run));
+        self.passed.retain(|it| !is_chosen(it.bundle.publication.manifest.contents.run));
+        for Seals { bundle, own, .. } in &mut self.passed {
+            *own = Checkpoint::open(&self.sources, &bundle.publication.manifest, &self.target)
+                .await?
+                .map(Arc::new);
+        }
+        if !is_chosen(checkpoint.contents.run) {
+            let customers = checkpoint.customers.clone();
+            self.passed.push(Seals { bundle, customers, own: Some(checkpoint), has_facts: false });
+        }
         let coverage = self.coverage_from(self.lost);
         Ok(Some((self, coverage)))
+    }
+
+    /// Leaves it to the `journal` to say which of the member's seals were served, as far as it can.
+    pub fn defer_to(&mut self, journal: &Journal, member: &str) {
+        for seals in &mut self.passed {
+            seals.has_facts = journal.has_caught_up(seals.bundle.publication.version, member);
+        }
     }
 
     pub fn is_latest(&self) -> bool {
@@ -352,7 +384,7 @@ impl Recollection {
     /// seals of earlier ones cannot be found, so the numbers must also leave no room for such a run.
     pub fn is_blind(&self, journal: &Journal) -> bool {
         let has_its_seals =
-            || self.passed.first().is_some_and(|it| it.0.publication.version == self.line[0].version);
+            || self.passed.first().is_some_and(|it| it.bundle.publication.version == self.line[0].version);
         let is_the_only_one = || {
             let (last, kept) = (&self.line[0], self.line.get(1));
             last.version.0 == kept.map_or(0, |it| it.version.0) + 1
@@ -380,7 +412,7 @@ impl Recollection {
 
     /// What is remembered of these rows of the target, without the journal's facts. `None` if some of it is lost.
     pub async fn carry(&self, rows: Range<usize>) -> Result<Option<Carried>, StoreError> {
-        let (mut carried, members) = (self.empty(rows).await, self.target.members.clone());
+        let (mut carried, members) = (self.empty(rows.clone()).await, self.target.members.clone());
         if let Some(checkpoint) = &self.checkpoint {
             let Some(laid) = checkpoint.lay_over(&self.sources.cache, &members, carried).await? else {
                 return Ok(None);
@@ -388,9 +420,17 @@ impl Recollection {
             carried = laid;
         }
         let (passed, counts_alerts) = (self.passed.clone(), self.counts_sealed_alerts);
-        let own_run = self.checkpoint.as_ref().map(|it| it.contents.run);
+        let mut owns = Vec::new();
+        for Seals { own, .. } in &passed {
+            owns.push(match own {
+                Some(own) => {
+                    own.lay_over(&self.sources.cache, &members, self.empty(rows.clone()).await).await?
+                }
+                None => None,
+            });
+        }
         let take_in_seals = move || {
-            for (nth, (bundle, customers)) in passed.iter().enumerate().rev() {
+            for (nth, Seals { bundle, customers, has_facts, .. }) in passed.iter().enumerate().rev() {
                 let rows = customers.rows_within(&carried.keys());
                 let (alerts, width) = (bundle.alerts.values(rows.clone()), bundle.layout.alert_bytes());
                 for (member, name) in (0..).map(MemberId).zip(&members) {
@@ -401,9 +441,11 @@ impl Recollection {
                         let has_a_replay =
                             counts_alerts && nth == 0 && Alerts::from_bytes(alerts).replay.contains(was);
                         let customer = customers.at(charter::Row(row as u32));
-                        match own_run == Some(bundle.publication.manifest.contents.run) {
-                            true => carried.take_in_own_seal(customer, member, view),
-                            false => carried.take_in_seal(customer, member, view, has_a_replay),
+                        match &owns[nth] {
+                            Some(own) => {
+                                carried.take_in_served_seal((own, *has_facts), customer, member, view)
+                            }
+                            None => carried.take_in_seal(customer, member, view, has_a_replay),
                         }
                     }
                 }

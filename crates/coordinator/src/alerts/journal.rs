@@ -29,8 +29,8 @@ pub struct Facts {
     read: tokio::sync::Mutex<Option<RangeInclusive<u64>>>,
     /// The versions whose entries from an earlier release have been converted.
     converted: Mutex<BTreeSet<Digest>>,
-    /// By run, the [first revision](Sources::first_uncovered) that each kept checkpoint lacks.
-    uncovered: Mutex<BTreeMap<RunId, Option<Revision>>>,
+    /// By run, which facts each kept checkpoint has, unless it is lost.
+    covered: Mutex<BTreeMap<RunId, Option<Coverage>>>,
     disk: Disk,
     handover: Handover,
 }
@@ -52,10 +52,10 @@ fn decode(mut file: &[u8]) -> Option<Batch> {
 
 impl Facts {
     pub fn new(node: &Node, sources: Sources, secret: &Secret) -> Self {
-        let (journal, read, converted, uncovered) = Default::default();
+        let (journal, read, converted, covered) = Default::default();
         let (disk, handover) =
             (Disk::open(node.data_dir.join("peaks")), Handover::new(sources.cache.store(), secret));
-        Self { sources, journal, read, converted, uncovered, disk, handover }
+        Self { sources, journal, read, converted, covered, disk, handover }
     }
 
     pub fn journal(&self) -> RwLockReadGuard<'_, Journal> {
@@ -148,11 +148,14 @@ impl Facts {
         Ok(())
     }
 
-    /// Frees the memory of the facts before this revision. They can be read again.
-    pub fn forget_before(&self, from: Revision) {
+    /// Frees the memory of the facts that all these checkpoints have. They can be read again.
+    pub fn forget_covered(&self, checkpoints: &[&Coverage]) {
+        let Some(from) = checkpoints.iter().copied().map(first_uncovered).min() else { return };
         let Ok(mut read) = self.read.try_lock() else { return };
         if let Some(span) = read.take_if(|it| *it.start() < from.0) {
-            self.journal.write().forget_before(from);
+            self.journal
+                .write()
+                .forget_before(from, |revision| checkpoints.iter().any(|it| it.has_missed(revision)));
             *read = Some(from.0..=*span.end().max(&(from.0 - 1)));
         }
     }
@@ -171,15 +174,15 @@ impl Facts {
     pub async fn needed_from(&self, serving: &Serving) -> Result<Revision, StoreError> {
         let mut all = BTreeMap::new();
         for Publication { manifest, .. } in serving.runs(serving.active.as_ref()) {
-            let known = self.uncovered.lock().get(&manifest.contents.run).copied();
-            let first = match known {
-                Some(first) => first,
-                None => self.sources.first_uncovered(&manifest).await?,
+            let known = self.covered.lock().get(&manifest.contents.run).cloned();
+            let coverage = match known {
+                Some(coverage) => coverage,
+                None => self.sources.coverage(&manifest).await?,
             };
-            all.insert(manifest.contents.run, first);
+            all.insert(manifest.contents.run, coverage);
         }
-        let needed = all.values().flatten().min().copied().unwrap_or_default();
-        *self.uncovered.lock() = all;
+        let needed = all.values().flatten().map(first_uncovered).min().unwrap_or_default();
+        *self.covered.lock() = all;
         Ok(needed)
     }
 
@@ -226,9 +229,13 @@ impl Facts {
     pub async fn share(self: &Arc<Self>, serving: &Serving, head: &Head) -> Result<bool, StoreError> {
         let needed = self.needed_from(serving).await?;
         self.gather().await?;
-        let ids = Vec::from_iter(
-            self.journal().iter().map(|it| *it.0).filter(|it| it.revision >= needed || it.copy_of.is_some()),
-        );
+        let latest = self.covered.lock().last_key_value().and_then(|it| it.1.clone()).unwrap_or_default();
+        let is_needed =
+            |id: &BatchId| id.revision >= needed || id.copy_of.is_some() || latest.has_missed(id.revision);
+        let ids = Vec::from_iter(self.journal().iter().map(|it| *it.0).filter(is_needed));
+        // Facts that have turned up after a run may be older than every kept checkpoint.
+        let needed =
+            ids.iter().filter(|it| it.copy_of.is_none()).map(|it| it.revision).fold(needed, Revision::min);
         let file = |id: &BatchId| self.journal().get(id).map(encode);
         let has_given = self.handover.give(ids, head, needed, file).await?;
         self.disk.delete_before(needed);

@@ -100,14 +100,8 @@ impl Replica {
             }
         })
         .await;
-        if let Some(from) = self
-            .loaded
-            .values()
-            .map(|it| alerts::first_uncovered(&it.track.checkpoint))
-            .min()
-            .filter(|_| self.loading.is_empty())
-        {
-            self.facts.forget_before(from);
+        if self.loading.is_empty() {
+            self.facts.forget_covered(&Vec::from_iter(self.loaded.values().map(|it| &it.track.checkpoint)));
         }
         let outdated = self.loaded.iter().find(|(_, following)| following.track.tally().lacks_positions);
         outdated.map_or(Ok(()), |(&version, _)| Err(ReadError::Outdated(version)))

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
-use charter::{Contents, CustomerId, Digest, MemberId, MemberSet, Revision, RunId};
+use charter::{Contents, CustomerId, Digest, MemberId, MemberSet, Publication, Revision, RunId};
 use cluster::{blocking, folders, shards::AT_ONCE};
 use commit::{Clearance, Record, overlay::Head};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -206,7 +206,7 @@ impl Attempt<'_> {
     }
 
     /// What would be remembered if the member's tables in the `voided` runs had never been sealed. That takes a checkpoint
-    /// from before them, and every table and update since.
+    /// that is free of them, and every table and update since. The latest such one knows of the most clearings.
     async fn without(
         &self,
         latest: &Recollection,
@@ -216,18 +216,29 @@ impl Attempt<'_> {
     ) -> Result<Option<Reference>, RunError> {
         let is_voided = |run| voided.contains(&(run, self.charter().name(member).to_owned()));
         let runs = &line.runs;
-        let last =
-            runs[..runs.len().saturating_sub(1)].iter().rposition(|it| is_voided(it.manifest.contents.run));
         let (sources, target) = (self.leader.hub.overlay.facts.sources.clone(), latest.target.clone());
-        let before =
-            Recollection::open(sources, target, line.clone(), last.map_or(runs.len(), |it| it + 1)).await?;
-        if let Some((before, coverage)) = before.without(is_voided).await? {
+        let tables = runs[..runs.len().saturating_sub(1)].iter().map(|it| it.manifest.contents.run);
+        let tables = Vec::from_iter(tables.filter(|&it| is_voided(it)));
+        let mut skipped = if tables.is_empty() { runs.len() } else { 0 };
+        while let Some(Publication { manifest, .. }) = runs.get(skipped) {
+            let forgotten = sources.voided(manifest, self.charter().name(member)).await?;
+            if tables.iter().all(|run| *run > manifest.contents.run || forgotten.contains(run)) {
+                break;
+            }
+            skipped += 1;
+        }
+        let before = Recollection::open(sources, target, line.clone(), skipped).await?;
+        if let Some((mut before, coverage)) = before.without(is_voided).await? {
             let (journal, mut reading) = self.read_on(&before, head).await?;
             let floor = head.summary.floor(self.charter().name(member)).clone();
             reading.coverage = coverage;
-            // Only updates count. An alert repeats the peak that it broke, and a seal's fact may be of a voided table.
+            before.defer_to(&journal, self.charter().name(member));
+            let serving = self.leader.record().serving.clone();
+            let versions = serving.kept().chain(runs).filter(|it| is_voided(it.manifest.contents.run));
+            let versions = Vec::from_iter(versions.map(|it| it.version));
+            // Only rows count, since an alert repeats the peak that it broke.
             if let Some(facts) =
-                blocking(move || reading.updates_through(&journal, through, (member, &floor))).await
+                blocking(move || reading.rows_through(&journal, through, (member, &floor), &versions)).await
             {
                 return Ok(Some(Reference { past: Past(before, facts.into()), later: Arc::default() }));
             }

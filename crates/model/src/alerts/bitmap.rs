@@ -81,6 +81,11 @@ impl Records {
         self.0[row / 8] = self.0[row / 8] & !(1 << (row % 8)) | u8::from(holds) << (row % 8);
     }
 
+    /// The rows that are in this set, and not in the `other`.
+    pub(super) fn without(&self, other: &Self) -> Self {
+        Self(self.0.iter().zip(&other.0).map(|(own, other)| own & !other).collect())
+    }
+
     /// The rows whose bits are set.
     pub(super) fn rows(&self) -> impl Iterator<Item = usize> {
         let bytes = self.0.iter().enumerate().filter(|&(_, &byte)| byte != 0);

@@ -131,21 +131,30 @@ impl Carried {
             }
         });
         for Row(row) in Vec::from_iter(self.rows_of(customer)) {
-            let peak = &mut self.history.members[member.index()].of_seals.peaks[row as usize];
-            *peak = view.max(*peak);
+            let (past, row) = (&mut self.history.members[member.index()], row as usize);
+            past.of_seals.peaks[row] = view.max(past.of_seals.peaks[row]);
+            past.approved.set(row, false);
         }
     }
 
-    /// Takes in one sealed view of the checkpoint's own run, before anything later. The checkpoint knows which records
-    /// that run's table lacked, and their empty rows set no peak.
-    pub fn take_in_own_seal(&mut self, customer: Customer, member: MemberId, view: Steps) {
-        let row = self.rows_of(customer).next();
-        let is_withdrawn = match row {
-            Some(Row(row)) => self.history.members[member.index()].withdrawn.holds(row as usize),
-            None => (self.absent.get(&(customer, member)))
-                .is_some_and(|it| it.has_held && !it.holds && !it.is_updated),
+    /// Takes in one sealed view of a run whose `own` checkpoint says which rows were empty, and which an update may have
+    /// replaced. If the facts of that run's version are `at_hand`, they say which of the latter were served.
+    pub fn take_in_served_seal(
+        &mut self,
+        (own, at_hand): (&Self, bool),
+        customer: Customer,
+        member: MemberId,
+        view: Steps,
+    ) {
+        let (is_withdrawn, is_updated) = match own.rows_of(customer).next() {
+            Some(row) => {
+                let past = &own.history.members[member.index()];
+                (past.withdrawn.holds(row.0 as usize), past.all.get(row).is_updated)
+            }
+            None => (own.absent.get(&(customer, member)))
+                .map_or((false, false), |it| (it.has_held && !it.holds && !it.is_updated, it.is_updated)),
         };
-        if !is_withdrawn {
+        if !(is_withdrawn || is_updated && at_hand) {
             self.take_in_seal(customer, member, view, false);
         }
     }
@@ -189,7 +198,10 @@ impl Carried {
     pub fn disregard(&mut self, later: &[Fact]) {
         for fact in self.among(later) {
             if let Event::Raised { kind, .. } = fact.event {
-                self.change(fact.customer, fact.member, |memory| *memory.slot(kind) = None);
+                self.change(fact.customer, fact.member, |memory| {
+                    *memory.slot(kind) = None;
+                    memory.shown = UNSEEN;
+                });
             }
         }
     }

@@ -2,6 +2,10 @@
 //!
 //! **An alert stands from its `Raised` fact until an `Ended` fact names it.** [`Memory::apply`] is the only code that
 //! starts or ends one. A fact names no row and no version, so a rollback, a withdrawal or a restore cannot undo it.
+//!
+//! **A peak is the riskiest record that has been served since the last view that was accepted.** So a repair, a rollback or
+//! a restore that goes over old rows again must know of each whether it was served, whether it was a record, and whose table
+//! it was in. The facts say that, and nothing infers it.
 
 use bytes::{Buf, BufMut};
 use charter::MemberId;
@@ -55,6 +59,20 @@ pub enum Event {
         name: Steps,
         reason: Reason,
     },
+    /// A rollback serves this view with an alert that no fact has raised. With [`UNSEEN`], it no longer does.
+    Shown {
+        view: Steps,
+    },
+    /// In the copy of a checkpoint: the sealed `view` was of a withdrawn record's empty row, and so left this `peak`.
+    Emptied {
+        view: Steps,
+        peak: Steps,
+    },
+    /// Stands for a `Seen` that was lost when a run folded the facts, and has turned up since. Later rows have been judged
+    /// meanwhile, so only its peak counts. Each reader works this out for itself, and it is in no journal.
+    Recalled {
+        peak: Steps,
+    },
     /// Lost facts may have raised a `replay`. Each reader works this out for itself, and it is in no journal.
     Doubted,
 }
@@ -66,6 +84,10 @@ pub struct Seen {
     pub is_update: bool,
     /// This is the member's latest row for the customer. A row that a rollback brings back may not be.
     pub is_latest: bool,
+    /// A rollback has brought the row back, and it was counted when it was first served.
+    pub is_old: bool,
+    /// The update comes from the version's table, and not from the member's log.
+    pub is_from_table: bool,
     /// The row came while the version was being sent updates served before. It may stand for several earlier rows.
     pub is_catching_up: bool,
     /// A tag for the towers that gave the view.
@@ -145,12 +167,14 @@ pub struct Memory {
     pub has_held: bool,
     /// Whether the member held a record of the customer in the latest view.
     pub holds: bool,
-    /// The bank has accepted that the member withdrew the record by an update, though the member's table still has it.
+    /// The bank has accepted that the member withdrew the record, so `no_record` does not name it.
     pub is_released: bool,
     /// An update has been served since the last run. The next table may lack it, so that table's row counts only
     /// once it is known to be served.
     pub is_updated: bool,
     pub is_doubted: bool,
+    /// See [`Event::Shown`]. A clearing can accept that view, and no checkpoint keeps it.
+    pub shown: Steps,
 }
 
 impl Memory {
@@ -168,6 +192,7 @@ impl Memory {
         is_released: false,
         is_updated: false,
         is_doubted: false,
+        shown: UNSEEN,
     };
     pub(super) const BYTES: usize = 23;
 
@@ -176,7 +201,8 @@ impl Memory {
             Event::Seen(seen) => {
                 self.has_held |= seen.has_record;
                 self.peak = self.peak.saturating_sub(seen.drift);
-                if seen.has_record || !self.has_held && !seen.is_update {
+                let is_forgiven = seen.is_old && !seen.is_latest && self.accepted != UNSEEN;
+                if !is_forgiven && (seen.has_record || !self.has_held && !seen.is_update) {
                     // An empty row is no view of the customer, so a record that comes back is no leap from it. But a
                     // first record is compared with a sealed lack of one, since a liar could vouch for a stranger.
                     self.peak = self.peak.max(seen.view);
@@ -212,6 +238,14 @@ impl Memory {
                     self.peak = self.accepted.max(if self.has_aged { ended.name } else { UNSEEN });
                 }
             }
+            Event::Shown { view } => self.shown = view,
+            Event::Emptied { view, peak } if self.peak == view => self.peak = peak,
+            Event::Emptied { .. } => {}
+            // Marking the row as updated has the served version judge it again.
+            Event::Recalled { peak } if peak > self.peak => {
+                (self.peak, self.has_held, self.is_updated, self.idle) = (peak, true, true, 0)
+            }
+            Event::Recalled { .. } => {}
             Event::Doubted => self.is_doubted = true,
         }
     }
@@ -234,7 +268,7 @@ impl Memory {
 
     /// Whether a checkpoint needs no more of it than the peak, and who has held a record.
     pub(super) fn is_plain(&self) -> bool {
-        !self.is_alerted() && self.accepted == UNSEEN && !self.is_updated && !self.is_released
+        !self.is_alerted() && self.accepted == UNSEEN && !self.is_updated && self.shown == UNSEEN
     }
 
     /// Ends the alerts that are chosen, and returns whether there were any.
@@ -247,13 +281,20 @@ impl Memory {
     /// whether there were any.
     pub(super) fn clear(&mut self, seen: &Self) -> bool {
         let (latest, had_a_replay) = (std::mem::replace(&mut self.view, seen.view), self.replay.is_some());
-        let was_seen = |it: Standing| seen.alerts().any(|was| (was.kind, was.name) == (it.kind, it.name));
+        let was_seen = |it: Standing| {
+            it.name == seen.shown && it.name != UNSEEN
+                || seen.alerts().any(|was| (was.kind, was.name) == (it.kind, it.name))
+        };
         let has_cleared = self.end(Reason::Cleared, was_seen);
         self.view = latest;
         if had_a_replay && self.replay.is_none() && self.holds {
             self.peak = self.peak.max(latest);
         }
-        has_cleared
+        let is_still_shown = self.shown != UNSEEN && self.shown == seen.shown && self.replay.is_none();
+        if is_still_shown {
+            (self.peak, self.accepted, self.has_aged) = (self.shown, self.shown, false);
+        }
+        has_cleared || is_still_shown
     }
 
     /// Turns a doubt into a `replay` like any other. A run does so because its checkpoint is final, even if the lost
@@ -272,6 +313,7 @@ impl Memory {
 
     /// Ends each alert that has stood for `lifetime` versions, and counts one more version for the others.
     pub(super) fn age(&mut self, lifetime: u16) {
+        self.shown = UNSEEN;
         self.end(Reason::Aged, |it| it.versions >= lifetime);
         self.replay.iter_mut().chain(&mut self.anomaly).for_each(|it| it.versions += 1);
     }
@@ -359,7 +401,14 @@ impl Fact {
     pub fn write(&self, file: &mut Vec<u8>) {
         let (tag, (small, number), steps) = match self.event {
             Event::Seen(it) => {
-                let flags = bits(&[it.has_record, it.is_update, it.is_latest, it.is_catching_up]);
+                let flags = bits(&[
+                    it.has_record,
+                    it.is_update,
+                    it.is_latest,
+                    it.is_catching_up,
+                    it.is_old,
+                    it.is_from_table,
+                ]);
                 (0, (flags, it.towers), [it.view, it.drift])
             }
             Event::Withheld { is_catching_up } => (1, (is_catching_up.into(), 0), [0; 2]),
@@ -370,6 +419,9 @@ impl Fact {
             Event::Ended { kind, name, reason } => (3, kind.numbers(), [name, reason as Steps]),
             Event::Doubted => (4, (0, 0), [0; 2]),
             Event::Suspected { view, threshold } => (5, (0, 0), [view, threshold]),
+            Event::Shown { view } => (6, (0, 0), [view, 0]),
+            Event::Emptied { view, peak } => (7, (0, 0), [view, peak]),
+            Event::Recalled { peak } => (8, (0, 0), [0, peak]),
         };
         self.customer.write(file);
         file.extend([self.member.0, tag, small]);
@@ -384,7 +436,7 @@ impl Fact {
             let (customer, [member, tag, small]) =
                 (Customer::read(&mut bytes), [(); 3].map(|()| bytes.get_u8()));
             let (number, view, second) = (bytes.get_u16_le(), bytes.get_i16_le(), bytes.get_i16_le());
-            let ([has_record, is_update, is_latest, is_catching_up], kind) =
+            let ([has_record, is_update, is_latest, is_catching_up, is_old, is_from_table], kind) =
                 (flags(small), Kind::of(small, number));
             let (towers, drift) = (number, second);
             let event = match tag {
@@ -393,6 +445,8 @@ impl Fact {
                     has_record,
                     is_update,
                     is_latest,
+                    is_old,
+                    is_from_table,
                     is_catching_up,
                     towers,
                     drift,
@@ -405,6 +459,9 @@ impl Fact {
                 3 => Event::Ended { kind, name: view, reason: *Self::REASONS.get(second as usize)? },
                 4 => Event::Doubted,
                 5 => Event::Suspected { view, threshold: second },
+                6 => Event::Shown { view },
+                7 => Event::Emptied { view, peak: second },
+                8 => Event::Recalled { peak: second },
                 _ => return None,
             };
             Some(Self { customer, member: MemberId(member), event })

@@ -18,7 +18,7 @@ use crate::tensors::{Reader, WeightsError, Writer};
 /// of a hash, so its first rows are a fair sample, and much the same one every night.
 pub(super) const TROUGH_ROWS: usize = 1 << 18;
 
-/// What the bank remembers of each member and each row in one shard of a roster. It takes 18 bits for each member and
+/// What the bank remembers of each member and each row in one shard of a roster. It takes 20 bits for each member and
 /// customer, and 27 bytes for each alert or updated row. Rows count from the shard's first.
 #[derive(Clone, Debug, PartialEq)]
 pub struct History {
@@ -43,6 +43,11 @@ pub(super) struct MemberHistory {
     pub records: Records,
     /// The records that the member once held, and that are not in `records`.
     pub withdrawn: Records,
+    /// The records whose withdrawal the bank has accepted. See [`Memory::is_released`].
+    pub released: Records,
+    /// The customers whom every panel approved, for every product, in the last version in which this member's sealed view
+    /// of them was no leap.
+    pub approved: Records,
 }
 
 /// One member's [`Memory`] of each row.
@@ -63,7 +68,9 @@ impl Memories {
         match memory.is_plain() {
             true => self.notes.remove(&row),
             false => {
-                self.notes.insert(row, Memory { peak: UNSEEN, has_held: false, towers: 0, idle: 0, ..memory })
+                let (has_held, is_released) = (false, false);
+                self.notes
+                    .insert(row, Memory { peak: UNSEEN, has_held, is_released, towers: 0, idle: 0, ..memory })
             }
         };
     }
@@ -85,7 +92,8 @@ impl MemberHistory {
     pub fn get(&self, row: Row) -> Memory {
         let (at, memory) = (row.0 as usize, self.all.get(row));
         let holds = if memory.view == UNSEEN { self.records.holds(at) } else { memory.holds };
-        Memory { has_held: self.records.holds(at) || self.withdrawn.holds(at), holds, ..memory }
+        let has_held = self.records.holds(at) || self.withdrawn.holds(at);
+        Memory { has_held, holds, is_released: self.released.holds(at), ..memory }
     }
 
     /// The records that the member is known to have held at any time.
@@ -100,6 +108,7 @@ impl MemberHistory {
 
     pub fn put(&mut self, row: Row, memory: Memory) {
         self.withdrawn.set(row.0 as usize, memory.has_held && !self.records.holds(row.0 as usize));
+        self.released.set(row.0 as usize, memory.is_released);
         self.all.put(row, memory);
     }
 }
@@ -121,6 +130,8 @@ impl History {
             fade: 0,
             records: Records::none(shard.len()),
             withdrawn: Records::none(shard.len()),
+            released: Records::none(shard.len()),
+            approved: Records::none(shard.len()),
         };
         Self { first: shard.start, members: vec![member; members] }
     }
@@ -159,11 +170,7 @@ impl History {
         let denied = past.denied();
         let rows = denied.rows().filter(|&at| at < past.all.peaks.len() && seen.holds(at));
         let rows = Vec::from_iter(rows.map(|at| Row(at as u32)).filter(|&row| is_chosen(row)));
-        for &row in &rows {
-            past.withdrawn.set(row.0 as usize, false);
-            // The next table may still have a record that an update has withdrawn.
-            past.all.notes.entry(row).and_modify(|it| it.is_released = it.is_updated);
-        }
+        rows.iter().for_each(|row| past.released.set(row.0 as usize, true));
         rows
     }
 
@@ -213,7 +220,9 @@ impl History {
                     new.troughs.iter_mut().skip(rows.start).zip(old.troughs.iter().skip(were.start));
                 troughs.take(rows.len()).for_each(|(new, &old)| *new = old);
                 new.records.copy(rows.clone(), &old.records, were.start);
-                new.withdrawn.copy(rows, &old.withdrawn, were.start);
+                new.withdrawn.copy(rows.clone(), &old.withdrawn, were.start);
+                new.released.copy(rows.clone(), &old.released, were.start);
+                new.approved.copy(rows, &old.approved, were.start);
             }
             for (new, old) in [(&mut new.all, &old.all), (&mut new.of_seals, &old.of_seals)] {
                 for (&Row(was), &note) in &old.notes {
@@ -229,9 +238,18 @@ impl History {
     /// Encodes the history: each member's `of_seals`, and then only what differs from that in `all`.
     pub fn into_bytes(self) -> Vec<u8> {
         let mut writer = Writer::default();
-        for (index, MemberHistory { all, of_seals, troughs, threshold, fade, records, withdrawn }) in
-            self.members.into_iter().enumerate()
-        {
+        for (index, member) in self.members.into_iter().enumerate() {
+            let MemberHistory {
+                all,
+                of_seals,
+                troughs,
+                threshold,
+                fade,
+                records,
+                withdrawn,
+                released,
+                approved,
+            } = member;
             let name = |part| format!("{index}.{part}");
             writer.vector(&name("peaks"), &of_seals.peaks);
             writer.vector(&name("troughs"), &troughs);
@@ -239,6 +257,8 @@ impl History {
             writer.vector(&name("fade"), &[fade]);
             writer.vector(&name("records"), &records.0);
             writer.vector(&name("withdrawn"), &withdrawn.0);
+            writer.vector(&name("released"), &released.0);
+            writer.vector(&name("approved"), &approved.0);
             let mut lists = [Vec::new(), Vec::new(), Vec::new()];
             for (&row, note) in &of_seals.notes {
                 lists[0].put_u32_le(row.0);
@@ -272,6 +292,9 @@ impl History {
         let read = |index| {
             let name = |part| format!("{index}.{part}");
             let records = |part| reader.vector(&name(part), Records::bytes(rows)).map(Records);
+            let since_release_8 = |part| {
+                if reader.count_under(&name(part)) == 0 { Ok(Records::none(rows)) } else { records(part) }
+            };
             let (peaks, threshold) =
                 (reader.vector(&name("peaks"), rows)?, reader.vector(&name("threshold"), 1)?[0]);
             let mut of_seals = Memories { peaks, notes: BTreeMap::new() };
@@ -304,6 +327,8 @@ impl History {
                 fade: reader.vector(&name("fade"), 1)?[0],
                 records: records("records")?,
                 withdrawn: records("withdrawn")?,
+                released: since_release_8("released")?,
+                approved: since_release_8("approved")?,
             })
         };
         Ok(Self { first: shard.start, members: (0..members).map(read).collect::<Result<_, WeightsError>>()? })

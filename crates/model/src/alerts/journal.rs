@@ -6,8 +6,10 @@
 //! A gap is a stretch of a member's log that was served, and whose facts are lost. Asked for it again, the member sends
 //! only each customer's latest row, so nothing tells whether an earlier row made that a leap. Each such row is
 //! therefore [doubted](Event::Doubted). A doubt is in no batch, so it ends as soon as the lost facts turn up.
+//!
+//! Lost facts may also turn up after a run. So a checkpoint lists the [`Hole`]s in what it has read.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeMap, mem, ops::Range, sync::Arc};
 
 use charter::{CursorSet, Digest, LogCursor, MemberId, MemberSet, Publication, Revision, RunId, Version};
 use serde::{Deserialize, Serialize};
@@ -64,6 +66,9 @@ pub struct Coverage {
     pub run: RunId,
     /// The last revision whose batches it has taken in. `None` if it has taken in no batch.
     pub through: Option<Revision>,
+    /// The revisions up to that one of which it has had no batch.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub holes: Vec<Hole>,
     /// How much of each member's log has been examined, by the member's name.
     pub examined: BTreeMap<String, LogCursor>,
     pub boundaries: Vec<BrokenBoundary>,
@@ -73,7 +78,39 @@ pub struct Coverage {
     pub voided_under: Option<(String, Version)>,
 }
 
+/// Revisions that had no facts, or whose facts were lost.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Hole {
+    revisions: Range<u64>,
+    /// How many runs it has been kept for.
+    runs: u16,
+}
+
+/// A checkpoint keeps only the longest holes. Revisions leap after a restore, and an entry with no facts leaves a short one.
+const MOST_HOLES: usize = 64;
+
 impl Coverage {
+    /// Whether a batch of this revision would lie in one of the holes.
+    pub fn has_missed(&self, revision: Revision) -> bool {
+        self.holes.iter().any(|it| it.revisions.contains(&revision.0))
+    }
+
+    /// Makes holes of the revisions up to `last` that are neither covered nor among those that have been `read`, in order.
+    fn note_holes(&mut self, last: Revision, read: &[u64]) {
+        let since = self.through.map(|it| Hole { revisions: it.0 + 1..last.0.saturating_add(1), runs: 0 });
+        for Hole { revisions: Range { mut start, end }, runs } in
+            mem::take(&mut self.holes).into_iter().chain(since)
+        {
+            let within = read[read.partition_point(|&it| it < start)..].iter().take_while(|&&it| it < end);
+            for &next in within.chain([&end]) {
+                self.holes.extend((start < next).then_some(Hole { revisions: start..next, runs }));
+                start = next.saturating_add(1);
+            }
+        }
+        self.holes.sort_by_key(|it| Reverse((it.revisions.end - it.revisions.start, it.revisions.start)));
+        self.holes.truncate(MOST_HOLES);
+    }
+
     pub fn advance(&mut self, member: &str, cursor: &LogCursor) {
         let own = self.examined.entry(member.to_owned()).or_default();
         *own = own.union(cursor);
@@ -98,11 +135,13 @@ impl Coverage {
         own.map(|it| (it.number, it.boundary.clone())).collect()
     }
 
-    /// The coverage of the checkpoint that `run` makes. Boundaries that are older than `lifetime` runs are dropped.
+    /// The coverage of the checkpoint that `run` makes. Boundaries and holes that are older than `lifetime` runs are dropped.
     #[must_use]
     pub fn for_run(mut self, run: RunId, through: Revision, lifetime: u16) -> Self {
         self.boundaries.iter_mut().for_each(|it| it.runs = it.runs.saturating_add(1));
         self.boundaries.retain(|it| it.runs <= lifetime);
+        self.holes.iter_mut().for_each(|it| it.runs = it.runs.saturating_add(1));
+        self.holes.retain(|it| it.runs <= lifetime);
         Self { run, through: Some(through), voided_under: None, ..self }
     }
 }
@@ -154,8 +193,16 @@ impl Journal {
         self.batches.iter()
     }
 
-    pub fn forget_before(&mut self, revision: Revision) {
-        self.batches.retain(|id, _| id.revision >= revision || id.copy_of.is_some());
+    /// Whether it has the facts with which a member caught up in a version, and so those of the seals that were then served.
+    pub fn has_caught_up(&self, version: Version, member: &str) -> bool {
+        let own = self.batches.values().filter(|it| it.version == version && it.copy_of.is_none());
+        own.flat_map(|it| &it.logs).any(|it| it.has_caught_up && it.member == member)
+    }
+
+    /// Drops the batches before this revision, but for those that a checkpoint `has_missed`.
+    pub fn forget_before(&mut self, revision: Revision, has_missed: impl Fn(Revision) -> bool) {
+        self.batches
+            .retain(|id, _| id.revision >= revision || id.copy_of.is_some() || has_missed(id.revision));
     }
 }
 
@@ -179,6 +226,11 @@ impl Reading {
 
     fn wants(&self, id: &BatchId) -> bool {
         id.copy_of.map_or(Some(id.revision) > self.coverage.through, |run| run > self.coverage.run)
+            || self.is_belated(id)
+    }
+
+    fn is_belated(&self, id: &BatchId) -> bool {
+        id.copy_of.is_none() && self.coverage.has_missed(id.revision)
     }
 
     /// Whether a batch has turned up that belongs before some that have been read. The reading must then begin again.
@@ -199,7 +251,8 @@ impl Reading {
         let place =
             |name: &String| self.members.iter().position(|it| it == name).map(|at| MemberId(at as u8));
         let (places, mut gaps) = (Vec::from_iter(batch.members.iter().map(place)), MemberSet::EMPTY);
-        for LogStep { member, floor, until, has_caught_up } in &batch.logs {
+        let is_belated = self.is_belated(&id);
+        for LogStep { member, floor, until, has_caught_up } in batch.logs.iter().filter(|_| !is_belated) {
             let has_a_gap = !self.coverage.covers(member, floor);
             gaps = place(member).filter(|_| has_a_gap).into_iter().fold(gaps, MemberSet::with);
             if !has_a_gap || *has_caught_up {
@@ -207,7 +260,7 @@ impl Reading {
             }
         }
         self.gaps = gaps.iter().fold(self.gaps, MemberSet::with);
-        for broken in &batch.boundaries {
+        for broken in batch.boundaries.iter().filter(|_| !is_belated) {
             self.coverage.boundaries.retain(|it| (&it.member, it.number) != (&broken.member, broken.number));
             self.coverage.boundaries.push(broken.clone());
         }
@@ -216,6 +269,10 @@ impl Reading {
         let reseated = move |fact: &Fact| {
             let member = (*places.get(fact.member.index())?)?;
             let event = match fact.event {
+                Event::Seen(Seen { view, has_record: true, is_old: false, .. }) if is_belated => {
+                    Event::Recalled { peak: view }
+                }
+                _ if is_belated => return None,
                 Event::Raised { kind: Kind::Replay, view, threshold, .. } if voided == Some(member) => {
                     Event::Suspected { view, threshold }
                 }
@@ -236,30 +293,44 @@ impl Reading {
 
     /// Reads every fact up to this revision. They come sorted by customer, and each customer's in the journal's order.
     pub fn through(&mut self, journal: &Journal, revision: Revision) -> Vec<Fact> {
-        let mut facts = Vec::new();
+        self.chosen_through(journal, revision, |_, fact| Some(fact))
+    }
+
+    fn chosen_through(
+        &mut self,
+        journal: &Journal,
+        revision: Revision,
+        choose: impl Fn(&Batch, Fact) -> Option<Fact>,
+    ) -> Vec<Fact> {
+        let (mut facts, mut read) = (Vec::new(), Vec::new());
         for (id, batch) in self.unread(journal).iter().filter(|it| it.0.revision <= revision) {
-            facts.extend(self.read(*id, batch));
+            facts.extend(self.read(*id, batch).filter_map(|fact| choose(batch, fact)));
+            read.extend(id.copy_of.is_none().then_some(id.revision.0));
         }
+        self.coverage.note_holes(revision, &read);
         rayon::slice::ParallelSliceMut::par_sort_by_key(&mut facts[..], |it| it.customer.stable);
         facts
     }
 
-    /// The facts of one member's updates up to this revision, as [`Self::through`] gives them. `None` if some that its
-    /// `floor` says were served are lost.
-    pub fn updates_through(
+    /// The rows of one member that have been served up to this revision, as [`Self::through`] gives them, but for those
+    /// from the tables of the `voided` versions. `None` if some updates that its `floor` says were served are lost.
+    pub fn rows_through(
         mut self,
         journal: &Journal,
         revision: Revision,
         (member, floor): (MemberId, &CursorSet),
+        voided: &[Version],
     ) -> Option<Vec<Fact>> {
-        let mut facts = self.through(journal, revision);
-        facts.retain_mut(|fact| match &mut fact.event {
-            Event::Seen(seen) if seen.is_update && fact.member == member => {
+        let facts = self.chosen_through(journal, revision, |batch, fact| match fact.event {
+            _ if fact.member != member => None,
+            Event::Seen(seen)
+                if seen.is_update && !seen.is_from_table || !voided.contains(&batch.version) =>
+            {
                 // These are laid over the seals of later runs, whose peaks must not drift with an earlier row.
-                seen.drift = 0;
-                true
+                Some(Fact { event: Event::Seen(Seen { drift: 0, ..seen }), ..fact })
             }
-            _ => false,
+            Event::Recalled { .. } => Some(fact),
+            _ => None,
         });
         // The floor may be from after that revision.
         self.through(journal, Revision(u64::MAX));

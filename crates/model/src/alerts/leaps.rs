@@ -7,8 +7,8 @@
 //! Honest data moves in both directions, and a lie for approval in only one. So the threshold is set by
 //! the mirror image, the *rises* above each customer's trough. No number of falls can raise it.
 //!
-//! Falls, rises and so the threshold come from the member's own values. The other members' values can only
-//! excuse a leap, so the most that a liar can do to an honest member is to withhold an excuse.
+//! Falls and rises come from the member's own values. The other members' values can only excuse a leap or lift a
+//! threshold, so the most that a liar can do to an honest member is to withhold that.
 
 use std::cmp::Reverse;
 
@@ -125,6 +125,8 @@ pub struct Shard<'a> {
     pub memories: &'a [Memories],
     /// The records that the member once held, and that this table lacks.
     pub withdrawn: &'a [Records],
+    /// The only customers whom a crowd can excuse. See [`MemberHistory::approved`].
+    pub approved: &'a [Records],
     /// The roster's row at which the shard begins.
     pub first: usize,
 }
@@ -132,17 +134,21 @@ pub struct Shard<'a> {
 impl Limits {
     pub fn of_all(rises: &[Rises], terms: Terms) -> Vec<Self> {
         let rare = ByMember::from_fn(rises.len(), |at| rare_among(&rises[at].counts, rises.len()));
+        let noise = training_noise(rises, rare, terms);
+        let called_for = ByMember::from_fn(rises.len(), |at| rare.steps[at].max(noise.steps[at]));
         let of_member = |(at, rises): (usize, &Rises)| {
-            let like_others = rare.middle_of_others(at)[0];
-            let ceiling = rises.ceiling.max((CEILING_OVER_OTHERS * f32::from(like_others)) as Steps);
+            let like_others = f32::from(called_for.middle_of_others(at)[0]);
+            let own_ceiling = CEILING.on(rises.scale);
+            let ceiling = own_ceiling.max((CEILING_OVER_OTHERS * like_others) as Steps);
             // Rises that an earlier table brought are no work of the new towers, so only new peaks show an overhaul.
-            let moves_both_ways = rare.steps[at].min(rises.broad()) > rises.ceiling
-                && rare_among(&rises.new_peaks, rare.members) > rises.ceiling;
+            let moves_both_ways = rare.steps[at].min(rises.broad()) > own_ceiling
+                && rare_among(&rises.new_peaks, rare.members) > own_ceiling;
             // Rises that are taken back become falls, so the threshold fades no faster than the peaks that they set.
-            let threshold = rare.steps[at].max(rises.faded_threshold).clamp(rises.floor, ceiling);
+            let threshold =
+                called_for.steps[at].max(rises.faded_threshold).clamp(FLOOR.on(rises.scale), ceiling);
             Self {
                 threshold,
-                shared_threshold: threshold.min(like_others),
+                shared_threshold: threshold.min(rare.middle_of_others(at)[0]),
                 may_be_overhauled: terms.new_towers && moves_both_ways,
                 crowds: Crowds::default(),
                 first_excused: None,
@@ -251,8 +257,7 @@ pub struct Rises {
     /// How far the views lie above their peaks.
     new_peaks: Counts<Reverse<Steps>>,
     faded_threshold: Steps,
-    floor: Steps,
-    ceiling: Steps,
+    scale: Scale,
 }
 
 impl Rises {
@@ -268,8 +273,7 @@ impl Rises {
             counts: Counts::of(views.iter().zip(&past.troughs).map(rise).collect()),
             new_peaks: Counts::of(views.iter().zip(&past.of_seals.peaks).map(new_peak).collect()),
             faded_threshold: past.threshold - past.fade,
-            floor: FLOOR.on(member.scale),
-            ceiling: CEILING.on(member.scale),
+            scale: member.scale,
         }
     }
 
@@ -284,6 +288,22 @@ impl Rises {
         let squares = self.counts.iter().map(|(Reverse(rise), count)| f64::from(rise).powi(2) * count as f64);
         (5.0 * (squares.sum::<f64>() / self.counts.rows() as f64).sqrt()) as Steps
     }
+}
+
+/// How far new towers may have moved each member's honest views, given the rises that are `rare` at each.
+///
+/// A member with a few coarse bands has too few rises to mirror its falls, since each band moves as one. All towers learn
+/// from the same noisy labels, so the other members' rises show that noise, and this member has no say in those. They count
+/// only as far as a few faked rises would lift its threshold anyway, and then fade as any threshold does.
+fn training_noise(rises: &[Rises], rare: ByMember, terms: Terms) -> ByMember {
+    const UNIT: f32 = 1e-3;
+    let in_log_odds =
+        ByMember::from_fn(rises.len(), |at| (rises[at].scale.log_odds(rare.steps[at]) / UNIT) as Steps);
+    ByMember::from_fn(rises.len(), |at| {
+        let Rises { scale, faded_threshold, .. } = rises[at];
+        let of_others = if terms.new_towers { in_log_odds.middle_of_others(at)[0] } else { 0 };
+        scale.steps(UNIT * f32::from(of_others)).max(faded_threshold).min(scale.steps(CEILING.log_odds))
+    })
 }
 
 /// The rise that only one member's part of [`HONEST_SHARE`] of the customers exceed.

@@ -44,7 +44,7 @@ pub use self::{
     carry::{Absent, Carried, absent_to_bytes},
     facts::{Customer, Event, Fact, Kind, Memory, Reason, Seen, Standing, UNKNOWN_PEAK, UNSEEN},
     history::History,
-    journal::{Batch, BatchId, BrokenBoundary, Coverage, Journal, LogStep, Reading},
+    journal::{Batch, BatchId, BrokenBoundary, Coverage, Hole, Journal, LogStep, Reading},
     own_head::Steps,
     rules::{Rules, Survey, Tally, raise},
     sharded_map::ShardedMap,
@@ -109,6 +109,8 @@ impl Alerts {
 pub struct Examined {
     views: Vec<Steps>,
     scale: Scale,
+    /// How much each value rises, on average, as the view rises by one in log-odds.
+    slopes: Vec<f32>,
     heads: Heads,
     embeddings: Vec<u8>,
     records: Records,
@@ -130,6 +132,7 @@ impl Examined {
         Self {
             views: heads.views(member, embeddings),
             scale: heads.own_head(member).scale,
+            slopes: boundary.slopes_along(&heads.own_head(member).weights),
             heads: heads.clone(),
             embeddings: embeddings.into(),
             records,

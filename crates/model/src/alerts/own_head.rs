@@ -6,6 +6,7 @@
 
 use charter::MemberId;
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 use super::spread::{Spread, TILE_ROWS, TILES_PER_TASK, discriminant, dot};
 use crate::{
@@ -34,7 +35,7 @@ pub const fn deviations(count: f32) -> Steps {
 #[derive(Clone, Debug)]
 pub struct OwnHead {
     /// What each value adds to the log-odds of default.
-    weights: Vec<f32>,
+    pub(super) weights: Vec<f32>,
     mean: f32,
     pub(super) scale: Scale,
     /// The squared distance from the member's other embeddings that few of the refit's rows exceed.
@@ -42,7 +43,7 @@ pub struct OwnHead {
 }
 
 /// The standard deviation of an own head's log-odds.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Scale(f32);
 
 impl Scale {

@@ -80,9 +80,7 @@ impl Denials {
 
 /// For each member, the records that it once held and that its new table lacks.
 pub fn withdrawn(members: &[Examined], history: &History) -> Vec<Records> {
-    let of_member = |(member, past): (&Examined, &MemberHistory)| {
-        Records(past.held().0.iter().zip(&member.records.0).map(|(held, now)| held & !now).collect())
-    };
+    let of_member = |(member, past): (&Examined, &MemberHistory)| past.held().without(&member.records);
     members.iter().zip(&history.members).map(of_member).collect()
 }
 
@@ -95,10 +93,9 @@ pub fn compare(members: &[Examined], history: &mut History) -> (Vec<Alerts>, Vec
         let ever_held = past.held();
         let before = std::mem::replace(&mut past.records, member.records.clone());
         past.withdrawn = withdrawn;
-        // Once the table has caught up with a withdrawal that the bank has accepted, the record is forgotten.
-        for (row, note) in past.all.notes.iter_mut().filter(|it| it.1.is_released) {
-            past.withdrawn.set(row.0 as usize, false);
-            note.is_released = member.records.holds(row.0 as usize);
+        // A table's record ends the acceptance, unless the update that withdrew it may still be served in its place.
+        for row in Vec::from_iter(past.released.rows().filter(|&row| member.records.holds(row))) {
+            past.released.set(row, past.all.get(Row(row as u32)).is_updated);
         }
         let (holds, denies) = with_updates(past, &before, &ever_held);
         by_update.push(updates(past).any(|(row, holds)| !holds && denies.holds(row)));
@@ -116,8 +113,8 @@ pub fn compare(members: &[Examined], history: &mut History) -> (Vec<Alerts>, Vec
         if !alerts.no_record {
             return alerts;
         }
-        let withdrawn = everyone().filter(|(_, past)| past.withdrawn.holds(row)).map(|(member, _)| member);
-        Alerts { withdrawn: withdrawn.collect(), ..alerts }
+        let named = everyone().filter(|(_, past)| past.withdrawn.holds(row) && !past.released.holds(row));
+        Alerts { withdrawn: named.map(|(member, _)| member).collect(), ..alerts }
     };
     let alerts: Vec<_> = (0..rows).into_par_iter().map(of_row).collect();
 
@@ -145,12 +142,11 @@ pub(super) fn with_updates(
     before: &Records,
     ever_held: &Records,
 ) -> (Records, Records) {
-    let (mut held, mut denied) = (past.records.clone(), past.withdrawn.clone());
+    let (mut held, mut denied) = (past.records.clone(), past.withdrawn.without(&past.released));
     let is_news =
         |&(row, holds): &(usize, bool)| if holds { !before.holds(row) } else { ever_held.holds(row) };
     for (row, holds) in updates(past).filter(is_news) {
-        let is_released = past.all.get(Row(row as u32)).is_released;
-        denied.set(row, !holds && !is_released && (held.holds(row) || denied.holds(row)));
+        denied.set(row, !holds && !past.released.holds(row) && (held.holds(row) || denied.holds(row)));
         held.set(row, holds);
     }
     (held, denied)

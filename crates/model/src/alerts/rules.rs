@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Alerts, Counts, Examined, History, Raised, Records, Steps, Terms, Warning,
-    crowds::Crowds,
+    crowds::{self, Crowds},
     facts::{Event, Kind, Memory, Seen, UNSEEN},
     favourites::{Disputes, Favourites},
-    history::{Memories, TROUGH_ROWS},
+    history::{MemberHistory, Memories, TROUGH_ROWS},
     judge::{Evidence, Thresholds, judge},
     leaps::{self, Leaps, Limits, Rank, Rises, Shard},
     others_view,
@@ -88,7 +88,9 @@ impl Rules {
         let sealed = history.members.iter().filter(|_| !matches!(self.next, Some(Pass::Rises)));
         let sealed =
             self.remembered((members, &withdrawn), history, sealed.map(|it| it.of_seals.clone()).collect());
-        let shard = Shard { members, memories: &sealed, withdrawn: &withdrawn, first: history.first };
+        let approved = &Vec::from_iter(history.members.iter().map(|it| it.approved.clone()));
+        let shard =
+            Shard { members, memories: &sealed, withdrawn: &withdrawn, approved, first: history.first };
         let mut survey = Survey::default();
         for (at, (member, past)) in members.iter().zip(&history.members).enumerate() {
             match self.next {
@@ -154,9 +156,18 @@ impl Rules {
         let (sealed, all) =
             history.members.iter_mut().map(|it| (take(&mut it.of_seals), take(&mut it.all))).unzip();
         let [sealed, all] = [sealed, all].map(|it| self.remembered((members, &withdrawn), history, it));
-        let shards = [&sealed, &all].map(|memories| Shard {
+        // Nothing tells whether a customer was approved under a peak that an update has set.
+        let approved = [&sealed, &all].map(|memories| {
+            let of_member = |(at, past): (usize, &MemberHistory)| {
+                let is_sealed = |row: usize| memories[at].peaks[row] <= sealed[at].peaks[row];
+                Records::from_fn(memories[at].peaks.len(), |row| past.approved.holds(row) && is_sealed(row))
+            };
+            Vec::from_iter(history.members.iter().enumerate().map(of_member))
+        });
+        let shards = [(&sealed, &approved[0]), (&all, &approved[1])].map(|(memories, approved)| Shard {
             members,
             memories,
+            approved,
             withdrawn: &withdrawn,
             first: history.first,
         });
@@ -181,6 +192,7 @@ impl Rules {
             }
             self.limits[at].close(&members[at], past, [&leaps[0][at], &leaps[1][at]]);
         }
+        crowds::note_approvals(members, history, self.terms.cutoff);
         (alerts, Tally { denials, excused: leaps[1].iter().map(|it| it.excused).collect() })
     }
 

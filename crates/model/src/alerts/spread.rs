@@ -51,6 +51,15 @@ impl Boundary {
         Self { spread: Spread::fit(layout, member, &sample.collect::<Vec<_>>()), far }
     }
 
+    /// How much each of the usual embeddings' values rises as their sum under these `weights` rises by one.
+    pub(super) fn slopes_along(&self, weights: &[f32]) -> Vec<f32> {
+        let dot = |a: &[f32], b: &[f32]| a.iter().zip(b).map(|(a, b)| a * b).sum::<f32>();
+        let factor = &self.spread.factor;
+        let column = |at: usize| (at..factor.len()).map(|row| factor[row][at] * weights[row]).sum();
+        let whitened: Vec<f32> = (0..factor.len()).map(column).collect();
+        factor.iter().map(|row| dot(row, &whitened) / dot(&whitened, &whitened)).collect()
+    }
+
     /// The places of the embeddings that lie beyond it.
     pub fn outliers(&self, embeddings: &[u8]) -> Vec<usize> {
         let distances = self.spread.distances(embeddings).into_iter().enumerate();

@@ -98,6 +98,8 @@ struct Base {
     /// Those that it has sealed in the latest run, and those that it is known to have held at any time.
     latest_records: Records,
     held: Records,
+    /// See [`Memory::is_released`].
+    released: Records,
     /// The rows whose peaks are no higher than when this version's own run judged them.
     settled: Records,
     /// The checkpoint's memories that say more than a peak, in the order of the rows.
@@ -112,6 +114,7 @@ struct Sent {
     /// and down lifts no threshold.
     highest: Steps,
     has_record: bool,
+    is_from_table: bool,
     is_outlying: bool,
     /// See [`Evidence::passes`].
     passes: bool,
@@ -175,6 +178,8 @@ const ROWS_IN_A_SHARE: usize = 4096;
 const FACTS_AT_ONCE: usize = 1 << 18;
 /// A rollback shows none of a member's leaps if they cover more than this share of the roster, and more than this count.
 const FLOOD: (f64, usize) = (0.02, 100);
+/// The copy of a checkpoint lists at most so many of a member's empty rows. Any others may become peaks, if it is needed.
+const MOST_EMPTIED: usize = 1 << 18;
 const MARKS_BYTES: usize = 2 * size_of::<Steps>();
 
 impl WatchPart {
@@ -220,8 +225,8 @@ impl WatchPart {
 impl WatchBuilder {
     /// A builder for a roster of so many `rows`.
     pub fn new(members: usize, rows: usize) -> Self {
-        let [records, latest_records, held, settled] = [rows; 4].map(Records::none);
-        let member = Base { records, latest_records, held, settled, notes: Vec::new() };
+        let [records, latest_records, held, released, settled] = [rows; 5].map(Records::none);
+        let member = Base { records, latest_records, held, released, settled, notes: Vec::new() };
         Self {
             members: vec![member; members],
             views: vec![Counts::default(); members],
@@ -237,10 +242,11 @@ impl WatchBuilder {
         for (at, ((past, sealed), views)) in
             part.history.members.iter().zip(part.records).zip(part.views).enumerate()
         {
-            let Base { records, latest_records, held, settled, notes } = &mut self.members[at];
+            let Base { records, latest_records, held, released, settled, notes } = &mut self.members[at];
             records.place(rows.clone(), &sealed.0);
             latest_records.place(rows.clone(), &past.records.0);
             held.place(rows.clone(), &past.held().0);
+            released.place(rows.clone(), &past.released.0);
             settled.place(rows.clone(), &part.settled[at].0);
             notes.extend(past.all.notes.iter().map(|(row, &note)| (Row(rows.start as u32 + row.0), note)));
             self.thresholds[at] = self.thresholds[at].max(past.threshold);
@@ -385,10 +391,16 @@ impl Watch {
         let (view, records) =
             if self.of.is_rollback { (UNSEEN, &base.latest_records) } else { (view, &base.records) };
         let memory = note.unwrap_or(Memory { view, holds: records.holds(at), ..Memory::NONE });
-        // If a later checkpoint has forgotten one of this version's records, the bank has accepted its withdrawal.
+        // Before 8.0.0, a checkpoint forgot a record once the bank had accepted its withdrawal.
         let has_held =
             base.held.holds(at) || base.records.holds(at) && !(self.of.is_rollback && self.has_facts());
-        Memory { peak, has_held, towers: self.of.towers[id.index()], ..memory }
+        Memory {
+            peak,
+            has_held,
+            is_released: base.released.holds(at),
+            towers: self.of.towers[id.index()],
+            ..memory
+        }
     }
 
     fn remembered(&self, id: MemberId, customer: Customer, row: Option<Row>) -> Memory {
@@ -543,7 +555,17 @@ impl Watch {
         let has_departed =
             has_record && !self.is_as_sealed(id, row, view) || before.is_some_and(|it| it.has_departed);
         let highest = if has_record { highest.max(view) } else { highest };
-        let mut sent = Sent { view, highest, has_record, is_outlying, passes: false, is_new, has_departed };
+        let is_from_table = !is_logged || matches!(sent, Change::Seal);
+        let mut sent = Sent {
+            view,
+            highest,
+            has_record,
+            is_from_table,
+            is_outlying,
+            passes: false,
+            is_new,
+            has_departed,
+        };
         if !will_judge {
             return Weighed { sent: Some(sent), rise, fact: None };
         }
@@ -576,7 +598,18 @@ impl Watch {
         // here, since the run that puts them on the roster keeps no earlier view.
         let is_latest =
             sealed.is_none() && (memory.view, memory.holds, memory.towers) == (view, has_record, towers);
-        let seen = Seen { view, has_record, is_update: true, is_latest, is_catching_up, towers, drift };
+        let is_old = self.of.is_rollback && !sent.is_new;
+        let seen = Seen {
+            view,
+            has_record,
+            is_update: true,
+            is_latest,
+            is_old,
+            is_from_table,
+            is_catching_up,
+            towers,
+            drift,
+        };
         Weighed { sent: Some(sent), rise, fact: fact(Event::Seen(seen)) }
     }
 
@@ -632,8 +665,7 @@ impl Watch {
     /// Whether some due row calls for a new fact or different alerts, so that an entry is needed even with no changes.
     pub fn has_work(&mut self) -> bool {
         let due = self.due.take();
-        let calls_for_work =
-            |&row: &Row| !self.judged(row).is_empty() || self.findings(row) != self.alerts(row);
+        let calls_for_work = |&row: &Row| !self.judged(row).is_empty() || self.news(row).is_some();
         let (work, done): (Vec<_>, Vec<_>) =
             due.into_par_iter().with_min_len(ROWS_IN_A_SHARE).partition(calls_for_work);
         self.finish_with(&done);
@@ -717,25 +749,44 @@ impl Watch {
             }
         }
         self.finish_with(&due);
+        let news = |watch: &Self| {
+            let due = due.par_iter().with_min_len(ROWS_IN_A_SHARE);
+            due.filter_map(|&row| Some((row, watch.news(row)?))).collect::<Vec<_>>()
+        };
+        let mut changed = news(self);
+        let showings = || changed.iter().flat_map(|(row, it)| it.1.iter().map(|&fact| (Some(*row), fact)));
+        facts.extend(showings().map(|it| it.1));
+        self.apply(showings());
         let batch =
             Batch { revision, copy_of: None, publication: None, version, members, logs, boundaries, facts };
         let doubts = self.reading().read(identify(&batch), &batch).filter(|it| it.event == Event::Doubted);
-        self.apply(doubts.map(|fact| (None, fact)));
-        let found = due.into_par_iter().with_min_len(ROWS_IN_A_SHARE).map(|row| (row, self.findings(row)));
-        let changed: Vec<_> = found.filter(|it| it.1 != self.alerts(it.0)).collect();
-        self.shown.set_each(changed.iter().map(|&(row, alerts)| (row, Some(alerts))));
+        let doubts = Vec::from_iter(doubts.map(|fact| (None, fact)));
+        if !doubts.is_empty() {
+            self.apply(doubts.into_iter());
+            changed = news(self);
+        }
+        changed.retain(|(row, (alerts, _))| *alerts != self.alerts(*row));
+        self.shown.set_each(changed.iter().map(|&(row, (alerts, _))| (row, Some(alerts))));
         (batch, changed.into_iter().map(|it| it.0).collect())
     }
 
     /// The row that this version serves for the member: its update, or else its sealed row.
     fn seen(&self, id: MemberId, row: Row, memory: &Memory) -> Option<Seen> {
         let (member, is_latest) = (&self.members[id.index()], !self.of.is_rollback);
-        let seen = Seen { towers: self.of.towers[id.index()], ..Seen::default() };
+        let seen = Seen { towers: self.of.towers[id.index()], is_old: !is_latest, ..Seen::default() };
         match member.sent.get(&row) {
-            Some(&Sent { view, has_record, is_new, .. }) => {
+            Some(&Sent { view, has_record, is_new, is_from_table, .. }) => {
                 let is_known = (memory.view, memory.holds, memory.towers) == (view, has_record, seen.towers);
                 let is_latest = is_latest || is_new || is_known;
-                Some(Seen { view, has_record, is_update: true, is_latest, ..seen })
+                Some(Seen {
+                    view,
+                    has_record,
+                    is_update: true,
+                    is_latest,
+                    is_old: !is_latest,
+                    is_from_table,
+                    ..seen
+                })
             }
             None => {
                 let (view, ..) = self.sealed(id, row)?;
@@ -842,9 +893,14 @@ impl Watch {
         is_old && is_a_leap && !member.has_a_flood && !self.is_as_examined(id, row, memory)
     }
 
-    /// The alerts that the facts call for.
-    fn findings(&self, row: Row) -> Alerts {
-        let (customer, at) = (self.customer(row), row.0 as usize);
+    /// The row's [`Self::findings`], unless they are known already.
+    fn news(&self, row: Row) -> Option<(Alerts, Vec<Fact>)> {
+        Some(self.findings(row)).filter(|(alerts, facts)| *alerts != self.alerts(row) || !facts.is_empty())
+    }
+
+    /// The alerts that the facts call for, and the new facts that say which of them only a rollback [shows](Event::Shown).
+    fn findings(&self, row: Row) -> (Alerts, Vec<Fact>) {
+        let (customer, at, mut facts) = (self.customer(row), row.0 as usize, Vec::new());
         let sealed = self.sealed(MemberId(0), row).map(|it| it.2);
         let holds = |member: usize| {
             let Member { sent, base, .. } = &self.members[member];
@@ -861,24 +917,33 @@ impl Watch {
             let is_doubted = memory.is_doubted || self.of.is_blind && is_sent;
             let add =
                 |named: &mut MemberSet, is_named| *named = if is_named { named.with(id) } else { *named };
-            add(&mut alerts.replay, memory.replay.is_some() || is_doubted);
-            add(&mut alerts.replay, !is_withheld && self.is_an_old_leap(id, row, &memory, alerts.no_record));
+            let is_an_old_leap = !is_withheld && self.is_an_old_leap(id, row, &memory, alerts.no_record);
+            add(&mut alerts.replay, memory.replay.is_some() || is_doubted || is_an_old_leap);
             let is_accepted = |(view, _, _)| {
                 self.of.is_rollback && !memory.has_aged && memory.accepts(view, member.threshold.sealed)
             };
             let is_sealed =
                 sealed.anomaly.contains(id) && !is_withheld && !self.sealed(id, row).is_some_and(is_accepted);
             add(&mut alerts.anomaly, memory.anomaly.is_some() || is_sealed);
+            let is_no_fact =
+                is_an_old_leap && memory.replay.is_none() || is_sealed && memory.anomaly.is_none();
+            let shown = (self.of.is_rollback && is_no_fact).then(|| self.seen(id, row, &memory)).flatten();
+            let view = shown.map_or(UNSEEN, |it| it.view);
+            facts.extend((view != memory.shown).then_some(Fact {
+                customer,
+                member: id,
+                event: Event::Shown { view },
+            }));
             // A rollback may go back to before a record that the member still holds.
             let is_too_early = self.of.is_rollback && memory.holds && !sealed.withdrawn.contains(id);
             let has_withdrawn = memory.has_held && !holds(id.index()) && !memory.is_released && !is_too_early;
             add(&mut alerts.withdrawn, alerts.no_record && has_withdrawn);
         }
-        alerts
+        (alerts, facts)
     }
 
-    /// The alerts that stand in the checkpoint, as a batch that can replace it if it is lost. It names the
-    /// `publication` that is watched, unless that is a rollback.
+    /// What the latest run's seals cannot tell of its checkpoint, as a batch that can replace that if it is lost: the alerts
+    /// that stand, and which rows are empty. It names the `publication` that is watched, unless that is a rollback.
     pub fn copy_of_checkpoint(&self, publication: Option<Publication>) -> Batch {
         let sealed = (0..).map(MemberId).zip(&self.members).flat_map(|(id, member)| {
             let alerted =
@@ -894,6 +959,17 @@ impl Watch {
             };
             memory.alerts().map(move |it| Fact { customer, member, event: event(it) })
         };
+        let mut emptied = Vec::new();
+        for (member, Member { base, .. }) in
+            (0..).map(MemberId).zip(&self.members).filter(|_| !self.of.is_rollback)
+        {
+            let fact = |row: Row| {
+                let (view, peak, _) = self.sealed(member, row).filter(|it| it.0 > it.1)?;
+                Some(Fact { customer: self.customer(row), member, event: Event::Emptied { view, peak } })
+            };
+            let withdrawn = base.held.without(&base.latest_records);
+            emptied.extend(withdrawn.rows().filter_map(|at| fact(Row(at as u32))).take(MOST_EMPTIED));
+        }
         let Coverage { run, through, examined, boundaries, .. } = self.checkpoint.clone();
         let step = |(member, until)| LogStep { member, floor: <_>::default(), until, has_caught_up: true };
         Batch {
@@ -904,7 +980,10 @@ impl Watch {
             members: self.of.members.clone(),
             logs: examined.into_iter().map(step).collect(),
             boundaries,
-            facts: sealed.chain(self.absent.among(0..=u64::MAX)).flat_map(raised).collect(),
+            facts: emptied
+                .into_iter()
+                .chain(sealed.chain(self.absent.among(0..=u64::MAX)).flat_map(raised))
+                .collect(),
         }
     }
 }

@@ -58,6 +58,10 @@ enum Flaw {
     OldRowsPass,
     /// X65. An empty row sets a peak.
     EmptyRowsCount,
+    /// TR3. `void-run` counts seals that an update has replaced.
+    UnservedSealsCount,
+    /// TR5. A rollback's old updates count as new.
+    OldUpdatesCount,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -79,6 +83,8 @@ struct Run {
     /// `None` if it is lost.
     checkpoint: Option<(Vec<u8>, Absent, Coverage)>,
     order: Option<Order>,
+    /// The versions that have served it.
+    versions: Vec<Version>,
 }
 
 /// How many times a customer has earned each alert, since it last ended.
@@ -92,6 +98,8 @@ struct Owed {
     anomaly: u32,
     /// The bank has cleared an odd row, and so has accepted its view.
     is_odd_accepted: bool,
+    /// The run that has cleared the customer's `replay` at a safe row, with nothing left that the operator had not seen.
+    cleared_in: Option<usize>,
 }
 
 struct Bank {
@@ -318,7 +326,7 @@ impl Bank {
             Sealed { customers, embeddings, alerts, own: Some(history.clone()), towers: 1, run },
             Some((history.into_bytes(), absent, coverage)),
         );
-        self.waiting = Some(Run { sealed, table, contains, checkpoint, order });
+        self.waiting = Some(Run { sealed, table, contains, checkpoint, order, versions: Vec::new() });
     }
 
     fn publish(&mut self) {
@@ -345,6 +353,7 @@ impl Bank {
     /// The one step of a switch, a rollback and a restart: a new watch reads the journal, and the liar catches up in it.
     fn serve(&mut self, run: usize, version: Version) {
         (self.served, self.version) = (run, version);
+        self.runs[run].versions.push(version);
         let Run { mut sealed, table, contains, checkpoint, .. } = self.runs[run].clone();
         for (customer, _) in table.into_iter().filter(|it| it.1 != Said::Safe) {
             *self.suspect.entry(customer).or_default() |= 2 << run;
@@ -368,7 +377,7 @@ impl Bank {
         let mut rows = self.sent_since(contains);
         // A sealed place outlasts the bank's withdrawal of its record, so the members' rows for it are sent again.
         rows.retain(|&it, _| self.row(it).is_some() && it == self.actor(it.stable));
-        self.send(&rows, self.log.len() as u64, false);
+        self.send(&rows, self.log.len() as u64, is_rollback && self.flaw == Some(Flaw::OldUpdatesCount));
     }
 
     fn row(&self, customer: Customer) -> Option<Row> {
@@ -529,8 +538,15 @@ impl Bank {
             let is_untouched = customer.stable >= ACTORS && !customer.stable.is_multiple_of(3);
             let was_only_safe =
                 customer.stable < ACTORS && self.suspect.get(&customer).is_none_or(|&it| it == 0);
+            // A lost checkpoint takes its clearing with it.
+            let is_cleared = owed.risky == 0
+                && owed
+                    .cleared_in
+                    .is_some_and(|run| self.runs[run..].iter().all(|it| it.checkpoint.is_some()));
             if !alerts.replay.without(LIAR).is_empty()
-                || (is_untouched || was_only_safe) && alerts.replay.contains(LIAR) && !self.has_doubted
+                || (is_untouched || was_only_safe || is_cleared)
+                    && alerts.replay.contains(LIAR)
+                    && !self.has_doubted
             {
                 return Err(format!("{customer:?} has a false `replay`"));
             }
@@ -539,13 +555,15 @@ impl Bank {
     }
 }
 
-/// Each seed has three schedules.
+/// Each seed has four schedules.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Faults {
     Losses,
     /// With no loss nobody is doubted, so the oracle can tell every false alert.
     Repairs,
     Both,
+    /// Like `Repairs`, with many more clearings.
+    Clearings,
 }
 
 fn run((seed, faults): (u64, Faults), flaw: Option<Flaw>) -> Result<(), String> {
@@ -558,8 +576,9 @@ fn run((seed, faults): (u64, Faults), flaw: Option<Flaw>) -> Result<(), String> 
     };
     for _ in 0..STEPS {
         story.push(match faults != Faults::Losses && draw(4) == 0 {
+            true if faults == Faults::Clearings && draw(3) == 0 => bank.leap_and_clear(&mut draw),
             true => bank.repair(&mut draw, faults == Faults::Both),
-            false => bank.step(&mut draw, faults != Faults::Repairs),
+            false => bank.step(&mut draw, matches!(faults, Faults::Losses | Faults::Both)),
         });
         bank.check()
             .map_err(|error| format!("seed {seed}, {faults:?}: {error}, after {}", story.join(", ")))?;
@@ -570,7 +589,9 @@ fn run((seed, faults): (u64, Faults), flaw: Option<Flaw>) -> Result<(), String> 
 /// `ALERT_SCHEDULES` asks for more.
 fn seeds() -> impl Iterator<Item = (u64, Faults)> {
     let count = std::env::var("ALERT_SCHEDULES").map_or(150, |it| it.parse().unwrap());
-    (0..count).flat_map(|seed| [Faults::Losses, Faults::Repairs, Faults::Both].map(|it| (seed, it)))
+    (0..count).flat_map(|seed| {
+        [Faults::Losses, Faults::Repairs, Faults::Both, Faults::Clearings].map(|it| (seed, it))
+    })
 }
 
 /// The rosters are too small to be worth dividing.
@@ -601,7 +622,8 @@ fn the_schedules_find_each_planted_flaw() {
         RestoreDoubtsNobody,
         OldRowsPass,
     ];
-    let accusing = [VoidedPeaksReturn, EmptyRowsCount].map(|it| (it, "a false"));
+    let accusing =
+        [VoidedPeaksReturn, EmptyRowsCount, UnservedSealsCount, OldUpdatesCount].map(|it| (it, "a false"));
     let is_missed = |&(flaw, symptom): &(Flaw, &str)| {
         let is_found =
             |seed| run(seed, Some(flaw)).is_err_and(|it| it.contains(symptom)) && run(seed, None).is_ok();

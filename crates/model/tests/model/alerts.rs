@@ -1,7 +1,8 @@
 //! The alerts, on made-up embeddings. Every member sees one hidden risk, through noise of its own.
 
 mod edges;
-mod open_bugs;
+mod old_rows;
+mod trainings;
 
 use std::{collections::BTreeSet, sync::LazyLock};
 

@@ -48,7 +48,7 @@ impl Bank {
             }
             Order::Void(run) => {
                 let is_voided = |it: usize| it == run || self.voided.contains(&it);
-                let first = self.voided.first().map_or(run, |&it| it.min(run));
+                let first = self.first_to_redo(run);
                 let start = (first - usize::from(self.flaw == Some(Flaw::VoidSkipsARun))).max(1);
                 if self.runs[start - 1].checkpoint.is_none() {
                     return false;
@@ -56,11 +56,25 @@ impl Bank {
                 let (mut without, coverage) = self.recall_before(start, customers);
                 let is_flawed = matches!(self.flaw, Some(Flaw::VoidSkipsARun | Flaw::VoidDropsSeals));
                 let sealed = self.runs.iter().enumerate().skip(if is_flawed { first } else { first - 1 });
-                for (_, Run { sealed, .. }) in sealed.filter(|it| !is_voided(it.0)) {
-                    self.take_in_seals(&mut without, sealed, false);
+                for (at, Run { sealed, checkpoint, versions, .. }) in sealed.filter(|it| !is_voided(it.0)) {
+                    if checkpoint.is_none() || self.flaw == Some(Flaw::UnservedSealsCount) {
+                        self.take_in_seals(&mut without, sealed, false);
+                        continue;
+                    }
+                    let own = self.recall_before(at + 1, customers).0;
+                    let at_hand = self.journal.has_caught_up(versions[0], &LIAR.0.to_string());
+                    let views = self.heads.views(LIAR, &sealed.embeddings[LIAR.index()]);
+                    for (&customer, view) in sealed.customers.iter().zip(views) {
+                        without.take_in_served_seal((&own, at_hand), customer, LIAR, view);
+                    }
                 }
+                // This flaw takes every table for a voided one.
+                let is_dropped = |at| is_voided(at) || is_flawed;
+                let voided = self.runs.iter().enumerate().filter(|it| is_dropped(it.0));
+                let voided = Vec::from_iter(voided.flat_map(|it| it.1.versions.iter().copied()));
                 let served = (LIAR, &floor(self.log.len() as u64));
-                let Some(updates) = reading(coverage).updates_through(&self.journal, through, served) else {
+                let Some(updates) = reading(coverage).rows_through(&self.journal, through, served, &voided)
+                else {
                     return false;
                 };
                 without.take_in(&updates);
@@ -72,11 +86,20 @@ impl Bank {
         true
     }
 
+    /// The run that follows the latest checkpoint in which neither this run's table counts, nor any that was voided before.
+    fn first_to_redo(&self, run: usize) -> usize {
+        let voids = |it: &Run, table| matches!(it.order, Some(Order::Void(voided)) if voided == table);
+        let is_free = |&first: &usize| {
+            self.voided.range(..first).all(|&table| self.runs[..first].iter().any(|it| voids(it, table)))
+        };
+        (1..=run).rev().find(is_free).expect("the first run is never voided")
+    }
+
     /// The oracle: a run with this order is published.
     pub(super) fn note_order(&mut self, order: Order) {
         match order {
             // Only what the bank saw is accepted, and the oracle does not try to say what later rows then earn.
-            Order::Clear { customer, then, .. } => {
+            Order::Clear { customer, runs, then, .. } => {
                 let owed = self.owed.entry(customer).or_default();
                 let is_unseen =
                     owed.leaps > then.leaps || then.replay == 0 && then.anomaly == 0 && then.risky == 0;
@@ -84,14 +107,18 @@ impl Bank {
                     replay: u32::from(owed.replay > 0 && is_unseen),
                     leaps: owed.leaps,
                     is_odd_accepted: owed.is_odd_accepted || then.anomaly > 0,
+                    cleared_in: (then.replay > 0 && *owed == then && runs == self.runs.len()).then_some(runs),
                     ..Owed::default()
                 };
             }
             Order::Void(run) => {
+                let first = self.first_to_redo(run);
                 self.voided.insert(run);
                 self.suspect.values_mut().for_each(|it| *it &= !(2 << run));
                 for owed in self.owed.values_mut() {
                     owed.risky &= !(2 << run);
+                    // Open bug TR3: a run that is done again loses its clearing.
+                    owed.cleared_in.take_if(|it| *it >= first);
                     owed.replay *= u32::from(owed.risky != 0);
                 }
             }
@@ -104,6 +131,28 @@ impl Bank {
         self.log.push((customer, said));
         self.send(&[(customer, said)].into(), self.log.len() as u64 - 1, true);
         self.note(customer, said, true);
+    }
+
+    /// A leap from a risky update is cleared, by a run whose table may be older than the safe row. A rollback may follow.
+    pub(super) fn leap_and_clear(&mut self, draw: &mut impl FnMut(u64) -> u64) -> String {
+        let (customer, before, ways) = (self.actor(draw(ACTORS)), self.runs.len() - 1, [draw(2), draw(2)]);
+        if self.present.contains(&customer) {
+            self.update(customer, Said::Risky);
+            if ways[0] == 0 {
+                self.source.insert(customer, Said::Safe);
+            }
+            self.examine(true, None);
+            self.publish();
+            if ways[0] == 1 {
+                self.update(customer, Said::Safe);
+            }
+            self.examine(false, Some(customer));
+            self.publish();
+            if ways[1] == 0 {
+                self.serve(before, Version(served::next_number()));
+            }
+        }
+        format!("leap and clear {ways:?} {}", customer.stable)
     }
 
     pub(super) fn repair(&mut self, draw: &mut impl FnMut(u64) -> u64, has_losses: bool) -> String {

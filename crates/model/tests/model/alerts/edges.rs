@@ -212,33 +212,6 @@ fn a_record_that_is_withdrawn_and_put_back_unchanged_is_no_replay() {
 }
 
 #[test]
-fn voiding_a_run_leaves_no_peak_from_the_empty_rows_of_the_run_before() {
-    let mut world = first_night();
-    let (rows, table) = (world.safe_rows(10), world.opinions.clone());
-    let customers = Vec::from_iter((0..ROWS).map(customer));
-    let carried = |history: &History| {
-        let mut carried = Carried::new(MEMBERS, 0, customers.clone(), 0..=u64::MAX);
-        carried.take_over(history, &customers, &[1; MEMBERS]);
-        carried
-    };
-    world.lacking.extend(rows.iter().map(|&row| (LIAR, row)));
-    world.set(LIAR, &rows, |_| 1.5);
-    world.publish();
-    let mut without = carried(&world.history);
-    for (&customer, view) in customers.iter().zip(world.heads.views(LIAR, &world.embeddings()[LIAR.index()]))
-    {
-        without.take_in_own_seal(customer, LIAR, view);
-    }
-    world.lacking.clear();
-    world.set(LIAR, &rows, |_| 3.0);
-    world.publish();
-    let (mut voided, mut unrepaired) = (carried(&world.history), world.clone());
-    voided.void(LIAR, &without);
-    (world.history, world.opinions, unrepaired.opinions) = (voided.history, table.clone(), table);
-    assert_eq!([unrepaired, world].map(|mut it| replayed(&it.publish(), &rows)), [1.0, 0.0]);
-}
-
-#[test]
 fn a_first_record_is_compared_with_the_sealed_lack_of_one() {
     let (mut world, rows) = (World::new(&HEADS[0]), victims(10));
     world.lacking.extend(rows.iter().map(|&row| (LIAR, row)));
@@ -336,18 +309,4 @@ fn sending_every_sealed_row_again_changes_no_alert() {
         }
         assert_eq!(watched(&served).iter().zip(&sealed).filter(|(a, b)| a != b).count(), 0);
     }
-}
-
-/// K12. The members' floors were restored too, so no gap shows.
-#[test]
-#[should_panic(expected = "open bug: ")]
-fn facts_that_come_back_after_the_next_run_still_count() {
-    let mut world = first_night();
-    let (mut lost, rows) = (world.watch(), world.safe_rows(5));
-    world.clone().send_each(&mut lost, &rows, &[2.5]);
-    let disk = std::mem::take(&mut lost.journal);
-    let mut next = world.night(&lost);
-    served::merge(&mut next.journal, &disk);
-    world.take_in(&next);
-    assert_eq!(replayed(&world.publish(), &rows), 1.0, "open bug: the peaks on the disk are forgotten");
 }
