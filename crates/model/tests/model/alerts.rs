@@ -2,6 +2,7 @@
 
 mod edges;
 mod old_rows;
+mod open_bugs;
 mod trainings;
 
 use std::{collections::BTreeSet, sync::LazyLock};

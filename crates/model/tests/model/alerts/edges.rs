@@ -295,6 +295,28 @@ fn a_row_that_waited_for_its_customer_ends_a_replay_and_one_that_was_served_does
 }
 
 #[test]
+fn honest_alerts_stay_few_over_thirty_nights_with_withdrawals_and_a_rollback() {
+    let mut world = World::new(&HEADS[0]);
+    let (mut earlier, mut served) = (world.watch(), world.watch());
+    for night in 0..30 {
+        world.pass_a_night();
+        let mut table = world.clone();
+        // Each night a member lacks some records, which come back unchanged by update.
+        let (member, rows) = (MemberId(night as u8 % 5), Vec::from_iter((night..ROWS).step_by(100)));
+        table.lacking.extend(rows.iter().map(|&row| (member, row)));
+        table.set(member, &rows, |_| 1.0);
+        let next = table.night(&served);
+        (world.history, world.coverage) = (table.history, table.coverage);
+        earlier = std::mem::replace(&mut served, next);
+        world.send(&mut served, member, &rows, true);
+        assert_few(&watched(&served), &everyone_but(&[]));
+    }
+    served = world.rolled_back(&earlier);
+    world.night(&served);
+    assert_few(&world.publish(), &everyone_but(&[]));
+}
+
+#[test]
 fn sending_every_sealed_row_again_changes_no_alert() {
     for mut world in World::published() {
         // One member's code for "no record" looks safe to it alone, and the others have a single opinion of them all.

@@ -5,7 +5,7 @@ use charter::CursorSet;
 
 use super::{edges::first_night, *};
 
-fn carried(history: &History) -> Carried {
+pub(super) fn carried(history: &History) -> Carried {
     let customers = Vec::from_iter((0..ROWS).map(customer));
     let mut carried = Carried::new(MEMBERS, 0, customers.clone(), 0..=u64::MAX);
     carried.take_over(history, &customers, &[1; MEMBERS]);
@@ -13,7 +13,7 @@ fn carried(history: &History) -> Carried {
 }
 
 impl World<'_> {
-    fn void(&mut self, without: &Carried) {
+    pub(super) fn void(&mut self, without: &Carried) {
         let mut voided = carried(&self.history);
         voided.void(LIAR, without);
         self.history = voided.history;
@@ -34,7 +34,7 @@ impl World<'_> {
         reading.rows_through(journal, Revision(u64::MAX), (LIAR, &CursorSet::default()), voided).unwrap()
     }
 
-    fn liars_views(&self) -> impl Iterator<Item = (Customer, i16)> {
+    pub(super) fn liars_views(&self) -> impl Iterator<Item = (Customer, i16)> {
         (0..ROWS).map(customer).zip(self.heads.views(LIAR, &self.embeddings()[LIAR.index()]))
     }
 }

@@ -95,18 +95,3 @@ fn a_band_that_falls_further_or_with_no_training_or_in_a_steady_one_has_replays(
         assert!(replays_in_a_band(fall, jitter, is_trained)[0] > 0.3, "{fall}, {jitter}, {is_trained}");
     }
 }
-
-/// A liar that replays the band sends these very embeddings, so no rule can pass this test and the one above.
-#[test]
-#[should_panic(expected = "open bug TR1")]
-fn new_weights_that_bring_a_band_to_where_the_others_see_it_raise_few_alerts() {
-    let alerted = |earlier: f32| {
-        let (mut world, band) = (World::new(&HEADS[0]), Vec::from_iter((0..ROWS).step_by(10)));
-        world.set(HONEST, &band, |_| earlier);
-        world.publish();
-        world.set(HONEST, &band, |_| 0.0);
-        share(&world.publish_with_new_towers(), &everyone_but(&[]), |it| !it.is_empty())
-    };
-    assert!(alerted(0.0) < 0.01);
-    assert!(alerted(2.0) < 0.01, "open bug TR1: an honest band is referred");
-}

@@ -46,6 +46,10 @@ impl Consortium {
         success(run.await.unwrap());
     }
 
+    async fn clear_all(&self) {
+        success(self.command(&["repair", "clear-alerts", "--member", "payroll", "--all"]).await);
+    }
+
     async fn void(&self, run: &str) -> String {
         let published: Published =
             self.json(&["repair", "void-run", "--member", "payroll", "--run", run]).await;
@@ -139,6 +143,162 @@ async fn rows_that_come_while_a_run_is_being_voided_keep_only_the_replays_that_t
     assert_eq!(consortium.replays_of([leaper, honest]).await, [true, false]);
     consortium.approved(&["refresh"], async {}).await;
     assert_eq!(consortium.replays_of([leaper, honest]).await, [true, false]);
+}
+
+#[tokio::test]
+async fn voiding_a_run_forgets_its_tables_row_for_an_added_customer() {
+    let consortium = Consortium::under(world(), &[EXACT]).await;
+    consortium.train().await;
+    let (([safe, ..], risky), added) = (consortium.safe_and_risky().await, "newcomer".parse().unwrap());
+    consortium.export("payroll", &[(added, safe)]);
+    success(consortium.command(&["refresh"]).await);
+    consortium.update_with("bank", added, safe).await;
+    consortium.until_all_have_answered(added).await;
+    consortium.refresh_with_risky_rows(&[added], risky).await;
+    consortium.until_all_have_answered(added).await;
+    success(consortium.command(&["rollback"]).await);
+    consortium.until_all_have_answered(added).await;
+    assert!(consortium.has_a_replay(added).await);
+    consortium.void("3").await;
+    consortium.until_all_have_answered(added).await;
+    assert!(!consortium.has_a_replay(added).await);
+}
+
+/// The clearing's run seals the risky row again, and the update is served in its place.
+#[tokio::test]
+async fn voiding_a_run_brings_back_no_replay_that_was_cleared_on_an_update() {
+    let consortium = Consortium::under(world(), &[EXACT]).await;
+    consortium.train().await;
+    let ([cleared, safe, _], risky) = consortium.safe_and_risky().await;
+    consortium.export("payroll", &[(cleared, risky)]);
+    success(consortium.command(&["refresh"]).await);
+    consortium.update_with("payroll", cleared, safe).await;
+    assert!(consortium.has_a_replay(cleared).await);
+    consortium.clear_all().await;
+    consortium.state_all_updates("payroll").await;
+    success(consortium.command(&["refresh"]).await);
+    success(consortium.command(&["rollback"]).await);
+    consortium.export("payroll", &[(cleared, safe)]);
+    consortium.void("4").await;
+    assert!(!consortium.has_a_replay(cleared).await);
+}
+
+#[tokio::test]
+async fn voiding_a_second_run_undoes_no_clearing_since_the_first() {
+    let consortium = Consortium::under(world(), &[EXACT, "keep_versions = 8"]).await;
+    consortium.train().await;
+    let ([cleared, honest, _], risky) = consortium.safe_and_risky().await;
+    consortium.refresh_with_risky_rows(&[honest], risky).await;
+    consortium.void("2").await;
+    consortium.leap_by_update(cleared, risky).await;
+    consortium.clear_all().await;
+    consortium.state_all_updates("payroll").await;
+    consortium.refresh_with_risky_rows(&[cleared, honest], risky).await;
+    consortium.void("5").await;
+    assert_eq!(consortium.replays_of([cleared, honest]).await, [false, false]);
+}
+
+#[tokio::test]
+async fn one_clearing_ends_the_replays_that_a_rollback_shows_for_the_customers_that_it_names() {
+    let consortium = Consortium::under(world(), &[EXACT]).await;
+    consortium.train().await;
+    let ([named, other, _], risky) = consortium.safe_and_risky().await;
+    consortium.refresh_with_risky_rows(&[named, other], risky).await;
+    success(consortium.command(&["rollback"]).await);
+    assert_eq!(consortium.replays_of([named, other]).await, [true, true]);
+    success(consortium.command(&["repair", "clear-alerts", "--member", "payroll", named.as_str()]).await);
+    assert_eq!(consortium.replays_of([named, other]).await, [false, true]);
+}
+
+#[tokio::test]
+async fn a_risky_update_that_a_rollback_serves_again_undoes_no_clearing() {
+    let consortium = Consortium::under(world(), &[EXACT]).await;
+    consortium.train().await;
+    let ([cleared, ..], risky) = consortium.safe_and_risky().await;
+    consortium.update_with("payroll", cleared, risky).await;
+    consortium.export("payroll", &[(cleared, cleared)]);
+    consortium.state_all_updates("payroll").await;
+    success(consortium.command(&["refresh"]).await);
+    assert!(consortium.has_a_replay(cleared).await);
+    consortium.clear_all().await;
+    success(consortium.command(&["rollback", "--to", "1"]).await);
+    success(consortium.command(&["refresh"]).await);
+    assert!(!consortium.has_a_replay(cleared).await);
+}
+
+/// Everything else goes back to a backup, the members' floors too, so nothing shows that updates were lost.
+#[tokio::test]
+async fn a_coordinator_that_returns_only_after_the_next_run_gives_back_its_peaks() {
+    let mut consortium = Consortium::up_with(world(), |it| {
+        it.replicas = 2;
+        it.amendments.push(EXACT.into());
+    })
+    .await;
+    consortium.train().await;
+    let ([leaper, honest, _], risky) = consortium.safe_and_risky().await;
+    let folders = ["stores", "disks"].map(|it| consortium.cluster.dir.join(it));
+    consortium.stop("").await;
+    folders.iter().for_each(|it| disk::snapshot(it).unwrap());
+    consortium.start("");
+    consortium.ready("").await;
+    consortium.until_all_have_answered(leaper).await;
+    consortium.leap_by_update(leaper, risky).await;
+    let (late, peaks) = (consortium.leader().await, consortium.cluster.dir.join("peaks"));
+    let revision = consortium.update_with("payroll", honest, honest).await;
+    let is_on_the_disk = |it: fs::DirEntry| {
+        let name = it.file_name().into_string().unwrap();
+        name.strip_prefix("facts-").and_then(|it| it.split('-').next()?.parse().ok()) >= Some(revision)
+    };
+    eventually("the disk has the facts", async || {
+        fs::read_dir(late.data_dir.join("peaks")).unwrap().flatten().any(is_on_the_disk)
+    })
+    .await;
+
+    consortium.stop("").await;
+    disk::copy(&late.data_dir.join("peaks"), &peaks).unwrap();
+    folders.iter().for_each(|it| disk::Damage::Old.befall(it).unwrap());
+    disk::copy(&peaks, &late.data_dir.join("peaks")).unwrap();
+    fs::remove_file(consortium.cluster.store("ledger.redb")).unwrap();
+    for node in consortium.cluster.nodes.clone().iter().filter(|it| it.name != late.name) {
+        consortium.start(&node.name);
+    }
+    let restore = async || consortium.command(&["repair", "restore-ledger"]).await.status.success();
+    eventually("the ledger is restored", restore).await;
+    success(consortium.command(&["refresh"]).await);
+    consortium.until_all_have_answered(leaper).await;
+    assert!(!consortium.has_a_replay(leaper).await);
+    consortium.start(&late.name);
+    eventually("the alert is back", async || consortium.has_a_replay(leaper).await).await;
+    success(consortium.command(&["refresh"]).await);
+    assert_eq!(consortium.replays_of([leaper, honest]).await, [true, false]);
+}
+
+#[tokio::test]
+async fn records_that_a_table_lacked_come_back_with_no_replay_although_its_history_is_lost() {
+    let mut consortium = Consortium::up_with(world(), |it| {
+        it.replicas = 1;
+        it.amendments.push(EXACT.into());
+    })
+    .await;
+    consortium.train().await;
+    let (([lacked, leaper, _], risky), file) =
+        (consortium.safe_and_risky().await, consortium.file("payroll"));
+    let (whole, table) = (fs::read(&file).unwrap(), Records::read(&file).unwrap());
+    let kept = table.customers().unwrap().into_iter().filter(|&it| it != lacked);
+    table.borrowed(kept.map(|it| (it, if it == leaper { risky } else { it }))).unwrap().write(&file).unwrap();
+    success(consortium.command(&["refresh"]).await);
+    let handed = consortium.cluster.store("bank").join("handed-peaks");
+    let is_the_copy = |it: fs::DirEntry| it.file_name().to_string_lossy().starts_with("standing-2-");
+    eventually("the history is copied", async || {
+        fs::read_dir(&handed).is_ok_and(|files| files.flatten().any(is_the_copy))
+    })
+    .await;
+    consortium.stop("coordinator").await;
+    fs::remove_dir_all(consortium.cluster.store("bank").join("sealed/2/alert-history")).unwrap();
+    consortium.start("coordinator");
+    fs::write(&file, whole).unwrap();
+    success(consortium.command(&["refresh"]).await);
+    assert_eq!(consortium.replays_of([lacked, leaper]).await, [false, true]);
 }
 
 /// The bank's store goes back to before version 2, which alone found the first customer risky, and the ledger is lost.
