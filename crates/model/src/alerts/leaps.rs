@@ -311,12 +311,18 @@ fn rare_among(rises: &Counts<Reverse<Steps>>, members: usize) -> Steps {
     rises.nth((HONEST_SHARE / members as f64 * rises.rows() as f64) as usize).unwrap_or_default().0
 }
 
-/// How far at least half of the other members' views have fallen. A table that merely lacks a riskier update has seen no
-/// improvement, so it excuses nobody.
-pub fn borne_out(members: &[Examined], history: &[Memories], member: usize, row: usize) -> Steps {
+/// How far at least half of the other members' views have fallen. A run cannot tell whether an update or the sealed row will
+/// be served, and `either` chooses between their views.
+pub fn borne_out(
+    members: &[Examined],
+    history: &[Memories],
+    (member, row): (usize, usize),
+    either: fn(Steps, Steps) -> Steps,
+) -> Steps {
     let fall = |at: usize| {
-        let updated = history[at].notes.get(&Row(row as u32)).filter(|it| it.is_updated);
-        known_fall(history[at].peaks[row], members[at].views[row].max(updated.map_or(UNSEEN, |it| it.view)))
+        let updated = history[at].notes.get(&Row(row as u32)).filter(|it| it.is_updated && it.view != UNSEEN);
+        let sealed = members[at].views[row];
+        known_fall(history[at].peaks[row], updated.map_or(sealed, |it| either(sealed, it.view)))
     };
     ByMember::from_fn(members.len(), fall).middle_of_others(member)[1]
 }
@@ -329,7 +335,7 @@ fn leaps_of(members: &[Examined], history: &[Memories], member: usize, threshold
         .map(|(peak, &view)| peak.saturating_sub(view));
     // The first test only saves asking the others about every row.
     let leaps = |&(row, fall): &(usize, Steps)| {
-        fall > threshold && is_leap(fall, borne_out(members, history, member, row), threshold)
+        fall > threshold && is_leap(fall, borne_out(members, history, (member, row), Steps::max), threshold)
     };
     falls.enumerate().filter(leaps).map(|(row, _)| row).collect()
 }

@@ -232,7 +232,7 @@ impl Rules {
                 seen: Seen { view, has_record, is_latest: true, ..Seen::default() },
                 is_new: true,
                 has_news: true,
-                borne_out: leaps::borne_out(members, history, at, index),
+                borne_out: leaps::borne_out(members, history, (at, index), Steps::max),
                 others: others_view(members, at, index),
                 is_excused: leaps.rows.binary_search(&index).is_err(),
                 // A table that leaves out an updated customer says nothing of them.
@@ -244,11 +244,18 @@ impl Rules {
                 ),
             };
             let (mut recorded, mut sealed) = (memory, memory);
+            // The others' updates may bear out a leap that their tables do not. Only the watch can tell which are served.
+            let at_best = leaps::borne_out(members, history, (at, index), Steps::min);
+            let is_a_leap = leaps::is_leap(memory.peak.saturating_sub(view), at_best, threshold);
+            if !(memory.is_updated || memory.replay.is_some() || evidence.is_excused || is_a_leap) {
+                recorded.apply(Event::Seen(evidence.seen));
+                recorded.is_updated = true;
+            }
             for event in judge(memory, &evidence, Thresholds { sealed: threshold, lifted: threshold }) {
                 sealed.apply(event);
                 // If an update may be served in place of this row, record only what ranking finds. Should none be
                 // served, the version's watch judges the row again by the other tests.
-                if !memory.is_updated
+                if !recorded.is_updated
                     || matches!(
                         event,
                         Event::Raised { kind: Kind::Ranked, .. } | Event::Ended { kind: Kind::Ranked, .. }

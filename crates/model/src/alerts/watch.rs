@@ -883,6 +883,10 @@ impl Watch {
         };
         let is_a_leap = memory.peak.saturating_sub(seen.view) > member.threshold.sealed;
         if !seen.is_update && self.sealed(id, row).is_some_and(|it| it.2.replay.contains(id)) {
+            // The run has left its verdict to this watch, which has made a fact of it if it holds.
+            if memory.is_updated && !self.of.is_rollback && self.has_facts() && !self.behind.contains(id) {
+                return false;
+            }
             let has_aged = memory.has_aged && memory.accepted != UNSEEN;
             return is_a_leap
                 || has_aged

@@ -228,6 +228,36 @@ fn a_new_row_under_a_rollback_sets_a_peak_although_an_alert_was_cleared() {
     assert_eq!(replayed(&watched(&rollback), &rows), 1.0);
 }
 
+#[test]
+fn updates_that_their_tables_lack_bear_out_a_sealed_leap_for_as_long_as_they_are_served() {
+    let (mut world, rows, others) = (first_night(), victims(10), [0, 1].map(MemberId));
+    let (mut served, mut improved) = (world.watch(), world.clone());
+    world.set(LIAR, &rows, |row| improved.opinions[LIAR.index()][row] - 2.0);
+    for member in others {
+        improved.set(member, &rows, |row| world.opinions[member.index()][row] - 2.0);
+    }
+    let arrive = |served: &mut Served, member: MemberId, behind: MemberSet| {
+        let embeddings = improved.embeddings_of(member, &rows);
+        let arrival = |(&row, embedding)| {
+            let sent = Change::Row { embedding, has_record: true };
+            Arrival { row: Row(row as u32), sent, is_new: false, is_logged: true }
+        };
+        let arrivals =
+            Vec::from_iter(rows.iter().zip(embeddings.chunks(embeddings.len() / rows.len())).map(arrival));
+        served::write((&mut served.watch, &mut served.journal), (member, &arrivals), behind, |_| Vec::new());
+    };
+    for _ in 0..3 {
+        arrive(&mut served, others[0], MemberSet::EMPTY.with(others[1]));
+        arrive(&mut served, others[1], MemberSet::EMPTY);
+        assert_eq!(replayed(&watched(&served), &rows), 0.0);
+        served = world.night(&served);
+    }
+    served.receive(LIAR, &[], &[], [true; 2]);
+    assert_eq!(replayed(&watched(&served), &rows), 1.0);
+    world.take_in(&served);
+    assert_eq!(replayed(&world.publish(), &rows), 1.0);
+}
+
 /// The members' floors were restored too, so no gap shows.
 #[test]
 fn facts_that_come_back_after_later_runs_count_at_once_and_only_once() {

@@ -303,6 +303,7 @@ impl Upgraded {
                 (0..1, "middle-updated", &["replay:payroll"]),
                 (0..1, "middle-returned", &["no_record:"]),
                 (1..2, "middle-returned", &[]),
+                // Release 4 kept this customer's peaks through the erasures, and its history does not say which are older.
                 (0..1, "middle-returned-twice", &["replay:bank no_record:"]),
                 (1..2, "middle-returned-twice", &["replay:bank"]),
                 (2..4, "middle-returned-twice", &["replay:bank replay:payroll"]),
@@ -323,7 +324,6 @@ impl Upgraded {
                 (1..4, "middle-returned", &[]),
                 (0..1, "middle-returned-twice", &["no_record:telecom"]),
                 (2..4, "middle-returned-twice", &[]),
-                (2..4, "early-updated", &["replay:payroll replay:retailer"]),
             ],
             _ => return,
         };
@@ -332,10 +332,7 @@ impl Upgraded {
             let answers = self.steps.iter_mut().find(|it| it.what.starts_with(what)).unwrap().prints.as_mut();
             change(answers.unwrap().iter_mut().find(|it| it["customer_id"] == customer).unwrap());
         };
-        let before_7: &[(_, _, &[&str])] = &[
-            (0..2, "early-updated", &["replay:payroll replay:insurer"]),
-            (2..4, "early-updated", &["replay:payroll replay:retailer replay:insurer"]),
-        ];
+        let before_7: &[(_, _, &[&str])] = &[(0..4, "early-updated", &["replay:payroll replay:insurer"])];
         for (steps, customer, alerts) in own.iter().chain(before_7.iter().filter(|_| release != "7.0.0")) {
             let alerts = alerts.iter().flat_map(|it| it.split(' ')).filter_map(|it| it.split_once(':'));
             let alerts = Vec::from_iter(
