@@ -22,7 +22,7 @@ Testers, who are models, found 21 bugs (X50 to X70) around [the one record of fa
 
 **A crowd of strangers keeps its excuse.** All customers whom a member has never held have one empty row, and new weights move it. Referring every one of them who is not approved would accuse an honest member for a row that never changed.
 
-**"Approved anyway" asks the panels.** An estimate from the members' views cannot be exact, since the heads are not their sum. If every panel without the member approves, no lie of that member has changed the prediction. Application fields count at their median, so a very large loan may still be declined.
+**"Approved anyway" asks the panels.** An estimate from the members' views cannot be exact, since the heads are not their sum. If every panel without the member approves, no lie of that member has changed the prediction. Application fields count at their median, so a very large loan may still be declined. That left referrals which became approvals, and [a later rule](alerts-and-trainings.md) ends those.
 
 **A clearing rebuilds the past.** Marking each alert with its revision would need a new stored format, and a run's own alerts have no revision.
 
@@ -70,5 +70,5 @@ They found three mistakes in the first fixes. `void-run` lowered peaks whose fac
 ## What is left
 
 - A `Ranked` anomaly still ends when the member makes such rows its norm.
-- Facts that a coordinator brings back after the next run are forgotten, and a gap doubts no customer whom the served roster lacks (K12).
+- A gap doubts no customer whom the served roster lacks (K12).
 - If the checkpoint of a `void-run` is lost, the voided peaks come back.

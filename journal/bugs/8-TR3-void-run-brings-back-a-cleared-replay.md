@@ -1,11 +1,15 @@
-# TR3. `void-run` brings back a replay that was cleared (open)
+# TR3. `void-run` brought back a replay that was cleared (one case is open)
 
 A tester, a model, found it before 8.0.0 was released. The fix of X56 caused it.
 
-**Trigger.** Payroll's update makes ten risky customers safe, and the bank clears the replays. That run seals the old table, and the update is served over it. The next table is broken. Roll back, mend it, and void that run. All ten have a `replay` again. They have none if the table was exported anew before the clearing.
+**Trigger.** Payroll's update makes ten risky customers safe, and the bank clears the replays. That run seals the old table, and the update is served over it. The next table is broken. Roll back, mend it, and void that run. All ten had a `replay` again.
 
-**Cause, from reading.** `Recollection::without` lays the seals of the checkpoint's own run over its peaks, also those that an update overrode and that were never served.
+**Cause.** `void-run` took every seal of the sound runs for a peak, also those that an update had replaced.
 
-**What to do.** In `Carried::take_in_own_seal`, count an updated customer's seal only if it was served, which a `Seen` fact that is no update proves. If entries of that version are lost, count it as now, or X56 comes back. Two shortcuts are unsound. Skipping every cleared customer forgets a risky table that was served after the clearing. Skipping those with a fact that `is_catching_up` does so too, since a new watch also marks later updates in that way. Until then, clear the alerts again.
+**Fix.** For an updated customer, the journal's facts say whether the seal was served. The seal itself counts only if the facts with which the member caught up in that version are lost. See [the shared rule](../alerts-and-old-rows.md).
 
-**Test.** `alerts::open_bugs::voiding_a_run_brings_back_no_cleared_replay` is expected to panic. It takes the coordinator's steps by hand, so a fix there must be made in it too.
+**A second way.** The schedules then found that a second `void-run` started from before the first, and so forgot the clearings in between. It now starts from the latest checkpoint in which no voided table counts.
+
+**Tests.** `alerts::old_rows::voiding_a_run_brings_back_no_cleared_replay`. In `intake::alert_repairs`: `voiding_a_run_brings_back_no_replay_that_was_cleared_on_an_update` and `voiding_a_second_run_undoes_no_clearing_since_the_first`.
+
+**Open.** If the clearing's own refresh read the broken table, voiding that run voids the clearing too, for the customers whom that table made risky. No checkpoint has the state between the two. A second `clear-alerts` ends those alerts. A fix must store each run's clearings as facts, and replay the runs in order. `alerts::open_bugs::voiding_the_run_that_carried_a_clearing_brings_back_no_replay` is expected to panic, and the schedules' oracle leaves this case out.

@@ -1,11 +1,13 @@
-# TR7. After an accepted withdrawal, the same record is a replay (open)
+# TR7. After an accepted withdrawal, the same record was a replay
 
 A tester, a model, found it before 8.0.0 was released. 7.0.0 has it too.
 
-**Trigger.** Three members withdraw ten records. The bank runs `clear-alerts --withdrawals` for payroll, and the same rows come back. All ten get a `replay`. Without the clearing none does.
+**Trigger.** Three members withdraw ten records. The bank runs `clear-alerts --withdrawals` for payroll, and the same rows come back. All ten got a `replay`.
 
-**Cause, from reading.** `History::clear_withdrawals` unsets `withdrawn`, which is also the only memory that the member ever held the record. `Limits::remember` then takes the empty row for a stranger's, which sets a peak.
+**Cause.** Accepting a withdrawal erased the only memory that the member had held the record. Its empty row then passed for a stranger's, which sets a peak.
 
-**What to do.** Give the checkpoint a third bitmap, of accepted withdrawals, which is empty in older ones. Keep `withdrawn` for the peaks, and take the accepted ones out only where a member is named or warned of. `Watch::checkpointed` reads a forgotten record as an accepted withdrawal, and must change with it. Until then, `clear-alerts` ends these alerts.
+**Fix.** A checkpoint has a bitmap of accepted withdrawals, for tables and updates alike. It changes only who is named and warned of.
 
-**Test.** `alerts::open_bugs::a_record_that_comes_back_unchanged_after_an_accepted_withdrawal_is_no_replay` is expected to panic.
+**Cost.** One bit for each member and customer. Withdrawals that an earlier release accepted stay forgotten.
+
+**Test.** `alerts::old_rows::a_record_that_comes_back_unchanged_after_an_accepted_withdrawal_is_no_replay`.

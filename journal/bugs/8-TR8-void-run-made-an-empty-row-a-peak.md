@@ -6,10 +6,8 @@ A tester, a model, found it before 8.0.0 was released. 7.0.0 has it too.
 
 **Cause.** `void-run` reads the seals of the run whose checkpoint it starts from (X56), and took each for a peak, record or not.
 
-**Fix.** `Carried::take_in_own_seal` skips the rows that this checkpoint knows to be withdrawn.
+**Fix.** `Carried::take_in_served_seal` skips the rows that each sound run's own checkpoint knows to be withdrawn.
 
 **Cost.** One more search for each row, in `void-run` only.
 
-**Test.** `alerts::edges::voiding_a_run_leaves_no_peak_from_the_empty_rows_of_the_run_before`.
-
-**Still open.** The empty rows of sound runs after the voided one still count, since only their seals are read. Their own checkpoints have the records to read. See also TR6.
+**Test.** `alerts::old_rows::voiding_a_run_leaves_no_peak_from_the_empty_rows_of_the_run_before`.
