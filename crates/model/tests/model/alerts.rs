@@ -1,7 +1,9 @@
 //! The alerts, on made-up embeddings. Every member sees one hidden risk, through noise of its own.
 
 mod edges;
+mod old_rows;
 mod open_bugs;
+mod trainings;
 
 use std::{collections::BTreeSet, sync::LazyLock};
 
