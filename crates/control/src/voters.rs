@@ -14,6 +14,7 @@ use cluster::{
 use commit::{
     Record,
     rollout::{
+        dismissal::{Condition, Fullness},
         votes::{Begun, Vote, Voter},
         with_slack,
     },
@@ -27,8 +28,6 @@ use tokio::{sync::Mutex, time::timeout};
 
 use crate::ledger::keys;
 
-/// A mirror that takes longer to give its token, with the handshake, would be of no use as a voter.
-const VOTERS_AWAITED_FOR: Duration = Duration::from_millis(300);
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub type Connection = EmbedderClient<Channel>;
@@ -41,7 +40,7 @@ pub struct Voters {
 
 /// Asks a mirror about the vote under this token, and closes that vote if given `begun`.
 pub async fn ask(mut connection: Connection, token: u64, begun: Option<&Begun>) -> Result<Vote> {
-    let request = wire::VoteRequest { token, begun_json: begun.map(wire::json).unwrap_or_default() };
+    let request = wire::VoteRequest { token, begun_json: begun.map(wire::json).unwrap_or_default(), key: 0 };
     let reply = timeout(CALL_TIMEOUT, connection.vote(request)).await??.into_inner();
     let begun = Some(&reply.begun_json).filter(|it| !it.is_empty()).map(|it| wire::document(it));
     Ok(Vote { token: reply.token, begun: begun.transpose()? })
@@ -52,20 +51,17 @@ impl Voters {
         Self { node, connections: Mutex::default() }
     }
 
-    /// The first two of these mirrors to answer. Two addresses that lead to one process count once.
+    /// The first two of these mirrors to answer, or the only one twice. Two addresses that lead to one process count once.
     pub async fn choose(&self, addresses: &[String]) -> Option<[Voter; 2]> {
         self.connections.lock().await.retain(|address, _| addresses.contains(address));
         let mut polls = FuturesUnordered::from_iter(addresses.iter().map(|it| self.poll(it)));
         let mut chosen = Vec::<Voter>::new();
-        let choose = async {
-            while chosen.len() < 2
-                && let Some(polled) = polls.next().await
-            {
-                chosen.extend(polled.ok().filter(|it| chosen.iter().all(|other| other.token != it.token)));
-            }
-        };
-        timeout(VOTERS_AWAITED_FOR, choose).await.ok();
-        chosen.try_into().ok()
+        while chosen.len() < 2
+            && let Some(polled) = polls.next().await
+        {
+            chosen.extend(polled.ok().filter(|it| chosen.iter().all(|other| other.token != it.token)));
+        }
+        Some([chosen.first()?.clone(), chosen.last()?.clone()])
     }
 
     /// Closes the votes, and returns once the switch may be activated. The bank's store must already have the record.
@@ -91,9 +87,19 @@ impl Voters {
         Ok(())
     }
 
-    /// Fails unless all of these mirrors answer.
-    pub async fn reach(&self, addresses: &[String]) -> Result<()> {
-        try_join_all(addresses.iter().map(|it| self.poll(it))).await.map(drop)
+    /// The best that these mirrors have lately heard from the gateway with this key. It fails unless all of them answer.
+    pub async fn ask_after(&self, addresses: &[String], key: u64) -> Result<Option<Condition>> {
+        let ask = async |address: &String| {
+            let mut connection = self.connect(address).await?;
+            let request = wire::VoteRequest { key, ..wire::VoteRequest::default() };
+            // A task of its own, for the reason in `poll`.
+            let reply = tokio::spawn(async move { timeout(CALL_TIMEOUT, connection.vote(request)).await });
+            anyhow::Ok(reply.await???.into_inner().condition.map(|it| Condition {
+                fullness: Fullness(it.fullness),
+                patience: Duration::from_millis(it.patience_ms.into()),
+            }))
+        };
+        Ok(try_join_all(addresses.iter().map(ask)).await?.into_iter().flatten().max())
     }
 
     /// Succeeds once none of these mirrors will acknowledge a decision without saying that this key is dismissed.

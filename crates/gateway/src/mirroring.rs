@@ -38,6 +38,7 @@ pub async fn keep(node: Arc<Node>, views: Arc<Views>, lines: Lines) -> Infallibl
                 )))
             });
         }
+        views.note_log(lines.are_enough());
         count.set(lines.mirrors() as i64);
         one_site.set(lines.are_on_one_site().into());
         own_copy.set(lines.have_own_disk().into());

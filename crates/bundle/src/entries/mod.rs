@@ -340,7 +340,8 @@ impl Reader {
         Ok(Some(entries))
     }
 
-    /// Some entries that begin with `from`, or none if that is lost.
+    /// Some entries that begin with `from`, or none if that is lost. Revisions [leap](commit::Leap) after a restore, so
+    /// they may begin later, and then only their digests show whether they follow on.
     async fn fetch(&mut self, from: u64, head: &Head) -> Result<Vec<Stored>, StoreError> {
         let at_hand = std::mem::take(&mut self.at_hand);
         if at_hand.first().is_some_and(|it| it.head.revision.0 == from)
@@ -355,12 +356,15 @@ impl Reader {
         }
         if !is_packed(&self.packs) {
             let tail = self.shelf.tail(from, head, &mut self.claim).await?;
-            if tail.first().is_some_and(|entry| entry.head.revision.0 == from) {
+            let follows_on = |entry: &Stored| self.chain.is_some_and(|(_, last)| entry.previous == last);
+            if tail.first().is_some_and(|entry| entry.head.revision.0 == from || follows_on(entry)) {
                 return Ok(tail);
             }
             // They may have been packed meanwhile.
             self.packs = self.shelf.packs().await?;
         }
+        let after_a_leap = self.packs.iter().map(|span| *span.start()).find(|&start| start > from);
+        let from = after_a_leap.filter(|_| self.chain.is_some() && !is_packed(&self.packs)).unwrap_or(from);
         let covering =
             |from: u64| self.packs.iter().rfind(|span| span.contains(&from) && from <= head.revision.0);
         let spans = std::iter::successors(covering(from), |span| covering(span.end() + 1));

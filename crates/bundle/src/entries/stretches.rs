@@ -40,7 +40,7 @@ impl Stretches {
         let version = self.base.origin.version;
         let begins = |it: &Stored| it.head.summary.firsts.get(&version) == Some(&it.head.revision);
         let follows = |(revision, digest): (Revision, Digest), it: &Stored| {
-            (revision.next(), digest) == (it.head.revision, it.previous) && revision > Revision(0)
+            digest == it.previous && (Revision(1)..it.head.revision).contains(&revision)
         };
         let mut runs = Vec::new();
         for chain in stored.chunk_by(|a, b| follows((a.head.revision, a.head.digest), b) && !begins(b)) {

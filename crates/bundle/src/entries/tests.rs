@@ -255,3 +255,38 @@ async fn what_survives_a_loss_is_packed_and_kept_as_long_as_its_version() {
     shelf.tidy(&head).await.unwrap();
     assert!(shelf.packs().await.unwrap().is_empty());
 }
+
+#[tokio::test]
+async fn entries_follow_on_across_a_leap_whether_loose_or_packed_but_not_across_a_loss() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(&StoreConfig::folder(folder.path())).unwrap();
+    let (shelf, mut head) = (Shelf(store.clone()), Head::default());
+    extend(&shelf, &mut head, 3, &[(1, 1)]).await;
+    let [mut keeping_up, mut away] = [(); 2].map(|()| Reader::new(&store, base(1)));
+    for reader in [&mut keeping_up, &mut away] {
+        read(reader, &head).await.unwrap();
+    }
+    head.revision = Revision(5000);
+    extend(&shelf, &mut head, 5001, &[(1, 1)]).await;
+    assert_eq!(read(&mut keeping_up, &head).await.unwrap(), [5001]);
+    assert_eq!(read(&mut Reader::new(&store, base(1)), &head).await.unwrap(), [1, 2, 3, 5001]);
+
+    extend(&shelf, &mut head, 5040, &[(1, 1)]).await;
+    shelf.tidy(&head).await.unwrap();
+    assert_eq!(shelf.packs().await.unwrap(), [1..=3, 5001..=5008]);
+    let all = Vec::from_iter((1..=3).chain(5001..=5040));
+    assert_eq!(read(&mut away, &head).await.unwrap(), all[3..]);
+    assert_eq!(read(&mut Reader::new(&store, base(1)), &head).await.unwrap(), all);
+    let surviving: Vec<_> = shelf.surviving(1..=5040).await.unwrap().try_collect().await.unwrap();
+    let runs = Stretches::new(base(1)).take(surviving.concat());
+    assert_eq!(Vec::from_iter(runs.iter().map(|it| it.entries.len())), [all.len()]);
+
+    for lost in ["000000005001-000000005008", "000000000001-000000000003"] {
+        let name = format!("overlay/packs/{lost}");
+        let pack = store.get(&name).await.unwrap().unwrap();
+        store.delete(&name).await.unwrap();
+        let outcome = read(&mut Reader::new(&store, base(1)), &head).await;
+        assert!(matches!(outcome, Err(ReadError::Lost(_))), "without {lost}");
+        store.put(&name, pack).await.unwrap();
+    }
+}

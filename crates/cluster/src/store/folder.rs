@@ -11,11 +11,15 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 use tokio::sync::Semaphore;
 
-use super::{Listed, is_name};
+use super::{
+    Listed, is_name,
+    lost_calls::{Call, LostCalls},
+};
 
 /// Where a file is written before it takes its name. No object's name begins with a dot.
 const DRAFTS: &str = ".drafts";
@@ -41,7 +45,20 @@ pub enum Durability {
 pub struct Folder {
     root: Arc<Path>,
     durability: Durability,
+    calls: Arc<Calls>,
+}
+
+/// What all of a process's calls to one folder share.
+struct Calls {
     threads: Arc<Semaphore>,
+    lost: LostCalls,
+}
+
+/// The attempts at one put. None may place its draft once the put has returned, or it could undo a later put or deletion.
+#[derive(Default)]
+struct Attempts {
+    drafts: Vec<PathBuf>,
+    has_succeeded: bool,
 }
 
 impl Folder {
@@ -62,13 +79,13 @@ impl Folder {
 
     /// However often a process opens one path, its calls share one bound.
     fn at(root: &Path, durability: Durability) -> io::Result<Self> {
-        static BOUNDS: Mutex<BTreeMap<Arc<Path>, Weak<Semaphore>>> = Mutex::new(BTreeMap::new());
+        static BOUNDS: Mutex<BTreeMap<Arc<Path>, Weak<Calls>>> = Mutex::new(BTreeMap::new());
         let (root, mut bounds) = (Arc::from(std::path::absolute(root)?), BOUNDS.lock());
-        bounds.retain(|_, threads| threads.strong_count() > 0);
-        let threads =
-            bounds.get(&root).and_then(Weak::upgrade).unwrap_or_else(|| Semaphore::new(MAX_THREADS).into());
-        bounds.insert(Arc::clone(&root), Arc::downgrade(&threads));
-        Ok(Self { root, durability, threads })
+        bounds.retain(|_, calls| calls.strong_count() > 0);
+        let new = || Calls { threads: Semaphore::new(MAX_THREADS).into(), lost: LostCalls::default() }.into();
+        let calls = bounds.get(&root).and_then(Weak::upgrade).unwrap_or_else(new);
+        bounds.insert(Arc::clone(&root), Arc::downgrade(&calls));
+        Ok(Self { root, durability, calls })
     }
 
     #[must_use]
@@ -88,10 +105,54 @@ impl Folder {
     ) -> io::Result<T> {
         let (folder, name) = (self.clone(), name.to_owned());
         let run = async {
-            let thread = self.threads.clone().acquire_owned().await.expect("the semaphore is never closed");
+            let thread =
+                self.calls.threads.clone().acquire_owned().await.expect("the semaphore is never closed");
             crate::blocking(move || (work(&folder, &name), thread).0).await
         };
         tokio::time::timeout(DISK_TIMEOUT, run).await?
+    }
+
+    /// [Runs](Self::run) work that changes nothing, and repeats it if the call is [lost](super::lost_calls).
+    pub async fn read<T: Send + 'static>(
+        &self,
+        name: &str,
+        work: impl FnOnce(&Self, &str) -> io::Result<T> + Clone + Send + Sync + 'static,
+    ) -> io::Result<T> {
+        self.calls.lost.outlast(Call::Read, || self.run(name, work.clone())).await
+    }
+
+    /// [Puts](Self::put) an object, and repeats that if the call is [lost](super::lost_calls).
+    pub async fn write(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        let attempts = Arc::<Mutex<Attempts>>::default();
+        let attempt = || {
+            let (attempts, bytes) = (attempts.clone(), bytes.clone());
+            self.run(name, move |folder, name| folder.attempt_put(name, &bytes, &attempts))
+        };
+        self.calls.lost.outlast(Call::Write { bytes: bytes.len() }, attempt).await
+    }
+
+    fn attempt_put(&self, name: &str, bytes: &[u8], attempts: &Mutex<Attempts>) -> io::Result<()> {
+        let draft = self.draft(bytes)?;
+        let own = draft.path().to_owned();
+        let is_needed = {
+            let mut attempts = attempts.lock();
+            attempts.drafts.push(own.clone());
+            !attempts.has_succeeded
+        };
+        if is_needed
+            && let Err(error) = self.publish(draft, name)
+            && !attempts.lock().has_succeeded
+        {
+            return Err(error);
+        }
+        let drafts = {
+            let mut attempts = attempts.lock();
+            attempts.has_succeeded = true;
+            attempts.drafts.clone()
+        };
+        // A draft that is gone cannot be renamed, even by a call that is already under way.
+        let mut others = drafts.iter().filter(|it| **it != own);
+        others.try_for_each(|it| unless_absent(fs::remove_file(it)).map(drop))
     }
 
     /// Whoever wrote it may not have synced its directory yet.
@@ -101,6 +162,10 @@ impl Folder {
 
     /// Replaces the object in one step, and returns its file. No file is ever changed in place.
     pub fn put(&self, name: &str, bytes: &[u8]) -> io::Result<File> {
+        self.publish(self.draft(bytes)?, name)
+    }
+
+    fn draft(&self, bytes: &[u8]) -> io::Result<NamedTempFile> {
         self.sweep_drafts();
         fs::create_dir_all(self.drafts())?;
         let draft = NamedTempFile::new_in(self.drafts())?;
@@ -111,6 +176,10 @@ impl Folder {
             Durability::Paced => draft.as_file().sync_data()?,
             Durability::Unsynced => {}
         }
+        Ok(draft)
+    }
+
+    fn publish(&self, draft: NamedTempFile, name: &str) -> io::Result<File> {
         let path = self.root.join(name);
         let file = place(draft, &path)?;
         if self.durability == Durability::Synced {
@@ -239,6 +308,21 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[test]
+    fn an_attempt_at_a_put_that_wakes_after_another_has_succeeded_brings_nothing_back() {
+        let root = tempfile::tempdir().unwrap();
+        let (folder, attempts) = (Folder::open(root.path(), Durability::Synced).unwrap(), Mutex::default());
+        let about_to_be_placed = folder.draft(b"erased").unwrap();
+        *attempts.lock() = Attempts { drafts: vec![about_to_be_placed.path().into()], has_succeeded: false };
+        folder.attempt_put("rows", b"erased", &attempts).unwrap();
+        assert_eq!(folder.get("rows").unwrap().unwrap(), b"erased");
+
+        folder.delete("rows").unwrap();
+        assert!(folder.publish(about_to_be_placed, "rows").is_err());
+        folder.attempt_put("rows", b"erased", &attempts).unwrap();
+        assert_eq!(folder.get("rows").unwrap(), None);
+    }
 
     #[tokio::test]
     async fn a_folder_that_hangs_leaves_threads_for_other_work() {

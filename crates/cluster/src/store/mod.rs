@@ -21,6 +21,7 @@ mod garage;
 mod hold;
 mod log_identity;
 mod log_pointer;
+mod lost_calls;
 mod make;
 mod place;
 mod quota;

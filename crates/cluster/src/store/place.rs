@@ -71,16 +71,14 @@ impl Place {
 
     pub async fn put(&self, name: &str, bytes: Bytes, haste: Haste) -> Result<(), Failure> {
         match self {
-            Self::Folder(folder) => {
-                Ok(folder.run(name, move |folder, name| folder.put(name, &bytes).map(drop)).await?)
-            }
+            Self::Folder(folder) => Ok(folder.write(name, bytes).await?),
             Self::Bucket(bucket) => bucket.put(name, bytes, haste).await,
         }
     }
 
     pub async fn get(&self, name: &str) -> Result<Option<Bytes>, Failure> {
         match self {
-            Self::Folder(folder) => Ok(folder.run(name, Folder::get).await?.map(Bytes::from)),
+            Self::Folder(folder) => Ok(folder.read(name, Folder::get).await?.map(Bytes::from)),
             Self::Bucket(bucket) => bucket.get(name).await,
         }
     }
@@ -88,7 +86,7 @@ impl Place {
     pub async fn get_part(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, Failure> {
         match self {
             Self::Folder(folder) => {
-                Ok(folder.run(name, |folder, name| folder.get_part(name, range)).await?.map(Bytes::from))
+                Ok(folder.read(name, |folder, name| folder.get_part(name, range)).await?.map(Bytes::from))
             }
             Self::Bucket(bucket) => bucket.get_part(name, range).await,
         }
@@ -97,7 +95,7 @@ impl Place {
     /// Makes an object durable that has just been read as `bytes`.
     pub async fn secure(&self, name: &str, bytes: Bytes) -> Result<(), Failure> {
         match self {
-            Self::Folder(folder) => Ok(folder.run(name, Folder::secure).await?),
+            Self::Folder(folder) => Ok(folder.read(name, Folder::secure).await?),
             Self::Bucket(bucket) => bucket.put(name, bytes, Haste::Patient).await,
         }
     }
@@ -105,7 +103,7 @@ impl Place {
     /// The names below `prefix` that sort after `after`, in any order.
     pub async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<String>, Failure> {
         let mut names = match self {
-            Self::Folder(folder) => folder.run(prefix, Folder::list).await?,
+            Self::Folder(folder) => folder.read(prefix, Folder::list).await?,
             Self::Bucket(bucket) => bucket.list(prefix, after).await?.into_keys().collect(),
         };
         names.retain(|name| Some(name.as_str()) > after);

@@ -134,6 +134,8 @@ pub struct Sequencer<C> {
     /// The newest entry that is known to be in the store.
     head: Head,
     announced: Head,
+    /// A history that was cut may have used the revisions up to this one.
+    leap: Revision,
     wanted: Wanted,
     /// The offers that wait for an entry, by member's name and version. No queue is empty.
     queues: BTreeMap<(String, Version), Queue<C>>,
@@ -172,6 +174,7 @@ impl<C> Sequencer<C> {
         Self {
             head,
             announced,
+            leap: Revision(0),
             wanted: Wanted::default(),
             queues: BTreeMap::new(),
             fresh_at: None,
@@ -189,6 +192,16 @@ impl<C> Sequencer<C> {
             awaited_for_switch: UnchangedTimer::default(),
             awaited_for_announcement: UnchangedTimer::default(),
         }
+    }
+
+    /// Numbers the next entry above this revision. It still follows on from the head, so nothing is collected anew.
+    #[must_use]
+    pub fn leaping_past(self, leap: Revision) -> Self {
+        Self { leap, ..self }
+    }
+
+    pub fn next_revision(&self) -> Revision {
+        self.head.revision.max(self.leap).next()
     }
 
     pub fn head(&self) -> &Head {
@@ -326,7 +339,7 @@ impl<C> Sequencer<C> {
         if self.writing.is_some() || self.wanted.record < self.head.summary.record {
             return None;
         }
-        let (revision, mut summary) = (self.head.revision.next(), self.tidied());
+        let (revision, mut summary) = (self.next_revision(), self.tidied());
         if self.restarting {
             for origin in self.wanted.origins() {
                 // A gateway may switch with what it has from the lost entries, so the next version counts too.
@@ -471,7 +484,7 @@ impl<C> Sequencer<C> {
     /// Notes that the entry which was last drafted is in the store, with this digest.
     pub fn on_written(&mut self, digest: Digest) {
         let summary = self.writing.take().expect("an entry was drafted");
-        self.head = Head { revision: self.head.revision.next(), digest, summary };
+        self.head = Head { revision: self.next_revision(), digest, summary };
         (self.has_written, self.restarting) = (true, false);
     }
 

@@ -280,10 +280,12 @@ impl Presence {
         &self.stays[member.index()].0
     }
 
-    /// Takes in a copy of a member's stays, wherever it comes from. Returns whether it was news.
-    pub fn on_stays(&mut self, member: MemberId, copy: &Stays, now: Moment) -> bool {
+    /// Takes in a copy of a member's stays, wherever it comes from.
+    pub fn on_stays(&mut self, member: MemberId, copy: &Stays, now: Moment) {
         let (stays, learnt) = &mut self.stays[member.index()];
-        stays.merge(copy).then(|| *learnt = now).is_some()
+        if stays.merge(copy) {
+            *learnt = now;
+        }
     }
 
     /// The copies in the ledger and in the bank's store have each been taken in at least once.

@@ -2,7 +2,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use charter::Version;
 
-use super::{RENEWAL, Registration};
+use super::{
+    RENEWAL, Registration,
+    dismissal::{Condition, DISMISSED_AFTER},
+};
 use crate::{Job, Moment, Phase, Record, UnchangedTimer};
 
 /// The coordinator waits a fifteenth longer than a lease lasts, in case the clocks tick at different rates.
@@ -75,6 +78,8 @@ struct Watched {
     revision: UnchangedTimer<i64>,
     quiet: Duration,
     holds_up: UnchangedTimer<bool>,
+    /// What it has asked for through the mirrors, if they hear it.
+    patience: Duration,
     registration: Registration,
 }
 
@@ -129,6 +134,13 @@ impl Rollout {
         self.yielded = is_own.then_some(record.sequence);
     }
 
+    /// Takes in what the mirrors have lately heard from a silent gateway.
+    pub fn on_condition(&mut self, gateway: &str, heard: Option<Condition>) {
+        if let Some(watched) = self.gateways.get_mut(gateway) {
+            watched.patience = heard.unwrap_or_default().patience;
+        }
+    }
+
     /// The gateways whose [`super::dismissal`] is due, after a listing that began after `began`. Each is silent, and has
     /// for a while been one that `holds_up` an update or a version.
     pub fn overdue(
@@ -141,11 +153,12 @@ impl Rollout {
         // After a restore, a gateway's entry may be an old one that lacks some mirrors, or the only trace of a later
         // revision.
         let is_current = self.lists_every_lease(record, began);
-        let patience = super::dismissal::DISMISSED_AFTER.max(2 * self.longest_silence());
+        let patience = DISMISSED_AFTER.max(2 * self.longest_silence());
         let is_overdue = |(name, watched): (&String, &mut Watched)| {
             let does = is_current && holds_up(name);
             let has_for = watched.holds_up.observe(does, now);
-            (does && has_for.min(watched.quiet) > patience).then(|| name.clone())
+            (does && has_for > patience && watched.quiet > patience.max(watched.patience))
+                .then(|| name.clone())
         };
         self.gateways.iter_mut().filter_map(is_overdue).collect()
     }

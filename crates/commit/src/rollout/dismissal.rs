@@ -9,10 +9,13 @@
 //! | cannot be told | the leader then dismisses nobody, and the lease runs out as usual |
 //! | starts later, on any disk | the leader first notes the key in the bank's store, which a mirror reads before it serves |
 //! | the gateway finds later | the gateway first registers its address, and then reads the store too |
-//! | starts later, with its disk and the store both put back | the gateway's [`Suspicion`] has it hear the members' floors first |
+//! | starts later, with its disk and the store both put back | the gateway first has it vouched for, by the rule in [`super::suspicion`] |
 //!
 //! A reply that names the version and logs nothing gets no acknowledgement. It waits instead for a mirror's answer to a
 //! ping, or for a read of the ledger.
+//!
+//! A dismissal may never cost service. The ledger cannot show whether a silent gateway is dead or is answering, but the
+//! mirrors can, since it pings them. So the leader first asks them for its [`Condition`].
 
 use std::{
     sync::{
@@ -22,10 +25,67 @@ use std::{
     time::Duration,
 };
 
+use serde::{Deserialize, Serialize};
+
 use crate::Moment;
 
 /// The silence after which a gateway may be dismissed. One that was only slow then answers nothing for one store read.
 pub(super) const DISMISSED_AFTER: Duration = Duration::from_millis(1500);
+/// The most that a gateway may ask for. It is enough for a ledger whose calls take 3 s.
+const LONGEST_PATIENCE: Duration = Duration::from_secs(12);
+/// Between two renewals a gateway may end a read, make another and send the write. The fourth call is slack.
+const CALLS_IN_A_RENEWAL: u32 = 4;
+/// A gateway that has not been dismissed for this long stops asking for more patience on that account.
+const DISMISSALS_COUNT_FOR: Duration = Duration::from_mins(5);
+/// How long a mirror vouches for a gateway's [`Condition`]. A gateway that runs pings it at least five times in this long.
+pub const CONDITION_HOLDS_FOR: Duration = Duration::from_secs(1);
+
+/// How many members a gateway's answers rest on, or 0 if it gives none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Fullness(pub u32);
+
+/// What a gateway says of itself in each ping to a mirror.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Condition {
+    pub fullness: Fullness,
+    /// How long its silence in the ledger must last before it is dismissed. See [`Pace`].
+    pub patience: Duration,
+}
+
+impl Fullness {
+    pub const NO_ANSWERS: Self = Self(0);
+
+    /// Whether a gateway that is this full can take the clients of a silent one, which last `registered` its own
+    /// fullness. One that no mirror has `heard` gives no answers now, but might on waking.
+    pub fn relieves(self, registered: Self, heard: Option<Condition>) -> bool {
+        self >= heard.map_or(registered.min(Self(1)), |it| it.fullness)
+    }
+}
+
+/// How slow a gateway's own line to the ledger is, and how often that has had it dismissed.
+#[derive(Debug, Default)]
+pub struct Pace {
+    pub last_read: Duration,
+    pub last_write: Duration,
+    /// The patience that it asks for since its last dismissal, and when that came.
+    after_dismissal: Option<(Duration, Moment)>,
+}
+
+impl Pace {
+    pub fn on_dismissed(&mut self, now: Moment) {
+        self.after_dismissal = Some((2 * self.least_patience(now), now));
+    }
+
+    pub fn patience(&self, now: Moment) -> Duration {
+        let renewal = CALLS_IN_A_RENEWAL * self.last_read.max(self.last_write);
+        renewal.min(LONGEST_PATIENCE).max(self.least_patience(now))
+    }
+
+    fn least_patience(&self, now: Moment) -> Duration {
+        let recent = self.after_dismissal.filter(|&(_, at)| now.since(at) < DISMISSALS_COUNT_FOR);
+        recent.map_or(DISMISSED_AFTER, |(patience, _)| patience.min(LONGEST_PATIENCE))
+    }
+}
 
 /// Whether a gateway's key has been dismissed. All the views that it makes under one key share this.
 #[derive(Clone, Debug, Default)]
@@ -43,58 +103,6 @@ impl Dismissal {
     }
 }
 
-/// What a gateway can tell of a dismissal that it has not heard of.
-#[derive(Debug, Default)]
-pub(crate) struct Suspicion {
-    /// When the ledger last took the gateway's registration after a silence that was long enough for a dismissal.
-    returned: Moment,
-    /// When the latest ping was sent to which a mirror answered that it knew of no dismissal.
-    pub denied: Moment,
-    /// When the gateway last found a new mirror before an old one had vouched for such a silence. The new one may not
-    /// know.
-    pub met_a_stranger: Option<Moment>,
-}
-
-impl Suspicion {
-    /// Notes a write of the registration. `written` is when the write before it began.
-    pub fn on_registered(&mut self, written: Option<Moment>, now: Moment) {
-        if is_silent(written, now) {
-            self.returned = now;
-        }
-    }
-
-    pub fn on_other_mirrors(&mut self, written: Option<Moment>, now: Moment) {
-        if is_silent(written, now) || self.denied < self.returned {
-            self.met_a_stranger = Some(now);
-        }
-    }
-}
-
 pub(crate) fn is_silent(written: Option<Moment>, now: Moment) -> bool {
     written.is_some_and(|at| now.since(at) > DISMISSED_AFTER)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_new_mirror_is_suspect_from_a_long_silence_until_an_old_one_has_spoken_for_it() {
-        let at = |seconds| Moment(Duration::from_secs(seconds));
-        for (registered, denied, is_suspect) in [
-            (&[9][..], 0, false),
-            (&[1], 9, true),
-            (&[1, 9], 8, true),
-            (&[1, 8, 9], 9, false),
-            (&[], 0, false),
-        ] {
-            let (mut suspicion, mut written) =
-                (Suspicion { denied: at(denied), ..Suspicion::default() }, None);
-            for &seconds in registered {
-                suspicion.on_registered(written.replace(at(seconds)), at(seconds));
-            }
-            suspicion.on_other_mirrors(written, at(10));
-            assert_eq!(suspicion.met_a_stranger.is_some(), is_suspect, "{registered:?} {denied}");
-        }
-    }
 }

@@ -19,6 +19,7 @@ mod attendance;
 mod coordinator;
 pub mod dismissal;
 mod lease;
+pub mod suspicion;
 pub mod votes;
 
 use std::time::Duration;

@@ -12,6 +12,9 @@
 //! again. Any two pairs share a voter, so the two cannot overlap. No vote is closed before [`Phase::Decided`], so until
 //! then the ledger's word alone is enough.
 //!
+//! If only one mirror answers as the switch begins, it has both votes. The rule is the same, and no answer could be logged
+//! without that mirror anyway.
+//!
 //! A mirror votes under a token that lives in its memory alone, and "not yet" is the token that the record names. So a mirror
 //! that restarts, on whatever disk, has closed its vote.
 
@@ -165,7 +168,8 @@ impl Ballot {
 
     /// The first or second voter, and the message to pass on to it. `None` if it has nothing more to tell.
     pub fn question(&self, nth: usize) -> Option<(Voter, Option<Begun>)> {
-        let is_needed = !self.is_closed[nth] || self.begun.is_none();
+        let is_asked_already = self.voters[..nth].contains(&self.voters[nth]);
+        let is_needed = !is_asked_already && (!self.is_closed[nth] || self.begun.is_none());
         is_needed.then(|| (self.voters[nth].clone(), self.begun.clone()))
     }
 
@@ -178,11 +182,12 @@ impl Ballot {
 
     /// Takes in the answer to a question that was `sent` then.
     pub(super) fn on_vote(&mut self, voter: &Voter, sent: Moment, vote: Vote) {
-        let Some(nth) = self.voters.iter().position(|it| it == voter) else { return };
-        if vote.token == voter.token {
-            self.open[nth] = self.open[nth].max(sent);
-        } else {
-            self.is_closed[nth] = true;
+        for nth in (0..2).filter(|&nth| self.voters[nth] == *voter) {
+            if vote.token == voter.token {
+                self.open[nth] = self.open[nth].max(sent);
+            } else {
+                self.is_closed[nth] = true;
+            }
         }
         if let Some(begun) = vote.begun.filter(|it| it.voters == self.voters && it.is_of(&self.last.0)) {
             self.begun = Some(begun);

@@ -1,6 +1,6 @@
 //! What the viewer takes from the ledger, and from the bank's store when the ledger may have been restored.
 
-use charter::Version;
+use charter::{Revision, Version};
 
 use super::{Loaded, Tenure, Viewer};
 use crate::{
@@ -102,8 +102,11 @@ impl<S: Loaded> Viewer<S> {
             Err(disbelief) => return Err(Need::Belief(disbelief)),
         }
         let tenure = &mut self.tenure;
-        let needs_head =
-            tenure.lease.version() != lease.version() || tenure.attendance.needs_head(read.began);
+        // In a switch the record may come from the votes, which say nothing of a restore.
+        let ends_a_doubt = !tenure.lease.is_yielded() && self.suspicion.is_settled_by(reading);
+        let needs_head = tenure.lease.version() != lease.version()
+            || tenure.attendance.needs_head(read.began)
+            || ends_a_doubt;
         if needs_head {
             read.head.as_ref().ok_or(Need::Head)?;
             if tenure.attendance.needs_store(unbroken_since) && read.stored_head.is_none() {
@@ -115,6 +118,12 @@ impl<S: Loaded> Viewer<S> {
         self.floors.on_record(&record.serving, &self.charter.label_holder);
         if let Some(head) = stored_head.or(read.head.as_ref()).filter(|_| needs_head) {
             self.floors.pledge(head);
+        }
+        if ends_a_doubt {
+            self.suspicion.on_settled();
+        }
+        if !tenure.lease.is_yielded() {
+            self.pace.last_read = now.since(read.began);
         }
         if let Some(returned) = read.returned {
             tenure.returned = returned;
@@ -146,17 +155,24 @@ impl<S: Loaded> Viewer<S> {
 
     /// A mirror or the bank's store says that the gateway's key is dismissed, so the leader no longer waits for it.
     /// Returns whether that is news.
-    pub fn on_dismissed(&mut self) -> bool {
+    pub fn on_dismissed(&mut self, now: Moment) -> bool {
         let is_news = !self.dismissal.has_come();
+        if is_news {
+            self.pace.on_dismissed(now);
+        }
         self.tenure.lease.forfeit();
         self.tenure.attendance = Attendance::default();
         self.dismissal.announce();
         is_news
     }
 
-    /// Notes that a mirror which would have been told of a dismissal knew of none, in reply to a ping `sent` then.
-    pub fn on_not_dismissed(&mut self, sent: Moment) {
-        self.suspicion.denied = self.suspicion.denied.max(sent);
+    /// Notes a mirror's reply to a ping. `life` names its process. If it would have been told of a dismissal and knew
+    /// of none, `denied` is when the ping was sent.
+    pub fn on_mirror(&mut self, address: &str, life: u64, denied: Option<Moment>, now: Moment) {
+        self.suspicion.on_mirror(address, life, self.tenure.written, now);
+        if let Some(sent) = denied {
+            self.suspicion.on_denial(address, sent);
+        }
     }
 
     /// Whether a reply that is not logged may name the version, to a request that `arrived` then.
@@ -170,7 +186,7 @@ impl<S: Loaded> Viewer<S> {
     }
 
     fn last_confirmed(&self) -> Option<Moment> {
-        self.tenure.read.max(Some(self.suspicion.denied))
+        self.tenure.read.max(Some(self.suspicion.last_denied()))
     }
 
     /// Notes that the gateway has taken a new key. No write under an earlier key may still be under way.
@@ -200,6 +216,7 @@ impl<S: Loaded> Viewer<S> {
 
     /// The ledger has taken a write of the registration that began at this moment.
     pub fn on_registered(&mut self, began: Moment, now: Moment) {
+        self.pace.last_write = now.since(began);
         self.suspicion.on_registered(self.tenure.written.replace(began), now);
     }
 
@@ -215,14 +232,26 @@ impl<S: Loaded> Viewer<S> {
 
     /// Takes in a head of updates from a read that `began` then. Reads overlap, so an older head may come second.
     pub fn on_head(&mut self, head: &Head, began: Moment, now: Moment) {
-        let Tenure { announced, sightings, overdue, .. } = &mut self.tenure;
+        let Tenure { announced, sightings, aged, .. } = &mut self.tenure;
         if announced.revision < head.revision {
             announced.clone_from(head);
             self.announced_cursors.clone_from(&head.summary.floors);
         }
-        if sightings.back().map_or(*overdue, |&(_, revision)| revision) != head.revision {
+        if sightings.back().map_or(*aged, |&(_, revision)| revision) != head.revision {
             sightings.push_back((began, head.revision));
         }
+        self.advance(now);
+    }
+
+    /// Whether the gateway has been without an announced entry for longer than the staleness limit. It then needs to be
+    /// told [how far the others have come](Self::on_answers_elsewhere).
+    pub fn lacks_an_aged_entry(&self) -> bool {
+        self.active().is_some_and(|(_, it)| it.progress().revision < self.tenure.aged)
+    }
+
+    /// Another gateway is giving answers, from this revision or a later one.
+    pub fn on_answers_elsewhere(&mut self, revision: Revision, now: Moment) {
+        self.tenure.elsewhere = revision;
         self.advance(now);
     }
 

@@ -147,13 +147,14 @@ impl<S: Loaded> Viewer<S> {
         pinged.sort();
         *listed = addresses.to_vec();
         self.presence.on_directory(member, pinged, listed);
+        if member == self.charter.bank() {
+            self.suspicion.keep_only(pinged);
+        }
     }
 
     /// Takes in a copy of a member's stays, wherever it comes from.
     pub fn on_stays(&mut self, member: MemberId, copy: &Stays, now: Moment) {
-        if self.presence.on_stays(member, copy, now) && member == self.charter.bank() {
-            self.suspicion.on_other_mirrors(self.tenure.written, now);
-        }
+        self.presence.on_stays(member, copy, now);
         if self.members.iter().all(|it| it.has_listed_stays && it.has_stored_stays) {
             self.presence.on_the_banks_stays_read();
         }

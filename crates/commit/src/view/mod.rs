@@ -32,7 +32,8 @@ use crate::{
     presence::{Presence, Timers},
     rollout::{
         Attendance, Lease, Registration,
-        dismissal::{Dismissal, Suspicion},
+        dismissal::{Condition, Dismissal, Fullness, Pace},
+        suspicion::Suspicion,
     },
 };
 
@@ -72,6 +73,8 @@ pub struct Viewer<S> {
     /// Once this has come, the gateway must take a new key.
     dismissal: Dismissal,
     suspicion: Suspicion,
+    pace: Pace,
+    can_log: bool,
     /// See [`GatewayStatus::mirrors`].
     mirrors: Vec<String>,
 }
@@ -94,10 +97,12 @@ struct Tenure {
     /// The newest version that the gateway could give full answers from.
     ready: Option<Version>,
     announced: Head,
-    /// When each revision that is not yet overdue was first seen announced.
+    /// When each revision after `aged` was first seen announced.
     sightings: VecDeque<(Moment, Revision)>,
-    /// The newest revision announced longer ago than the staleness limit. It may hold an erasure, so answers need it.
-    overdue: Revision,
+    /// The newest revision announced longer ago than the staleness limit.
+    aged: Revision,
+    /// The newest revision that another gateway has been seen to answer from.
+    elsewhere: Revision,
 }
 
 /// What a gateway writes to the ledger: its registration, floor and mirrors, and figures on which no promise rests.
@@ -123,6 +128,7 @@ pub struct GatewayStatus {
     /// The members have had their say in `floor`, since the gateway started or was last away.
     pub has_heard: bool,
     pub service: Service,
+    pub fullness: Fullness,
     /// The addresses of all the mirrors that it may call. A gateway that does not say cannot be dismissed.
     pub mirrors: Option<Vec<String>>,
 }
@@ -151,8 +157,17 @@ impl Tenure {
             ready: None,
             announced: Head::default(),
             sightings: VecDeque::new(),
-            overdue: Revision(0),
+            aged: Revision(0),
+            elsewhere: Revision(0),
         }
+    }
+
+    /// A gateway that lacks this revision refuses, so that it keeps no update from being reported as served.
+    ///
+    /// If no gateway can read an entry, refusing would stop all scoring and serve nothing. Its updates then count as if it
+    /// had not been written: their members report them overdue, for the customers concerned.
+    fn overdue(&self) -> Revision {
+        self.aged.min(self.elsewhere)
     }
 
     fn has_news(&self, now: Moment) -> bool {
@@ -195,6 +210,8 @@ impl<S: Loaded> Viewer<S> {
             is_stopping: false,
             dismissal: Dismissal::default(),
             suspicion: Suspicion::default(),
+            pace: Pace::default(),
+            can_log: true,
             mirrors: Vec::new(),
             charter,
         }
@@ -223,12 +240,24 @@ impl<S: Loaded> Viewer<S> {
     /// Notes that the gateway is running. Call it every [`Timers::ping`].
     pub fn tick(&mut self, now: Moment) {
         self.presence.tick(now);
+        if !self.doubts_its_mirrors(now) {
+            self.suspicion.on_settled();
+        }
         self.advance(now);
         self.first_ready = self.first_ready.or_else(|| self.is_ready(now).then_some(now));
     }
 
     pub fn on_stopping(&mut self) {
         self.is_stopping = true;
+    }
+
+    /// Notes whether the decision log has enough copies to take an answer.
+    pub fn on_log(&mut self, can_log: bool) {
+        self.can_log = can_log;
+    }
+
+    pub fn condition(&self, now: Moment) -> Condition {
+        Condition { fullness: self.fullness(now), patience: self.pace.patience(now) }
     }
 
     /// The floor that the disk is to take next. From now on the disk may hold that one or the last.
@@ -259,6 +288,7 @@ impl<S: Loaded> Viewer<S> {
             charter: self.charter_digest,
             loading: self.versions.values().any(|it| it.is_first_try),
             has_heard: self.has_heard(now) && leader_wait.is_over() && !self.tenure.has_been_away(now),
+            fullness: self.fullness(now),
             service: match self.first_ready.filter(|&at| now.since(at) > NOTICED_AFTER) {
                 None if !self.is_stopping => Service::Starting,
                 Some(_) if !self.is_stopping && self.is_ready(now) => Service::Serving,
@@ -272,21 +302,21 @@ impl<S: Loaded> Viewer<S> {
         self.presence.has_heard_since(self.tenure.returned, now)
     }
 
-    /// Whether only the members, who have yet to have their say, may know that the gateway was dismissed.
+    /// Whether the gateway may have been dismissed, and its mirrors not know.
     fn doubts_its_mirrors(&self, now: Moment) -> bool {
-        self.suspicion.met_a_stranger.is_some_and(|at| !self.presence.has_heard_since(at, now))
+        self.suspicion.met_a_stranger().is_some_and(|at| !self.presence.has_heard_since(at, now))
     }
 
     /// Does whatever has become due, by the time or by the last event.
     fn advance(&mut self, now: Moment) {
-        let is_overdue = |(at, _): &mut (Moment, Revision)| now.since(*at) >= self.timers.staleness;
-        while let Some((_, revision)) = self.tenure.sightings.pop_front_if(is_overdue) {
-            self.tenure.overdue = revision;
+        let has_aged = |(at, _): &mut (Moment, Revision)| now.since(*at) >= self.timers.staleness;
+        while let Some((_, revision)) = self.tenure.sightings.pop_front_if(has_aged) {
+            self.tenure.aged = revision;
         }
         self.offer_versions(now);
         // A gateway that is refusing anyway promises to wait for all that is announced, so that nobody need wait for it.
         // It may also have applied the head already, as part of a version that was not yet active.
-        let on_its_way = self.tenure.overdue..self.tenure.announced.revision;
+        let on_its_way = self.tenure.overdue()..self.tenure.announced.revision;
         if self.active().is_none_or(|(_, it)| !on_its_way.contains(&it.progress().revision)) {
             self.floors.pledge(&self.tenure.announced);
         }

@@ -2,10 +2,14 @@
 
 use std::sync::Arc;
 
-use charter::{MemberId, MemberSet};
+use charter::{MemberId, MemberSet, TopLayer};
 
 use super::{Loaded, READ_FRESH_FOR, Viewer, versions::Tracked};
-use crate::{Moment, presence::Backlog, rollout::dismissal::Dismissal};
+use crate::{
+    Moment,
+    presence::Backlog,
+    rollout::dismissal::{Dismissal, Fullness},
+};
 
 /// One version at one revision, and who was missing for it at one moment. All the answers of a call come from one.
 pub struct View<S> {
@@ -39,7 +43,7 @@ pub enum Hold {
     Unremembered,
     /// The disk has refused the version, and no client may see one that a restart would make this gateway forget.
     DiskFailing,
-    /// A member seems absent, and the fault may be the gateway's own.
+    /// A member seems absent, and the fault may be the gateway's own. Or several are, and a mirror has yet to be vouched for.
     InDoubt,
 }
 
@@ -97,6 +101,17 @@ impl<S: Loaded> Viewer<S> {
         (self.tenure.lease.covers(moment) || self.tenure.holds(now)) && is_serving
     }
 
+    pub(super) fn fullness(&self, now: Moment) -> Fullness {
+        let present = self.served().ok().and_then(|(version, snapshot, behind)| {
+            let (View { missing, is_withheld, .. }, _) = self.view(version, snapshot, behind, now).ok()?;
+            let has_a_ruling = missing.len() <= 1
+                || self.charter.top_layer == TopLayer::Anchored && !self.has_the_bank(version, missing);
+            (has_a_ruling && !is_withheld).then(|| version.seats.len() - missing.len())
+        });
+        let present = present.filter(|_| self.can_log && !self.tenure.has_lapsed(now));
+        present.map_or(Fullness::NO_ANSWERS, |it| Fullness(it as u32))
+    }
+
     /// The active version, if the floors admit it, and the members whose acknowledged updates it lacks. The bank's update
     /// may be an erasure, so the bank is never among them.
     fn served(&self) -> Result<(&Tracked<S>, &Arc<S>, MemberSet), Hold> {
@@ -105,11 +120,11 @@ impl<S: Loaded> Viewer<S> {
         let (floor, progress, behind) =
             (self.floors.own(), snapshot.progress(), self.behind(version, snapshot));
         // The members may tell of a switch a moment before the ledger does.
-        let is_nearly_there = (self.tenure.overdue..floor.revision).contains(&progress.revision)
+        let is_nearly_there = (self.tenure.aged..floor.revision).contains(&progress.revision)
             || number < floor.version
             || self.floors.awaits_an_activation();
         let is_fresh = floor.admits_contents(number, version.contents)
-            && progress.revision >= floor.revision.max(self.tenure.overdue)
+            && progress.revision >= floor.revision.max(self.tenure.overdue())
             && !floor.has_a_twin_of(progress.revision, progress.entry)
             && !progress.lacks_positions
             && !self.floors.awaits_an_activation()
@@ -177,6 +192,11 @@ impl<S: Loaded> Viewer<S> {
         let has_grace = behind.is_empty() && version.needed.len() == version.seats.len();
         let grace_left = snapshot.grace().saturating_sub(absence.longest);
         let recently_present = has_grace && !grace_left.is_zero();
+        // Another mirror vouches for a new one within a ping or two, and requests can wait for that.
+        let is_news = |met| now.since(met) < self.timers.limit;
+        if absent.len() > 1 && self.suspicion.met_a_stranger().is_some_and(is_news) {
+            return Err(Hold::InDoubt);
+        }
         // The bank may have been restored. One liar must stop nothing, so this takes two members that are missing.
         let may_be_outdated = absent.len() > 1
             && (!self.has_heard(now) || self.doubts_its_mirrors(now) || absence.disowning.len() > 1);

@@ -35,6 +35,8 @@ pub const ORDER: &str = "order";
 pub const GIVEN_UP_DRAW: &str = "given-up-draw";
 /// Followed by a gateway process's name: its [`GatewayStatus`].
 pub const GATEWAYS: &str = "gateways/";
+/// Followed by a gateway's name. It is written as the gateway leaves, and its revision fences that one's registrations.
+pub const DEPARTURES: &str = "departures/";
 /// Followed by `<role>/<member>`: the [`super::directory::Nodes`] that have enlisted. With `/stays` after that, the
 /// ledger's copy of the [`commit::presence::Stays`] of that member's embedders.
 pub const NODES: &str = "nodes/";

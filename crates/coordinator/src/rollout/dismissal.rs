@@ -1,13 +1,16 @@
 //! Carries out the [`commit::rollout::dismissal`] of a silent gateway that holds up an update or a version.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result};
 use charter::Role;
 use cluster::{dismissals, ledger::Entry};
-use commit::{Record, view::Service};
+use commit::{Record, rollout::dismissal::Condition, view::Service};
 use control::{
     clock,
     ledger::keys::{self, GATEWAYS, GatewayStatus},
 };
+use futures::future::join_all;
 
 use super::Gateways;
 use crate::leader::Leader;
@@ -16,25 +19,42 @@ impl Gateways {
     /// Looks at the gateways, and dismisses one if that is due. Returns whether it has.
     pub(super) async fn dismiss_one(&self, leader: &Leader) -> Result<bool> {
         let (began, record) = (clock::now(), leader.record());
-        let Ok((mut rollout, gateways)) = self.look(leader).await else { return Ok(false) };
-        // A gateway that is only cut off from the ledger goes on scoring, unless another can take its clients.
-        let serving =
-            gateways.iter().filter(|(key, it)| it.service == Service::Serving && !rollout.is_silent(key));
-        let serving = Vec::from_iter(serving.map(|(_, it)| it));
-        let status = |key: &str| gateways.iter().find(|(it, _)| it == key).map(|(_, status)| status);
-        let holds_up = |key: &str| {
-            status(key).is_some_and(|it| serving.iter().any(|other| waits_for(other, it, &record)))
+        let Ok((rollout, gateways)) = self.look(leader).await else { return Ok(false) };
+        let (silent, speaking): (Vec<_>, Vec<_>) =
+            gateways.iter().partition(|(key, _)| rollout.is_silent(key));
+        drop(rollout);
+        let waiting_for = |status: &GatewayStatus| {
+            let serving = speaking.iter().map(|(_, it)| it).filter(|it| it.service == Service::Serving);
+            serving.filter(|it| waits_for(it, status, &record)).map(|it| it.fullness).max()
         };
+        let in_the_way = silent.into_iter().filter(|(_, status)| waiting_for(status).is_some());
+        let asking =
+            in_the_way.map(|(key, it)| async move { (&key[..], self.ask_after(leader, key, it).await) });
+        let mut conditions = BTreeMap::from_iter(join_all(asking).await);
+
+        let heard = |key: &str| *conditions.get(key)?.as_ref().ok()?;
+        let status = |key: &str| gateways.iter().find(|(it, _)| it == key).map(|(_, status)| status);
+        // A gateway that is only cut off from the ledger goes on scoring, unless another can take its clients.
+        let holds_up = |key: &str| {
+            status(key)
+                .is_some_and(|it| waiting_for(it).is_some_and(|best| best.relieves(it.fullness, heard(key))))
+        };
+        let mut rollout = self.rollout.lock().await;
+        conditions.keys().for_each(|key| rollout.on_condition(key, heard(key)));
         let overdue = rollout.overdue(&record, holds_up, began, clock::now());
         drop(rollout);
+
         let mut outcome = Ok(false);
         for key in overdue {
             // One that has written since it was listed is no longer silent.
             let entry = leader.hub.ledger.get(&key).await?;
-            let Some(entry) = entry.filter(|it| Some(&keys::gateway_status(it)) == status(&key)) else {
-                continue;
-            };
-            outcome = self.dismiss(leader, &entry).await.map(|()| true);
+            let entry = entry.filter(|it| Some(&keys::gateway_status(it)) == status(&key));
+            let Some((entry, asked)) = entry.zip(conditions.remove(&key[..])) else { continue };
+            outcome = async {
+                asked?;
+                self.dismiss(leader, &entry).await.map(|()| true)
+            }
+            .await;
             if outcome.is_ok() {
                 break;
             }
@@ -42,28 +62,42 @@ impl Gateways {
         outcome
     }
 
+    /// It fails unless all the mirrors answer, so no dismissal is begun that could not be finished.
+    async fn ask_after(
+        &self,
+        leader: &Leader,
+        key: &str,
+        status: &GatewayStatus,
+    ) -> Result<Option<Condition>> {
+        let mirrors = mirrors(leader, status).await?;
+        self.voters.ask_after(&mirrors, dismissals::tag(key)).await.with_context(|| unreached(key))
+    }
+
     async fn dismiss(&self, leader: &Leader, entry: &Entry) -> Result<()> {
-        let (hub, name) = (&leader.hub, entry.key.trim_start_matches(GATEWAYS));
-        let named =
-            keys::gateway_status(entry).mirrors.context("a silent gateway has not named its mirrors")?;
-        // Tell every listed mirror too. An old write of the registration may have landed over one that named more.
-        let mirrors = async || {
-            let mut all =
-                hub.directory.addresses(Role::Embedder).await?.swap_remove(hub.charter().bank().index());
-            all.extend(named.iter().cloned());
-            all.sort();
-            all.dedup();
-            anyhow::Ok(all)
-        };
-        let unreached =
-            || format!("{name} is silent, and one of its mirrors cannot be told to end its lease");
-        self.voters.reach(&mirrors().await?).await.with_context(unreached)?;
-        dismissals::note(hub.store(), &entry.key).await?;
-        self.voters.dismiss(&mirrors().await?, dismissals::tag(&entry.key)).await.with_context(unreached)?;
+        let (hub, key) = (&leader.hub, &entry.key);
+        dismissals::note(hub.store(), key).await?;
+        let mirrors = mirrors(leader, &keys::gateway_status(entry)).await?;
+        self.voters.dismiss(&mirrors, dismissals::tag(key)).await.with_context(|| unreached(key))?;
         hub.ledger.delete_exactly(entry).await?;
-        tracing::warn!("{name} is silent, so the mirrors have ended its lease");
+        tracing::warn!("{} is silent, so the mirrors have ended its lease", key.trim_start_matches(GATEWAYS));
         Ok(())
     }
+}
+
+/// The mirrors that a gateway has named, and every listed one. An old write of its registration may have landed over one
+/// that named more.
+async fn mirrors(leader: &Leader, status: &GatewayStatus) -> Result<Vec<String>> {
+    let hub = &leader.hub;
+    let mut all = status.mirrors.clone().context("a silent gateway has not named its mirrors")?;
+    all.extend(hub.directory.addresses(Role::Embedder).await?.swap_remove(hub.charter().bank().index()));
+    all.sort();
+    all.dedup();
+    Ok(all)
+}
+
+fn unreached(key: &str) -> String {
+    let name = key.trim_start_matches(GATEWAYS);
+    format!("{name} is silent, and one of its mirrors cannot be told to end its lease")
 }
 
 /// Whether `other` keeps an update or a version that `one` has from counting as served.

@@ -245,8 +245,7 @@ impl Gateways {
         lull: Option<Lull>,
     ) -> anyhow::Result<()> {
         let closing = self.voters.close(&leader.hub.ledger, decided);
-        let reason =
-            "the switch waits for one of the two embedders that vote on it, or for a lease to run out";
+        let reason = "the switch waits for one of the embedders that vote on it, or for a lease to run out";
         let mut closing = pin!(closing);
         if let Ok(closed) = timeout(timers::USUAL_ROLLOUT, &mut closing).await {
             lull.into_iter().for_each(Lull::end_soon);

@@ -15,9 +15,9 @@ use std::{
 };
 
 use bundle::entries::ReadError;
-use charter::{MemberSet, Version};
+use charter::{Digest, MemberSet, Version};
 use commit::{
-    Leap, Outcome, Phase, PresentKeys,
+    Outcome, Phase, PresentKeys,
     overlay::{Head, Origin, Sequencer, Wanted},
 };
 use control::{
@@ -115,6 +115,11 @@ pub async fn find_a_dead_end(leader: &Leader) -> Outcome {
     }
 }
 
+/// A head from which no entry follows on. Readers take a gap in the revisions for a leap unless the chain breaks there.
+fn unchained(head: Head) -> Head {
+    Head { digest: Digest::default(), ..head }
+}
+
 pub async fn lead(leader: Arc<Leader>) -> Infallible {
     let hub = &leader.hub;
     let (mut replica, mut is_lost) = (hub.overlay.replica.lock().await, false);
@@ -138,7 +143,7 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
         let head = match shelf(hub).settled(known.clone(), &signers).await {
             Err(ReadError::Lost(revision)) => {
                 is_lost = true;
-                shelf(hub).past_damage(known.clone(), revision, &signers).await.ok()
+                shelf(hub).past_damage(known.clone(), revision, &signers).await.ok().map(unchained)
             }
             head => head.ok(),
         };
@@ -150,16 +155,14 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
         if let Some(active) = &leader.record().serving.active {
             // There may be later revisions than it remembers, which it missed as a standby, or which had yet to be
             // declared served.
-            let leap = (remembered > head.revision)
-                .then(|| control::operator::leap_past(<_>::default(), remembered));
-            for Leap { revision, .. } in leap.into_iter().chain(leader.record().leap) {
-                if revision > head.revision {
-                    (head.revision, is_lost) = (revision, true);
-                }
+            if remembered > head.revision {
+                let revision = control::operator::leap_past(<_>::default(), remembered).revision;
+                (head, is_lost) = (unchained(Head { revision, ..head }), true);
             }
             for floor in floors {
                 if let Some(lifted) = floor.lift(&head, active, &PresentKeys::of(hub.charter())) {
-                    (head, is_lost) = (lifted, true);
+                    head = if lifted.revision > head.revision { unchained(lifted) } else { lifted };
+                    is_lost = true;
                 }
             }
         }
@@ -171,7 +174,9 @@ pub async fn lead(leader: Arc<Leader>) -> Infallible {
         }
         drop(waiting.take());
         leader.reach_sequence(head.summary.record).await;
-        let sequencer = Sequencer::new(head, announced, is_lost || is_outdated);
+        // The store may have been restored with the ledger, even if nobody remembers more than it has.
+        let leap = leader.record().leap.unwrap_or_default().revision;
+        let sequencer = Sequencer::new(head, announced, is_lost || is_outdated).leaping_past(leap);
         let state = leader.sequencing.begin(State {
             sequencer,
             tracks: Vec::new(),

@@ -60,9 +60,9 @@ struct Writing {
 }
 
 impl Writing {
-    fn begin(leader: &Leader, head: &Head) -> Self {
+    fn begin(leader: &Leader, next: Revision) -> Self {
         let (hub, seat) = (&leader.hub, leader.seat());
-        let (shelf, next, is_bucket) = (shelf(hub), head.revision.next(), hub.store().is_bucket());
+        let (shelf, is_bucket) = (shelf(hub), hub.store().is_bucket());
         let claim = async move { shelf.claim(&seat, next).await.ok()? };
         Self {
             pace: TokenBucket::new(ENTRIES),
@@ -145,7 +145,7 @@ impl<'a> Session<'a> {
 
     pub async fn write(&self, replica: &mut Replica) -> Setback {
         let (mut news, mut looked) = (self.state.subscribe(), None);
-        let mut writing = Writing::begin(self.leader, &self.head());
+        let mut writing = Writing::begin(self.leader, self.state.borrow().sequencer.next_revision());
         loop {
             let turn = async {
                 self.take_handed_facts().await;

@@ -36,6 +36,30 @@ async fn a_write_under_way_at_sigterm_leaves_no_registration_for_a_roll_out_to_w
 }
 
 #[tokio::test]
+async fn a_write_that_was_given_up_and_lands_after_the_leave_fails_and_the_next_process_still_registers() {
+    let gateway = &mut Gateway::new();
+    let (leaving, next) = (views(gateway), views(gateway));
+    let given_up = tokio::select! {
+        write = gateway.registrations.recv() => write.unwrap(),
+        never = leaving.keep() => match never {},
+    };
+    leaving.leave().await;
+    given_up.land();
+    let ledger = gateway.ledger.clone().patient(super::PATIENCE);
+    assert_eq!(ledger.list(keys::GATEWAYS).await.unwrap(), []);
+
+    let registered = async {
+        while ledger.list(keys::GATEWAYS).await.unwrap().is_empty() {
+            gateway.registrations.recv().await.unwrap().land();
+        }
+    };
+    tokio::select! {
+        () = registered => {}
+        never = next.keep() => match never {},
+    }
+}
+
+#[tokio::test]
 async fn a_leave_that_meets_a_restart_of_the_ledger_is_tried_again() {
     let gateway = &mut Gateway::new();
     let views = views(gateway);

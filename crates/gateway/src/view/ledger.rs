@@ -9,7 +9,7 @@ use std::{
 
 use cluster::{
     Node,
-    ledger::{Changes, LedgerError, RETRY},
+    ledger::{Changes, LedgerError, LedgerRevision, RETRY},
     retry::{self, Failures},
     store::StoreError,
     wire,
@@ -17,7 +17,7 @@ use cluster::{
 use commit::{
     Record,
     overlay::Head,
-    rollout::{RENEWAL, StoredCopy},
+    rollout::{RENEWAL, StoredCopy, dismissal::Fullness},
     view::{GatewayStatus, Need, Read},
 };
 use control::{
@@ -42,6 +42,7 @@ impl Views {
             self.keep_reading(),
             self.keep_registering(),
             self.follow_updates(),
+            self.follow_the_others(),
             self.follow_the_leader(),
             self.end_dead_leases()
         )
@@ -52,10 +53,17 @@ impl Views {
     pub async fn leave(&self) {
         self.tell(|viewer, _| viewer.leave());
         let key = self.key.lock().await;
-        let delete = || self.ledger.delete(&key, &[]);
-        if let Err(error) = retry::within(limits::LEDGER_AWAITED_FOR, RETRY, delete).await {
+        let delete = async || {
+            self.ledger.put(&self.departure_key(), <_>::default(), &[]).await?;
+            self.ledger.delete(&key, &[]).await
+        };
+        if let Err(error) = retry::within(limits::LEDGER_AWAITED_FOR, RETRY, || delete()).await {
             tracing::warn!("leaving without telling the ledger, so updates may wait for one lease: {error}");
         }
+    }
+
+    fn departure_key(&self) -> String {
+        format!("{}{}", keys::DEPARTURES, self.node.name)
     }
 
     /// Otherwise nobody might read the entry again, and the receipts that cite it would fail for the version's life.
@@ -209,7 +217,7 @@ impl Views {
         }
     }
 
-    /// The write is a task of its own, so that [`Self::leave`] does not abandon it. Only a repeated write can land later.
+    /// The write is a task of its own, so that [`Self::leave`] does not abandon it.
     async fn register(self: &Arc<Self>) -> anyhow::Result<GatewayStatus> {
         let (views, key) = (self.clone(), self.key.clone().lock_owned().await);
         let (status, began) = self.tell(|viewer, now| (viewer.status(now), now));
@@ -219,23 +227,38 @@ impl Views {
             ..status.clone()
         };
         let put = tokio::spawn(async move {
-            let put = views.put_anywhere(&key, &sent).await;
+            let put = views.put_unless_departed(&key, &sent).await;
             put.map(|()| views.tell(|viewer, now| viewer.on_registered(began, now)))
         });
         put.await??;
         Ok(status)
     }
 
+    /// A write that was repeated or given up may land after the gateway has left, and must then fail.
+    async fn put_unless_departed(&self, key: &str, status: &GatewayStatus) -> Result<(), LedgerError> {
+        while self.put_anywhere(key, status).await?.is_none() {
+            let departure = self.ledger.get(&self.departure_key()).await?;
+            *self.last_departure.lock() = departure.map_or(LedgerRevision::ABSENT, |it| it.revision);
+        }
+        Ok(())
+    }
+
     /// Writes the registration, and repeats that at another server if this one freezes. Waiting would mean a dismissal.
-    async fn put_anywhere(&self, key: &str, status: &GatewayStatus) -> Result<(), LedgerError> {
-        let put = || Box::pin(self.ledger.put(key, wire::json(status), &[]));
+    async fn put_anywhere(
+        &self,
+        key: &str,
+        status: &GatewayStatus,
+    ) -> Result<Option<LedgerRevision>, LedgerError> {
+        let departure_key = self.departure_key();
+        let fence = [(&departure_key[..], *self.last_departure.lock())];
+        let put = || Box::pin(self.ledger.put(key, wire::json(status), &fence));
         let (server, mut first) = (self.ledger.server(), put());
         loop {
             if let Ok(put) = timeout(RENEWAL, &mut first).await {
-                return put.map(drop);
+                return put;
             }
             if self.ledger.server() != server {
-                return select_ok([first, put()]).await.map(drop);
+                return select_ok([first, put()]).await.map(|(put, _)| put);
             }
         }
     }
@@ -253,6 +276,25 @@ impl Views {
                 anyhow::Ok(())
             };
             changes.wait_or_retry(read.await.is_ok(), limits::LEDGER_REREAD).await;
+        }
+    }
+
+    /// Follows how far the other gateways have come, while this one cannot read an entry.
+    async fn follow_the_others(&self) -> Infallible {
+        let mut listed = None;
+        loop {
+            sleep(RENEWAL).await;
+            let before = listed.take();
+            if self.viewer.lock().lacks_an_aged_entry() {
+                listed = self.ledger.list(keys::GATEWAYS).await.ok();
+            }
+            let Some((before, listed)) = before.zip(listed.as_ref()) else { continue };
+            // A gateway that has died leaves its registration behind, so only renewals count.
+            let renewals = listed.iter().filter(|it| !before.contains(it)).map(keys::gateway_status);
+            let answering = renewals.filter(|it| it.fullness > Fullness::NO_ANSWERS);
+            if let Some(revision) = answering.map(|it| it.floor.revision).max() {
+                self.tell(|viewer, now| viewer.on_answers_elsewhere(revision, now));
+            }
         }
     }
 

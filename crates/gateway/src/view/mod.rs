@@ -22,7 +22,12 @@ use std::{
 use bundle::Snapshot;
 use charter::{MemberSet, Version};
 use cluster::{
-    FloorFile, Node, cache::Cache, config::Limits, ledger::Ledger, metrics::Reading, retry::Failures,
+    FloorFile, Node,
+    cache::Cache,
+    config::Limits,
+    ledger::{Ledger, LedgerRevision},
+    metrics::Reading,
+    retry::Failures,
     store::Store,
 };
 use commit::{
@@ -97,6 +102,8 @@ pub struct Views {
     key: Arc<tokio::sync::Mutex<String>>,
     /// The [tag](cluster::dismissals::tag) of the gateway's key. It is used only under the viewer's lock.
     key_tag: AtomicU64,
+    /// The revision of its key under [`control::ledger::keys::DEPARTURES`], as last seen.
+    last_departure: Mutex<LedgerRevision>,
     /// By member.
     allowances: Vec<Allowance>,
 }
@@ -136,6 +143,7 @@ impl Views {
             cleared: Mutex::default(),
             key_tag: cluster::dismissals::tag(&key).into(),
             key: Arc::new(key.into()),
+            last_departure: LedgerRevision::ABSENT.into(),
             allowances: node.charter.members.iter().map(|_| Allowance::new(timers)).collect(),
             node,
         })

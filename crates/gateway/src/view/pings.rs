@@ -24,6 +24,7 @@ use cluster::{
 };
 use commit::{
     presence::{Reply, Timers},
+    rollout::dismissal::Condition,
     view::{Service, Told},
 };
 use control::clock;
@@ -241,8 +242,8 @@ async fn ping(
         if let Some(stays) = &stays {
             viewer.on_stays(member, stays, now);
         }
-        if is_mirror && !reply.is_dismissed {
-            viewer.on_not_dismissed(sent);
+        if member == views.node.charter.bank() {
+            viewer.on_mirror(address, reply.life, (is_mirror && !reply.is_dismissed).then_some(sent), now);
         }
         viewer.on_reply(
             member,
@@ -280,6 +281,10 @@ fn request(
         served: (agreed.floor != Some(digest)).then(|| floor.into()),
         served_digest: wire::bytes(digest),
         key: if own.is_some() { views.key_tag.load(std::sync::atomic::Ordering::SeqCst) } else { 0 },
+        condition: own.is_some().then(|| {
+            let Condition { fullness, patience } = viewer.condition(clock::now());
+            wire::Condition { fullness: fullness.0, patience_ms: patience.as_millis() as u32 }
+        }),
         own: own.as_ref().map(Into::into),
         kept: kept.map(|it| it.to_bytes().into()).unwrap_or_default(),
         stays_digest: wire::bytes(Digest::of(&stays_json)),

@@ -58,14 +58,19 @@ impl Views {
         if dismissed.is_empty() {
             return;
         }
-        let is_ours = self.tell(|viewer, _| {
+        let is_ours = self.tell(|viewer, now| {
             let is_ours = dismissed.contains(&self.key_tag.load(SeqCst));
-            is_ours && viewer.on_dismissed()
+            is_ours && viewer.on_dismissed(now)
         });
         if is_ours {
             tracing::warn!("this gateway was taken for dead, and answers nothing until it has a new lease");
             self.read_wanted.notify_one();
         }
+    }
+
+    /// Notes whether the decision log has enough copies to take an answer. The next tick registers any change.
+    pub fn note_log(&self, can_log: bool) {
+        self.viewer.lock().on_log(can_log);
     }
 
     pub fn mirrors(&self) -> Vec<String> {

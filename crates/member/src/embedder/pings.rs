@@ -23,6 +23,7 @@ impl Home {
             stays_digest,
             stays_json,
             key,
+            condition,
             charter,
             ..
         } = request;
@@ -63,9 +64,12 @@ impl Home {
             kept: kept.0,
             unseen_ms: self.log_unseen_for().as_millis() as u64,
             stays_json: stays_json.unwrap_or_default(),
-            is_dismissed: self.voter.as_ref().is_some_and(|it| it.is_dismissed(key)),
             ..PresenceReply::default()
         };
+        if let Some(voter) = &self.voter {
+            voter.note_ping(key, condition);
+            (reply.is_dismissed, reply.life) = (voter.is_dismissed(key), voter.life);
+        }
         if wire::digest(&charter).is_ok_and(|it| self.node.charter.amends.contains(&it)) {
             reply.charter_json = wire::json(&self.node.signed_charter);
         }

@@ -1,11 +1,11 @@
 //! What one of the bank's embedders tells its gateways of their leases: its [`votes`](commit::rollout::votes) in a
 //! switch, and whose [`dismissal`](commit::rollout::dismissal) it has heard of.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use anyhow::Result;
 use cluster::{FloorFile, Node, dismissals, retry, store::Store, wire};
-use commit::rollout::votes::Booth;
+use commit::rollout::{dismissal::CONDITION_HOLDS_FOR, votes::Booth};
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::timeout};
 use tonic::Status;
@@ -14,7 +14,11 @@ use super::AWAITING_THE_STORE;
 use crate::timers;
 
 pub struct Voter {
+    /// Names this process to the gateways. See [`commit::rollout::suspicion`].
+    pub life: u64,
     booth: Mutex<Booth>,
+    /// By the tag of its key, what each gateway has lately said of itself, and when.
+    conditions: Mutex<BTreeMap<u64, (wire::Condition, Instant)>>,
     /// The tags of the dismissed keys, oldest first.
     dismissed: watch::Sender<Vec<u64>>,
     /// This disk's copy of `dismissed`. It outlasts a restore of the store, as the store's list outlasts this disk.
@@ -36,14 +40,23 @@ impl Voter {
         let token =
             getrandom::u64().map_err(|error| anyhow::anyhow!("cannot get random numbers: {error}"))?;
         let (booth, dismissed) = (Booth::new(token).into(), watch::Sender::new(dismissed));
-        Ok(Some(Arc::new(Self { booth, dismissed, file: Arc::new(file.into()) })))
+        let (conditions, file) = (Mutex::default(), Arc::new(file.into()));
+        Ok(Some(Arc::new(Self { life: token, booth, conditions, dismissed, file })))
     }
 
     pub fn vote(&self, request: wire::VoteRequest) -> Result<wire::VoteReply, Status> {
         let begun = Some(&request.begun_json).filter(|it| !it.is_empty()).map(|it| wire::document(it));
         let vote = self.booth.lock().vote(request.token, begun.transpose()?);
         let begun_json = vote.begun.as_ref().map(wire::json).unwrap_or_default();
-        Ok(wire::VoteReply { token: vote.token, begun_json })
+        let heard = self.conditions.lock().get(&request.key).copied();
+        let condition = heard.filter(|(_, at)| at.elapsed() < CONDITION_HOLDS_FOR).map(|(it, _)| it);
+        Ok(wire::VoteReply { token: vote.token, begun_json, condition })
+    }
+
+    pub fn note_ping(&self, key: u64, condition: Option<wire::Condition>) {
+        let mut conditions = self.conditions.lock();
+        conditions.retain(|_, (_, at)| at.elapsed() < CONDITION_HOLDS_FOR);
+        conditions.extend(condition.map(|it| (key, (it, Instant::now()))));
     }
 
     /// Records a gateway's dismissal. Once this returns, no gateway has a decision acknowledged here without hearing of

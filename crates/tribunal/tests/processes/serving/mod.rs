@@ -25,3 +25,4 @@ pub mod scene;
 mod slow_disks;
 mod slow_links;
 mod stale;
+mod stalls;

@@ -2,7 +2,9 @@
 
 mod claims;
 mod dismissals;
+mod orderly_restart;
 mod rollout;
+mod suspicion;
 mod training;
 mod votes;
 mod writers;

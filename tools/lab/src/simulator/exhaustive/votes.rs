@@ -45,6 +45,8 @@ enum Flaw {
 }
 
 struct Switch {
+    /// How many mirrors answer as the switch begins.
+    voters: usize,
     faults: u8,
     flaw: Option<Flaw>,
 }
@@ -59,8 +61,8 @@ struct World {
     copy: Arc<Record>,
     leader: Leader,
     mirrors: [Booth; 3],
-    /// The first of the two neighbours that the leader would choose as voters.
-    first_voter: usize,
+    /// The mirrors that the leader would choose as voters.
+    voters: [usize; 2],
     /// The word that has closed a vote, which another gateway may have heard.
     word: Option<Begun>,
     gateway: Gateway,
@@ -123,7 +125,7 @@ enum Fault {
 }
 
 impl World {
-    fn new(faults: u8) -> Self {
+    fn new(voters: usize, faults: u8) -> Self {
         let mut record = Record::default();
         for number in 1..=2 {
             let run = RunId(number);
@@ -145,7 +147,7 @@ impl World {
             copy: record.clone(),
             leader: Leader { record, is_copied: true, closing: None, has_closed_one: false },
             mirrors: [0, 1, 2].map(|at| Booth::new(first_token(at))),
-            first_voter: 0,
+            voters: [0, voters - 1],
             word: None,
             gateway: Gateway { lease: Lease::new(LEASE), copy },
             delayed: None,
@@ -230,11 +232,12 @@ impl World {
         }
         match (record.phase()?, closing) {
             (Phase::Announced, _) => {
+                let chosen = self.voters;
                 let mut voter = |at: usize| Voter {
                     address: at.to_string(),
                     token: self.mirrors[at].vote(0, None).token,
                 };
-                let voters = [self.first_voter, self.first_voter + 1].map(&mut voter);
+                let voters = chosen.map(&mut voter);
                 self.write(|record| record.begin_switch(Some(voters)))
             }
             (Phase::Switching, _) => {
@@ -279,7 +282,7 @@ impl World {
             Fault::Postpone => {
                 (self.leader.record.phase() == Some(Phase::Switching) && self.leader.is_copied)
                     .then_some(())?;
-                self.first_voter = 1;
+                self.voters = [1, 2];
                 self.write(|record| record.enter(Phase::Announced))?;
             }
             Fault::PassALease => self.now = self.now + with_slack(LEASE),
@@ -316,7 +319,7 @@ impl Model for Switch {
     type Action = Move;
 
     fn init_states(&self) -> Vec<World> {
-        vec![World::new(self.faults)]
+        vec![World::new(self.voters, self.faults)]
     }
 
     fn actions(&self, world: &World, moves: &mut Vec<Move>) {
@@ -367,13 +370,23 @@ impl Model for Switch {
 
 #[test]
 fn no_version_goes_back_through_any_one_fault_in_a_switch() {
-    assert_eq!(check(Switch { faults: 1, flaw: None }), [""; 0]);
+    assert_eq!(check(Switch { voters: 2, faults: 1, flaw: None }), [""; 0]);
+}
+
+#[test]
+fn no_version_goes_back_through_any_one_fault_in_a_switch_with_one_voter() {
+    assert_eq!(check(Switch { voters: 1, faults: 1, flaw: None }), [""; 0]);
+    for flaw in [Flaw::ActivationWithOpenVotes, Flaw::TokenOnDisk, Flaw::NoSecondLook] {
+        assert!(check(Switch { voters: 1, faults: 1, flaw: Some(flaw) }).contains(&PROMISES), "{flaw:?}");
+    }
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn no_version_goes_back_through_any_two_faults_in_a_switch() {
-    assert_eq!(check(Switch { faults: 2, flaw: None }), [""; 0]);
+    for voters in [1, 2] {
+        assert_eq!(check(Switch { voters, faults: 2, flaw: None }), [""; 0]);
+    }
 }
 
 #[test]
@@ -387,6 +400,6 @@ fn the_search_of_a_switch_finds_planted_flaws() {
         ClosedBeforeTheCopy,
         NoSecondLook,
     ] {
-        assert!(check(Switch { faults: 1, flaw: Some(flaw) }).contains(&PROMISES), "{flaw:?}");
+        assert!(check(Switch { voters: 2, faults: 1, flaw: Some(flaw) }).contains(&PROMISES), "{flaw:?}");
     }
 }

@@ -1,0 +1,121 @@
+//! What a gateway can tell of a [`dismissal`](super::dismissal) that it has not heard of.
+//!
+//! A mirror's process that the gateway first meets after a silence in the ledger is a *stranger*. It may have started with
+//! its disk and the bank's store both put back, and so not know. The doubt lasts until one of these has spoken since:
+//!
+//! | who | that settles it, because |
+//! |---|---|
+//! | a process that was already trusted, and knows of no dismissal | it would have been told |
+//! | a ledger that has not been restored, and has taken the registration again | it has all that was served without the gateway |
+//! | all members but one | they have the floor |
+
+use std::collections::BTreeMap;
+
+use super::{Reading, dismissal::is_silent};
+use crate::Moment;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Suspicion {
+    /// When the ledger last took the gateway's registration after a silence that was long enough for a dismissal.
+    returned: Moment,
+    /// When the latest ping was sent to which a mirror answered that it knew of no dismissal.
+    denied: Moment,
+    /// By address.
+    mirrors: BTreeMap<String, Process>,
+    doubt: Option<Doubt>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Process {
+    /// The random number that it drew as it started.
+    life: u64,
+    is_trusted: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Doubt {
+    /// When the gateway met the latest stranger.
+    met: Moment,
+    /// The gateway had not been dismissed by this moment.
+    vouched: Moment,
+}
+
+impl Suspicion {
+    /// Notes a write of the registration. `written` is when the write before it began.
+    pub fn on_registered(&mut self, written: Option<Moment>, now: Moment) {
+        if is_silent(written, now) {
+            self.returned = now;
+        }
+    }
+
+    /// Notes any reply from a mirror. `written` is when the last successful write of the registration began.
+    pub fn on_mirror(&mut self, address: &str, life: u64, written: Option<Moment>, now: Moment) {
+        if self.mirrors.get(address).is_some_and(|it| it.life == life) {
+            return;
+        }
+        self.mirrors.insert(address.to_owned(), Process { life, is_trusted: false });
+        if self.doubt.is_some() || is_silent(written, now) || self.denied < self.returned {
+            self.doubt = Some(Doubt { met: now, vouched: self.doubt.map_or(self.denied, |it| it.vouched) });
+        }
+    }
+
+    /// The mirror that was just [noted](Self::on_mirror) knew of no dismissal, in reply to a ping `sent` then. Its address
+    /// must have been registered by then.
+    pub fn on_denial(&mut self, address: &str, sent: Moment) {
+        let Some(mirror) = self.mirrors.get_mut(address) else { return };
+        self.doubt.take_if(|it| mirror.is_trusted && sent > it.met);
+        mirror.is_trusted |= self.doubt.is_none();
+        self.denied = self.denied.max(sent);
+    }
+
+    /// Whether this read of the ledger ends a doubt, once the gateway has raised its floor to the head of updates.
+    pub fn is_settled_by(&self, read: Reading) -> bool {
+        self.doubt.is_some_and(|it| read.renewed_at > Some(it.met) && read.unbroken_since <= it.vouched)
+    }
+
+    /// The ledger or the members have ended the doubt.
+    pub fn on_settled(&mut self) {
+        self.doubt = None;
+    }
+
+    /// Forgets the mirrors at all other addresses.
+    pub fn keep_only(&mut self, addresses: &[String]) {
+        self.mirrors.retain(|address, _| addresses.contains(address));
+    }
+
+    /// When the gateway met the latest stranger, while it is in doubt.
+    pub fn met_a_stranger(&self) -> Option<Moment> {
+        self.doubt.map(|it| it.met)
+    }
+
+    pub fn last_denied(&self) -> Moment {
+        self.denied
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_new_mirror_is_suspect_from_a_long_silence_until_an_old_one_has_spoken_for_it() {
+        let at = |seconds| Moment(Duration::from_secs(seconds));
+        for (registered, denied, is_suspect) in [
+            (&[9][..], 0, false),
+            (&[1], 9, true),
+            (&[1, 9], 8, true),
+            (&[1, 8, 9], 9, false),
+            (&[], 0, false),
+        ] {
+            let (mut suspicion, mut written) =
+                (Suspicion { denied: at(denied), ..Suspicion::default() }, None);
+            for &seconds in registered {
+                suspicion.on_registered(written.replace(at(seconds)), at(seconds));
+            }
+            suspicion.on_mirror("new", 7, written, at(10));
+            assert_eq!(suspicion.met_a_stranger().is_some(), is_suspect, "{registered:?} {denied}");
+        }
+    }
+}
