@@ -21,7 +21,7 @@ The three runs shared eight cores on a busy machine, and the acknowledgements al
 
 | option | outcome |
 |---|---|
-| **Overlap the ledger's reads**, with the record and the head of updates in one transaction | Built, and kept for a bank with one embedder. It cannot beat one round trip to the ledger, nor outlast an election. |
+| **Overlap the ledger's reads**, with the record and the head of updates in one transaction | Built, and kept for a switch that no mirror answers for. It cannot beat one round trip to the ledger, nor outlast an election. |
 | Votes that ride on the log's acknowledgements | Not built. A request that met the flag would be scored and logged again, so each switch would leave records of answers that nobody got. An answer also needs only one mirror's acknowledgement, and the votes need two. It would save a round trip on two sites. |
 | **Ask the two mirrors before scoring** | Built. It is the old rule with a quicker source, so the log and the request's path are untouched. |
 | A durable flag | An old image of a disk would say "not yet" again. A random token in memory cannot, and needs no sync. |
@@ -44,7 +44,7 @@ the decision's copy arrived would go on with the old version. So the leader read
 | Count a restarted mirror only after a renewal of the lease | Nothing need be stored, and no restore defeats it. But scoring would no longer outlast the ledger if the mirrors restarted meanwhile. |
 | **Dismiss the gateway's key, once** | Built. The leader then deletes the registration, and roll-outs and declarations go on as they do after an expiry. A key is random, so no restore gives it a second meaning. |
 
-A gateway is dismissed only if it has been silent and in the way for 1.5 s, and another is serving. Otherwise a lone gateway would stop scoring because it had lost the ledger.
+A gateway is dismissed only if it has been silent and in the way for 1.5 s, and another is serving. Otherwise a lone gateway would stop scoring because it had lost the ledger. Release 8.0.0 [made that stricter](what-a-dismissal-may-cost.md).
 
 Two gaps were found afterwards, and the models cover neither:
 

@@ -8,6 +8,6 @@
 
 **What still passes.** Two leaps from one backup may land close together: with 100,000 revisions in the lost history, about once in 5,000 times, and with 10 runs about once in 1,000. A version's own number is still used again if nobody remembers it.
 
-**Cost.** After any `restore-ledger` the coordinator collects the served versions' updates again, since it cannot tell whether the store went back too. Runs get larger numbers.
+**Cost.** Runs and revisions get larger numbers. At first the coordinator also collected all updates again after any `restore-ledger`, which was [TS5](8-TS5-restoring-the-ledger-throws-away-served-updates.md).
 
 **Test.** `backups_of_losses::each_restore_of_everything_from_one_backup_gives_out_other_revisions_and_runs`.

@@ -1,9 +1,11 @@
-# X85. An embedder's restart in an outage of the ledger stops anchored answers
+# X85. An embedder's restart in an outage of the ledger stopped anchored answers
 
 **Found** by a tester, a model, in 7.0.0. Two of five members were away, and one of the bank's embedders restarted while the ledger was frozen. Both gateways then refused everybody until a member returned.
 
-**Cause.** `Suspicion::on_other_mirrors` raises a doubt that only all members but one can clear. Neither the old mirror's word nor the ledger's does.
+**Cause.** Any change of the bank's embedders in such a silence raised the doubt that they had forgotten a dismissal. Only all members but one could end it.
 
-**Open.** No fix has been tried.
+**Fix.** A mirror's replies name its process, and only a new process raises the doubt. It also ends on the word of a process that the gateway already trusted, or of a ledger whose connection has not broken. Requests wait for up to one presence limit for that. The rule is in `commit/src/rollout/suspicion.rs`.
 
-**Test**, which is expected to fail: `serving::open_bugs::anchored_answers_outlast_an_embedders_restart_in_an_outage_of_the_ledger`.
+**What still passes.** If every mirror and the ledger restart together while two members are away, gateways refuse until a member returns. They cannot tell that from a restore of all three.
+
+**Tests.** `serving::stalls::anchored_answers_outlast_an_embedders_restart_in_an_outage_of_the_ledger`. `exhaustive::suspicion` searches the real rule, and finds five planted flaws.
