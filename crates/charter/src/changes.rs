@@ -59,6 +59,32 @@ impl RosterChange {
     }
 }
 
+/// A checksum of each beginning of a list of roster changes. It tells a coordinator and an embedder whether the one's
+/// list goes on from the other's, which need not be so once the bank's store has been restored.
+#[derive(Default)]
+pub struct RosterChecksums(Vec<u64>);
+
+impl RosterChecksums {
+    /// The list must have this many changes.
+    pub fn of_first(&self, count: usize) -> u64 {
+        count.checked_sub(1).map_or(0, |last| self.0[last])
+    }
+
+    pub fn push(&mut self, change: &RosterChange) {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&self.of_first(self.0.len()).to_le_bytes());
+        match change {
+            RosterChange::Added(id, life) => hasher.update(&[0]).update(&life.0).update(id.as_str().as_bytes()),
+            RosterChange::Erased(key) => hasher.update(&[1]).update(&key.0),
+        };
+        self.0.push(u64::from_le_bytes(hasher.finalize().as_bytes().as_chunks().0[0]));
+    }
+
+    pub fn truncate(&mut self, count: usize) {
+        self.0.truncate(count);
+    }
+}
+
 /// What a member signs when it sends changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -33,7 +33,7 @@ mod trainings;
 
 pub use amendment::Amendment;
 pub use application::{MAX_FIELD_NAME_BYTES, MAX_FIELDS};
-pub use changes::{ChangesStatement, Cursor, RosterChange};
+pub use changes::{ChangesStatement, Cursor, RosterChange, RosterChecksums};
 pub use charter::{Charter, Disclosure, Epsilon, Learning, MAX_EMBEDDING_WIDTH, Member, Privacy};
 pub use customer::{CustomerId, CustomerKey, Fingerprint, InvalidId, RosterSalt};
 pub use digest::{Digest, Secret};

@@ -268,8 +268,18 @@ impl Intake {
 
     /// The customers whom the bank has added, and for whom the member has handed in no row that counts.
     pub async fn new_customers(&self) -> Result<Vec<CustomerId>> {
-        let mut reply: Value = self.call("/v1/new-customers", Call::default()).await?;
-        Ok(serde_json::from_value(reply["customer_ids"].take())?)
+        #[derive(Deserialize)]
+        struct Page {
+            customer_ids: Vec<CustomerId>,
+            next: Option<u32>,
+        }
+        let (mut customers, mut next) = (Vec::new(), Some(0));
+        while let Some(from) = next {
+            let page: Page = self.call(&format!("/v1/new-customers?from={from}"), Call::default()).await?;
+            customers.extend(page.customer_ids);
+            next = page.next;
+        }
+        Ok(customers)
     }
 
     async fn call<T: DeserializeOwned>(&self, path: &str, call: Call<'_>) -> Result<T> {

@@ -170,8 +170,9 @@ impl Submitting {
 impl NewCustomers {
     pub async fn run(self) -> anyhow::Result<()> {
         let customers = intake_in(&self.dir, &self.member)?.new_customers().await?;
-        let mut out = io::stdout().lock();
-        Ok(customers.iter().try_for_each(|customer| writeln!(out, "{customer}"))?)
+        let mut out = io::BufWriter::new(io::stdout().lock());
+        customers.iter().try_for_each(|customer| writeln!(out, "{customer}"))?;
+        Ok(out.flush()?)
     }
 }
 

@@ -144,15 +144,23 @@ const TRAINER_REPLY_BYTES: Rate = Rate::per_second(4 << 20).with_burst(256 << 20
 pub const CHANGED_ROWS: Rate = Rate::per_second(100_000).with_burst(2_000_000);
 
 /// One member may change as many rows under one version as there are customers, and at least this many. Gateways
-/// read them all when they start.
+/// read them all when they start. [`commit::overlay::RowCounts`] says which rows count.
 pub const CHANGED_ROWS_PER_VERSION: u64 = 10_000_000;
 
 /// Beyond that it gets this many a second, so that its data stays fresh under a version that cannot be replaced.
 pub const CHANGED_ROWS_TRICKLE: u32 = 200;
 
-/// The roster changes that a coordinator sends to one member, whose embedders ask for them anew when they restart.
-/// The burst covers all that two versions can have.
+/// The roster changes that a coordinator sends to one member, at [their cost](cost_of_relaying).
 pub const RELAYED_CHANGES: Rate = Rate::per_second(50_000).with_burst(10_000_000);
+
+/// Each new version, and each embedder that restarts, needs a whole list of roster changes. However long that is, it
+/// costs at most this. So a member may have twenty lists at once, and then one every 10 s.
+const COST_OF_A_LIST: usize = 500_000;
+
+/// The cost of sending so many `changes` out of a version's `list`.
+pub fn cost_of_relaying(changes: usize, list: usize) -> usize {
+    (changes * COST_OF_A_LIST).div_ceil(list.max(COST_OF_A_LIST))
+}
 
 /// The bytes of the register of erasures that cross between a coordinator and one member, both ways. The burst covers
 /// a whole register of 1.5 million single erasures, or of 15 million customers in long lists.
@@ -263,4 +271,13 @@ impl fmt::Display for Resource {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&self.label().replace('_', " "))
     }
+}
+
+#[test]
+fn a_dozen_restarts_with_the_longest_list_are_no_breach_but_endless_ones_are() {
+    let (mut relays, list) = (TokenBucket::new(RELAYED_CHANGES), 4 << 20);
+    let mut is_within_quota = || (0..128).all(|_| relays.charge(cost_of_relaying(list / 128, list)).is_none());
+    assert!((0..12).all(|_| is_within_quota()));
+    assert!(!(0..1000).all(|_| is_within_quota()));
+    assert_eq!(cost_of_relaying(100, 100), 100);
 }

@@ -12,6 +12,7 @@
 //! No update depends on an entry surviving. Each member keeps its own log, and can always be asked again.
 
 mod queue;
+mod row_counts;
 mod sequencer;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -19,7 +20,7 @@ use std::{collections::BTreeMap, time::Duration};
 use charter::{Cursor, CursorSet, Digest, MemberId, MemberSet, Publication, Revision, Version};
 use serde::{Deserialize, Serialize};
 
-pub use self::sequencer::{Draft, Judging, Misconduct, Offer, Question, Sequencer, Wanted};
+pub use self::{row_counts::RowCounts, sequencer::{Draft, Judging, Misconduct, Offer, Question, Sequencer, Wanted}};
 use crate::PresentKeys;
 
 /// How long the report of an addition waits for one member's answer, and for those of several.
@@ -104,6 +105,9 @@ pub struct Summary {
     /// erasures, whatever the bank's cursor, since one that a member has handed back lies beyond the floor.
     /// It is a list, since a set would read a receipt with a repeat in it as the one that was signed.
     pub vetted: Vec<Version>,
+    /// By member, but for the bank, which has no quota for a version. Summaries from before 8.0.0 were signed without it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub rows: BTreeMap<String, RowCounts>,
 }
 
 impl Summary {
@@ -113,6 +117,11 @@ impl Summary {
 
     pub fn cursors<'a>(&'a self, origin: &'a Origin) -> &'a [Cursor] {
         self.cursors.get(&origin.version).unwrap_or(&origin.cursors)
+    }
+
+    /// How much of its quota of rows the member has used under this version.
+    pub fn charged_rows(&self, member: &str, version: Version) -> u64 {
+        self.rows.get(member).map_or(0, |counts| counts.charged(version))
     }
 
     /// The first entry that an answer under this version may rest on, if it has had changes.

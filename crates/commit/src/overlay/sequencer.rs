@@ -94,6 +94,11 @@ pub struct Offer<C> {
 }
 
 impl<C> Offer<C> {
+    /// Its rows, less one for each roster change that it answers, since the bank has asked for those.
+    pub fn own_rows(&self) -> usize {
+        self.rows.saturating_sub(self.until.roster_changes.saturating_sub(self.since.roster_changes) as usize)
+    }
+
     fn vets(&self, origin: &Origin) -> bool {
         self.is_all && self.question.member == origin.bank
     }
@@ -336,6 +341,7 @@ impl<C> Sequencer<C> {
                     .insert(origin.version, summary.earliest(origin.version).unwrap_or(revision));
                 summary.firsts.insert(origin.version, revision);
                 summary.cursors.insert(origin.version, origin.cursors.clone());
+                summary.rows.values_mut().for_each(|counts| counts.restart(origin.version));
                 summary.vetted.retain(|&it| it != origin.version);
             }
         }
@@ -433,6 +439,10 @@ impl<C> Sequencer<C> {
             summary.firsts.entry(origin.version).or_insert(revision);
             let cursors = summary.cursors.entry(origin.version).or_insert_with(|| origin.cursors.clone());
             cursors[offer.question.member.index()] = offer.until.clone();
+            if offer.rows > 0 && offer.question.member != origin.bank {
+                let is_active = self.wanted.active.as_ref().is_some_and(|it| it.version == origin.version);
+                summary.rows.entry(member.to_owned()).or_default().count(offer, is_active);
+            }
             // A thief of the old key may have made up batches. The member has now sent all that it truly has.
             if let Some(floor) = summary.floors.get_mut(member).filter(|_| offer.is_all) {
                 floor.retain(|it| self.wanted.keys.counts(member, it));
@@ -457,9 +467,11 @@ impl<C> Sequencer<C> {
         summary.restarted.retain(|version, _| kept.contains(version));
         summary.cursors.retain(|version, _| kept.contains(version) && Some(version) >= replaced);
         summary.vetted.retain(|version| summary.cursors.contains_key(version));
+        summary.rows.values_mut().for_each(|counts| counts.retain(|it| summary.cursors.contains_key(it)));
         // A member that is expelled may come back with a new log, and no rollback crosses either change.
         if let Some(active) = active {
             summary.floors.retain(|member, _| active.members.contains(member));
+            summary.rows.retain(|member, _| active.members.contains(member));
         }
         summary
     }

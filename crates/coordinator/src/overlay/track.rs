@@ -1,7 +1,6 @@
 //! One version's overlay as a coordinator holds it: the roster's changes, and the alerts' state.
 
 use std::{
-    collections::BTreeMap,
     sync::{Arc, LazyLock},
     time::Instant,
 };
@@ -13,7 +12,7 @@ use bundle::{
 };
 use bytes::Bytes;
 use charter::{
-    Cursor, CursorSet, Digest, Fingerprint, MemberId, MemberSet, Publication, Revision, RosterChange, Row,
+    Cursor, CursorSet, Digest, Fingerprint, MemberId, MemberSet, Publication, Revision, RosterChange, RosterChecksums, Row,
     Secret, SignedVersion,
 };
 use cluster::wire;
@@ -58,9 +57,8 @@ pub struct Track {
 #[derive(Default)]
 pub struct Tally {
     pub roster_changes: Vec<RosterChange>,
+    pub checksums: RosterChecksums,
     pub added: Vec<Fingerprint>,
-    /// How many rows each member has sent.
-    pub rows: BTreeMap<MemberId, u64>,
     /// See [`VerifiedChanges::lack_positions`].
     pub lacks_positions: bool,
 }
@@ -220,8 +218,8 @@ impl Track {
         let mut tally = self.tally.write();
         tally.lacks_positions |= changes.lack_positions();
         tally.roster_changes.extend(&changes.roster_changes);
+        changes.roster_changes.iter().for_each(|change| tally.checksums.push(change));
         tally.added.extend(added);
-        *tally.rows.entry(member).or_default() += changes.rows.len() as u64;
     }
 
     /// Judges the members' `replies`, the bank's first, and any other rows that are due. `summary` is that of the entry

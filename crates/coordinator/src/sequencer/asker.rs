@@ -22,7 +22,7 @@ use cluster::{
     net::{self, Channel},
     quota::{
         CHANGED_ROWS, CHANGED_ROWS_PER_VERSION, CHANGED_ROWS_TRICKLE, EXCHANGED_BYTES, RELAYED_CHANGES,
-        Resource, TokenBucket,
+        Resource, TokenBucket, cost_of_relaying,
     },
     retry::Backoff,
     wire::{self, embedder_client::EmbedderClient},
@@ -56,7 +56,7 @@ pub(super) struct Asker<'a> {
     /// Counts the embedders that were tried, so that each is tried in turn.
     tried: AtomicUsize,
     exchanger: Exchanger<'a>,
-    /// The roster changes that have been sent and not yet charged, whether or not their calls were answered.
+    /// The cost of the roster changes that have been sent and not yet charged, whether or not their calls were answered.
     relayed: AtomicUsize,
     notes: Mutex<Notes>,
 }
@@ -165,8 +165,7 @@ impl<'a> Asker<'a> {
                 Err(trouble) => return self.on_trouble(&trouble, began).await,
             };
             outcome.problem = outcome.problem.or_else(|| embedder.backlogs_trouble.lock().clone());
-            // Give up only once nothing is moving, since the next embedder must be sent every roster change from the
-            // first.
+            // Give up only once nothing is moving, since the next embedder may lack every roster change.
             if let Some(problem) =
                 outcome.problem.as_ref().filter(|_| !outcome.has_changes && !outcome.is_relaying)
             {
@@ -248,7 +247,7 @@ impl<'a> Asker<'a> {
         if outcome.has_changes && peer_fed_since.is_none() {
             *turning = timers::TURN_TO_THE_FED_EMBEDDER;
         }
-        // The next embedder must be sent every roster change, which is not worth more than one call.
+        // The next embedder may have to be sent every roster change, which is not worth more than one call.
         let turns_away = peer_fed_since.is_some_and(|it| it.elapsed() > turning.wait())
             && !is_rolling_out
             && embedder.held.lock().values().all(|&held| held <= RELAYED_AT_ONCE as u64);
@@ -496,14 +495,15 @@ impl<'a> Asker<'a> {
 
     /// Charges the rows to the member's quotas, and returns how long it must then wait to be asked anything.
     fn charge(&self, offers: &[Offer<VerifiedChanges>], tracks: &[Arc<Track>]) -> Duration {
-        let mut notes = self.notes.lock();
+        let (state, mut news) = (self.session.state.borrow(), 0);
+        let (summary, mut notes) = (&state.sequencer.head().summary, self.notes.lock());
         notes.resting.retain(|_, until| Instant::now() < *until);
-        let mut news = 0;
-        for (&Offer { ref question, ref until, rows, .. }, track) in offers.iter().zip(tracks) {
-            let spent = track.tally().rows.get(&question.member).copied().unwrap_or(0);
-            // The bank is exempt from the per-version quota, so that its erasures are never held back for long.
-            let is_bank = question.member == track.base.origin.bank;
-            if rows > 0 && spent > track.customers.max(CHANGED_ROWS_PER_VERSION) && !is_bank {
+        for (offer @ Offer { question, until, .. }, track) in offers.iter().zip(tracks) {
+            // The bank's additions are its own doing. It is never charged under a version, so that its erasures are not
+            // held back for long.
+            let rows = if question.member == track.base.origin.bank { offer.rows } else { offer.own_rows() };
+            let spent = summary.charged_rows(self.name, question.version);
+            if rows > 0 && spent > track.customers.max(CHANGED_ROWS_PER_VERSION) {
                 let rest = Duration::from_secs(rows as u64) / CHANGED_ROWS_TRICKLE;
                 notes.resting.insert(question.version, Instant::now() + rest);
                 self.breach(Resource::ChangedRows);
@@ -558,17 +558,18 @@ pub(super) async fn embedder_in_turn(
 
 impl Embedder {
     fn wanted(&self, question: &Question, track: &Track, sent: &AtomicUsize) -> wire::ChangesWanted {
-        let first =
-            self.held.lock().get(&question.version).map_or(0, |&held| held.min(question.roster_changes));
-        let relayed =
-            first as usize..(question.roster_changes as usize).min(first as usize + RELAYED_AT_ONCE);
-        sent.fetch_add(relayed.len(), Relaxed);
+        // An embedder that has yet to say what it holds may hold them all, so it is sent none.
+        let (all, held) = (question.roster_changes, self.held.lock().get(&question.version).copied());
+        let (first, tally) = (held.unwrap_or(all).min(all), track.tally());
+        let relayed = first as usize..(all as usize).min(first as usize + RELAYED_AT_ONCE);
+        sent.fetch_add(cost_of_relaying(relayed.len(), all as usize), Relaxed);
         wire::ChangesWanted {
             version: question.version.0,
             signed: track.signed[question.member.index()].as_ref().map(Into::into),
             since: Some((&question.since).into()),
             first_roster_change: first,
-            roster_changes: wire::RosterChange::list(&track.tally().roster_changes[relayed]),
+            roster_checksum: tally.checksums.of_first(relayed.start),
+            roster_changes: wire::RosterChange::list(&tally.roster_changes[relayed]),
             floor: question.floor.to_bytes().into(),
         }
     }

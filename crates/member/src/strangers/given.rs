@@ -6,14 +6,14 @@
 //! A note is one page of rows, named `NOTE/ROWS-DIGEST`. Additions may come one at a time, so an embedder writes its
 //! open note again with each, and deletes the shorter edition.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use charter::{CustomerKey, Digest};
 use cluster::{
     folders,
-    store::{Store, StoreError},
+    store::{Store, StoreError, unless_lost},
 };
 use data::{Packing, Preprocessing};
 use futures::{
@@ -31,8 +31,9 @@ pub const ADDITIONS: &str = "sealed/added";
 const NOTE_ROWS: usize = 512;
 /// The notes of one full reply to the coordinator.
 const PARALLEL_WRITES: usize = 32;
-/// This bounds what the bank can make a member store. It is room for twice the additions that a version can have.
-const MAX_NOTES: usize = 16_384;
+/// This bounds what the bank can make a member store. It is room for twice the additions that a version can have. Two
+/// embedders may each note the same customers, and such copies count once.
+pub(super) const MAX_NOTES: usize = 16_384;
 
 /// One embedder's writing of the notes for one table.
 pub struct Notebook {
@@ -42,8 +43,10 @@ pub struct Notebook {
     folder: String,
     packing: Packing,
     noted: HashSet<CustomerKey>,
-    /// Those of other embedders count too, as far as they were there at the start.
-    notes: usize,
+    /// The notes that were there at the start, and whose customers have yet to be put in `noted`.
+    unread: BTreeSet<String>,
+    /// How many of those that have been read were not full.
+    short_notes: usize,
     open: Option<OpenNote>,
 }
 
@@ -63,20 +66,44 @@ impl Notebook {
     }
 
     async fn open_in(store: &Store, folder: String, packing: Packing) -> Result<Self> {
-        let notes = editions(store, &folder).await?.len();
+        let unread = editions(store, &folder).await?.into_values().filter_map(|mut it| it.pop()).collect();
         Ok(Self {
             store: store.clone(),
             disk: None,
             folder,
             packing,
             noted: HashSet::new(),
-            notes,
+            unread,
+            short_notes: 0,
             open: None,
         })
     }
 
-    /// Makes a durable note of these rows. Returns the names of the editions that it has written.
+    fn has_room_for(&self, rows: usize) -> bool {
+        self.unread.len() + self.short_notes + (self.noted.len() + rows) / NOTE_ROWS < MAX_NOTES
+    }
+
+    /// A call that is abandoned keeps what it has read.
+    async fn read_earlier_notes(&mut self) -> Result<(), StoreError> {
+        let store = &self.store;
+        let read = |name: String| async move { unless_lost(page(store, &name).await).map(|it| (name, it)) };
+        let mut pages = stream::iter(self.unread.clone()).map(read).buffer_unordered(PARALLEL_READS);
+        while let Some((name, page)) = pages.try_next().await? {
+            let page = page.flatten().unwrap_or_default();
+            let rows = volume::rows(&page, &self.packing);
+            self.short_notes += usize::from(rows.len() < NOTE_ROWS);
+            self.noted.extend(rows.map(|(customer, _)| customer));
+            self.unread.remove(&name);
+        }
+        Ok(())
+    }
+
+    /// Makes sure that these rows are durably noted. Returns the names of the editions that it has written.
     pub async fn note(&mut self, rows: &Found) -> Result<Vec<String>> {
+        // A few fresh additions do not wait for thousands of notes to be read. A version that catches up does.
+        if rows.len() >= NOTE_ROWS || self.unread.len() <= PARALLEL_READS || !self.has_room_for(rows.len()) {
+            self.read_earlier_notes().await?;
+        }
         let new = Vec::from_iter(rows.keys().copied().filter(|it| !self.noted.contains(it)));
         let open_rows = self.open.as_ref().map_or(0, |it| volume::rows(&it.page, &self.packing).len());
         let room = if self.open.is_some() { NOTE_ROWS - open_rows } else { 0 };
@@ -85,7 +112,7 @@ impl Notebook {
             Vec::from_iter(self.open.clone().filter(|_| !first.is_empty()).map(|it| (Some(it), first)));
         editions.extend(rest.chunks(NOTE_ROWS).map(|taken| (None, taken)));
         ensure!(
-            rest.is_empty() || self.notes + rest.len().div_ceil(NOTE_ROWS) <= MAX_NOTES,
+            rest.is_empty() || self.has_room_for(new.len()),
             "it has answered for too many new customers; run `refresh`"
         );
 
@@ -99,7 +126,6 @@ impl Notebook {
             for ((shorter, taken), put) in editions.iter().zip(puts) {
                 let Ok(note) = put.map_err(|error| failure = Some(error)) else { continue };
                 self.noted.extend(*taken);
-                self.notes += usize::from(shorter.is_none());
                 written.push(self.name(&note));
                 let has_room = volume::rows(&note.page, &self.packing).len() < NOTE_ROWS;
                 if has_room || shorter.is_some() {

@@ -162,12 +162,13 @@ impl Home {
         scope: Scope,
         is_read: bool,
     ) -> Result<wire::ChangesFound> {
-        let is_read = is_read || self.log.index().accounts_for(&followed.since.log);
-        ensure!(is_read, "it has not read the member's log as far as the cursor");
-        let answered = followed.since.roster_changes as usize;
-        let Some(unanswered) = followed.roster_changes.len().checked_sub(answered) else {
+        // This comes before any problem, which would have the coordinator turn away without sending what is lacking.
+        let unanswered = followed.roster_changes.len().checked_sub(followed.since.roster_changes as usize);
+        let Some(unanswered) = unanswered.filter(|_| followed.is_confirmed) else {
             return Ok(wire::ChangesFound { has_more: true, ..Default::default() });
         };
+        let is_read = is_read || self.log.index().accounts_for(&followed.since.log);
+        ensure!(is_read, "it has not read the member's log as far as the cursor");
         ensure!(unanswered == 0 || !self.is_bank, "it was sent roster changes that the bank has yet to make");
         let (since, has_news) = {
             let index = self.log.index();

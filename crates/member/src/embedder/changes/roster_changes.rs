@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use charter::{CustomerKey, Fingerprint, Life, RosterChange, Row};
+use charter::{CustomerKey, Fingerprint, Life, RosterChange, RosterChecksums, Row};
 use data::Roster;
 
 /// This bounds what the bank can make an embedder hold for one version, at about 600 MB.
@@ -11,6 +11,7 @@ pub const MAX_ROSTER_CHANGES: usize = 4 << 20;
 #[derive(Default)]
 pub struct RosterChanges {
     changes: Vec<Held>,
+    checksums: RosterChecksums,
     /// For each addition, its index in `changes`.
     additions: Vec<u32>,
     /// For each customer who has a change, the index of their latest.
@@ -48,8 +49,17 @@ impl RosterChanges {
             RosterChange::Added(customer, life) => (Some(customer.as_str().into()), life),
             RosterChange::Erased(_) => (None, Life::EMPTY),
         };
+        self.checksums.push(change);
         self.additions.extend(added.is_some().then_some(place));
         self.changes.push(Held { key, added, earlier: self.latest.insert(key, place), life });
+    }
+
+    /// Keeps only the first `len` changes, or none if those have another checksum. Returns whether it now has those.
+    pub fn keep_first(&mut self, len: usize, checksum: u64) -> bool {
+        if len <= self.len() {
+            self.truncate(if self.checksums.of_first(len) == checksum { len } else { 0 });
+        }
+        len == self.len()
     }
 
     pub fn truncate(&mut self, len: usize) {
@@ -59,6 +69,7 @@ impl RosterChanges {
                 None => self.latest.remove(&key),
             };
         }
+        self.checksums.truncate(len);
         self.checked = self.checked.min(len);
         self.additions.truncate(self.additions_before(len));
     }
@@ -90,6 +101,12 @@ impl RosterChanges {
             let customer = added.as_deref().filter(|_| self.latest[key] as usize == place)?;
             Some(Addition { customer, key: *key, place })
         })
+    }
+
+    /// The [additions](Self::additions) of the wanted customers.
+    pub fn additions_among(&self, is_wanted: impl Fn(&CustomerKey) -> bool) -> impl Iterator<Item = Addition<'_>> {
+        let places = (0..self.len()).filter(move |&place| is_wanted(&self.changes[place].key));
+        places.flat_map(|place| self.additions(place..place + 1))
     }
 
     fn additions_before(&self, place: usize) -> usize {
@@ -126,5 +143,20 @@ mod tests {
         assert_eq!((rows(&changes, 3), changes.fingerprint(&roster, Row(4))), ([None, Some(Row(3))], None));
         changes.truncate(0);
         assert_eq!(rows(&changes, 3), [roster.row(old), None]);
+    }
+
+    #[test]
+    fn a_list_is_kept_only_if_it_is_the_coordinators() {
+        let list = |ids: [u64; 3]| {
+            let mut changes = RosterChanges::default();
+            ids.iter().for_each(|&id| changes.push(&RosterChange::Added(id.into(), Life::EMPTY)));
+            changes
+        };
+        let kept = |len: usize, coordinators| {
+            let mut held = list([1, 2, 3]);
+            (held.keep_first(len, list(coordinators).checksums.of_first(len.min(3))), held.len())
+        };
+        assert_eq!([kept(3, [1, 2, 3]), kept(2, [1, 2, 9])], [(true, 3), (true, 2)]);
+        assert_eq!([kept(3, [9, 2, 3]), kept(4, [1, 2, 3])], [(false, 0), (false, 3)]);
     }
 }

@@ -27,6 +27,7 @@ pub struct Question {
     pub since: Cursor,
     pub floor: CursorSet,
     first_roster_change: usize,
+    roster_checksum: u64,
     roster_changes: Bytes,
 }
 
@@ -66,6 +67,8 @@ pub struct Followed {
     pub(super) since: Cursor,
     asked_at: Instant,
     pub roster_changes: RosterChanges,
+    /// Whether the latest question has shown those to be the coordinator's.
+    pub(super) is_confirmed: bool,
     /// How much of the log has been served, under any version.
     pub(super) floor: CursorSet,
     /// How far the log had come when the previous question was answered.
@@ -88,6 +91,7 @@ impl Question {
             since: wanted.since.unwrap_or_default().try_into()?,
             floor: wire::cursor_set(&wanted.floor)?,
             first_roster_change: wanted.first_roster_change as usize,
+            roster_checksum: wanted.roster_checksum,
             roster_changes: wanted.roster_changes,
         })
     }
@@ -167,7 +171,7 @@ impl Turn {
         let mut slots = Vec::from_iter(first.into_iter().chain(self.next.as_deref_mut()));
         let mut before = Vec::from_iter(slots.iter_mut().filter_map(|slot| slot.take()));
         for (slot, question) in slots.into_iter().zip(questions) {
-            let Question { version, signed, since, floor, first_roster_change: first, roster_changes } =
+            let Question { version, signed, since, floor, first_roster_change: first, roster_checksum, roster_changes } =
                 question;
             let known = before.iter().position(|it| (it.version, &it.signed) == (version, &signed));
             let mut followed = known.map(|at| before.swap_remove(at)).unwrap_or_else(|| Followed {
@@ -176,6 +180,7 @@ impl Turn {
                 since: Cursor::default(),
                 asked_at,
                 roster_changes: RosterChanges::default(),
+                is_confirmed: false,
                 floor: CursorSet::default(),
                 offered: head.clone(),
                 vetted: None,
@@ -183,8 +188,8 @@ impl Turn {
                 ahead: ReadAhead::default(),
                 whole_at: None,
             });
-            if first <= followed.roster_changes.len() {
-                followed.roster_changes.truncate(first);
+            followed.is_confirmed = followed.roster_changes.keep_first(first, roster_checksum);
+            if followed.is_confirmed {
                 let changes = wire::RosterChange::parse_list(roster_changes, MAX_ROWS)?;
                 changes
                     .iter()
@@ -216,6 +221,7 @@ mod tests {
             since: Cursor::default(),
             floor: CursorSet::default(),
             first_roster_change: 0,
+            roster_checksum: 0,
             roster_changes: Bytes::new(),
         };
         let mut turn = Turn::wait(told, scope).await;

@@ -9,6 +9,7 @@ mod feed;
 mod forwarding;
 mod headroom;
 mod line;
+mod new_customers;
 mod repairs;
 mod request;
 mod role;
@@ -140,7 +141,7 @@ impl Intake {
             ("GET", "/v1/position") => return self.position().await,
             ("GET", "/v1/lost") => return self.lost().await,
             ("POST", "/v1/lost") => return self.begin_repair().await,
-            ("GET", "/v1/new-customers") => return self.new_customers().await,
+            ("GET", "/v1/new-customers") => return self.new_customers(request.uri().query()).await,
             (method, path) if method == Call::at(path)?.method() => {}
             _ => return Err(request::no_such_call()),
         }

@@ -23,10 +23,7 @@ use super::{
     Intake,
     request::{Refusal, unavailable},
 };
-use crate::embedder::{
-    Home,
-    changes::{Contribution, Told},
-};
+use crate::embedder::{Home, changes::Contribution};
 
 /// A reply names at most this many customers whose rows are withheld.
 const NAMED_WITHHELD: usize = 1000;
@@ -177,7 +174,7 @@ impl Intake {
         Ok(Outcome { withheld: withheld.len(), withheld_ids, unmatched })
     }
 
-    async fn ids_of(&self, rows: &[LoggedRow], sent: Option<Arc<CustomerList>>) -> Result<Vec<CustomerId>> {
+    pub(super) async fn ids_of(&self, rows: &[LoggedRow], sent: Option<Arc<CustomerList>>) -> Result<Vec<CustomerId>> {
         let fetched = match sent {
             _ if rows.is_empty() => return Ok(Vec::new()),
             Some(_) => Vec::new(),
@@ -192,80 +189,6 @@ impl Intake {
         Ok(blocking(find).await)
     }
 
-    /// The customers whom the bank has added to the served version, and for whom this member has nothing that counts.
-    /// Also those whom the version has sealed, and for whom it is missing.
-    /// At the bank, those whom it has tried to add with a row that is withheld.
-    pub async fn new_customers(&self) -> Result<Value, Refusal> {
-        self.home.log.look().await.map_err(unavailable)?;
-        let not_asked = || unavailable("the coordinator is not asking this embedder");
-        let version = Told::active_now(&self.home.told).await.ok_or_else(not_asked)?;
-        let (sealed, table) = self.home.versions.with_table(&version).await.map_err(unavailable)?;
-        let home = self.home.clone();
-        if home.is_bank {
-            let withheld = blocking(move || home.withheld_winners(&table)).await;
-            return Ok(json!({ "customer_ids": self.ids_of(&withheld, None).await.map_err(unavailable)? }));
-        }
-        let returned = self.withheld_on_the_roster(table.clone()).await.map_err(unavailable)?;
-        let told = home.told.clone().lock_owned().await;
-        let doubtful = blocking(move || {
-            let changes =
-                &told.active().filter(|it| it.signed == version).ok_or_else(not_asked)?.roster_changes;
-            let lacking = home.with_index(changes.additions(0..changes.len()), |index, addition| {
-                let rows = index.history(&addition.key);
-                let history = home.history(index, &addition.key, &rows);
-                // The table lacks a row that it is said to contain. Its export may only have left the customer out.
-                let is_dropped =
-                    |row: &LoggedRow| !row.is_withdrawal() && row.position <= table.contains.stated;
-                let is_unexplained =
-                    || !history.has_a_good_row() || history.winner(&table.contains).is_some_and(is_dropped);
-                let unless_in_table = match home.contribution(index, &table, &addition.key, &rows) {
-                    Contribution::Stranger(key) => Some(key),
-                    Contribution::NoRecord if is_unexplained() => None,
-                    Contribution::Withheld => None,
-                    Contribution::Logged(row) if row.is_thinned => None,
-                    _ => return None,
-                };
-                Some((addition.customer.to_owned(), unless_in_table))
-            });
-            Ok::<_, Refusal>(Vec::from_iter(lacking))
-        });
-        let (doubtful, mut lacking) =
-            (doubtful.await?, Vec::from_iter(returned.iter().map(CustomerId::as_str)));
-        for some in doubtful.chunks(data::SHARD_ROWS) {
-            let strangers = Vec::from_iter(some.iter().filter_map(|&(_, key)| key));
-            let found = sealed.newcomers.find(&strangers).await.map_err(unavailable)?;
-            let is_in_table = |key| found.get(&key).is_some_and(|cells| data::has_record(cells));
-            lacking.extend(
-                some.iter().filter(|(_, key)| !key.is_some_and(is_in_table)).map(|(id, _)| id.as_str()),
-            );
-        }
-        Ok(json!({ "customer_ids": lacking }))
-    }
-
-    /// The sealed customers for whom the member is missing. Each ID comes from the table, or else from a withheld row.
-    async fn withheld_on_the_roster(&self, table: Arc<VersionTable>) -> Result<Vec<CustomerId>> {
-        let home = self.home.clone();
-        let (mut ids, logged) = blocking(move || {
-            let is_missing = |index: &Index, customer: &CustomerKey| {
-                let contribution = || home.contribution(index, &table, customer, &index.history(customer));
-                table.sealed_row(customer, index.register()).is_some()
-                    && matches!(contribution(), Contribution::Withheld)
-            };
-            let named =
-                home.with_index(&table.withheld, |index, (key, id)| id.filter(|_| is_missing(index, key)));
-            let mut rows = home.withheld_winners(&table);
-            rows.extend(home.with_index(&table.left_out, |index, customer| index.history(customer).pop()));
-            let logged = home.with_index(rows, |index, row| {
-                (!row.is_thinned && is_missing(index, &row.customer)).then_some(row)
-            });
-            (Vec::from_iter(named), Vec::from_iter(logged))
-        })
-        .await;
-        ids.extend(self.ids_of(&logged, None).await?);
-        ids.sort_unstable_by(|a, b| a.as_str().cmp(b.as_str()));
-        ids.dedup();
-        Ok(ids)
-    }
 }
 
 impl Home {
@@ -316,7 +239,7 @@ impl Home {
         history.winner(&table.contains).filter(|it| verdicts.contains(&history.judge(it))).copied()
     }
 
-    fn withheld_winners(&self, table: &VersionTable) -> Vec<LoggedRow> {
+    pub(super) fn withheld_winners(&self, table: &VersionTable) -> Vec<LoggedRow> {
         let erasures = Vec::from_iter(self.log.index().register().iter().cloned());
         let parted = self.log.index().customers_with_parted_rows();
         let doubtful: HashSet<_> = erasures.iter().flat_map(|it| &it.customers).chain(&parted).collect();

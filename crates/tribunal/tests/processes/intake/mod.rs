@@ -24,7 +24,7 @@ mod new_ids;
 mod newcomers;
 mod nights;
 mod old_stores;
-mod open_bugs;
+mod quotas;
 mod reasons;
 mod restored_stores;
 mod returns;

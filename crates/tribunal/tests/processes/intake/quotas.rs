@@ -1,8 +1,8 @@
-//! Open bugs in what a member is charged for, and in the sizes that its tools can take.
+//! What a member is charged for, and the sizes that its tools can take.
 
 use std::{fmt::Write, future::pending, sync::Arc};
 
-use charter::Role;
+use charter::{Role, Version};
 use cluster::{
     quota::CHANGED_ROWS_PER_VERSION,
     wire::{
@@ -10,13 +10,13 @@ use cluster::{
         embedder_server::{Embedder, EmbedderServer},
     },
 };
+use control::ledger::keys;
 use lab::imposter::Imposter;
 use parking_lot::Mutex;
-use tokio::{sync::Notify, time::timeout};
+use tokio::time::timeout;
 use tonic::{Request, Response, Status, service::Routes};
 
 use super::*;
-use crate::open_bugs::SOON;
 
 /// Tables of one column keep many rows cheap.
 async fn trained_on_one_column(customers: usize) -> Consortium {
@@ -51,7 +51,23 @@ async fn hand_in(intake: &Intake, id: &str, count: usize, name: impl Fn(usize) -
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "open bug X80")]
+async fn a_member_is_charged_neither_for_what_a_version_catches_up_on_nor_for_the_banks_additions() {
+    let consortium = trained_on_one_column(2000).await;
+    let (bank, payroll) = (consortium.intake("bank"), consortium.intake("payroll"));
+    let charged_after = async |id: &str, rows, version| {
+        payroll.served(hand_in(&payroll, id, rows, |number| format!("c{number}")).await).await.unwrap();
+        let (head, _) = keys::overlay(&consortium.ledger()).await.unwrap();
+        head.summary.charged_rows("payroll", Version(version))
+    };
+    bank.served(hand_in(&bank, "additions", 100, |number| format!("n{number}")).await).await.unwrap();
+    assert_eq!(charged_after("a pay run", 2000, 1).await, 2000);
+    success(consortium.command(&["refresh"]).await);
+    assert_eq!(charged_after("after the refresh", 7, 2).await, 7);
+    success(consortium.command(&["rollback", "--to", "1"]).await);
+    assert_eq!(charged_after("after the rollback", 5, 3).await, 5);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "it takes over two minutes, since it sends ten million rows at the rate that a member is allowed"]
 async fn rows_that_a_new_version_catches_up_on_leave_the_member_its_whole_quota() {
     const CUSTOMERS: usize = 200_000;
@@ -64,9 +80,8 @@ async fn rows_that_a_new_version_catches_up_on_leave_the_member_its_whole_quota(
     let last = CHANGED_ROWS_PER_VERSION / CUSTOMERS as u64;
     for run in 1..=last {
         // Over its quota, a member gets 200 rows a second, so a pay run would take ten minutes or more.
-        let patience = if run < last { PATIENCE } else { 4 * SOON };
-        let served = timeout(patience, payroll.served(pay(run).await)).await.map(Result::unwrap);
-        assert!(served.is_ok(), "open bug X80: pay run {run} of the {last} in its quota is held back");
+        let served = timeout(PATIENCE, payroll.served(pay(run).await)).await.map(Result::unwrap);
+        assert!(served.is_ok(), "pay run {run} of the {last} in its quota is held back");
     }
 }
 
@@ -139,7 +154,6 @@ impl Embedder for Pausable {
 
 /// Each roster change that is sent is charged to the member.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "open bug X81")]
 async fn an_embedder_that_pauses_is_not_sent_the_additions_that_it_holds() {
     let mut consortium = trained_on_one_column(2000).await;
     let (cluster, asked) = (&mut consortium.cluster, Arc::<Mutex<Asked>>::default());
@@ -154,37 +168,27 @@ async fn an_embedder_that_pauses_is_not_sent_the_additions_that_it_holds() {
     let is_over = |it: &Asked| it.relayed > 0 || it.unanswered > 3;
     eventually("the coordinator has tried again", async || is_over(&asked.lock())).await;
     let relayed = asked.lock().relayed;
-    assert_eq!(relayed, 0, "open bug X81: the additions are sent again");
+    assert_eq!(relayed, 0, "the additions are sent again");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "open bug X82")]
-#[ignore = "it sends 70 MB of IDs"]
 async fn new_customers_are_listed_although_their_ids_take_over_64_mb() {
-    const PIECE: usize = 106_000;
-    static IS_TOO_LONG: Notify = Notify::const_new();
+    // JSON takes six bytes for each of these characters.
+    let name = |number| format!("n{}{number:07}", "\u{1}".repeat(120));
+    const ADDED: usize = 92_000;
     let consortium = trained_on_one_column(2000).await;
-    let (bank, name) = (consortium.intake("bank"), |number| format!("n{number:0127}"));
-    for piece in 0..5 {
-        hand_in(&bank, &format!("piece {piece}"), PIECE, |number| name(piece * PIECE + number)).await;
-    }
-    hand_in(&bank, "last", 1, |_| name(5 * PIECE)).await;
-    let (client, newest) = (consortium.client(), name(5 * PIECE).parse::<CustomerId>().unwrap());
+    hand_in(&consortium.intake("bank"), "additions", ADDED, name).await;
+    let (client, newest) = (consortium.client(), "last".parse::<CustomerId>().unwrap());
+    hand_in(&consortium.intake("bank"), "last", 1, |_| newest.to_string()).await;
     let is_answered = |it: Answer| it.risk.is_some() && it.missing.is_empty();
     eventually("payroll has heard of them all", async || {
         client.score(newest, false).await.is_ok_and(is_answered)
     })
     .await;
 
-    // The client goes on trying for a minute, which need not be waited for.
-    let payroll = consortium.intake("payroll").telling(|failures| {
-        if failures.contains("length limit") {
-            IS_TOO_LONG.notify_one();
-        }
-    });
-    let listed = tokio::select! {
-        listed = payroll.new_customers() => listed.map(|it| it.len()).map_err(|error| error.to_string()),
-        () = IS_TOO_LONG.notified() => Err("the reply is too long".into()),
-    };
-    assert_eq!(listed, Ok(5 * PIECE + 1), "open bug X82: the list cannot be read");
+    let listed = success(consortium.command(&["export", "new-customers", "--member", "payroll"]).await);
+    let (mut listed, mut added) = (Vec::from_iter(listed.lines()), Vec::from_iter((0..ADDED).map(name)));
+    added.insert(0, newest.to_string());
+    listed.sort_unstable();
+    assert!(listed == added, "{} of {} are listed", listed.len(), added.len());
 }
