@@ -74,7 +74,9 @@ impl RosterChecksums {
         let mut hasher = blake3::Hasher::new();
         hasher.update(&self.of_first(self.0.len()).to_le_bytes());
         match change {
-            RosterChange::Added(id, life) => hasher.update(&[0]).update(&life.0).update(id.as_str().as_bytes()),
+            RosterChange::Added(id, life) => {
+                hasher.update(&[0]).update(&life.0).update(id.as_str().as_bytes())
+            }
             RosterChange::Erased(key) => hasher.update(&[1]).update(&key.0),
         };
         self.0.push(u64::from_le_bytes(hasher.finalize().as_bytes().as_chunks().0[0]));

@@ -296,7 +296,13 @@ impl From<Message<training::ToTrainer>> for ToTrainer {
             training::ToTrainer::Gradients(batch) => to_trainer::Body::Gradients(batch.into()),
             training::ToTrainer::Committed { floor } => to_trainer::Body::CommittedFloor(floor.0),
         };
-        Self { run: message.run.0, term: message.term.0, step: message.step.0, body: Some(body) }
+        Self {
+            run: message.run.0,
+            term: message.term.0,
+            step: message.step.0,
+            body: Some(body),
+            ..Self::default()
+        }
     }
 }
 

@@ -2,13 +2,15 @@
 //!
 //! The consent is in the trainers' configuration alone, and a version that was made with it may be served long after it
 //! is withdrawn. There is no note until some trainer has lacked the consent. Each node holds on to the newest that it has
-//! seen, on its disk too, so a store that is put back or unmounted does not bring a consent back.
+//! seen, on its disk too, so a store that is put back or unmounted does not bring a consent back. Trainers also leave it
+//! with the bank, which shows it to an embedder with each question, in case that one has lost its disk as well.
 //!
 //! The note names the trainers that have withdrawn, and only one of those can begin to end the withdrawal. It cannot know
 //! whether the others still exist, so it asks them, and the withdrawal ends if none of them repeats it.
 
 use std::{collections::BTreeSet, convert::Infallible};
 
+use charter::{PublicKey, Secret, SignedConsent};
 use cluster::{
     Node, Remembered,
     store::{Store, StoreError},
@@ -28,6 +30,9 @@ pub const WITHDRAWN: &str = "the served version reads raw columns, and a trainer
 /// For so many of a trainer's statements, those that were asked may still repeat their withdrawal.
 const ROUNDS_TO_OBJECT: u32 = 3;
 
+/// So many of each list's addresses always fit a [`SignedConsent`].
+const ADDRESSES_FOR_THE_BANK: usize = 3;
+
 /// Trainers go by their advertised addresses, since two may have one name.
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Note {
@@ -36,6 +41,12 @@ struct Note {
     withdrawn_by: BTreeSet<String>,
     /// They had withdrawn, and have said nothing since another trainer consented anew.
     asked: BTreeSet<String>,
+}
+
+impl Note {
+    fn is_withdrawal(&self) -> bool {
+        !self.withdrawn_by.is_empty() || !self.asked.is_empty()
+    }
 }
 
 #[derive(Default)]
@@ -74,11 +85,43 @@ impl ConsentNote {
     /// As of the last [`Self::read`]. A damaged note may have said so.
     pub fn is_withdrawn(&self) -> bool {
         let Seen { newest, is_damaged, .. } = &*self.seen.lock();
-        !newest.withdrawn_by.is_empty() || !newest.asked.is_empty() || *is_damaged
+        newest.is_withdrawal() || *is_damaged
     }
 
     pub fn has_returned(&self) -> bool {
         !self.is_withdrawn() && self.seen.lock().newest.number > 0
+    }
+
+    /// The newest note, for the bank to keep. There is none unless the consent was once withdrawn.
+    pub fn signed(&self, secret: &Secret) -> Option<SignedConsent> {
+        let Note { number, withdrawn_by, asked } = self.seen.lock().newest.clone();
+        let [withdrawn_by, asked] =
+            [withdrawn_by, asked].map(|it| it.into_iter().take(ADDRESSES_FOR_THE_BANK).collect());
+        let note = serde_json::json!(Note { number, withdrawn_by, asked }).to_string();
+        (number > 0).then(|| SignedConsent::sign(number, note, secret))
+    }
+
+    /// Takes in the note that the bank has kept, if it is a withdrawal and the member with this `key` has signed it.
+    pub fn heed(&self, kept: &SignedConsent, key: &PublicKey) {
+        let mut seen = self.seen.lock();
+        if kept.number > seen.newest.number
+            && let Some(newer) =
+                kept.note_by(key).and_then(|it| serde_json::from_str(it).ok()).filter(Note::is_withdrawal)
+        {
+            self.remember(&newer);
+            seen.newest = newer;
+        }
+    }
+
+    /// For an embedder that has found the store's note to be older. Its peers may not know of the withdrawal, and a trainer
+    /// can end only one that it sees. A consent is never put back, since it might replace a withdrawal that has just come.
+    pub async fn put_back_a_withdrawal(&self, store: &Store) -> Result<(), StoreError> {
+        let Seen { newest, is_damaged, .. } = self.seen.lock().clone();
+        if newest.is_withdrawal() && !is_damaged {
+            store.put(NOTE, wire::json(&newest)).await
+        } else {
+            Ok(())
+        }
     }
 
     /// Returns whether the store has the newest note.
@@ -179,7 +222,6 @@ async fn a_new_consent_overrules_a_trainer_that_is_gone_but_none_that_runs() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "open bug TD6")]
 async fn a_trainer_with_an_empty_disk_ends_its_withdrawal_after_a_restore() {
     let stays_withdrawn = async |keeps_its_disk: bool| {
         let folder = tempfile::tempdir().unwrap();
@@ -193,10 +235,40 @@ async fn a_trainer_with_an_empty_disk_ends_its_withdrawal_after_a_restore() {
         let trainer = if keeps_its_disk { trainer } else { ConsentNote::default() };
         for _ in 0..3 * ROUNDS_TO_OBJECT {
             trainer.state(&restored, "trainer", true).await.unwrap();
-            embedder.read(&restored).await.unwrap();
+            if !embedder.read(&restored).await.unwrap() {
+                embedder.put_back_a_withdrawal(&restored).await.unwrap();
+            }
         }
         embedder.is_withdrawn()
     };
     assert!(!stays_withdrawn(true).await);
-    assert!(!stays_withdrawn(false).await, "open bug TD6: the new consent ends nothing");
+    assert!(!stays_withdrawn(false).await, "the new consent ends nothing");
+}
+
+#[tokio::test]
+async fn the_bank_can_show_a_withdrawal_but_can_neither_end_nor_forge_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(&cluster::store::StoreConfig::folder(folder.path())).unwrap();
+    let own = Secret::new([1; 32]);
+    let (banks, key) = (own.derive("another"), PublicKey::of(&own));
+    let [trainer, embedder] = std::array::from_fn(|_| ConsentNote::default());
+    let state = async |number: u8, consents| {
+        trainer.state(&store, &format!("{number:0255}"), consents).await.unwrap();
+        SignedConsent::later(trainer.signed(&own).as_ref(), None)
+    };
+    assert_eq!(state(0, true).await, None);
+    state(0, false).await;
+    let consent = state(0, true).await.unwrap();
+    for number in 0..16 {
+        embedder.heed(&state(number, false).await.expect("the bank keeps it"), &key);
+    }
+    embedder.heed(&consent, &key);
+    assert!(embedder.is_withdrawn());
+
+    let (consenting, mut renumbered) = (ConsentNote::default(), trainer.signed(&own).unwrap());
+    renumbered.number += 1;
+    for forged in [trainer.signed(&banks).unwrap(), renumbered] {
+        consenting.heed(&forged, &key);
+        assert!(!consenting.is_withdrawn());
+    }
 }

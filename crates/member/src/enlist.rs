@@ -47,7 +47,7 @@ impl Enlistment {
         Self { trainer: Some((last_run, crew)), ..self }
     }
 
-    /// Keeps this node in the directory. An embedder sends its copy of the stays each time.
+    /// Keeps this node in the directory. It sends its copy of the stays each time.
     pub async fn keep(
         &self,
         stays_json: impl Fn() -> Bytes,

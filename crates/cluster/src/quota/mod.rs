@@ -276,7 +276,8 @@ impl fmt::Display for Resource {
 #[test]
 fn a_dozen_restarts_with_the_longest_list_are_no_breach_but_endless_ones_are() {
     let (mut relays, list) = (TokenBucket::new(RELAYED_CHANGES), 4 << 20);
-    let mut is_within_quota = || (0..128).all(|_| relays.charge(cost_of_relaying(list / 128, list)).is_none());
+    let mut is_within_quota =
+        || (0..128).all(|_| relays.charge(cost_of_relaying(list / 128, list)).is_none());
     assert!((0..12).all(|_| is_within_quota()));
     assert!(!(0..1000).all(|_| is_within_quota()));
     assert_eq!(cost_of_relaying(100, 100), 100);

@@ -20,7 +20,10 @@ use std::{collections::BTreeMap, time::Duration};
 use charter::{Cursor, CursorSet, Digest, MemberId, MemberSet, Publication, Revision, Version};
 use serde::{Deserialize, Serialize};
 
-pub use self::{row_counts::RowCounts, sequencer::{Draft, Judging, Misconduct, Offer, Question, Sequencer, Wanted}};
+pub use self::{
+    row_counts::RowCounts,
+    sequencer::{Draft, Judging, Misconduct, Offer, Question, Sequencer, Wanted},
+};
 use crate::PresentKeys;
 
 /// How long the report of an addition waits for one member's answer, and for those of several.

@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use charter::{Digest, LogCursor};
+use charter::{Digest, LogCursor, SignedConsent};
 use serde::{Deserialize, Serialize};
 
 use super::LONGEST_ISOLATION;
@@ -48,6 +48,9 @@ pub struct Stays {
     /// copy then brings such a stay back, gateways are wary until it is ended again.
     ended: BTreeSet<(u64, Stay)>,
     left_with: LogCursor,
+    /// The trainers' latest word for the embedders. It goes with the stays because it must outlast the same losses.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    consent: Option<Box<SignedConsent>>,
 }
 
 impl Stays {
@@ -64,7 +67,7 @@ impl Stays {
     pub fn end(&mut self, stay: Stay, cursor: &LogCursor) {
         let number = self.ended.last().map_or(0, |(last, _)| last.saturating_add(1));
         let ended = (!self.has_ended(stay)).then_some((number, stay)).into_iter().collect();
-        self.merge(&Self { open: BTreeSet::new(), ended, left_with: cursor.clone() });
+        self.merge(&Self { open: BTreeSet::new(), ended, left_with: cursor.clone(), consent: None });
     }
 
     /// Returns whether this copy has changed.
@@ -81,6 +84,7 @@ impl Stays {
             open: open.into_iter().take(Self::MAX_OPEN).collect(),
             ended: ended.into_iter().rev().take(Self::MAX_ENDED).collect(),
             left_with: LogCursor::new(marks.into_iter().rev().take(LogCursor::MAX_STREAMS), 0),
+            consent: SignedConsent::later(self.consent(), other.consent()).map(Box::new),
         };
         std::mem::replace(self, merged) != *self
     }
@@ -103,6 +107,15 @@ impl Stays {
     /// Covers all that was acknowledged during the stays that have ended.
     pub fn left_with(&self) -> &LogCursor {
         &self.left_with
+    }
+
+    /// A trainer's copy, which has nothing else.
+    pub fn of_consent(consent: SignedConsent) -> Self {
+        Self { consent: Some(consent.into()), ..Self::default() }
+    }
+
+    pub fn consent(&self) -> Option<&SignedConsent> {
+        self.consent.as_deref()
     }
 
     fn has_ended(&self, stay: Stay) -> bool {

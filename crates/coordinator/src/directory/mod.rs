@@ -86,6 +86,7 @@ struct WriterHandle {
     calls: mpsc::Sender<Call>,
     heard: watch::Receiver<Heard>,
     stays: watch::Sender<Stays>,
+    account: Arc<Account>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -95,14 +96,20 @@ impl Registry {
             let ((calls, queue), (hear, heard)) = (mpsc::channel(MAX_BATCH), watch::channel(Heard::new()));
             let account = node.identity.accounts().of(peer.member).clone();
             let stays = watch::Sender::<Stays>::default();
-            let writer =
-                Writer { directory: directory.clone(), peer, account, heard: hear, stays: stays.clone() };
+            let writer = Writer {
+                directory: directory.clone(),
+                peer,
+                account: account.clone(),
+                heard: hear,
+                stays: stays.clone(),
+            };
             (
                 peer,
                 WriterHandle {
                     calls,
                     heard,
                     stays,
+                    account,
                     _task: AbortOnDropHandle::new(tokio::spawn(cluster::vital(writer.run(queue)))),
                 },
             )
@@ -131,6 +138,18 @@ impl Registry {
             }));
         }
         select_all(keeping).await.0
+    }
+
+    /// Keeps a trainer's word on its member's consent with the embedders' stays. News counts as a change of address.
+    fn keep_consent(&self, member: MemberId, told: &Stays) {
+        let embedders = self.writers.get(&Peer { member, role: Role::Embedder });
+        let Some((WriterHandle { stays, account, .. }, consent)) = embedders.zip(told.consent()) else {
+            return;
+        };
+        if stays.borrow().consent() != Some(consent) && account.may_change_addresses().is_ok() {
+            let is_news = stays.send_if_modified(|it| it.merge(&Stays::of_consent(consent.clone())));
+            account.charge_address_changes(is_news.into());
+        }
     }
 
     pub fn attendance(&self) -> Attendance {
@@ -192,6 +211,7 @@ impl directory_server::Directory for Registry {
 
         if peer.role == Role::Trainer {
             self.trainer_reports.note(peer.member, RunId(request.last_run), request.unix_ms);
+            self.keep_consent(peer.member, &stays);
             let [up, silent] = [request.workers, request.silent_workers].map(|it| it.min(MAX_WORKERS as u32));
             let (mut counts, by) = (self.workers.lock(), request.address.clone());
             let stands =

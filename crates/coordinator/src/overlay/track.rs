@@ -12,8 +12,8 @@ use bundle::{
 };
 use bytes::Bytes;
 use charter::{
-    Cursor, CursorSet, Digest, Fingerprint, MemberId, MemberSet, Publication, Revision, RosterChange, RosterChecksums, Row,
-    Secret, SignedVersion,
+    Cursor, CursorSet, Digest, Fingerprint, MemberId, MemberSet, Publication, Revision, RosterChange,
+    RosterChecksums, Row, Secret, SignedVersion,
 };
 use cluster::wire;
 use commit::{

@@ -54,6 +54,11 @@ impl Labels {
         positions.iter().map(|&at| self.0[2 * at as usize] == 1).collect()
     }
 
+    /// It depends on no true label, but through the noisy one.
+    pub fn digest_of_noisy(&self) -> Digest {
+        Digest::of(&Vec::from_iter(self.0.iter().skip(1).step_by(2).copied()))
+    }
+
     pub fn noisy(&self, positions: &[u32]) -> Vec<bool> {
         positions.iter().map(|&at| self.0[2 * at as usize + 1] == 1).collect()
     }

@@ -56,7 +56,11 @@ pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Resul
     };
 
     let commits = attempt.pinned(|run| run.commits.clone());
-    let held = survey(attempt, &commits, &checkpoints).await?;
+    let (held, tables) = survey(attempt, &commits, &checkpoints).await?;
+    let labels = pinned.labels.clone();
+    let (salt, noisy) =
+        (hub.secret.derive("shared inputs"), cluster::blocking(move || labels.digest_of_noisy()).await);
+    let shared_inputs = Digest(*salt.expose()).then(tables).then(noisy);
     let from = resume_point(&commits, &held);
     let step = from.map_or(0, |commit| commit.step.0);
     tracing::info!(step, "resuming");
@@ -84,7 +88,8 @@ pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Resul
     let widths = charter.everyone().iter().map(|member| Widths::of(layout, member)).collect();
     // A trainer repeats itself from when its own stream opens, however long another's takes to.
     let allowance = MessageAllowance::new(Rows::queue_bound(plan), Step(step), charter.members.len());
-    let (outboxes, inboxes) = open_streams(attempt, course, plan, from).await?.into_iter().unzip();
+    let (outboxes, inboxes) =
+        open_streams(attempt, course, plan, from, shared_inputs).await?.into_iter().unzip();
     let machine = Coordinator::resume(course, widths, heads, commits.clone(), from);
     let transcripts = hub.store().series(&folders::scratch(attempt.run, "transcripts"));
     let driver = Driver {
@@ -101,7 +106,7 @@ pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Resul
 
     let last = attempt.pinned(|run| run.commits.last().cloned()).expect("the last step is committed");
     if from != commits.last() {
-        let still_held = survey(attempt, slice::from_ref(&last), &checkpoints).await?;
+        let (still_held, _) = survey(attempt, slice::from_ref(&last), &checkpoints).await?;
         let lacks = |held: &[Step], commit: Option<&Commit>| commit.is_some_and(|c| !held.contains(&c.step));
         // Losing checkpoints once is an accident. Recomputing for a store that keeps none would never end.
         let forgetful = |member: &MemberId| {
@@ -115,22 +120,23 @@ pub async fn train(attempt: &Attempt<'_>, pinned: &Pinned, plan: &Plan) -> Resul
     Ok((cluster::blocking(move || trained.heads()).await, last))
 }
 
-/// For each party, the committed steps whose checkpoints it holds.
+/// For each party, the committed steps whose checkpoints it holds. Also a digest of the tables that the members train on.
 async fn survey(
     attempt: &Attempt<'_>,
     commits: &[Commit],
     own: &Checkpoints,
-) -> Result<Vec<Vec<Step>>, RunError> {
+) -> Result<(Vec<Vec<Step>>, Digest), RunError> {
     let survey = attempt.trainers.each(async |member, mut trainer| {
         let checkpoints =
             commits.iter().map(|c| wire::Checkpoint::new(c.step, c.towers[member.index()])).collect();
         let reply = trainer.survey(wire::SurveyRequest { term: attempt.term.0, checkpoints }).await?;
-        Ok(reply.into_inner().steps.into_iter().map(Step).collect())
+        let wire::SurveyReply { steps, table } = reply.into_inner();
+        Ok((Vec::from_iter(steps.into_iter().map(Step)), Digest::of(&table)))
     });
-    let mut held = survey.await?;
+    let (mut held, tables): (Vec<_>, Vec<_>) = survey.await?.into_iter().unzip();
     let own = own.held(commits.iter().map(|commit| (commit.step, commit.heads)).collect());
     held.push(attempt.leader.promptly(own).await?);
-    Ok(held)
+    Ok((held, Digest::of_json(&tables)))
 }
 
 async fn open_streams(
@@ -138,6 +144,7 @@ async fn open_streams(
     course: Course,
     plan: &Plan,
     from: Option<&Commit>,
+    shared_inputs: Digest,
 ) -> Result<Vec<(mpsc::Sender<wire::ToTrainer>, Streaming<wire::FromTrainer>)>, RunError> {
     let open = attempt.trainers.each(async |member, trainer| {
         let batch_bytes = plan.batch_rows.min(plan.step_rows) * attempt.layout.embedding_bytes(member);
@@ -145,7 +152,13 @@ async fn open_streams(
         let (step, checkpoint) =
             from.map(|c| (c.step.0, wire::bytes(c.towers[member.index()]))).unwrap_or_default();
         let body = Some(wire::to_trainer::Body::Resume(checkpoint));
-        let resume = wire::ToTrainer { run: course.run.0, term: course.term.0, step, body };
+        let resume = wire::ToTrainer {
+            run: course.run.0,
+            term: course.term.0,
+            step,
+            body,
+            shared_inputs: wire::bytes(shared_inputs),
+        };
         let (outbox, mut outgoing) = mpsc::channel(Rows::queue_bound(plan));
         let messages =
             stream::iter([resume]).chain(stream::poll_fn(move |context| outgoing.poll_recv(context)));

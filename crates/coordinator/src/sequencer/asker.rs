@@ -481,7 +481,9 @@ impl<'a> Asker<'a> {
     ) -> Result<(Asked, wire::ChangesReply), Trouble> {
         self.exchanger.give(&embedder.client, &embedder.erasures, patience).await?;
         let has_a_backlog = self.askable(&self.session.state.borrow()).1.is_some();
+        let stays = self.session.leader.hub.stays.merge(self.name, &Default::default());
         let request = wire::ChangesRequest {
+            consent_json: stays.consent().map(wire::json).unwrap_or_default(),
             is_for_backlog: lane == Lane::Backlog,
             leaves_out_backlog: lane == Lane::Fresh && asked.len() == 1 && has_a_backlog,
             versions: asked

@@ -20,12 +20,20 @@ const LISTS_AT_ONCE: usize = 16;
 impl Home {
     /// A slow write to the log must not hold up the news of a withdrawal, so these are two loops.
     pub async fn follow_consent(self: Arc<Self>) {
-        let read = async || Ok(self.consent.read(&self.store).await.map(drop)?);
         tokio::join!(
-            repeat(timers::READ_CONSENT_EVERY, "read the trainers' consent", read),
+            repeat(timers::READ_CONSENT_EVERY, "read the trainers' consent", || self.level_consent()),
             repeat(timers::READ_CONSENT_EVERY, "send the rows that were withheld", || self.send_withheld()),
             self.consent.keep(),
         );
+    }
+
+    async fn level_consent(&self) -> Result<()> {
+        let is_missing = !self.consent.read(&self.store).await? && self.consent.is_withdrawn();
+        // A store that lacks the served version may be a folder whose mount has failed.
+        if is_missing && self.served_version().is_some() && !self.store_lacks_version().await? {
+            self.consent.put_back_a_withdrawal(&self.store).await?;
+        }
+        Ok(())
     }
 
     /// Whether the member still lets a value reach this version's towers.

@@ -56,11 +56,19 @@ impl NewIds {
         book.look().await?;
         let mut tally = std::mem::take(&mut *book.tally());
         let (matched, mut additions) = (added_in(store, MATCHED).await?, BTreeMap::<_, Additions>::new());
-        let mut counted = HashSet::new();
+        let (mut counted, mut listed, start) = (HashSet::new(), Vec::new(), month_start(now()));
+        let has_additions = tally.added.range(start..).next().is_some();
+        for (_, list) in
+            tally.asked().filter(|&(at, it)| has_additions && at >= start && it.verdict == Verdict::Counted)
+        {
+            for &page in &list.pages {
+                listed.extend(book.page(page).await?);
+            }
+        }
         for (&day, count) in &mut tally.added {
             let mut new = added_in(store, &day_folder(day)).await?;
             new.retain(|it| counted.insert((month_start(day), *it)));
-            *count = new.len() as u64;
+            *count = new.iter().filter(|it| !listed.iter().any(|page| page.has(it.prefix()))).count() as u64;
             let month = additions.entry(month_of(day).to_string()).or_default();
             month.new_ids += new.len();
             month.matches += new.intersection(&matched).count();

@@ -40,7 +40,7 @@ impl Page {
         bytemuck::try_cast_slice(&self.0).unwrap_or_default()
     }
 
-    fn has(&self, id: u64) -> bool {
+    pub fn has(&self, id: u64) -> bool {
         let ids = self.ids();
         (ids.first()..=ids.last()).contains(&Some(&id)) && ids.binary_search(&id).is_ok()
     }

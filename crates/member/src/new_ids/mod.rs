@@ -13,7 +13,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use charter::Digest;
+use charter::{CustomerKey, Digest};
 use cluster::{
     blocking,
     store::{Store, StoreError},
@@ -27,6 +27,7 @@ pub use self::{
     tally::{Asked, Kind, Note, Tally, Verdict, month_of, month_start},
 };
 use crate::{
+    archive::TableId,
     notes::{LATEST, Notes, unix_time},
     strangers::given,
 };
@@ -54,6 +55,22 @@ pub fn day_folder(unix_seconds: u64) -> String {
     format!("{NEW}/{}", unix_seconds - unix_seconds % DAY_SECONDS)
 }
 
+/// Those of these customers who were beyond the limit when the bank added them to this table's versions, and no longer are.
+pub async fn admitted_late(
+    store: &Store,
+    table: TableId,
+    customers: impl Iterator<Item = CustomerKey>,
+) -> Result<Vec<CustomerKey>, StoreError> {
+    let refused = given::added_in(store, &given::folder_in(REFUSED, table)).await?;
+    let mut late = Vec::from_iter(customers.filter(|it| refused.contains(it)));
+    let book = Book::new(store, None);
+    if !late.is_empty() && book.read_limit().await?.is_some() {
+        book.learn().await?;
+        late.retain(|it| book.known.read().has(it.prefix()));
+    }
+    Ok(late)
+}
+
 /// One node's reading of the notes. It forgets none, so a store that goes back frees nothing while the node runs.
 pub struct Book {
     store: Store,
@@ -75,6 +92,8 @@ struct Seen {
     compared: BTreeMap<String, u64>,
     /// Those IDs. Two notes may have the same one, as after a restore.
     counted: HashSet<u64>,
+    /// The pages of this month's counted lists. After a restore, a list and a note of additions may have the same ID too.
+    listed: Vec<Page>,
     /// The pieces whose IDs have yet to be put in [`Book::known`].
     unread: BTreeSet<Piece>,
     /// The pages that the store has lost. They are tried again at each look, since it may get them back.
@@ -83,8 +102,8 @@ struct Seen {
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Piece {
-    /// A page's digest, after the time of the note that names it.
-    Page(u64, Digest),
+    /// A page's digest, after the time of the note that names it, and that note's verdict.
+    Page(u64, Digest, Verdict),
     Additions(String),
 }
 
@@ -111,9 +130,19 @@ impl Seen {
             let compared = self.compared.entry(note.into()).or_default();
             let rows = given::rows_in(name).saturating_sub(*compared);
             *compared += rows;
-            let new = ids.iter().filter(|&&id| self.counted.insert(id)).count() as u64;
+            let is_new = |&&id: &&u64| !self.listed.iter().any(|it| it.has(id)) && self.counted.insert(id);
+            let new = ids.iter().filter(is_new).count() as u64;
             let added = self.tally.added.entry(day).or_default();
             *added = (*added + new).saturating_sub(rows);
+        }
+    }
+
+    /// Takes a page of a list that was counted at this time. Its IDs no longer count as additions.
+    fn count_by_list(&mut self, seconds: u64, page: &Page) {
+        if seconds >= month_start(now()) {
+            let repeats = page.ids().iter().filter(|id| !self.counted.is_empty() && self.counted.remove(id));
+            *self.tally.repeats.entry(seconds).or_default() += repeats.count() as u64;
+            self.listed.push(page.clone());
         }
     }
 }
@@ -193,7 +222,7 @@ impl Book {
         let mut seen = self.seen.lock();
         for (name, note) in notes {
             if let Some(Note::Asked(asked)) = &note {
-                seen.unread.extend(asked.pages.iter().map(|&page| Piece::Page(name.0, page)));
+                seen.unread.extend(asked.pages.iter().map(|&page| Piece::Page(name.0, page, asked.verdict)));
             }
             seen.tally.notes.insert(name, note);
         }
@@ -233,11 +262,15 @@ impl Book {
         for (pieces, at_once) in [(pages, PAGES_AT_ONCE), (additions, NOTES_AT_ONCE)] {
             let learn = |piece| async move {
                 let page = match &piece {
-                    Piece::Page(_, digest) => self.page(*digest).await?,
+                    Piece::Page(_, digest, _) => self.page(*digest).await?,
                     Piece::Additions(name) => given::prefixes(&self.store, name.clone()).await?.map(Page::of),
                 };
-                if let (Piece::Additions(name), Some(page)) = (&piece, &page) {
-                    self.seen.lock().count_by_ids(name, page.ids());
+                match (&piece, &page) {
+                    (Piece::Additions(name), Some(page)) => self.seen.lock().count_by_ids(name, page.ids()),
+                    (&Piece::Page(at, _, Verdict::Counted), Some(page)) => {
+                        self.seen.lock().count_by_list(at, page)
+                    }
+                    _ => {}
                 }
                 let known = self.known.clone();
                 let is_lost = blocking(move || page.map(|page| known.write().add_page(page))).await.is_none();
@@ -315,36 +348,49 @@ mod tests {
         }
     }
 
+    fn keys(ids: std::ops::Range<u64>) -> Vec<CustomerKey> {
+        ids.map(|it| CustomerId::from(it).key()).collect()
+    }
+
+    async fn note_in(store: &Store, folder: String, customers: &[CustomerKey]) {
+        let mut notebook = Notebook::of_additions(store, None, folder).await.unwrap();
+        notebook.note(&customers.iter().map(|&it| (it, Vec::new())).collect()).await.unwrap();
+    }
+
     #[tokio::test]
-    #[should_panic(expected = "open bug TD5")]
     async fn an_id_that_a_roster_and_a_note_of_additions_both_have_counts_once() {
-        let spent = async |is_put_back: bool| {
+        for is_roster_first in [true, false] {
             let folder = tempfile::tempdir().unwrap();
             let store = Store::open(&StoreConfig::folder(folder.path())).unwrap();
             let (book, began) = (Book::new(&store, None), now());
-            let keys = Vec::from_iter((0..150).map(|it: u64| CustomerId::from(it).key()));
-            let page = Page::of(keys.iter().map(|it| it.prefix()).collect());
-            let pages = book.store_pages(vec![page]).await.unwrap();
-            let (run, digest) = (charter::RunId(2), Digest::of(b"a roster"));
-            let asked = Asked {
-                run,
-                kind: Kind::Roster,
-                digest,
-                ids: 150,
-                new_ids: 150,
-                verdict: Verdict::Counted,
-                pages,
-            };
-            book.keep(&Note::Asked(asked)).await.unwrap();
-            if is_put_back {
-                let mut notebook = Notebook::of_additions(&store, None, day_folder(began)).await.unwrap();
-                notebook.note(&keys.iter().map(|&it| (it, Vec::new())).collect()).await.unwrap();
+            for is_roster in [is_roster_first, !is_roster_first] {
+                if is_roster {
+                    let page = Page::of(keys(0..150).iter().map(|it| it.prefix()).collect());
+                    let pages = book.store_pages(vec![page]).await.unwrap();
+                    let (run, digest, verdict) =
+                        (charter::RunId(2), Digest::of(b"a roster"), Verdict::Counted);
+                    let asked =
+                        Asked { run, kind: Kind::Roster, digest, ids: 150, new_ids: 150, verdict, pages };
+                    book.keep(&Note::Asked(asked)).await.unwrap();
+                } else {
+                    note_in(&store, day_folder(began), &keys(10..160)).await;
+                }
+                book.look().await.unwrap();
+                book.learn().await.unwrap();
             }
-            book.look().await.unwrap();
-            book.learn().await.unwrap();
-            book.tally().spent(began, &[])
-        };
-        assert_eq!(spent(false).await, 150);
-        assert_eq!(spent(true).await, 150, "open bug TD5: the added IDs count twice");
+            assert_eq!(book.tally().spent(began, &[]), 160);
+            assert_eq!(account::NewIds::read(&store, None).await.unwrap().this_month, 160);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_customer_who_was_refused_is_admitted_once_counted() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(&StoreConfig::folder(folder.path())).unwrap();
+        let table = TableId { run: charter::RunId(1), listing: Digest::default() };
+        Book::new(&store, None).keep(&Note::Limit { turn: 1, stated: None }).await.unwrap();
+        note_in(&store, given::folder_in(REFUSED, table), &keys(0..2)).await;
+        note_in(&store, day_folder(now()), &keys(1..3)).await;
+        assert_eq!(admitted_late(&store, table, keys(0..4).into_iter()).await.unwrap(), keys(1..2));
     }
 }

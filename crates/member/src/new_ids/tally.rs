@@ -67,6 +67,8 @@ pub struct Tally {
     pub notes: BTreeMap<(u64, Digest), Option<Note>>,
     /// How many of each day's additions were new, by the Unix time at which the day began.
     pub added: BTreeMap<u64, u64>,
+    /// How many of those a list has counted as well, by the time of that list's note.
+    pub repeats: BTreeMap<u64, u64>,
 }
 
 pub fn month_of(unix_seconds: u64) -> Month {
@@ -144,7 +146,9 @@ impl Tally {
             }
         }
         lists.retain(|list, _| !left_out.contains(list));
-        lists.values().chain(self.added.range(start..).map(|(_, count)| count)).sum()
+        let [added, repeats] =
+            [&self.added, &self.repeats].map(|it| it.range(start..).map(|(_, count)| count).sum::<u64>());
+        lists.values().sum::<u64>() + added.saturating_sub(repeats)
     }
 }
 

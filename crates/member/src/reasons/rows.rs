@@ -113,7 +113,11 @@ impl Snapshot {
         let slopes = Slopes { rows: ExplainedRows::At(lowest), ..slopes.clone() };
         let customers = Vec::from_iter(asked.iter().map(|&(customer, _)| customer));
         let finder = Finder::open(self, &customers, &slopes).await?;
-        let (added, mut rows) = (given::added(&self.store, Some(self.table)).await?, Vec::new());
+        let (mut added, mut rows) = (given::added(&self.store, Some(self.table)).await?, Vec::new());
+        added.extend(
+            crate::new_ids::admitted_late(&self.store, self.table, customers.iter().map(CustomerId::key))
+                .await?,
+        );
         for &(customer, position) in asked {
             let row = async {
                 if finder.member != finder.bank && !added.contains(&customer.key()) {

@@ -1,6 +1,8 @@
 //! Counting the trainings of a member's towers against the yearly limit in its consent.
 //!
-//! It bounds only what an honest bank learns, since one that cheats can read a column in a single training.
+//! It bounds only what an honest bank learns, since one that cheats can read a column in a single training. So the
+//! bank's word is taken for whether a training repeats an earlier one, and any other counts before its first step.
+//! Checkpoints and towers are compared as well, since another member may hide that its table has changed.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -28,10 +30,12 @@ pub const TRAININGS: &str = "sealed/trainings";
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Note {
     inputs: Digest,
+    /// See [`Allowance::shared_inputs`]. Notes from before release 8.0.0 have none.
+    shared_inputs: Option<Digest>,
     charter: Digest,
     /// It was the first under an amendment, to which this member has agreed by signing.
     is_free: bool,
-    /// A member cannot see the labels, so only the result shows whether a retry was identical.
+    /// Only the result proves that a retry was identical.
     towers: Option<Digest>,
     /// Set if `towers` is the digest of this step's checkpoint, and not of the finished towers.
     step: Option<Step>,
@@ -40,6 +44,13 @@ struct Note {
     is_refused: bool,
     /// Notes from before release 6.0.0 have none.
     run: Option<RunId>,
+}
+
+impl Note {
+    /// What a repeat of this training has in common with it.
+    fn training(&self) -> (Digest, Option<Digest>) {
+        (self.inputs, self.shared_inputs)
+    }
 }
 
 /// One training's claim on the limit.
@@ -51,11 +62,21 @@ pub struct Allowance {
     now: Duration,
     /// Of all that the member knows the training to depend on.
     inputs: Digest,
+    /// Of the other members' tables and the noisy labels, by the bank's word in this term.
+    shared_inputs: Option<Digest>,
     charter: Digest,
     is_amended: bool,
 }
 
 impl Session {
+    /// This member's part in the [shared inputs](Allowance::shared_inputs). Today's rows are no part of it if the member
+    /// trains on a history.
+    pub fn salted_training_table(&self) -> Result<Digest, TrainerError> {
+        let (material, salt) = (self.material()?, self.home.secret.derive("training table"));
+        let table = (material.ingested.preprocessing, &material.training().stored.shards);
+        Ok(Digest(*salt.expose()).then(Digest::of_json(&table)))
+    }
+
     /// `None` if this term's training does not count. A grade shows no more for being trained on again.
     pub fn allowance(&self) -> Result<Option<Allowance>, TrainerError> {
         let (material, charter) = (self.material()?, self.charter());
@@ -76,6 +97,7 @@ impl Session {
             run: self.run,
             now: unix_time(),
             inputs: Digest::of_json(&inputs),
+            shared_inputs: self.shared_inputs.get().copied(),
             charter: charter.digest(),
             is_amended: !charter.amends.is_empty(),
         }))
@@ -100,9 +122,10 @@ impl Allowance {
     /// Counts a training that is about to begin or resume, or refuses it.
     pub async fn begin(&self) -> Result<(), TrainerError> {
         let notes = all(&self.notes).await?;
-        let year = Year::before(self.now, &notes);
+        let (year, own) = (Year::before(self.now, &notes), self.note(&notes));
         // Inputs that have led to different towers are no longer taken for a retry's.
-        let is_a_retry = year.results.get(&self.inputs).is_some_and(|results| trainings_among(results) <= 1);
+        let is_a_retry =
+            year.results.get(&own.training()).is_some_and(|results| trainings_among(results) <= 1);
         // A run that has been counted may take any number of terms.
         let is_counted =
             |note: &Note| (note.run, note.inputs, note.is_refused) == (Some(self.run), self.inputs, false);
@@ -113,7 +136,7 @@ impl Allowance {
         if !is_free && year.spent() >= self.limit as usize {
             return Err(TrainerError::TrainingsSpent { limit: self.limit });
         }
-        Ok(self.keep(Note { is_free, ..self.note() }).await?)
+        Ok(self.keep(Note { is_free, ..own }).await?)
     }
 
     /// Notes the towers that a training has ended with, before any use is made of them. A retry that ends with new ones
@@ -128,19 +151,29 @@ impl Allowance {
     }
 
     async fn reach(&self, step: Option<Step>, towers: Digest) -> Result<(), TrainerError> {
-        let mut year = Year::before(self.now, &all(&self.notes).await?);
-        let results = year.results.entry(self.inputs).or_default().entry(step).or_default();
+        let notes = all(&self.notes).await?;
+        let (mut year, own) = (Year::before(self.now, &notes), self.note(&notes));
+        let results = year.results.entry(own.training()).or_default().entry(step).or_default();
         let is_known = !results.insert(towers);
         if is_known && year.allowed.contains(&towers) {
             return Ok(());
         }
         let is_refused = results.len() > 1 && year.spent() > self.limit as usize;
-        self.keep(Note { towers: Some(towers), step, is_refused, ..self.note() }).await?;
+        self.keep(Note { towers: Some(towers), step, is_refused, ..own }).await?;
         if is_refused { Err(TrainerError::TrainingsSpent { limit: self.limit }) } else { Ok(()) }
     }
 
-    fn note(&self) -> Note {
-        Note { inputs: self.inputs, charter: self.charter, run: Some(self.run), ..Note::default() }
+    /// A run keeps the shared inputs of its first note. Otherwise a liar could have it count anew in every term.
+    fn note(&self, earlier: &[(Duration, Note)]) -> Note {
+        let first = earlier.iter().find(|(_, it)| (it.run, it.inputs) == (Some(self.run), self.inputs));
+        let shared_inputs = first.map_or(self.shared_inputs, |(_, it)| it.shared_inputs);
+        Note {
+            inputs: self.inputs,
+            shared_inputs,
+            charter: self.charter,
+            run: Some(self.run),
+            ..Note::default()
+        }
     }
 
     async fn keep(&self, note: Note) -> Result<(), StoreError> {
@@ -166,7 +199,7 @@ fn trainings_among(results: &Results) -> usize {
 #[derive(Default)]
 struct Year {
     /// By their inputs.
-    results: BTreeMap<Digest, Results>,
+    results: BTreeMap<(Digest, Option<Digest>), Results>,
     /// The towers that the limit has let through.
     allowed: BTreeSet<Digest>,
     /// The amendments that have paid for one.
@@ -178,7 +211,12 @@ impl Year {
     fn before(now: Duration, notes: &[(Duration, Note)]) -> Self {
         let mut year = Self::default();
         for (_, note) in notes.iter().filter(|(time, _)| now.saturating_sub(*time) < Consent::YEAR) {
-            year.results.entry(note.inputs).or_default().entry(note.step).or_default().extend(note.towers);
+            year.results
+                .entry(note.training())
+                .or_default()
+                .entry(note.step)
+                .or_default()
+                .extend(note.towers);
             year.allowed.extend(note.towers.filter(|_| !note.is_refused));
             year.free.extend(note.is_free.then_some(note.charter));
         }
@@ -218,6 +256,7 @@ mod tests {
                 run: RunId(run),
                 now: Duration::from_hours(24) * day,
                 inputs: Digest::of_json(&(amendments, data)),
+                shared_inputs: None,
                 charter: Digest::of(&[amendments]),
                 is_amended: amendments > 0,
             };
@@ -287,8 +326,16 @@ mod tests {
         let cancelled = async |run, checkpoint: &str| {
             let (notes, digest) = (Notes::in_store(&store, TRAININGS), Digest::default());
             let (run, now) = (RunId(run), unix_time());
-            let it =
-                Allowance { notes, limit: 1, run, now, inputs: digest, charter: digest, is_amended: false };
+            let it = Allowance {
+                notes,
+                limit: 1,
+                run,
+                now,
+                inputs: digest,
+                shared_inputs: None,
+                charter: digest,
+                is_amended: false,
+            };
             let has_begun = it.begin().await.is_ok();
             let has_passed = has_begun && it.pass(Step(4), Digest::of(checkpoint.as_bytes())).await.is_ok();
             (has_begun, has_passed, spent(&store).await.unwrap())
@@ -298,30 +345,27 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "open bug: a training that is cancelled between two milestones is free")]
-    async fn a_retry_that_differs_counts_wherever_it_is_cancelled() {
+    async fn a_training_on_other_shared_inputs_counts_before_its_first_step_and_once_in_a_run() {
         let folder = tempfile::tempdir().unwrap();
         let store = Store::open(&cluster::store::StoreConfig::folder(folder.path())).unwrap();
-        for run in [1, 2] {
-            let (notes, digest, now) = (Notes::in_store(&store, TRAININGS), Digest::default(), unix_time());
+        let cancelled = async |run, shared: &str| {
+            let (notes, digest) = (Notes::in_store(&store, TRAININGS), Digest::default());
+            let (run, now, shared_inputs) = (RunId(run), unix_time(), Some(Digest::of(shared.as_bytes())));
             let it = Allowance {
                 notes,
                 limit: 2,
-                run: RunId(run),
+                run,
                 now,
                 inputs: digest,
+                shared_inputs,
                 charter: digest,
                 is_amended: false,
             };
-            it.begin().await.unwrap();
-            // The two runs differ from their second commit group, and are cancelled after their third.
-            for group in (1..=3).filter(|&group| is_milestone(group)) {
-                it.pass(Step(group), Digest::of_json(&(group, (group > 1).then_some(run)))).await.unwrap();
-            }
-        }
-        assert!(
-            spent(&store).await.unwrap() == 2,
-            "open bug: a training that is cancelled between two milestones is free"
-        );
+            let has_passed = it.begin().await.is_ok() && it.pass(Step(4), digest).await.is_ok();
+            (has_passed, spent(&store).await.unwrap())
+        };
+        assert_eq!([cancelled(1, "a").await, cancelled(2, "a").await], [(true, 1); 2]);
+        assert_eq!([cancelled(3, "b").await, cancelled(3, "a liar's").await], [(true, 2); 2]);
+        assert_eq!([cancelled(4, "c").await, cancelled(5, "b").await], [(false, 2), (true, 2)]);
     }
 }

@@ -55,8 +55,13 @@ impl Session {
 
 impl Home {
     /// For the member's embedders.
-    pub async fn keep_stating_consent(&self, address: &str, is_configured: bool) -> Infallible {
-        let (store, note) = (self.cache.store(), ConsentNote::of(&self.node));
+    pub async fn keep_stating_consent(
+        &self,
+        note: &ConsentNote,
+        address: &str,
+        is_configured: bool,
+    ) -> Infallible {
+        let store = self.cache.store();
         let state = async || {
             if note.is_stated(store, address, self.consent.raw_columns).await? {
                 return Ok(());

@@ -30,7 +30,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use charter::{Role, Row, RunId, Secret, Term, Version};
+use charter::{Digest, Role, Row, RunId, Secret, Term, Version};
 use cluster::{
     LastRun, Node,
     cache::Cache,
@@ -43,6 +43,7 @@ use cluster::{
     wire::{self, reasons_server::ReasonsServer, trainer_server},
     work::{Crew, Kinds, Workshop},
 };
+use commit::presence::Stays;
 use futures::{StreamExt, TryFutureExt, stream, stream::BoxStream};
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
@@ -67,6 +68,7 @@ use self::{
 use crate::{
     archive::{Archive, Kept},
     audit::{self, Act, PARTS},
+    consent_note::ConsentNote,
     draw_notes,
     enlist::Enlistment,
     error::TrainerError,
@@ -173,9 +175,12 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
     let crew = home.crew.clone();
     let admit = move |peer| [coordinator, operator].contains(&peer) || crew.admits(peer);
     let serve = net::serve(listener, &node.identity, admit, routes, node.stopping.clone());
+    let consent = ConsentNote::of(&node);
     let enlist = async {
-        node.stopping.run_until_cancelled(enlistment.keep(bytes::Bytes::new, |_| node.note_contact())).await;
-        enlistment.leave(bytes::Bytes::new()).await;
+        let stays =
+            || consent.signed(&home.secret).map(|it| wire::json(&Stays::of_consent(it))).unwrap_or_default();
+        node.stopping.run_until_cancelled(enlistment.keep(stays, |_| node.note_contact())).await;
+        enlistment.leave(stays()).await;
         Ok(())
     };
     let tidy = async {
@@ -189,7 +194,7 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
     tokio::select! {
         ended = async { tokio::try_join!(serve, enlist, tidy, convert, count) } => Ok(ended.map(drop)?),
         never = last_run.keep() => match never {},
-        never = home.keep_stating_consent(&config.enlist.advertise, config.consent.is_some()) => match never {},
+        never = home.keep_stating_consent(&consent, &config.enlist.advertise, config.consent.is_some()) => match never {},
     }
 }
 
@@ -414,18 +419,26 @@ impl trainer_server::Trainer for Trainer {
         let asked =
             request.get_ref().checkpoints.iter().map(wire::Checkpoint::parse).collect::<Result<_, _>>()?;
         let held = session.in_turn(session.checkpoints().held(asked).err_into()).await?;
-        Ok(Response::new(wire::SurveyReply { steps: held.into_iter().map(|step| step.0).collect() }))
+        let (steps, table) =
+            (held.into_iter().map(|step| step.0).collect(), session.salted_training_table()?);
+        Ok(Response::new(wire::SurveyReply { steps, table: wire::bytes(table) }))
     }
 
     async fn train(&self, request: Request<Streaming<wire::ToTrainer>>) -> Reply<Self::TrainStream> {
         let mut inbox = request.into_inner();
-        let Some(wire::ToTrainer { term, step, body: Some(wire::to_trainer::Body::Resume(digest)), .. }) =
-            inbox.message().await?
+        let Some(wire::ToTrainer {
+            term,
+            step,
+            body: Some(wire::to_trainer::Body::Resume(digest)),
+            shared_inputs,
+            ..
+        }) = inbox.message().await?
         else {
             return Err(Status::invalid_argument("training must open by saying where to resume"));
         };
         let from = (step > 0).then(|| wire::Checkpoint { step, digest }.parse()).transpose()?;
         let session = self.session(term)?;
+        session.shared_inputs.get_or_init(|| Digest::of(&shared_inputs));
         let replies = steps::train(session.clone(), from, inbox).await?;
         session.note(Act::Trained).await?;
         Ok(Response::new(replies))

@@ -46,6 +46,8 @@ pub struct Session {
     /// That stream takes them.
     pub shares: parking_lot::Mutex<Shares>,
     pub material: OnceLock<Arc<Material>>,
+    /// The bank's digest of what this training depends on beside the member's own inputs.
+    pub shared_inputs: OnceLock<Digest>,
     /// The inputs that the bank has named. It names them in every term, so they need not outlast this disk.
     named_inputs: OnceLock<HashSet<Digest>>,
     rosters: Mutex<Vec<(Digest, Roster)>>,
@@ -107,6 +109,7 @@ impl Session {
             run,
             term,
             layout,
+            shared_inputs: OnceLock::new(),
             named_inputs: OnceLock::new(),
             ended,
             turn,

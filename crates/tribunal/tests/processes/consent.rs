@@ -3,7 +3,7 @@
 use std::fs;
 
 use cluster::config::{Consent, Limit, RoleConfig};
-use local::Lifetime;
+use local::{Lifetime, Records};
 
 use crate::support::*;
 
@@ -92,6 +92,16 @@ async fn trainings_beyond_the_yearly_limit_halt_but_retries_refits_and_amendment
     {
         success(consortium.command(free).await);
     }
+
+    // With another table at another member it is no repeat, so telecom's towers take no step.
+    let customers = consortium.customers();
+    let rows = customers.iter().map(|&it| (it, if it == customers[0] { customers[1] } else { it }));
+    let (table, changed) = (consortium.file("insurer"), consortium.cluster.dir.join("changed.parquet"));
+    Records::read(&table).unwrap().borrowed(rows).unwrap().write(&changed).unwrap();
+    fs::rename(changed, table).unwrap();
+    assert_fails_naming(train(&consortium, "1").await, &refusal);
+    let stopped = consortium.operator().record().await.unwrap().runs.pop().unwrap();
+    assert!(stopped.commits.is_empty(), "it has committed {:?}", stopped.commits);
 
     success(consortium.command(&["amend", "--set", "cutoff=0.2"]).await);
     success(train(&consortium, "2").await);

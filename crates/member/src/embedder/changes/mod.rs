@@ -82,6 +82,9 @@ impl Home {
         request: wire::ChangesRequest,
     ) -> Result<wire::ChangesReply, Status> {
         let scope = Scope::of(&request)?;
+        if !request.consent_json.is_empty() {
+            self.consent.heed(&wire::document(&request.consent_json)?, &self.key);
+        }
         let questions = request.versions.into_iter().map(Question::parse).collect::<Result<Vec<_>, _>>()?;
         for question in &questions {
             if !self.has_signed(&question.signed) || !question.since.log.is_believed_by(&self.key) {

@@ -104,7 +104,10 @@ impl RosterChanges {
     }
 
     /// The [additions](Self::additions) of the wanted customers.
-    pub fn additions_among(&self, is_wanted: impl Fn(&CustomerKey) -> bool) -> impl Iterator<Item = Addition<'_>> {
+    pub fn additions_among(
+        &self,
+        is_wanted: impl Fn(&CustomerKey) -> bool,
+    ) -> impl Iterator<Item = Addition<'_>> {
         let places = (0..self.len()).filter(move |&place| is_wanted(&self.changes[place].key));
         places.flat_map(|place| self.additions(place..place + 1))
     }

@@ -171,8 +171,15 @@ impl Turn {
         let mut slots = Vec::from_iter(first.into_iter().chain(self.next.as_deref_mut()));
         let mut before = Vec::from_iter(slots.iter_mut().filter_map(|slot| slot.take()));
         for (slot, question) in slots.into_iter().zip(questions) {
-            let Question { version, signed, since, floor, first_roster_change: first, roster_checksum, roster_changes } =
-                question;
+            let Question {
+                version,
+                signed,
+                since,
+                floor,
+                first_roster_change: first,
+                roster_checksum,
+                roster_changes,
+            } = question;
             let known = before.iter().position(|it| (it.version, &it.signed) == (version, &signed));
             let mut followed = known.map(|at| before.swap_remove(at)).unwrap_or_else(|| Followed {
                 version,

@@ -123,7 +123,8 @@ impl Intake {
             let strangers = Vec::from_iter(some.iter().filter_map(|&(_, key)| key));
             let found = sealed.newcomers.find(&strangers).await.map_err(unavailable)?;
             let is_in_table = |key| found.get(&key).is_some_and(|cells| data::has_record(cells));
-            lacking.extend(some.iter().filter(|(_, key)| !key.is_some_and(is_in_table)).map(|it| it.0.clone()));
+            lacking
+                .extend(some.iter().filter(|(_, key)| !key.is_some_and(is_in_table)).map(|it| it.0.clone()));
         }
         Ok(lacking)
     }
@@ -142,11 +143,13 @@ impl Home {
             table.sealed_row(customer, index.register()).is_some()
                 && matches!(contribution(), Contribution::Withheld)
         };
-        let named = self
-            .with_index(&table.withheld, |index, (key, id)| Some((*key, id.filter(|_| is_missing(index, key))?)));
+        let named = self.with_index(&table.withheld, |index, (key, id)| {
+            Some((*key, id.filter(|_| is_missing(index, key))?))
+        });
         rows.extend(self.with_index(&table.left_out, |index, customer| index.history(customer).pop()));
-        let logged = self
-            .with_index(rows, |index, row| (!row.is_thinned && is_missing(index, &row.customer)).then_some(row));
+        let logged = self.with_index(rows, |index, row| {
+            (!row.is_thinned && is_missing(index, &row.customer)).then_some(row)
+        });
         (named.collect(), logged.collect())
     }
 }

@@ -174,7 +174,11 @@ impl Intake {
         Ok(Outcome { withheld: withheld.len(), withheld_ids, unmatched })
     }
 
-    pub(super) async fn ids_of(&self, rows: &[LoggedRow], sent: Option<Arc<CustomerList>>) -> Result<Vec<CustomerId>> {
+    pub(super) async fn ids_of(
+        &self,
+        rows: &[LoggedRow],
+        sent: Option<Arc<CustomerList>>,
+    ) -> Result<Vec<CustomerId>> {
         let fetched = match sent {
             _ if rows.is_empty() => return Ok(Vec::new()),
             Some(_) => Vec::new(),
@@ -188,7 +192,6 @@ impl Intake {
         };
         Ok(blocking(find).await)
     }
-
 }
 
 impl Home {

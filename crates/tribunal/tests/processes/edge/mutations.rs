@@ -165,7 +165,8 @@ async fn a_trainer_survives_damage_at_every_stage_of_a_term() {
     let checkpoints = vec![wire::Checkpoint { step: 1, digest: ingested.table.clone() }];
     harass("Survey", &[wire::SurveyRequest { term, checkpoints }.encode_to_vec()]).await;
 
-    let message = |body| wire::ToTrainer { run, term, step: 0, body: Some(body) }.encode_to_vec();
+    let message =
+        |body| wire::ToTrainer { run, term, body: Some(body), ..Default::default() }.encode_to_vec();
     let resume = message(wire::to_trainer::Body::Resume(Bytes::new()));
     harass("Train", &[resume.clone(), message(wire::to_trainer::Body::CommittedFloor(0))]).await;
     harass("Train", &[resume]).await;

@@ -112,7 +112,12 @@ impl Bank {
         let (mut trainer, term) = (self.trainer("telecom"), self.term.load(Ordering::Relaxed));
         let (outbox, outgoing) = mpsc::unbounded();
         let send = |body| {
-            outbox.unbounded_send(wire::ToTrainer { run: self.run(), term, step: 0, body: Some(body) })
+            outbox.unbounded_send(wire::ToTrainer {
+                run: self.run(),
+                term,
+                body: Some(body),
+                ..Default::default()
+            })
         };
         send(to_trainer::Body::Resume(Bytes::new())).unwrap();
         let mut replies = trainer.train(outgoing).await.unwrap().into_inner();
@@ -271,7 +276,7 @@ async fn a_term_has_one_training_stream_at_a_time_and_only_short_notes() {
     let (trainer, term) = (bank.trainer("telecom"), bank.term.load(Ordering::Relaxed));
     let open = async || {
         let body = Some(to_trainer::Body::Resume(Bytes::new()));
-        let resume = stream::iter([wire::ToTrainer { run: bank.run(), term, step: 0, body }]);
+        let resume = stream::iter([wire::ToTrainer { run: bank.run(), term, body, ..Default::default() }]);
         trainer.clone().train(futures::StreamExt::chain(resume, stream::pending())).await
     };
     let _first = open().await.unwrap();

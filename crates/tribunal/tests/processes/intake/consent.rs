@@ -87,3 +87,36 @@ async fn a_store_from_before_a_withdrawal_does_not_give_the_consent_back() {
     restart_with(&mut it, "telecom-trainer", Some(Consent::FULL)).await;
     eventually("the update is taken", async || it.command(&update).await.status.success()).await;
 }
+
+#[tokio::test]
+async fn a_withdrawal_outlasts_a_restore_and_the_loss_of_every_disk_until_a_trainer_consents() {
+    let mut it = Consortium::under(world(), &[]).await;
+    let [ann, bob] = it.customers().as_chunks().0[0];
+    let added: CustomerId = "added".parse().unwrap();
+    it.train().await;
+    it.update_with("telecom", added, ann).await;
+    it.stop("telecom-embedder").await;
+    restart_with(&mut it, "telecom-trainer", Some(Consent::default())).await;
+    let coordinators = it.nodes("coordinator");
+    let has_heard = |it: &local::LocalNode| {
+        fs::read_to_string(it.data_dir.join("stays.json")).is_ok_and(|it| it.contains("withdrawn_by"))
+    };
+    eventually("the bank has heard", async || coordinators.iter().all(has_heard)).await;
+
+    it.stop("telecom-trainer").await;
+    let note = it.cluster.store("telecom").join("consent/raw-columns");
+    fs::remove_file(&note).unwrap();
+    it.nodes("telecom-").iter().for_each(|node| fs::remove_dir_all(&node.data_dir).unwrap());
+    it.start("telecom-embedder");
+    it.update_with("bank", added, ann).await;
+    // Once this is served, so is the answer for the added customer.
+    let deletion = it.cluster.dir.join("deletion.ndjson");
+    fs::write(&deletion, json!({"customer_id": bob, "__deleted": true}).to_string()).unwrap();
+    success(it.command(&["update", "--member", "telecom", text(&deletion)]).await);
+    assert!(it.ask_each(added).await.iter().all(|answer| answer.missing.contains(&"telecom".into())));
+
+    eventually("the store has the withdrawal again", async || note.exists()).await;
+    restart_with(&mut it, "telecom-trainer", Some(Consent::FULL)).await;
+    let is_sent = async || it.ask_each(added).await.iter().all(|answer| answer.status.is_full());
+    eventually("the row that was withheld is sent", is_sent).await;
+}
