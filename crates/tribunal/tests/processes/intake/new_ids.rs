@@ -294,6 +294,45 @@ async fn a_reply_to_additions_beyond_the_limit_is_the_same_whoever_they_are() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "open bug O40")]
+async fn two_embedders_that_are_asked_at_once_stay_within_the_limit_together() {
+    let mut it = Consortium::with_subscribers(three_members(), 2).await;
+    it.limit_telecom(Some(Limit::AtMost(100))).await;
+    it.train().await;
+    let served = it.operator().record().await.unwrap().serving.active.unwrap();
+    let signed = served.signed_versions().nth(served.manifest.contents.place("telecom").unwrap().index());
+    it.kill("coordinator").await;
+
+    let (identity, embedders) =
+        (it.nodes("coordinator")[0].identity().unwrap(), it.nodes("telecom-embedder"));
+    let ask = async |at: usize, added: Range<u32>| {
+        let added =
+            Vec::from_iter(subscribers(added).into_iter().map(|it| RosterChange::Added(it, Life::EMPTY)));
+        let (signed, roster_changes) = (signed.as_ref().map(Into::into), wire::RosterChange::list(&added));
+        let versions = vec![wire::ChangesWanted { version: 1, signed, roster_changes, ..Default::default() }];
+        let peer = embedders[at].identity().unwrap().peer();
+        let mut embedder =
+            EmbedderClient::new(net::channel(&identity, &embedders[at].address, peer).unwrap());
+        let reply = embedder.changes(wire::ChangesRequest { versions, ..Default::default() }).await;
+        reply.map(|it| it.into_inner().versions.remove(0)).unwrap_or_default()
+    };
+    eventually("the first has loaded the version", async || ask(0, 0..1).await.changes.is_some()).await;
+    // The first embedder is held up between its look at the count and its note, as if the other had come just then.
+    let (towers, aside) =
+        (it.cluster.store("telecom").join("sealed/1/towers"), it.cluster.dir.join("towers"));
+    fs::rename(&towers, &aside).unwrap();
+    eventually("the first has looked", async || {
+        ask(0, 0..100).await.problem.contains("lacks the served version")
+    })
+    .await;
+    fs::rename(&aside, &towers).unwrap();
+    for (at, added) in [(1, 100..200), (0, 0..100)] {
+        eventually("it answers", async || ask(at, added.clone()).await.changes.is_some()).await;
+    }
+    assert_eq!(it.new_ids().await["this_month"], 100, "open bug O40: each embedder has used the whole limit");
+}
+
+#[tokio::test]
 async fn no_question_about_a_backlog_or_a_reason_shows_whom_a_member_holds_beyond_its_limit() {
     let mut it = Consortium::with_subscribers(three_members(), 1).await;
     it.limit_telecom(Some(Limit::AtMost(0))).await;

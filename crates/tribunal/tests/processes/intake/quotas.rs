@@ -88,7 +88,8 @@ async fn rows_that_a_new_version_catches_up_on_leave_the_member_its_whole_quota(
 /// What has been asked of an embedder that may be paused.
 #[derive(Default)]
 struct Asked {
-    /// The most roster changes that the coordinator has known it to hold.
+    /// The most roster changes that it has said it holds, and that the coordinator has then gone on from.
+    said: u64,
     held: u64,
     is_paused: bool,
     /// The calls for changes since the pause began, and the bytes of roster changes in those.
@@ -113,14 +114,22 @@ impl Embedder for Pausable {
     async fn changes(&self, request: Request<wire::ChangesRequest>) -> Reply<wire::ChangesReply> {
         let is_paused = {
             let (mut asked, versions) = (self.asked.lock(), &request.get_ref().versions);
-            asked.held = versions.iter().map(|it| it.first_roster_change).fold(asked.held, u64::max);
+            asked.held =
+                versions.iter().map(|it| it.first_roster_change).fold(asked.held, u64::max).min(asked.said);
             if asked.is_paused {
                 asked.unanswered += 1;
                 asked.relayed += versions.iter().map(|it| it.roster_changes.len()).sum::<usize>();
             }
             asked.is_paused
         };
-        if is_paused { pending().await } else { self.embedder.clone().changes(request.into_inner()).await }
+        if is_paused {
+            return pending().await;
+        }
+        let reply = self.embedder.clone().changes(request.into_inner()).await?;
+        let mut asked = self.asked.lock();
+        asked.said =
+            reply.get_ref().versions.iter().map(|it| it.roster_changes_held).fold(asked.said, u64::max);
+        Ok(reply)
     }
 
     async fn exchange(&self, request: Request<wire::ExchangeRequest>) -> Reply<wire::ExchangeReply> {
@@ -152,7 +161,7 @@ impl Embedder for Pausable {
     }
 }
 
-/// Each roster change that is sent is charged to the member.
+/// The roster changes that are sent are charged to the member.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_embedder_that_pauses_is_not_sent_the_additions_that_it_holds() {
     let mut consortium = trained_on_one_column(2000).await;
