@@ -77,4 +77,4 @@ A limit costs one round trip to the store, to see what the other nodes have coun
 ## Left undone
 
 Notes of new additions are never merged. An embedder that starts reads one for each 512, which is 24,000 a year if a book of 250 million grows by 5% that way.
-A history's matches are not in `audit`, since only the seal tells the trainer which rows have a record.
+`audit` has a history's matches only in all, and not for its new IDs, since only the seal tells the trainer which rows have a record.

@@ -1,11 +1,13 @@
-# TD6. A trainer with an empty disk cannot end a withdrawal that only embedders remember
+# TD6. A trainer with an empty disk could not end a withdrawal that only embedders remembered
 
-A tester, a model, found it while checking the fix for TO7. It is open.
+**Found by.** A tester, a model, while checking the fix for TO7, which caused it.
 
-**Trigger.** A member withdrew its consent to raw columns, and its store was restored to before that. The trainer then started with consent, on an empty disk. Raw updates were still refused. Starting it once without consent, and then with it, ends that, as the error says. The fix caused it, and it fails safe.
+**How it showed.** A member withdrew its consent to raw columns, and its store was restored to before that. The trainer then started with consent, on an empty disk. Raw updates were still refused.
 
-**Cause.** The trainer sees no note and writes none, and no embedder puts its own copy back in the store (`member/consent_note.rs`).
+**Cause.** The trainer saw no note and wrote none, and no embedder put its own copy back in the store.
 
-**What to try.** Have embedders put it back.
+**Fix.** An embedder puts a withdrawal back, if the store has the served version. It never puts back a consent, which might replace a withdrawal that has just come.
 
-**Test.** `a_trainer_with_an_empty_disk_ends_its_withdrawal_after_a_restore` is expected to panic.
+**Tests.** `a_trainer_with_an_empty_disk_ends_its_withdrawal_after_a_restore`, and `intake::consent::a_withdrawal_outlasts_a_restore_and_the_loss_of_every_disk_until_a_trainer_consents`.
+
+**Cost.** None.

@@ -1,9 +1,11 @@
-# TO6. Restarts and rollbacks use up the notes of additions
+# TO6. Restarts and rollbacks used up the notes of additions
 
-**Found** by a tester, a model, in 7.0.0. With 3 million added customers, payroll restarted its embedder before each of two rollbacks. Its notes reached their limit of 16,384, it stayed missing for 21% of those customers, and its updates stopped. `status` blamed a backlog and its quota.
+**Found** by a tester, a model, in 7.0.0. With 3 million added customers, payroll restarted its embedder before each of two rollbacks. Its notes reached their limit of 16,384, it stayed missing for 21% of those customers, and its updates stopped.
 
-**Cause.** `Notebook::open_in` counts the notes that exist, and does not read whom they have. So a new process notes every addition again.
+**Cause.** A new process counted the notes that existed, and did not read whom they had. So it noted every addition again. Two rollbacks that went to different embedders would have done the same.
 
-**Open.** No fix has been tried.
+**Fix.** A process reads the earlier notes if they are few, if it is about to note 512 customers or more, or if they seem to leave no room. So a single addition after a restart does not wait for thousands of reads. The limit now goes by distinct customers, which also frees a store that 7.0.0 has filled.
 
-**Test**, which is expected to fail: `strangers::tests::restarts::a_restarted_embedder_takes_no_more_notes_for_additions_that_are_noted_already`, in `member`. It shows the second copy, and not the halt at the limit.
+**Tests.** Both of `strangers::tests::restarts`, in `member`.
+
+**Cost.** A version that catches up after a restart reads one note for each 512 additions, where it used to write one.

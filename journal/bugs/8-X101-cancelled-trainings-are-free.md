@@ -4,12 +4,14 @@
 
 **How it showed.** Another member's table changed, and three trainings that were cancelled before their end went uncounted.
 
-**Cause.** A training on the same inputs was taken for a repeat, and only its finished towers could show otherwise.
+**Cause.** A member took a training on its own unchanged inputs for a repeat, and only its finished towers could show otherwise.
 
-**Fix.** The checkpoints of commit groups 1, 4, 16 and so on are noted and compared as the finished towers are. One that differs counts the training, and beyond the limit halts it before that group commits. Those inputs then never pass for a repeat again.
+**Fix.** The stream of training opens with the bank's digest of all that the members train on, and of the noisy labels. A training with a new digest counts, or is refused, before its first step. The limit only ever restrained an honest bank, so its word will do. The digest is salted, and depends on no true label. It shows a member only whether the training is a repeat, as the gradients did. A run keeps its first digest, or a liar could have it count anew in each term.
 
-**Still open.** A training that is cancelled before the first compared checkpoint at which it differs is not counted. In the tester's case, the first such training committed 12 steps before it was counted and halted, and the next two none. Closing that needs a digest of every step, or the bank's word that the other members' inputs have changed, which would tell each member something of the others.
+The checkpoints of commit groups 1, 4, 16 and so on are still compared, in case another member lies about its table.
 
-**Test.** `allowance::tests::a_retry_that_differs_at_a_checkpoint_counts_although_it_never_ends`. `a_retry_that_differs_counts_wherever_it_is_cancelled` is expected to fail.
+**What else was tried.** Comparing checkpoints alone let 12 steps commit in the tester's case, since the first checkpoint was the same. A digest of every step would be exact even against a liar, but needs a put before each step is sent, or leaves holes after a crash. The manifest's digests of the tables would count a repeat whenever today's rows had changed beside an unchanged history.
 
-**Cost.** A few more notes for each training, with a new field `step`, and a reading of all the notes at each of those checkpoints. Older notes open unchanged.
+**Tests.** `consent::trainings_beyond_the_yearly_limit_halt_but_retries_refits_and_amendments_are_free`, and in `allowance::tests`, `a_training_on_other_shared_inputs_counts_before_its_first_step_and_once_in_a_run` and `a_retry_that_differs_at_a_checkpoint_counts_although_it_never_ends`.
+
+**Cost.** A change to another member's table makes a training count, even if it is in a row that has no label. That was already so of the member's own table. A repeat of a training from before 8.0.0 counts too. Notes have two new fields, and older ones open unchanged.
