@@ -1,11 +1,15 @@
-# TC8. A report leaves out rows that are still updates
+# TC8. A report left out rows that were still updates
 
 **Found by.** A tester, a model, in this round.
 
 **How it showed.** It had half of the customers referred for `no_record`, and gateways referred none.
 
-**Cause.** The assessment samples the seals alone, without the updates that the tables do not contain. By reading, the gates judge the same rows.
+**Cause.** The assessment sampled the seals alone, without the updates that the tables did not contain.
 
-**Fix.** **Still open.** None has been tried, for lack of time.
+**Fix.** While the members seal, the coordinator follows its sample through the served version's entries (`runs/later_rows.rs`). A later row replaces the sealed one, with its record and its alerts. The figures, `min_auc` and `min_certified` are for those rows. Two versions are still compared on their seals, or new towers would differ from old ones by the updates alone.
 
-**Test.** `open_bugs_in_notices::a_report_refers_as_many_for_no_record_as_gateways_do` is expected to fail.
+**What is left.** A member embeds updates only under towers that it has signed. So after a training, only their records and alerts count. The report gives that share as `unseen_updates`, and the next refresh has them in full. Customers whom the bank has added since its table are in no sample.
+
+**Cost.** A run reads the served version's entries once more, if any table lacks some. That was not timed at full size.
+
+**Test.** `figures::every_figure_follows_from_the_answers_with_products_tokens_updates_and_overridden_declines`, and `a_report_refers_as_many_for_no_record_as_gateways_do`.

@@ -1,11 +1,13 @@
-# X93. A member whose data is noise is cited
+# X93. A member whose data is noise was cited
 
 **Found by.** A tester, a model, in 7.0.0.
 
 **How it showed.** It was named, and asked, in half of the notices.
 
-**Cause.** `rank` keeps every driver above zero.
+**Cause.** `rank` kept every driver above zero.
 
-**Fix.** **Still open.** None has been tried, for lack of time. A driver must be large enough to matter, and that bound needs measuring.
+**Fix.** A reason must weigh a third of the strongest, but never less than 0.05 log-odds, nor more than 0.15. The same bound holds for members, codes and fields, which keeps the ranking whole. [The measurements](../notices-with-a-reason.md#small-books-and-idle-members).
 
-**Test.** `open_bugs_in_notices::a_member_whose_columns_tell_nothing_is_seldom_a_reason` is expected to fail.
+**Cost.** A notice has about 3.2 reasons, where it had 3.9. A real cause below the bound goes unnamed.
+
+**Test.** `notices::a_member_whose_columns_tell_nothing_is_seldom_a_reason`.

@@ -73,12 +73,13 @@ pub fn exported_labels(run: RunId) -> String {
     format!("{}/export", draw(run))
 }
 
-/// The kinds of [`sealed`] objects that a member gives its reasons from. They outlast their run's
+/// The kinds of [`sealed`] objects that a member gives its reasons from, or the bank writes its notices from. They outlast their run's
 /// [`Retirement`], and the member deletes them in its own time.
-pub const ARCHIVED_KINDS: [&str; 11] = [
+pub const ARCHIVED_KINDS: [&str; 12] = [
     "given",
     "listing",
     "lives",
+    "lookalikes",
     "nulls",
     "patch",
     "preprocessing",

@@ -2,7 +2,8 @@
 //!
 //! The log has each member's values, but not whether a record lay behind them. Values other than the member's *blank*,
 //! which its towers give a customer whom it lacks, prove that one did. Equal ones prove nothing, since rounding can give
-//! a real record the same. So a version also lists those *lookalikes*, for as long as it is kept.
+//! a real record the same. So a version also lists those *lookalikes*. The bank's trainer deletes the lists with its own
+//! table of that version, once the members can no longer give their reasons.
 
 use bytes::Bytes;
 use charter::{CustomerKey, Digest, RunId, Version};

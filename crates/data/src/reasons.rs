@@ -33,12 +33,10 @@ const EXTREME: f32 = 4.0;
 const USUAL_NOISE: f32 = 0.4;
 /// All of a model's columns together may be stronger than chance makes them by this share of that, however many they are.
 const NOISE_SPREAD: f32 = 0.5;
-/// If chance gives no column a strength above this, the strongest are mostly real, however much training has shrunk them.
-const WELL_TAUGHT_LOG_ODDS: f32 = 0.135;
+/// If chance gives the luckiest column an effect below this, the strongest are mostly real, however much training has shrunk them.
+const WELL_TAUGHT_LOG_ODDS: f32 = 0.125;
 /// A column that is so many times as strong as the noise is certainly real, and earns no more trust by being stronger.
 const CERTAIN: f32 = 2.0;
-/// The least that the likeliest reason must weigh, as a share of the noise.
-const FAINTEST: f32 = 0.05;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reason {
@@ -53,8 +51,10 @@ pub struct Reason {
 pub struct Precision {
     /// In log-odds, from the labels that it learned from. Releases before 5.0 did not record it.
     pub standard_error: Option<f32>,
-    /// How much noisier it is than the towers of a member with 40 columns.
+    /// How much noisier this kind of model is than a member's towers.
     pub roughness: f32,
+    /// How much more of each column's noise it fits than it would among 40 columns.
+    pub narrowness: f32,
 }
 
 /// The customers with whom one is compared, and what they show of each column's strength.
@@ -109,20 +109,21 @@ impl Peers {
         precision: Precision,
     ) -> Arc<Self> {
         let strongest = swings.iter().map(|it| variance(it).sqrt()).fold(0.0, f32::max);
+        let roughness = precision.roughness * precision.narrowness;
         let noise = match precision.standard_error {
-            Some(error) => precision.roughness * (STANDARD_ERRORS * error + SPILL * strongest),
-            None => precision.roughness.sqrt() * SPILL_ALONE * strongest,
+            Some(error) => roughness * (STANDARD_ERRORS * error + SPILL * strongest),
+            None => roughness.sqrt() * SPILL_ALONE * strongest,
         };
         let peers = Self { rows, mean_score, swings, noise, trust: Vec::new() };
         let all = Vec::from_iter(0..peers.swings.len());
         let by_chance = noise * (USUAL_NOISE * (all.len() as f32).sqrt() + NOISE_SPREAD);
-        // The largest of so many standard normals is about this.
-        let luckiest = (2.0 * (all.len() as f32).ln()).sqrt() * precision.roughness;
+        // The largest of so many standard normals is about this on average, for anything from two to a thousand.
+        let luckiest = ((2.0 * (all.len() as f32).ln()).sqrt() - 0.6) * precision.roughness;
         let is_well_taught =
             precision.standard_error.is_some_and(|error| luckiest * error < WELL_TAUGHT_LOG_ODDS);
         let has_learned = is_well_taught || strongest > noise || peers.strength(&all) > by_chance;
         let trust =
-            |&at| if has_learned { (peers.strength(&[at]) / noise).min(CERTAIN).powi(2) } else { 0.0 };
+            |&at| if has_learned { (peers.strength(&[at]) / noise).min(CERTAIN).powi(3) } else { 0.0 };
         Arc::new(Self { trust: all.iter().map(trust).collect(), ..peers })
     }
 
@@ -193,8 +194,7 @@ impl Effects {
         // A group that has every column says only that the row counted against the customer.
         let is_whole = weights.len() == 1;
         let (group, weight) = weights.into_iter().max_by(|a, b| a.1.total_cmp(&b.1))?;
-        (self.is_adverse && (is_whole || weight > FAINTEST * self.peers.noise * self.damping))
-            .then_some(group)
+        (self.is_adverse && (is_whole || weight > 0.0)).then_some(group)
     }
 
     /// What some columns add together. Those that are too faint alone count if they stand out as one, as a year of
@@ -244,7 +244,7 @@ mod tests {
         let peers = Peers::with_swings(
             (vec![Vec::new(); 2], 0.0),
             swings,
-            Precision { standard_error, roughness: 1.0 },
+            Precision { standard_error, roughness: 1.0, narrowness: 1.0 },
         );
         Effects { columns, peers, damping: 1.0, is_adverse: false }
     }
@@ -277,11 +277,12 @@ mod tests {
         assert_eq!(named(0.05, true), Some(1));
         assert_eq!(named(0.05, false), None, "nothing is owed to a customer whom the row favours");
         assert_eq!(named(0.5, true), None, "a model that may be all noise must not guess");
-        let shrunk = |error| effects(Some(error), &[("a", 0.05, 0.06), ("b", 0.0, 0.01), ("c", 0.0, 0.01)]);
-        assert_eq!(
-            [0.05, 0.1].map(|it| shrunk(it).counting_against(true).likeliest(|at| at)),
-            [Some(0), None]
-        );
+        let shrunk = |(error, idle)| {
+            let columns = [vec![("real", 0.05, 0.06)], vec![("idle", 0.0, 0.001); idle]].concat();
+            effects(Some(error), &columns).counting_against(true).likeliest(|at| at)
+        };
+        let named = [(0.1, 3), (0.13, 3), (0.1, 7), (0.05, 39), (0.06, 39)].map(shrunk);
+        assert_eq!(named, [Some(0), None, None, Some(0), None], "more columns need more labels");
         let unlearned = effects(Some(0.5), &columns).counting_against(true);
         assert_eq!([unlearned.likeliest(|_| 7), unlearned.likeliest(|at| at / 2)], [Some(7), None]);
     }

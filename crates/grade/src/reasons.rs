@@ -38,7 +38,8 @@ impl Grader {
         // By the grader's own tower, which knows no other member's data.
         let decode = self.preprocessing.decoder();
         let scores = |rows: &[Vec<u8>]| self.tower.scores(rows.len(), |row, out| decode(&rows[row], out));
-        let precision = Precision { standard_error: self.standard_error, roughness: ROUGHNESS };
+        let precision =
+            Precision { standard_error: self.standard_error, roughness: ROUGHNESS, narrowness: 1.0 };
         let peers = Peers::new(peers, precision, scores);
         let notice = |customer: &CustomerId| {
             // A member need not know every applicant.

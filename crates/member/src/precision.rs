@@ -17,10 +17,14 @@ pub async fn keep(store: &Store, towers: Digest, standard_error: f32) -> Result<
 }
 
 pub async fn of(store: &Store, towers: Digest, columns: usize) -> Result<Precision, StoreError> {
-    Ok(Precision { standard_error: store.get_json(&name(towers)).await?, roughness: roughness(columns) })
+    Ok(Precision {
+        standard_error: store.get_json(&name(towers)).await?,
+        roughness: 1.0,
+        narrowness: narrowness(columns),
+    })
 }
 
 /// Towers with few columns have more hidden units for each, and fit more of its noise. See `journal/true-reasons.md`.
-fn roughness(columns: usize) -> f32 {
+fn narrowness(columns: usize) -> f32 {
     (40.0 / columns as f32).powf(0.25).clamp(1.0, 1.75)
 }

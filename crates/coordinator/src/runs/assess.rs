@@ -3,11 +3,14 @@
 //! With a history, the held-out customers are the history's, and so are the figures. But it is today's rows
 //! that are served, so drift and certified answers are watched on a sample of those. A dated history's rows are loans, and the
 //! candidate is also measured on those of the held-out months.
+//!
+//! The figures are for what gateways will serve, which includes the [`LaterRows`]. Two versions are compared on their seals
+//! alone, since both would be given the same updates.
 
 use std::{collections::BTreeMap, iter};
 
 use bytes::Bytes;
-use charter::{Candidate, Charter, CustomerKey, Digest, Manifest, Row, Version};
+use charter::{Candidate, Charter, CustomerKey, Digest, Manifest, MemberSet, Row, Version};
 use cluster::{blocking, wire};
 use commit::{Job, Record, Reply};
 use control::clock;
@@ -20,6 +23,7 @@ use super::{
     attempt::Attempt,
     held_out::{HoldOutHash, Sample},
     labels::Pinned,
+    later_rows::LaterRows,
 };
 use crate::{
     attachments,
@@ -38,14 +42,31 @@ const UNLEARNED_FROM: &str = "unlearned-from";
 const LEARNED_PRODUCTS: &str = "learned-products";
 
 /// What the assessment needs of all that was examined.
+#[derive(Default)]
 pub struct SampledEmbeddings {
     /// Each member's embeddings of the held-out customers.
     pub held_out: Vec<Vec<u8>>,
     pub alerts: Vec<Alerts>,
-    /// For each of [`Assessment::measured`].
-    pub holders: Vec<Option<Holding>>,
-    /// For the same customers.
-    pub own_alerts: Vec<Option<Alerts>>,
+    /// Who holds a record of each.
+    pub holders: Vec<MemberSet>,
+    /// The same two, for each of [`Assessment::measured`].
+    pub own: Vec<Option<(MemberSet, Alerts)>>,
+}
+
+impl SampledEmbeddings {
+    /// A history has no alerts, so its customers have today's. One who has left takes those of some other customer.
+    fn alerts_of_history(&self) -> Vec<Alerts> {
+        let others = self.alerts.iter().copied().cycle().chain(iter::repeat(Alerts::default()));
+        self.own.iter().zip(others).map(|(own, other)| own.map_or(other, |(_, alerts)| alerts)).collect()
+    }
+
+    fn holdings(&self) -> Vec<Option<Holding>> {
+        let holding = |(holders, alerts): (MemberSet, Alerts)| Holding {
+            holders: holders.len() as u8,
+            is_alerted: !alerts.is_empty(),
+        };
+        self.own.iter().map(|own| own.map(holding)).collect()
+    }
 }
 
 /// Whom a candidate is measured on, and against what.
@@ -100,6 +121,16 @@ impl LatestMonths {
 }
 
 impl Assessment {
+    /// The customers who are picked from the seals, and those who are [measured](Self::measured).
+    fn samples(&self) -> [&[CustomerKey]; 2] {
+        [&self.customers, self.history.as_ref().map_or(&self.customers, |past| &past.0.customers)]
+    }
+
+    /// Some come more than once.
+    pub fn everyone(&self) -> Vec<CustomerKey> {
+        self.samples().concat()
+    }
+
     fn evidence<'a>(
         &'a self,
         charter: &'a Charter,
@@ -112,7 +143,7 @@ impl Assessment {
             customers: self.customers.clone(),
             defaulted: &self.held_out.labels,
             alerts: &sampled.alerts,
-            holders: &sampled.holders,
+            holders: &[],
             embeddings: &sampled.held_out,
             applications: self.applications.clone(),
             bank_alone: &self.bank_alone,
@@ -181,8 +212,7 @@ impl Attempt<'_> {
 
         let late = self.unlearned_loans(pinned).await?;
         let [held_out, of_late] = self.embed_history([&labelled.held_out.rows, &late.rows]).await?;
-        let embeddings =
-            SampledEmbeddings { held_out, alerts: Vec::new(), holders: Vec::new(), own_alerts: Vec::new() };
+        let embeddings = SampledEmbeddings { held_out, ..SampledEmbeddings::default() };
         let months = pinned.loans.iter().flat_map(|loans| late.rows.iter().map(|&row| loans.months.of(row)));
         let latest_months = months.clone().min().zip(months.max()).map(|months| LatestMonths {
             months: months.into(),
@@ -253,7 +283,8 @@ impl Attempt<'_> {
         &self,
         (candidate, heads): (&Candidate, Heads),
         mut assessment: Assessment,
-        sampled: SampledEmbeddings,
+        mut sampled: SampledEmbeddings,
+        later: Option<LaterRows>,
     ) -> Result<Report, RunError> {
         let (hub, charter) = (&self.leader.hub, self.leader.hub.node.charter.clone());
         let history = assessment.history.is_some();
@@ -285,25 +316,20 @@ impl Attempt<'_> {
                 self.leader.update(move |record| record.run_mut().warn(&bank, &warning)).await;
             }
         }
-        let (answers, figures, comparison, mut products) = blocking(move || {
-            let today = assessment.evidence(&charter, &heads, &sampled);
-            let answers = today.answers();
+        let (answers, figures, comparison, mut products, unseen_updates) = blocking(move || {
+            let answers = assessment.evidence(&charter, &heads, &sampled).answers();
             let comparison = assessment.compare(&answers);
+            let sealed_alerts = sampled.alerts_of_history();
+            let unseen = later.map(|it| it.apply(&charter, assessment.samples(), &mut sampled));
+            let holders = &sampled.holdings();
+            let today = Evidence { holders, ..assessment.evidence(&charter, &heads, &sampled) };
             let Some((past, embeddings)) = assessment.history.as_deref() else {
                 let products = today.products(&answers, assessment.served.as_ref());
-                return (vec![(ANSWERS.name, answers)], today.figures(), comparison, products);
+                return (vec![(ANSWERS.name, answers)], today.figures(), comparison, products, unseen);
             };
-            // A history has no alerts, so its customers have today's. One who has left takes those of some other customer.
-            let others = sampled.alerts.iter().copied().cycle().chain(iter::repeat(Alerts::default()));
-            let alerts = Vec::from_iter(
-                sampled.own_alerts.iter().zip(others).map(|(own, other)| own.unwrap_or(other)),
-            );
-            let evidence = Evidence {
-                alerts: &alerts,
-                holders: &sampled.holders,
-                ..past.evidence(&charter, &heads, embeddings)
-            };
-            let mut past_answers = evidence.answers();
+            let under = |alerts| Evidence { alerts, holders, ..past.evidence(&charter, &heads, embeddings) };
+            let alerts = sampled.alerts_of_history();
+            let (evidence, mut past_answers) = (under(&alerts), under(&sealed_alerts).answers());
             past_answers
                 .iter_mut()
                 .zip(past.loans.iter().flatten())
@@ -318,6 +344,7 @@ impl Attempt<'_> {
                 evidence.figures().map(|figures| today.with_own_alerts(figures)),
                 comparison.map(|comparison| Comparison { auc, outcomes, has_same_risks, ..comparison }),
                 products,
+                unseen,
             )
         })
         .await;
@@ -368,6 +395,7 @@ impl Attempt<'_> {
             history,
             dated,
             out_of_time,
+            unseen_updates: unseen_updates.map(|share| if history { 0.0 } else { share }),
             figures,
             comparison,
             swap_set,

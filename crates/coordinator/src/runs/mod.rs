@@ -13,6 +13,7 @@ mod id_forms;
 mod label_checks;
 mod labels;
 mod last_served;
+mod later_rows;
 mod lesson;
 mod loans;
 mod member_checks;

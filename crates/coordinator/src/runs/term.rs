@@ -449,12 +449,13 @@ impl Attempt<'_> {
             Some(()) => Ok(()),
             None => file.save(store, &folder).await.map(drop),
         };
-        let ((manifest, sampled), _) = tokio::try_join!(
+        let ((manifest, sampled), later, _) = tokio::try_join!(
             self.examine(&contents, pinned, (&heads, blinded.digest), &assessment),
+            async { Ok(self.later_rows(&contents, assessment.everyone()).await) },
             try_join_all(pinned.for_bundle.each_ref().map(restore)).err_into(),
         )?;
         let candidate = Candidate { manifest, heads: blinded };
-        let report = self.assess((&candidate, heads), assessment, sampled).await?;
+        let report = self.assess((&candidate, heads), assessment, sampled, later).await?;
         if let Some(warning) = report.warning() {
             self.warn(self.charter().bank(), warning).await;
         }

@@ -7,6 +7,9 @@ use super::{
     spelling::plain,
 };
 
+/// Plain spellings that leave a column of yes and no a flag, though each is a group of its own.
+const UNKNOWNS: [&str; 7] = ["unknown", "unk", "?", "declined", "refused", "missing", "none"];
+
 /// A value for each category of one column, under the spelling that came first.
 #[derive(Clone, Default)]
 pub struct ByCategory<T> {
@@ -26,13 +29,17 @@ impl<T: Default> ByCategory<T> {
         &mut self.found.entry(key).or_insert_with(|| (cell.trim().into(), T::default())).1
     }
 
-    /// Each value with its category's name, or `None` for the nulls. If the column is a flag, all its words for yes get one
-    /// name, and so do those for no. In any other column, `F` and `N` may well be two groups.
+    /// Each value with its category's name, or `None` for the nulls. `Y`, `yes` and `true` get one name, and so do `N`, `no` and
+    /// `false`. A letter or digit such as `F` or `0` may well be a group of its own, so it joins them only if the column is a flag.
     pub fn named(self) -> Vec<(Option<String>, T)> {
         let truth = |key: &[u8]| TRUTHS.iter().position(|words| is_among(key, words));
-        let is_flag = self.found.keys().all(|key| key.is_empty() || truth(key).is_some());
+        let is_flag =
+            self.found.keys().all(|key| key.is_empty() || is_among(key, &UNKNOWNS) || truth(key).is_some());
+        let is_word = |key: &[u8]| !is_among(key, &["f", "t", "0", "1"]);
         let mut names = [None, None];
-        let name = |(key, (name, value)): (Vec<u8>, (String, T))| match truth(&key).filter(|_| is_flag) {
+        let name = |(key, (name, value)): (Vec<u8>, (String, T))| match truth(&key)
+            .filter(|_| is_flag || is_word(&key))
+        {
             Some(truth) => (Some(names[truth].get_or_insert(name).clone()), value),
             None => ((!key.is_empty()).then_some(name), value),
         };
@@ -54,5 +61,7 @@ fn the_spellings_of_a_category_are_one_group_and_only_a_flag_has_words_for_yes()
     };
     assert_eq!(groups(&["F", "f ", "M", "m", "N", "", "NULL"]), [" 2", "F 2", "M 2", "N 1"]);
     assert_eq!(groups(&["Y", "yes", "TRUE", "N", "no", ""]), [" 1", "N 2", "TRUE 3"]);
+    assert_eq!(groups(&["Y", "yes", "N", "no", "F", "other"]), ["F 1", "N 2", "Y 2", "other 1"]);
+    assert_eq!(groups(&["1", "T", "yes", "0", "no", "Unknown"]), ["0 2", "1 3", "Unknown 1"]);
     assert_eq!(groups(&["Métis", "METIS", "07", "7"]), ["07 2", "Métis 2"]);
 }

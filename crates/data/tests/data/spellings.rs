@@ -273,7 +273,6 @@ fn dates_in_both_orders_or_in_an_unknown_zone_are_refused() {
 }
 
 #[test]
-#[should_panic(expected = "open bug TD3")]
 fn a_third_value_does_not_split_the_words_for_yes_into_groups() {
     let groups = |cells: &[&str]| {
         let mut column = data::ByCategory::<u32>::default();
@@ -281,5 +280,5 @@ fn a_third_value_does_not_split_the_words_for_yes_into_groups() {
         std::collections::BTreeSet::from_iter(column.named().into_iter().map(|(name, _)| name)).len()
     };
     assert_eq!(groups(&["Y", "yes", "N", "no"]), 2);
-    assert_eq!(groups(&["Y", "yes", "N", "no", "unknown"]), 3, "open bug TD3: `Y` and `yes` are two groups");
+    assert_eq!(groups(&["Y", "yes", "N", "no", "unknown"]), 3, "`Y` and `yes` are two groups");
 }

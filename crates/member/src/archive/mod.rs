@@ -127,7 +127,7 @@ impl Archive {
     /// Deletes what neither these tables need, nor those that they lean on. Returns the whole ones, oldest first.
     async fn sweep(&self, kept: &Kept, mut tables: BTreeSet<TableId>) -> Result<Vec<TableId>> {
         let signed = tables.iter().flat_map(|table| {
-            ["given", "lives", "nulls", "preprocessing", "source", "towers", "waiting"]
+            ["given", "lives", "lookalikes", "nulls", "preprocessing", "source", "towers", "waiting"]
                 .map(|kind| (table.run, kind))
         });
         let (mut needed, mut whole) = (BTreeSet::from_iter(signed), Vec::new());

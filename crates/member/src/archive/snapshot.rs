@@ -3,8 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
-use charter::{Charter, Contents, CustomerId, Digest, MemberId, Version};
-use cluster::{store::Store, wire};
+use charter::{Charter, Contents, CustomerId, Digest, Manifest, MemberId, Version};
+use cluster::{
+    store::{Store, unless_lost},
+    wire,
+};
 use data::{CustomerList, Preprocessing, Roster};
 use model::{Layout, Towers};
 
@@ -43,6 +46,24 @@ impl Snapshot {
         let member = contents.place(member).context("the manifest leaves this member out")?;
         let preprocessing = table.load(&store, "preprocessing", own(member, &contents.preprocessing)).await?;
         Ok(Self { preprocessing: wire::document(&preprocessing)?, store, table, member, version, contents })
+    }
+
+    /// The columns of the versions that the member can still explain. Those that share their bins are given once.
+    pub async fn columns_of_all(store: &Store, member: &str) -> Result<Vec<Vec<String>>> {
+        let mut columns = BTreeMap::new();
+        for Manifest { contents, .. } in signed::manifests(store).await? {
+            let Some(bins) = contents.place(member).map(|place| own(place, &contents.preprocessing)) else {
+                continue;
+            };
+            if !columns.contains_key(&bins)
+                && let Some(json) =
+                    unless_lost(TableId::of(&contents, member).load(store, "preprocessing", bins).await)?
+            {
+                let preprocessing: Preprocessing = wire::document(&json)?;
+                columns.insert(bins, preprocessing.columns().map(String::from).collect());
+            }
+        }
+        Ok(columns.into_values().collect())
     }
 
     /// `charter` must be the one that the version was made under, which says what shape the towers have.

@@ -1,14 +1,19 @@
 //! Reason codes: what a member is willing to tell the bank about why it counted against a customer.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, path::Path};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use charter::{Charter, CustomerId, Slopes, Version, column_key};
-use data::reasons::{Effects, principal};
+use cluster::{blocking, store::Store};
+use data::{
+    DataError,
+    reasons::{Effects, principal},
+};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use super::Cited;
+use crate::archive::Snapshot;
 
 /// A member's own grouping of its columns, as it writes that in TOML.
 #[derive(Serialize, Deserialize)]
@@ -54,28 +59,47 @@ pub struct Release {
 }
 
 impl Codebook {
-    /// Fails if a name matches none of a version's columns, while some column is left to `*`. That may be the one that was
-    /// meant, and its customers would be given a false reason. A column that the charter bans is known to be absent.
-    pub fn check<'a>(&self, slopes: &Slopes, columns: impl IntoIterator<Item = &'a str>) -> Result<()> {
+    /// Fails if a name matches none of a version's `columns`, while some column is left to a name with a `*`. That column may
+    /// be the one that was meant, and its customers would be given a false reason. `data` is the folder with the member's table.
+    pub async fn check(
+        &self,
+        (store, data): (&Store, &Path),
+        slopes: &Slopes,
+        columns: &[&str],
+    ) -> Result<()> {
         let banned = Charter::from_toml(&slopes.charter)?.banned_columns;
-        self.check_names(&Vec::from_iter(columns), &banned)
+        if self.check_names(columns, &banned, &[]).is_ok() {
+            return Ok(());
+        }
+        let mut others = Snapshot::columns_of_all(store, &slopes.member).await?;
+        let (data, member) = (data.to_owned(), slopes.member.clone());
+        let todays = move || {
+            let table = cluster::tables::find(&data, &member)?;
+            Ok::<_, DataError>(Vec::from_iter(table.features(false).into_iter().map(String::from)))
+        };
+        // A table that cannot be read vouches for no name.
+        others.extend(blocking(todays).await.ok());
+        self.check_names(columns, &banned, &others)
     }
 
-    fn check_names(&self, columns: &[&str], banned: &[String]) -> Result<()> {
+    /// A name is no mistake if it is a `banned` column's. Nor is it if one of the member's `others` tables has it beside all
+    /// the columns that are left to a `*`, since it is then no other name for any of those.
+    fn check_names(&self, columns: &[&str], banned: &[String], others: &[Vec<String>]) -> Result<()> {
         let names = || self.groups.iter().flat_map(|group| &group.columns).filter(|name| *name != "*");
-        let Some(left) = columns.iter().find(|column| !names().any(|name| stands_for(name, column))) else {
-            return Ok(());
-        };
-        for name in names() {
-            ensure!(
-                columns
-                    .iter()
-                    .copied()
-                    .chain(banned.iter().map(String::as_str))
-                    .any(|it| stands_for(name, it)),
-                "`{name}` in the file of codes matches no column of this version, and no code names the column `{left}`; \
-                 correct that name, or remove it"
-            );
+        let is_listed = |column: &&str| names().any(|name| !name.ends_with('*') && stands_for(name, column));
+        let left = Vec::from_iter(columns.iter().copied().filter(|it| !is_listed(it)));
+        let has = |table: &[String], name: &str| table.iter().any(|column| stands_for(name, column));
+        let is_in_use = |name: &str| columns.iter().any(|column| stands_for(name, column));
+        for name in names().filter(|name| !is_in_use(name) && !has(banned, name)) {
+            let lacked_by =
+                |table: &[String]| Vec::from_iter(left.iter().copied().filter(|it| !has(table, it)));
+            let doubts = others.iter().filter(|table| has(table, name)).map(|table| lacked_by(table));
+            if let Some(column) = doubts.min_by_key(Vec::len).as_ref().unwrap_or(&left).first() {
+                bail!(
+                    "`{name}` in the file of codes matches no column of this version, and may be meant for one that only a \
+                     `*` covers, such as `{column}`; correct that name, or remove it, or list such columns in full"
+                );
+            }
         }
         Ok(())
     }
@@ -202,23 +226,36 @@ mod tests {
             columns: ["lates_*", "*"].map(String::from).into(),
         };
         let book = Codebook { groups: vec![group], places: RwLock::default() };
-        assert!(book.check_names(&["late_1"], &[]).unwrap_err().to_string().contains("`lates_*`"));
-        book.check_names(&["LATES_1", "plan"], &[]).unwrap();
-        book.check_names(&["plan"], &["lates_1".into()]).unwrap();
-        book.check_names(&[], &[]).unwrap();
+        assert!(book.check_names(&["late_1"], &[], &[]).unwrap_err().to_string().contains("`lates_*`"));
+        book.check_names(&["LATES_1", "plan"], &[], &[]).unwrap();
+        book.check_names(&["plan"], &["lates_1".into()], &[]).unwrap();
+        book.check_names(&[], &[], &[]).unwrap();
     }
 
     #[test]
-    #[should_panic(expected = "open bug TD2")]
     fn a_mistyped_name_is_refused_although_a_broader_prefix_takes_its_column() {
         let is_refused = |broader: &str| {
             let group =
                 |name: &str| Group { code: name.into(), text: String::new(), columns: vec![name.into()] };
             let book =
                 Codebook { groups: ["days_lates_*", broader].map(group).into(), places: RwLock::default() };
-            book.check_names(&["days_late_m1", "days_employed"], &[]).is_err()
+            book.check_names(&["days_late_m1", "days_employed"], &[], &[]).is_err()
         };
         assert!(is_refused("*"));
-        assert!(is_refused("days_*"), "open bug TD2: a name that matches nothing passes");
+        assert!(is_refused("days_*"), "a name that matches nothing passes");
+    }
+
+    #[test]
+    fn a_name_may_be_of_a_column_that_has_come_or_gone_but_not_of_one_that_was_renamed() {
+        let group = |name: &str| Group { code: name.into(), text: String::new(), columns: vec![name.into()] };
+        let book =
+            Codebook { groups: ["arrears", "bill_*", "*"].map(group).into(), places: RwLock::default() };
+        let beside = |other: &[&str]| {
+            let other = Vec::from_iter(other.iter().map(|&it| it.to_owned()));
+            book.check_names(&["bill_1", "late"], &[], &[vec!["bill_1".into()], other])
+        };
+        beside(&["ARREARS", "bill_1", "bill_2", "late"]).unwrap();
+        assert!(beside(&["arrears", "bill_1"]).unwrap_err().to_string().contains("`late`"));
+        assert!(beside(&["bill_1", "late"]).is_err());
     }
 }

@@ -2,6 +2,7 @@
 //! customer. Only a command on the member's machine names a column or a value. A trainer may release codes for them.
 
 mod codes;
+mod recent;
 mod released;
 mod rows;
 mod service;

@@ -3,17 +3,14 @@
 //! The member cannot check that there was a decision, or that the slopes are true. So each new question counts against
 //! a daily limit, and none is answered about someone whom the bank has not put on the roster or added.
 
-use std::{
-    collections::{BTreeMap, HashMap, HashSet},
-    sync::Arc,
-};
+use std::{collections::HashMap, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use charter::{CustomerId, Digest, ExplainedRows, Slopes};
 use cluster::{
     blocking,
     config::{self, ReasonCodes},
-    store::{Store, StoreError},
+    store::Store,
     wire::{self, reasons_server},
 };
 use futures::{StreamExt, stream, stream::BoxStream};
@@ -24,7 +21,8 @@ use tonic::{Request, Response, Status};
 
 use super::{
     Codebook, Release, Scales,
-    released::{DAY_SECONDS, Released},
+    recent::{PIECE, Recent},
+    released::Released,
     rows::ScoredRow,
 };
 use crate::{
@@ -35,10 +33,6 @@ use crate::{
 
 /// The most that one request may ask about. Each request reads the version's table once.
 pub const MAX_ASKED: usize = 20_000;
-/// So many answers are noted, and then sent, together.
-const PIECE: usize = 256;
-/// A question that was answered within this time gets the same answer again, for free.
-const REMEMBERED_DAYS: u64 = 31;
 const LIMIT_REACHED: &str = "it has reached its daily limit";
 
 /// A customer, and the position of the row that was scored.
@@ -53,20 +47,10 @@ struct Desk {
     raw_columns: RawColumns,
     consent: Option<ReasonCodes>,
     store: Store,
+    /// The folder with the member's table.
+    data: PathBuf,
     notes: Notes,
     turn: Mutex<()>,
-}
-
-/// What the member's trainers have lately released.
-#[derive(Default)]
-struct Recent {
-    seen: HashSet<(u64, Digest)>,
-    /// By its question, the latest answer and its day.
-    answers: HashMap<Digest, (u64, Released)>,
-    /// By day. A damaged note may have had a whole piece.
-    counts: BTreeMap<u64, usize>,
-    /// The highest limit under which anything was released on each day.
-    limits: BTreeMap<u64, usize>,
 }
 
 impl Releaser {
@@ -74,13 +58,14 @@ impl Releaser {
         raw_columns: RawColumns,
         consent: Option<ReasonCodes>,
         store: Store,
+        data: PathBuf,
         notes: Notes,
     ) -> Self {
         // The file is read for each request, so a mistake in it must not stop the trainer's other work at its next start.
         if let Some(Err(error)) = consent.as_ref().map(|it| config::read::<Codebook>(&it.codes)) {
             logged(&error);
         }
-        Self(Arc::new(Desk { raw_columns, consent, store, notes, turn: Mutex::default() }))
+        Self(Arc::new(Desk { raw_columns, consent, store, data, notes, turn: Mutex::default() }))
     }
 }
 
@@ -135,9 +120,8 @@ impl Desk {
         let terms =
             Digest::of_json(&(&*codebook, Slopes { rows: ExplainedRows::At(None), ..slopes.clone() }));
         let question = |asked: &Asked| terms.then(Digest::of_json(asked));
-        let mut recent = Recent::default();
         self.notes.level().await?;
-        recent.catch_up(&self.notes).await?;
+        let mut recent = Recent::read(&self.store, &self.notes).await?;
 
         let mut fresh =
             Vec::from_iter(asked.iter().copied().filter(|it| recent.answer(question(it), limit).is_none()));
@@ -149,7 +133,8 @@ impl Desk {
             if let Err(error) = self.raw_columns.allow(&snapshot.preprocessing).await {
                 refusal = logged(&error.into());
             } else {
-                codebook.check(&slopes, snapshot.preprocessing.columns())?;
+                let columns = Vec::from_iter(snapshot.preprocessing.columns());
+                codebook.check((&self.store, &self.data), &slopes, &columns).await?;
                 let (found, peers) = snapshot.rows_at(&fresh, &slopes).await?;
                 rows.extend(fresh.into_iter().zip(found));
                 scales = Some(Arc::new(Scales::new(snapshot, slopes, peers).await?));
@@ -171,12 +156,13 @@ impl Desk {
                 let released = blocking(move || scales.release(&codebook, due, limit)).await?;
                 self.notes.keep(unix_time().as_secs(), &released).await?;
                 // The bank could ask two trainers at once, so each writes before it looks, and at least one sees the other.
-                recent.catch_up(&self.notes).await?;
+                recent.catch_up().await?;
                 ensure!(
                     recent.today() <= limit,
                     "two trainers were asked at once, and passed the daily limit"
                 );
             }
+            recent.mark_sent(Vec::from_iter(piece.iter().map(question)), limit).await?;
             let answer = |asked: &Asked| -> Answered {
                 let release = recent.answer(question(asked), limit).cloned();
                 release.ok_or_else(|| refusals.get(asked).copied().unwrap_or(refusal).into())
@@ -206,59 +192,4 @@ impl Scales {
         };
         due.into_par_iter().map(release).collect()
     }
-}
-
-impl Recent {
-    async fn catch_up(&mut self, notes: &Notes) -> Result<(), StoreError> {
-        let since = unix_time().as_secs().saturating_sub(REMEMBERED_DAYS * DAY_SECONDS);
-        let is_news = |seconds, digest| seconds >= since && !self.seen.contains(&(seconds, digest));
-        for (seconds, digest, note) in notes.read::<Vec<Released>>(is_news).await? {
-            let day = seconds / DAY_SECONDS;
-            let count =
-                note.as_ref().map_or(PIECE, |it| it.iter().filter(|it| it.question.is_some()).count());
-            let limit = self.limits.entry(day).or_default();
-            *limit = note.iter().flatten().map(|it| it.limit).fold(*limit, usize::max);
-            self.answers.extend(note.into_iter().flatten().filter_map(|it| Some((it.question?, (day, it)))));
-            *self.counts.entry(day).or_default() += count;
-            self.seen.insert((seconds, digest));
-        }
-        Ok(())
-    }
-
-    /// What was noted on a day that went past both its own limit and today's may never have been sent, so it is
-    /// not sent now.
-    fn answer(&self, question: Digest, limit: usize) -> Option<&Release> {
-        let (day, noted) = self.answers.get(&question)?;
-        (self.counts[day] <= self.limits[day].max(limit)).then_some(&noted.release)
-    }
-
-    /// The day is UTC's. A note from the future counts too, so that a clock which goes back frees nothing.
-    fn today(&self) -> usize {
-        self.counts.range(unix_time().as_secs() / DAY_SECONDS..).map(|(_, count)| count).sum()
-    }
-}
-
-#[tokio::test]
-#[should_panic(expected = "open bug: a late note takes back the day's codes")]
-async fn a_paused_trainers_late_note_takes_back_no_answer_that_was_sent() {
-    let folder = tempfile::tempdir().unwrap();
-    let store = Store::open(&cluster::store::StoreConfig::folder(folder.path())).unwrap();
-    let (notes, question, mut recent) =
-        (Notes::in_store(&store, super::RELEASES), Digest::of(b"?"), Recent::default());
-    let release = Release {
-        member: "telecom".into(),
-        customer_id: 1.into(),
-        version: charter::Version(1),
-        row: super::Cited::default(),
-        no_record: Some(false),
-        codes: Vec::new(),
-    };
-    let (note, today) =
-        ([Released { release, question: Some(question), limit: 1 }], unix_time().as_secs() / DAY_SECONDS);
-    notes.keep(today * DAY_SECONDS + 10, &note).await.unwrap();
-    recent.catch_up(&notes).await.unwrap();
-    assert!(recent.answer(question, 1).is_some());
-    notes.keep(today * DAY_SECONDS, &note).await.unwrap();
-    recent.catch_up(&notes).await.unwrap();
-    assert!(recent.answer(question, 1).is_some(), "open bug: a late note takes back the day's codes");
 }

@@ -128,6 +128,7 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
         home.raw_columns(),
         config.reason_codes,
         home.cache.store().clone(),
+        home.data.clone(),
         home.releases.clone(),
     );
     let enlistment = enlistment.telling(last_run.clone(), home.crew.clone());

@@ -38,7 +38,9 @@ mod watch;
 use charter::{Charter, MAX_MEMBERS, MemberId, MemberSet, Row};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::own_head::OwnHead;
 use self::own_head::Scale;
+pub use self::records::RecordRule;
 pub use self::{
     bitmap::Records,
     carry::{Absent, Carried, absent_to_bytes},
@@ -51,7 +53,6 @@ pub use self::{
     spread::Boundary,
     watch::{Arrival, Change, Customers, Watch, WatchBuilder, WatchPart, Watched},
 };
-pub(crate) use self::{own_head::OwnHead, records::RecordRule};
 use crate::{Heads, Layout};
 
 /// Why one customer's application must be referred, whatever the panels say.

@@ -37,7 +37,7 @@ impl RecordRule {
     }
 
     /// `no_record` and `unknown_to`, for a customer of whom each member `holds` a record or not.
-    pub(super) fn alerts(self, holds: impl Fn(usize) -> bool) -> Alerts {
+    pub fn alerts(self, holds: impl Fn(usize) -> bool) -> Alerts {
         let unknown_to: MemberSet = self.everyone.iter().filter(|member| !holds(member.index())).collect();
         let lacks_anchor = self.anchor.is_some_and(|bank| unknown_to.contains(bank));
         let needed = if lacks_anchor { self.min_records.max(2) } else { self.min_records };

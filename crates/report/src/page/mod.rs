@@ -113,6 +113,15 @@ impl Report {
 
     fn basis(&self) -> Markup {
         html! {
+            @match self.unseen_updates {
+                None => p.note { "These figures leave out any updates that the members' tables did not contain." },
+                Some(0.0) => {},
+                Some(share) => p.warning {
+                    (format!("{:.1}%", 100.0 * share)) " of the held-out customers have updates that the members' tables did not "
+                    "contain, and that new towers could not embed yet. Their records and alerts count here, but their risks are from "
+                    "the tables. The next refresh's report has them in full."
+                },
+            }
             @if self.history {
                 @if !self.dated {
                     p.warning {

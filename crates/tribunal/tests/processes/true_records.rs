@@ -37,7 +37,7 @@ async fn a_notice_claims_no_information_from_a_member_that_has_no_record() {
     };
     let unasked = notice(strangers[0], &[]).await;
     assert!(unasked.contains(". No record at telecom\n"), "{unasked}");
-    // The list that tells a stranger from a record with the same values goes with its version.
+    // The list that tells a stranger from a record with the same values may be lost.
     for run in fs::read_dir(consortium.cluster.store("bank").join("sealed")).unwrap() {
         fs::remove_dir_all(run.unwrap().path().join("lookalikes")).ok();
     }
@@ -60,13 +60,12 @@ async fn a_notice_claims_no_information_from_a_member_that_has_no_record() {
     let held = notice(known[worst], &[]).await;
     assert!(held.contains("Information from bank"), "{held}");
 
-    // However little a member adds beside the others, it keeps its place in the ranking.
-    let share = |at: &usize| {
-        banks(at) / answers[*at].drivers.iter().flatten().map(|it| it.log_odds.max(0.0)).sum::<f64>()
-    };
-    let least = (0..500).filter(|at| banks(at) > 0.0).min_by(|a, b| share(a).total_cmp(&share(b))).unwrap();
-    let slight = notice(known[least], &[]).await;
-    assert!(share(&least) < 0.05 && slight.contains(" bank"), "{slight}");
+    // A member keeps its place in the ranking, whatever the others add, just as long as its driver is large enough to matter.
+    for (least, is_named) in [(0.0, false), (0.15, true)] {
+        let slightest = (0..500).filter(|at| banks(at) > least).min_by(|a, b| banks(a).total_cmp(&banks(b)));
+        let slight = notice(known[slightest.unwrap()], &[]).await;
+        assert_eq!(slight.contains(" bank"), is_named, "{slight}");
+    }
 }
 
 #[tokio::test]

@@ -21,7 +21,6 @@ use model::{
     Heads,
     alerts::{Alerts, Boundary, Records, Rules, Survey, Tally, Terms},
 };
-use report::Holding;
 
 pub use self::tasks::tasks;
 use self::tasks::{Bundling, Evidence, Raising, Surveying};
@@ -157,15 +156,15 @@ impl Attempt<'_> {
         let (held_out, measured) = (assessment.held_out.clone(), assessment.measured.clone());
         let sample = move || {
             let of = |Row(row): Row| Alerts::from_bytes(&alerts[row as usize * width..][..width]);
-            let holding = |row: Row| Holding {
-                holders: sent.iter().filter(|it| it.records.holds(row.0 as usize)).count() as u8,
-                is_alerted: !of(row).is_empty(),
+            let holders = |Row(row): Row| {
+                let members = (0..).map(MemberId).zip(&sent);
+                members.filter(|(_, it)| it.records.holds(row as usize)).map(|(member, _)| member).collect()
             };
             SampledEmbeddings {
                 held_out: sent.iter().map(|it| held_out.pick(&it.embeddings, it.width)).collect(),
                 alerts: held_out.rows.iter().copied().map(of).collect(),
-                own_alerts: measured.iter().map(|row| row.map(of)).collect(),
-                holders: measured.iter().map(|row| row.map(holding)).collect(),
+                holders: held_out.rows.iter().copied().map(holders).collect(),
+                own: measured.iter().map(|row| row.map(|row| (holders(row), of(row)))).collect(),
             }
         };
         Ok((manifest, blocking(sample).await))

@@ -10,11 +10,11 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use charter::CustomerId;
 use clap::{Args, Subcommand};
 use client::{Action, Answer, Prediction};
-use cluster::store::Store;
+use cluster::{config::RoleConfig, store::Store};
 use member::reasons::{self, Code, Codebook, Release};
 use serde::Serialize;
 
@@ -30,6 +30,10 @@ use crate::{
 
 /// A member's words go into a letter, and it may be hostile.
 const MAX_WORDS_CHARS: usize = 200;
+/// A member whose data tells nothing still moves a risk a little. So a reason must weigh this share of the strongest, though
+/// never less or more than these log-odds. `journal/notices-with-a-reason.md` has the measurements.
+const LEAST_SHARE: f64 = 1.0 / 3.0;
+const LEAST_LOG_ODDS: [f64; 2] = [0.05, 0.15];
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -105,7 +109,10 @@ impl Releasing {
             None => None,
         };
         let (config, _spinner) = (enter_node(&self.config)?, spinner("weighing the member's columns"));
-        let store = Store::open(config.role.store().context("that node has no store; name a trainer")?)?;
+        let RoleConfig::Trainer(trainer) = &config.role else {
+            bail!("{} is not a trainer; give the configuration of one", config.name)
+        };
+        let (store, data) = (Store::open(&trainer.store)?, trainer.data.clone());
         let effects: Vec<_> = if let Some(notices) = graded {
             let grades = self.customers.iter().copied().zip(notices.iter().map(|notice| notice.grade));
             let rows = reasons::confirm_grades(config, &slopes, grades.collect()).await?;
@@ -115,7 +122,7 @@ impl Releasing {
             notices.into_iter().map(|notice| (notice.effects, notice.row)).collect()
         };
         if let Some((effects, _)) = effects.iter().find(|(effects, _)| !effects.is_empty()) {
-            codebook.check(&slopes, effects.columns())?;
+            codebook.check((&store, &data), &slopes, &Vec::from_iter(effects.columns())).await?;
         }
         let release = |(customer, (effects, row))| codebook.release(&slopes, customer, row, &effects);
         let releases = self.customers.into_iter().zip(effects).map(release).collect::<Result<Vec<_>, _>>()?;
@@ -266,12 +273,15 @@ fn rank(answer: &Answer, releases: &[Release], holders: &BTreeMap<String, bool>)
             weighed.push((driver.log_odds / f64::from(nth), reason(Some(words(code)), words(text))));
         }
     }
-    weighed.retain(|&(weight, _)| weight > 0.0);
+    // One bound holds for members, codes and fields alike, so nothing is named while something weightier is left out.
+    let strongest = weighed.iter().map(|&(weight, _)| weight).fold(0.0, f64::max);
+    let least = (LEAST_SHARE * strongest).clamp(LEAST_LOG_ODDS[0], LEAST_LOG_ODDS[1]);
+    weighed.retain(|&(weight, _)| weight >= least);
     weighed.sort_by(|a, b| b.0.total_cmp(&a.0));
     weighed.into_iter().map(|(_, reason)| reason).collect()
 }
 
-/// Why a customer against whom nothing counts was still not approved in full.
+/// Why a customer against whom nothing counts enough to matter was still not approved in full.
 fn rule_behind(answer: &Answer) -> Option<Reason> {
     let text = match answer.action {
         Action::Approve => return None,
@@ -280,7 +290,14 @@ fn rule_behind(answer: &Answer) -> Option<Reason> {
             "Some information was not available"
         }
         Action::Decline | Action::ApproveLimited if answer.prediction == Some(Prediction::Decline) => {
-            "The estimated risk is above the lender's limit for this loan, though not above a typical customer's"
+            match answer.risk > answer.base_risk {
+                true => {
+                    "The estimated risk is above the lender's limit for this loan, though close to a typical customer's"
+                }
+                false => {
+                    "The estimated risk is above the lender's limit for this loan, though not above a typical customer's"
+                }
+            }
         }
         _ => "The estimate of risk is not certain enough for the lender's policy",
     };
