@@ -12,7 +12,7 @@ and nearly all tests use the embedded one. Whatever differs between the two path
 No watches, leases or locks: each is more to imitate, and fencing by revision is needed anyway.
 
 **Rules that fell out.**
-- A read tries every server, [the next after 20 ms](switching-on-an-ailing-ledger.md). A write is tried once, because a second try can fail its condition on the first one's success, and
+- A read tries every server, [the next after 20 ms](switching-on-an-ailing-ledger.md), or [later if all are slow](bugs/8-ledger-reads-keep-up-an-overload.md). A write is tried once, because a second try can fail its condition on the first one's success, and
   report "not written" for a write that happened.
 - A call that its caller abandons counts against the server. Otherwise a caller with a deadline under our 1 s would never leave a silent one.
 - etcd's default policy drops clients that ping when idle or within 5 s, so it gets slower pings than our nodes do.

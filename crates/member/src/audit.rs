@@ -38,6 +38,8 @@ pub enum Act {
     /// It joined its dated history to the bank's loans, of which so many found a row. The bank may ask for the
     /// embedding of each.
     Joined(u64),
+    /// It read a history with no dates, which has a record of so many customers of the bank's history.
+    Matched(u64),
     /// It sent embeddings for gradients.
     Trained,
     /// It sent every customer's embedding.

@@ -7,6 +7,7 @@ mod continuity;
 mod embedded;
 mod endpoint;
 mod follower;
+mod hedging;
 mod life;
 mod records;
 mod status;
@@ -34,7 +35,8 @@ use endpoint::EtcdEndpoint;
 use etcd::{kv_client::KvClient, request_op::Request as Change};
 pub use follower::Changes;
 use follower::Follower;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use hedging::{HEDGE_AFTER, Hedging};
 use life::Life;
 use parking_lot::Mutex;
 pub use records::Records;
@@ -60,8 +62,6 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const SLOW_CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// How soon a call that has failed is tried again.
 pub const RETRY: Duration = Duration::from_millis(100);
-/// A read that takes longer is put to the next server too. While versions switch, applications wait for reads.
-const HEDGE_AFTER: Duration = Duration::from_millis(20);
 /// A write carries the value that it replaces too, and the two must fit in etcd's 1.5 MiB. Both ledgers refuse the same.
 pub const MAX_VALUE_BYTES: usize = 750 << 10;
 const MAX_REPLY_BYTES: usize = 64 << 20;
@@ -111,6 +111,7 @@ pub struct Ledger {
     /// A call has taken all of [`CALL_TIMEOUT`], and no write has been quick since. One silent server is best left soon,
     /// but a slow leader of etcd slows them all, and calls that are given up then never end.
     is_slow: Arc<AtomicBool>,
+    hedging: Arc<Mutex<Hedging>>,
     continuity: Arc<Mutex<Continuity>>,
     /// It starts when it is first needed.
     follower: Arc<OnceLock<Follower>>,
@@ -142,6 +143,7 @@ impl Ledger {
             servers: Arc::new(servers),
             prefix: config.key_prefix().into(),
             patience: CALL_TIMEOUT,
+            hedging: Arc::default(),
             is_slow: Arc::default(),
             continuity: Arc::default(),
             follower: Arc::default(),
@@ -320,20 +322,26 @@ impl Ledger {
         let began = Instant::now();
         let patience =
             if self.is_slow.load(Relaxed) { self.patience.max(SLOW_CALL_TIMEOUT) } else { self.patience };
+        let is_read = most > 1;
+        let mut wait = if is_read { self.hedging.lock().begin() } else { HEDGE_AFTER };
         loop {
             if let Some(attempt) = attempts.next() {
-                let reply = call(attempt.server.client.clone());
-                calls.push(hear(attempt, patience, reply));
+                let (reply, sent) = (call(attempt.server.client.clone()), Instant::now());
+                calls.push(hear(attempt, patience, reply).map(move |heard| (heard, sent.elapsed())));
             }
-            match timeout(HEDGE_AFTER, calls.next()).await {
-                Ok(Some(Ok((server, reply)))) => {
+            match timeout(wait, calls.next()).await {
+                Ok(Some((Ok((server, reply)), latency))) => {
+                    if is_read {
+                        self.hedging.lock().on_answer(latency);
+                    }
                     self.continuity.lock().extend(*server.connected.lock(), asked, Life::of(&reply));
                     return Ok(reply.into_inner());
                 }
-                Ok(Some(Err(failure))) => failures.push(failure),
+                Ok(Some((Err(failure), _))) => failures.push(failure),
                 Err(_overdue) => {}
                 Ok(None) => break,
             }
+            wait = self.hedging.lock().overdue_after();
         }
         self.is_slow.fetch_or(began.elapsed() >= CALL_TIMEOUT, Relaxed);
         ERRORS.ledger.inc();
@@ -390,6 +398,7 @@ mod tests {
         Ledger {
             servers: Arc::new(servers),
             prefix: "/".into(),
+            hedging: Arc::default(),
             patience: CALL_TIMEOUT,
             is_slow: Arc::default(),
             continuity: Arc::default(),
@@ -437,6 +446,47 @@ mod tests {
         let ledger = ledger();
         assert_eq!(wait_ms(&ledger, &[200, 200, 200]).await, 200);
         assert_eq!(current(&ledger), "http://a");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_server_that_stays_slow_after_the_others_have_recovered_is_passed_over() {
+        let ledger = ledger();
+        wait_ms(&ledger, &[200, 200, 200]).await;
+        for _ in 0..8 {
+            wait_ms(&ledger, if current(&ledger) == "http://a" { &[200, 2] } else { &[2] }).await;
+        }
+        assert_ne!(current(&ledger), "http://a");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_frozen_server_of_a_distant_ledger_delays_a_read_by_two_round_trips() {
+        let ledger = ledger();
+        wait_ms(&ledger, &[30, 30]).await;
+        assert_eq!(wait_ms(&ledger, &[60_000, 30]).await, 90);
+    }
+
+    /// The servers share one queue, as etcd's do at their leader. It takes 250 calls a second, and is asked 160.
+    #[tokio::test(start_paused = true)]
+    async fn a_ledger_that_has_stalled_is_not_kept_overloaded_by_reads_that_go_to_every_server() {
+        let (ledger, began) = (ledger(), Instant::now());
+        let free_at = std::cell::Cell::new(began + Duration::from_millis(900));
+        let call = |_| {
+            free_at.set(free_at.get().max(Instant::now()) + Duration::from_millis(4));
+            tokio::time::sleep_until(free_at.get()).map(|()| Ok(Response::new(())))
+        };
+        let read = async |reader: u64| {
+            sleep(Duration::from_millis(6 * reader)).await;
+            let mut wait = Duration::ZERO;
+            while began.elapsed() < Duration::from_secs(10) {
+                let asked = Instant::now();
+                ledger.ask(usize::MAX, &call).await.ok();
+                wait = asked.elapsed();
+                sleep(Duration::from_millis(245)).await;
+            }
+            wait
+        };
+        let longest = futures::future::join_all((0..40).map(read)).await.into_iter().max().unwrap();
+        assert!(longest < HEDGE_AFTER, "reads still wait {longest:?}");
     }
 
     #[tokio::test(start_paused = true)]

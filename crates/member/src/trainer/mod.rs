@@ -391,8 +391,9 @@ impl trainer_server::Trainer for Trainer {
         }
         session.note(Act::Read).await?;
         let material = session.material()?;
-        if material.months.is_some() {
-            session.note(Act::Joined(material.training().records)).await?;
+        if let Some(history) = &material.history {
+            let act = if material.months.is_some() { Act::Joined } else { Act::Matched };
+            session.note(act(history.records)).await?;
         }
         Ok(Response::new(wire::IngestReply {
             ingested: Some(ingested.into()),

@@ -207,6 +207,7 @@ fn describe_run(Run { run, unix_seconds, acts, .. }: &Run) -> String {
     let act = |act: &Act| match act {
         Act::Read => "read its table".into(),
         Act::Joined(rows) => format!("joined {rows} dated rows to loans"),
+        Act::Matched(rows) => format!("matched {rows} rows of its history"),
         Act::Trained => "trained".into(),
         Act::Sealed => "sealed".into(),
         Act::Signed(version) => format!("signed version {version}"),

@@ -61,6 +61,9 @@ async fn a_history_makes_the_report_true_and_only_todays_customers_are_scored() 
     assert_fails_naming(consortium.command(&accepting).await, &["rejected", "gates.max_drift"]);
     success(consortium.command(&["amend", "--set", "gates.max_drift=20"]).await);
     let trained: Published = consortium.json(&accepting).await;
+    let config = consortium.nodes("bank-trainer").remove(0).config;
+    let audit = success(tribunal(&["audit", "--config", text(&config)]).await);
+    assert!(audit.contains("rows of its history"), "{audit}");
     // Three standard errors, at this size.
     assert!(overpromise(&consortium).await.abs() < 0.025);
     let undated = page(&consortium).await;
