@@ -112,14 +112,10 @@ impl Bank {
         let (mut trainer, term) = (self.trainer("telecom"), self.term.load(Ordering::Relaxed));
         let (outbox, outgoing) = mpsc::unbounded();
         let send = |body| {
-            outbox.unbounded_send(wire::ToTrainer {
-                run: self.run(),
-                term,
-                body: Some(body),
-                ..Default::default()
-            })
+            let message = wire::ToTrainer { run: self.run(), term, body: Some(body), ..Default::default() };
+            outbox.unbounded_send(message).unwrap();
         };
-        send(to_trainer::Body::Resume(Bytes::new())).unwrap();
+        send(to_trainer::Body::Resume(Bytes::new()));
         let mut replies = trainer.train(outgoing).await.unwrap().into_inner();
         let digest = loop {
             match replies.message().await.unwrap().unwrap().body.unwrap() {
@@ -128,7 +124,7 @@ impl Bank {
                     let width = batch.values.len() / lists.1.len();
                     let gradient = |at| model::encode_gradient(f32::from(at / width == pulled));
                     let values = (0..batch.values.len()).flat_map(gradient).collect();
-                    send(to_trainer::Body::Gradients(wire::Batch { values, ..batch })).unwrap();
+                    send(to_trainer::Body::Gradients(wire::Batch { values, ..batch }));
                 }
             }
         };
