@@ -1,7 +1,9 @@
 """Arguments that would be misread are refused, or paired as pandas pairs them, before anything is sent."""
 
+import io
 import json
 
+import numpy
 import pandas
 import pytest
 from tribunal_client import Client, Intake
@@ -52,3 +54,35 @@ def test_an_id_or_a_token_that_cannot_be_sent_is_not_taken_for_an_outage():
     for kind in (Intake, Client):
         with pytest.raises(ValueError, match="token"):
             kind(NOWHERE, "token\n")
+
+
+def sent_rows(monkeypatch, rows):
+    def submit(_intake, _path, body, *_):
+        raise Sent(body)
+
+    monkeypatch.setattr(Intake, "_submit", submit)
+    with Intake(NOWHERE, "token") as intake, pytest.raises(Sent) as sent:
+        intake.update(rows)
+    return sent.value.args[0]
+
+
+def test_an_index_is_sent_once_if_it_has_a_name(monkeypatch):
+    for frame in (
+        FRAME.set_index("customer_id"),
+        FRAME.set_index("customer_id", drop=False),
+        FRAME.set_index("customer_id", append=True),
+    ):
+        assert pandas.read_parquet(io.BytesIO(sent_rows(monkeypatch, frame))).to_dict("list") == FRAME.to_dict("list")
+    with pytest.raises(ValueError, match="customer_id"):
+        sent_rows(monkeypatch, FRAME.set_index("customer_id").assign(customer_id=["c", "b", "a"]))
+
+
+def test_the_nulls_and_times_of_pandas_and_numpy_keep_their_meaning(monkeypatch):
+    nulls = [pandas.NA, pandas.NaT, numpy.datetime64("NaT", "ns"), numpy.timedelta64("NaT", "ns")]
+    times = [numpy.datetime64("2026-01-31T09:30", unit) for unit in ("m", "s", "ns")]
+    lines = sent_rows(monkeypatch, [{"customer_id": "a", "x": it} for it in nulls + times]).splitlines()
+    cells = [json.loads(line)["x"] for line in lines]
+    assert cells[:4] == [None] * 4
+    assert [it[:19] for it in cells[4:]] == ["2026-01-31T09:30:00"] * 3
+    with pytest.raises(TypeError, match="a cell must be"):
+        sent_rows(monkeypatch, [{"customer_id": "a", "x": numpy.timedelta64(5, "ns")}])

@@ -13,7 +13,7 @@ use crate::{
 /// Consecutive rows of a file.
 pub struct Binned {
     ids: Ids,
-    /// In a dated table, when each row held, unless it is deleted.
+    /// In a dated table, when each row held. A deleted row has a period only if it is a [deletion](Period::is_deletion).
     pub periods: Vec<Option<Period>>,
     /// Row after row, with a byte for each of [`Preprocessing::columns`].
     pub cells: Vec<u8>,
@@ -105,7 +105,7 @@ impl Source {
             }
             let columns = binner.bin(&batch).map_err(|problem| self.error(problem))?;
             let far = binner.columns.iter().map(|column| column.far).collect();
-            let period = |at| batch.periods.get(at).map(|period| (!batch.is_deleted(at)).then_some(period));
+            let period = |at| batch.periods.get(at).map(|period| batch.bears(at).then_some(period));
             let periods = (0..batch.ids.keys.len()).map_while(period).collect();
             visit(Binned { cells: transpose(&columns, batch.ids.keys.len()), ids: batch.ids, periods, far })
         })?;

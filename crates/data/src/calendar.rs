@@ -1,6 +1,7 @@
 //! Which of a customer's dated rows held just before a month began. The join, the checks, `doctor` and graders all ask here.
 //!
 //! - A snapshot is a month's rows, and holds until the next month that has any. Each customer's latest row in it counts.
+//!   That may be a deletion, but not if a live row has the same day.
 //! - A period that ends within a day of the start of its customer's next lasts until then. Any other ends as most of its
 //!   table's do.
 //! - A period that begins and ends on the first day of a longer one is passed over. A local midnight counts as its day's
@@ -43,12 +44,12 @@ pub struct Span {
 }
 
 impl Calendar {
-    pub fn span(&self, Period { from, to }: Period) -> Span {
+    pub fn span(&self, period @ Period { from, to }: Period) -> Span {
         let end = match self {
             Self::Snapshots(months) => {
                 let next = months.get(months.partition_point(|&it| it <= Month::of(from)));
                 let end = next.map_or(Period::NO_END, |it| it.start());
-                return Span { from, to: end, end };
+                return Span { from, to: end.plus(-i64::from(period.is_deletion())), end };
             }
             Self::Periods(_) if to == Period::NO_END => to,
             Self::Periods(_) if to.is_in_last_minute() => to.midnight().plus(Moment::MICROS_PER_DAY),

@@ -67,7 +67,12 @@ impl DataError {
 
     /// Whether the file has no rows. That is a fault in a table, but a feed may have had nothing to say.
     pub fn is_empty(&self) -> bool {
-        matches!(self, Self::File { problem: Problem::Empty, .. })
+        matches!(self, Self::File { problem: Problem::Empty | Problem::OnlyOtherTables, .. })
+    }
+
+    /// For a feed that [had nothing to say](Self::is_empty), a warning if a slip in the description could be why.
+    pub fn doubt_of_empty(&self) -> Option<String> {
+        matches!(self, Self::File { problem: Problem::OnlyOtherTables, .. }).then(|| self.to_string())
     }
 
     pub(crate) fn disk(path: impl Into<PathBuf>) -> impl FnOnce(io::Error) -> Self {
@@ -192,7 +197,7 @@ pub enum Problem {
          again, or list the column under `ignore`"
     )]
     UnlikeFolder { column: String, row: u64 },
-    #[error("row {row} seems to hold totals, and not a customer; remove it")]
+    #[error("row {row} seems to hold totals, and not a customer; remove it or, if it is a customer's, use Parquet")]
     Totals { row: u64 },
     #[error(
         "column `{column}`, row {row}: the ID is written as a float, like 1.23457E+11 or 9100000000000002.0, which \
@@ -223,6 +228,11 @@ pub enum Problem {
          `change_marks = {{ \"{column}\" = true }}` to the table's TOML file, and otherwise the same with `false`"
     )]
     UndeclaredMark { column: String, row: u64 },
+    #[error(
+        "column `{0}` has a field that may mark deleted rows, which is not read there; move it to a column named \
+         `_change_type` or, if it is no such mark, add `change_marks = {{ \"{0}\" = false }}` to the table's TOML file"
+    )]
+    NestedMark(String),
     #[error(
         "row {row} is a customer's row from before a change, and the row from after it is not here; send both \
          together, or leave the old images out"
@@ -264,6 +274,11 @@ pub enum Problem {
          or send the changes as NDJSON"
     )]
     OtherTable { row: u64 },
+    #[error(
+        "has only changes to other tables than `feed.table` names in the table's TOML file, and all were skipped; if \
+         some were meant for yours, correct that name and send them again"
+    )]
+    OnlyOtherTables,
     #[error(
         "column `{column}`, row {row}: the deletion has this column and lacks the table's own, so it may be from \
          another table; send only its ID or, if the feed names its tables, name this one in the table's TOML file, with \

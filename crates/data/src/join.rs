@@ -80,7 +80,7 @@ impl Join {
             return Vec::new();
         }
         let (mut passed, mut last) = (Vec::new(), None);
-        for (at, row) in batch.live() {
+        for (at, row) in batch.bearing() {
             batch.ids.keys.get(at + AHEAD).inspect(|later| self.known.prefetch(id_hash(later)));
             let period = batch.periods[at];
             last.take_if(|(known, _)| *known != period);

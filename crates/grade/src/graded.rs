@@ -46,7 +46,7 @@ impl Graded {
         }
     }
 
-    /// A dated table's deleted rows have no period, and are left out.
+    /// Of a dated table's deleted rows, it keeps those that have a period.
     pub fn extend(&mut self, ids: ArrayRef, grades: Vec<Grade>, periods: &[Option<Period>]) {
         let is_kept = |at: usize| periods.get(at) != Some(&None);
         let kept = BooleanArray::from_iter((0..grades.len()).map(is_kept));
@@ -110,12 +110,17 @@ impl Graded {
                 array_value_to_string(&ids, row)?
             );
         }
+        let deletions = BooleanArray::from_iter(self.periods.iter().map(|it| it.is_deletion()));
+        let has_deletions = deletions.true_count() > 0;
         let batch = |start: usize, rows: usize| {
             let order = order.slice(start, rows.min(order.len() - start));
             let (ids, grades) = (cast(&take(&ids, &order, None)?, &kind)?, take(&grades, &order, None)?);
             let mut columns = vec![(ID_COLUMN, ids, false), (GRADE_COLUMN, grades, true)];
             for (name, dates) in self.date_columns.iter().zip(&dates) {
                 columns.push((name, take(dates, &order, None)?, true));
+            }
+            if has_deletions {
+                columns.push(("__deleted", take(&deletions, &order, None)?, false));
             }
             RecordBatch::try_from_iter_with_nullable(columns)
         };

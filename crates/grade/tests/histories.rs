@@ -1,6 +1,10 @@
 //! Graders that are fitted to a history, and applied to today's table and its changed rows.
 
-use std::{collections::BTreeMap, fs};
+use std::{
+    collections::BTreeMap,
+    fs,
+    time::{Duration, Instant},
+};
 
 use charter::{CustomerId, Epsilon};
 use data::Source;
@@ -367,4 +371,22 @@ fn another_tables_events_are_refused_in_a_folder_too() {
     };
     assert_eq!(apply("staff").unwrap(), ["", ""]);
     assert!(apply("bonuses").unwrap_err().contains("row 2"));
+}
+
+#[test]
+fn a_graded_snapshot_keeps_the_deletions_that_end_a_months_earlier_rows() {
+    let member = Member::new();
+    let grader = member.fit(member.history(&steady, Form::Monthly), None).0;
+    let live = member.rows(&steady, 1, ",2025-01-14,false");
+    let deleted = "0,1,1,2025-01-28,true\n1,1,1,2025-01-14,true\n2,1,1,,true\n";
+    member.write("loaded.csv", format!("customer_id,sign,x,day,_fivetran_deleted\n{live}{deleted}"));
+    let raw = member.write("loaded.toml", "source = 'loaded.csv'\nas_of = 'day'".into());
+    grader.apply(&raw, fs::File::create(member.folder.path().join("graded.parquet")).unwrap()).unwrap();
+    let graded = member.write("graded.toml", "source = 'graded.parquet'\nas_of = 'day'".into());
+    assert_eq!(graded.features(false), ["grade"]);
+    for (id, expected) in [(0, 0.0), (1, 1.0), (2, 1.0)] {
+        let loan = (CustomerId::from(id).key(), data::Month::new(2025, 2));
+        let survey = graded.survey_dates(&[loan], Instant::now() + Duration::from_hours(1)).unwrap();
+        assert_eq!(survey.unwrap().found, Some(expected), "customer {id}");
+    }
 }

@@ -221,6 +221,9 @@ impl Apply {
         match self.open().and_then(|(grader, table)| grader.apply(&table, &mut graded)) {
             Ok(applied) => warn(&applied),
             Err(error) if error.downcast_ref().is_some_and(DataError::is_empty) => {
+                if let Some(doubt) = error.downcast_ref().and_then(DataError::doubt_of_empty) {
+                    eprintln!("warning: {doubt}");
+                }
                 grade::write_no_grades(&mut graded)?
             }
             Err(error) => return Err(error),

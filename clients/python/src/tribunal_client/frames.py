@@ -46,8 +46,13 @@ def products(named: str | Iterable[str | None] | None, index: pandas.Index) -> s
 
 
 def as_parquet(frame: Any) -> bytes:
-    """An index that has a name is taken for a column."""
-    return bytes((frame.reset_index() if any(frame.index.names) else frame).to_parquet(index=False))
+    """An index that has a name is taken for a column, unless it repeats one."""
+    named = [name for name in frame.index.names if name]
+    for name in named:
+        if name in frame.columns and not pandas.Index(frame[name]).equals(frame.index.get_level_values(name)):
+            raise ValueError(f"the frame's index and its column `{name}` have one name and differ; drop one of them")
+    levels = [name for name in named if name not in frame.columns]
+    return bytes((frame.reset_index(levels) if levels else frame).to_parquet(index=False))
 
 
 def _columns(answers: list[Json]) -> dict[str, tuple[str, list[Any]]]:

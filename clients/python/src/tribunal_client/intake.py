@@ -293,8 +293,14 @@ def _line(row: Mapping[str, Any]) -> str:
 
 
 def _plain(cell: Any) -> Any:
-    """A date, or one of NumPy's numbers, as JSON has it."""
+    """A date, or one of NumPy's or pandas' numbers and nulls, as JSON has it."""
+    kind = type(cell).__name__
+    if kind in ("NAType", "NaTType") or kind in ("datetime64", "timedelta64") and str(cell) == "NaT":
+        return None
+    # NumPy gives a time in nanoseconds as a bare number.
+    if kind == "datetime64" and isinstance(cell.item(), int):
+        return str(cell)
     for method in ("isoformat", "item", "__float__"):
-        if hasattr(cell, method):
+        if hasattr(cell, method) and kind != "timedelta64":
             return getattr(cell, method)()
     raise TypeError(f"a cell must be a number, a boolean, a date, a string or None, not {cell!r}")

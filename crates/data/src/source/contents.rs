@@ -13,7 +13,7 @@ use super::{Entry, Source, first_error, hashing::cut};
 use crate::DataError;
 
 /// Raised when the same bytes give other dates or other rows, so that no earlier check or join is taken for today's.
-const RULES: u8 = 2;
+const RULES: u8 = 3;
 const PIECE_BYTES: u64 = 1 << 20;
 /// Longer than a tick of the clock by which a file system stamps its files.
 const TICK: Duration = Duration::from_millis(25);
@@ -29,16 +29,16 @@ impl Source {
         known: &Stamps,
         carry_on: &(dyn Fn() -> Result<(), DataError> + Sync),
     ) -> Result<(BTreeMap<usize, Digest>, Stamps), DataError> {
-        let sure_stamp = |entry: &Entry| {
-            let written = entry.written.duration_since(SystemTime::UNIX_EPOCH).ok();
-            let stamp = || Digest::of_json(&(&entry.name, entry.len, written, &entry.stamp));
-            self.storage.vouches_for(entry).then(stamp)
+        let stamp = |file: usize| {
+            let Entry { name, len, written, stamp } = &self.files[file];
+            Digest::of_json(&(name, len, written.duration_since(SystemTime::UNIX_EPOCH).ok(), stamp, RULES))
         };
-        let files = Vec::from_iter(self.filled().map(|file| (file, sure_stamp(&self.files[file]))));
-        if !self.is_remote() && files.iter().filter_map(|it| it.1).any(|stamp| !known.contains_key(&stamp)) {
-            // A second write within the first one's tick leaves the stamp as it was listed, so the digest must come after.
+        if !self.is_remote() && self.filled().any(|file| !known.contains_key(&stamp(file))) {
+            // A second write within the first one's tick leaves the stamp as it was listed, so all else must come after.
             thread::sleep(TICK);
         }
+        let sure_stamp = |file| self.storage.vouches_for(&self.files[file]).then(|| stamp(file));
+        let files = Vec::from_iter(self.filled().map(|file| (file, sure_stamp(file))));
         let digest = |&(file, stamp): &(usize, Option<Digest>)| {
             let entry = &self.files[file];
             match stamp.and_then(|stamp| known.get(&stamp)) {

@@ -19,7 +19,7 @@ use super::{
     BATCH_ROWS, Cells, Reader,
     encoding::{self, has_undecoded},
     header::CsvLayout,
-    id_form::{is_name, is_words, says_total},
+    id_form::{capitals_of, is_name, is_words, name_before_number, says_total},
     storage::Window,
 };
 use crate::Problem;
@@ -345,27 +345,36 @@ fn repeats(record: &ByteRecord, header: &ByteRecord) -> bool {
     text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text) == header.as_slice()
 }
 
-/// Tells a row of totals from a customer. If the file has bare words for IDs, then `total` may be one of them.
+/// Tells a row of totals from a customer. If the file has bare words for IDs, then `total` may be one of them. Among
+/// IDs such as `ann7` it could be either, unless its capitals set it apart.
 #[derive(Clone, Copy, Default, PartialEq)]
 struct Totals {
     first_row: Option<u64>,
     /// Whether such a row has had its word in the column of IDs.
     is_named: bool,
     has_names_for_ids: bool,
+    /// The [capitals](capitals_of) of those words, and of the names that have a number after them.
+    capitals: [u8; 2],
 }
 
 impl Totals {
     fn are_in(&mut self, record: &ByteRecord, id_column: Option<usize>, row: u64) -> Result<bool, Problem> {
         let Some(id_column) = id_column.filter(|_| !self.has_names_for_ids) else { return Ok(false) };
         let id = record.get(id_column).unwrap_or_default().trim_ascii();
-        if if id.is_empty() { record.iter().any(says_total) } else { says_total(id) } {
+        let are_totals = if id.is_empty() { record.iter().any(says_total) } else { says_total(id) };
+        if are_totals {
+            if capitals_of(id) & self.capitals[1] != 0 {
+                return Err(Problem::Totals { row });
+            }
             self.first_row.get_or_insert(row);
             self.is_named |= !id.is_empty();
+            self.capitals[0] |= capitals_of(id);
             return Ok(true);
         }
         self.has_names_for_ids = is_name(id);
+        self.capitals[1] |= name_before_number(id).map_or(0, capitals_of);
         self.first_row
-            .filter(|_| self.has_names_for_ids)
+            .filter(|_| self.has_names_for_ids || self.capitals[0] & self.capitals[1] != 0)
             .map_or(Ok(false), |row| Err(Problem::Totals { row }))
     }
 }

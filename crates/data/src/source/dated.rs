@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::{
-    Cells, Description, Source,
+    Batch, Cells, Description, Source,
+    changes::{Change, Changes},
     days::{AsLocalMidnights, are_months},
     declared::DatePattern,
     parts::Part,
@@ -46,6 +47,13 @@ pub struct Period {
 
 impl Period {
     pub const NO_END: Moment = Moment(i64::MAX);
+    /// The `to` of a snapshot's deleted row, which therefore sorts before a live one of the same day.
+    const DELETION: Moment = Moment(i64::MIN);
+
+    /// Whether this is a snapshot's word that its customer had no row on that day.
+    pub fn is_deletion(self) -> bool {
+        self.to == Self::DELETION
+    }
 }
 
 /// When each of a batch's rows held: none for an undated table, and often one for all, as in a snapshot.
@@ -122,14 +130,18 @@ impl Source {
         self.description.date_columns()
     }
 
-    /// Reads each row's period from the cells of the [`Self::date_columns`]. The dates of a `deleted` row are not read.
+    /// Reads each row's period from the cells of the [`Self::date_columns`]. A `deleted` row need have no dates.
     pub(super) fn periods(
         &self,
         part: &Part,
         mut columns: Vec<Cells>,
-        deleted: Option<&[bool]>,
+        (deleted, changes): (Option<&[bool]>, Option<&Changes>),
         first_row: u64,
     ) -> Result<Periods, Problem> {
+        let deletions = match (&columns[..], changes.filter(|it| it.kinds.contains(&Change::Deleted))) {
+            ([days], Some(changes)) => self.days_of_deletions(days, changes),
+            _ => Vec::new(),
+        };
         if deleted.is_none() && columns.iter().all(are_all_alike) {
             columns.iter_mut().for_each(|cells| *cells = cells.slice(0, 1));
         }
@@ -146,6 +158,9 @@ impl Source {
         let columns: Vec<_> = self.date_columns().zip(columns).map(read).collect::<Result<_, _>>()?;
         let name = |column: usize| self.date_columns().nth(column).unwrap_or_default().into();
         let period = |(at, &from): (usize, &Option<Moment>)| {
+            if let Some(Some(day)) = deletions.get(at) {
+                return Ok(Period { from: day.midnight(), to: Period::DELETION });
+            }
             let row = first_row + at as u64;
             let from = from.or(deleted.is_some_and(|marks| marks[at]).then_some(Moment(0)));
             let from = from.ok_or_else(|| Problem::NoDate { column: name(0), row })?;
@@ -161,6 +176,29 @@ impl Source {
         };
         let all = columns.first().into_iter().flatten().enumerate().map(period).collect::<Result<_, _>>()?;
         Ok(Periods { all, end_in_months, starts: starts.unwrap_or_default() })
+    }
+
+    /// For each of a snapshot's rows, its date if it is a deletion that has one. Tools fill some with zeros.
+    fn days_of_deletions(&self, days: &Cells, changes: &Changes) -> Vec<Option<Moment>> {
+        let name = self.date_columns().next().unwrap_or_default();
+        let mut days = days.clone();
+        days.blank(&Vec::from_iter(changes.kinds.iter().map(|&it| it != Change::Deleted)));
+        let days = self.description.interpret(name, days);
+        let each = |at| self.moments(&days.slice(at, 1), name, 0).ok()?[0];
+        self.moments(&days, name, 0).unwrap_or_else(|_| (0..days.len()).map(each).collect())
+    }
+}
+
+impl Batch {
+    /// Whether a dated row bears on what loans get: it is live, or is a [deletion](Period::is_deletion) in a snapshot.
+    #[inline]
+    pub fn bears(&self, at: usize) -> bool {
+        !self.is_deleted(at) || self.periods[at].is_deletion()
+    }
+
+    /// The positions and keys of the rows that [bear](Self::bears) on it.
+    pub fn bearing(&self) -> impl Iterator<Item = (usize, &CustomerKey)> {
+        self.ids.keys.iter().enumerate().filter(|&(at, _)| self.bears(at))
     }
 }
 

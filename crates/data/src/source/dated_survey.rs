@@ -36,13 +36,13 @@ impl Source {
         let sought = &loans[..loans.len().min(MAX_SOUGHT)];
         let files = Vec::from_iter(self.filled().filter(|_| !sought.is_empty()));
         let searched = self.scan_files(&files, |_, batch| {
-            let customers = batch.live().map(|(at, _)| (at, batch.ids.customers_key(at)));
+            let customers = batch.bearing().map(|(at, _)| (at, batch.ids.customers_key(at)));
             for (at, key) in customers.filter(|(_, key)| sought.last().is_some_and(|last| *key <= last.0)) {
                 let (first, span) =
                     (sought.partition_point(|it| it.0 < key), calendar.span(batch.periods[at]));
                 let own = (first..sought.len()).take_while(|&loan| sought[loan].0 == key);
                 for loan in own.filter(|&loan| calendar.months(span).contains(&sought[loan].1)) {
-                    found.lock().push((loan, span));
+                    found.lock().push((loan, span, batch.is_deleted(at)));
                 }
             }
             carry_on()
@@ -50,8 +50,9 @@ impl Source {
         let found = in_time(searched)?.filter(|()| !sought.is_empty()).map(|()| {
             let mut found = found.into_inner();
             found.sort_unstable();
-            let holding =
-                |own: &[(usize, Span)]| Span::holding(own.iter().map(|it| it.1), sought[own[0].0].1.start());
+            let holding = |own: &[(usize, Span, bool)]| {
+                Span::holding(own.iter().map(|it| it.1), sought[own[0].0].1.start()).filter(|&at| !own[at].2)
+            };
             found.chunk_by(|a, b| a.0 == b.0).filter_map(holding).count() as f64 / sought.len() as f64
         });
         let (days, doubt) = (checked.days(), self.doubt_of_dates(&checked));

@@ -242,7 +242,12 @@ impl AsLocalMidnights {
     pub fn of(cells: &Cells, moments: &[Option<Moment>]) -> Self {
         let is_in_utc = match cells.typed().map(Array::data_type) {
             Some(DataType::Timestamp(_, zone)) => zone.as_deref().is_none_or(is_utc),
-            _ => UTC.iter().any(|it| first_value(cells).trim_end().ends_with(it)),
+            _ => {
+                let first = first_value(cells);
+                // A folder's name stands for one of Parquet's stamps, and Spark writes no offset there.
+                UTC.iter().any(|it| first.trim_end().ends_with(it))
+                    || matches!(cells, Cells::Folder(..)) && before_offset(&first).is_none()
+            }
         };
         let mut all = if is_in_utc { Self::SameMonth } else { Self::Impossible };
         for &moment in moments.iter().flatten() {

@@ -42,6 +42,12 @@ impl<T> ByColumn<T> {
 #[serde(from = "toml::Value")]
 pub(crate) struct NullCode(String);
 
+impl NullCode {
+    pub(super) fn is_number(&self) -> bool {
+        self.0.parse::<f64>().is_ok()
+    }
+}
+
 impl From<toml::Value> for NullCode {
     fn from(value: toml::Value) -> Self {
         Self(value.as_str().map_or_else(|| value.to_string(), |word| word.trim().into()))

@@ -291,6 +291,16 @@ impl Description {
         self.missing.as_ref().and_then(|it| it.of(column)).map_or(&[], Vec::as_slice)
     }
 
+    /// How a feed's columns of order are read. A counter passes through every number, so none that is listed for all
+    /// columns means "no value" there.
+    pub(super) fn of_order(&self) -> Self {
+        let mut description = self.clone();
+        if let Some(ByColumn::Every(codes)) = &mut description.missing {
+            codes.retain(|code| !code.is_number());
+        }
+        description
+    }
+
     pub(super) fn date_patterns(&self) -> Option<&ByColumn<DatePattern>> {
         if let Some(Dates::Patterns(patterns)) = &self.csv.dates { Some(patterns) } else { None }
     }

@@ -24,6 +24,7 @@ use super::{
     envelope::{Unwrapper, unwrapped},
     named_tables::Tables,
     notation::has_two_meanings,
+    undeclared_marks::{is_metadata, is_nested_mark},
     world::Batches,
 };
 use crate::Problem;
@@ -46,6 +47,8 @@ pub(crate) struct Feed {
     pointed: BTreeSet<String>,
     /// The columns that have an object or an array, each with the first such line.
     pub nested: BTreeMap<String, u64>,
+    /// Those of them that hold a tool's metadata, with a field that is named like a mark.
+    pub with_marks_within: BTreeSet<String>,
     /// What is no part of the rows, but may give their order: the partial columns, and the fields of envelopes.
     aside: BTreeMap<String, BinaryArray>,
     /// Each set of names that some deletion has, with the first such row. It leaves out the deletions that name the very
@@ -91,6 +94,7 @@ impl Feed {
         let (mut fields, mut nested) = (BTreeMap::<String, Column>::new(), BTreeMap::new());
         let (unwrapper, mut tables) = (Unwrapper::of(table), Tables::of(table));
         let (mut skipped, mut are_vouched) = (Vec::new(), Vec::new());
+        let (mut with_marks_within, mut has_other_tables) = (BTreeSet::new(), false);
         for (number, line) in (1..).zip(lines) {
             let (row, mended) = (rows as u64 + 1, OnceCell::new());
             let members =
@@ -98,6 +102,7 @@ impl Feed {
             let event = unwrapper.unwrap(members.ok_or(Problem::NotJson { row: number })?, number);
             let name = event.as_ref().and_then(|it| it.table.as_deref());
             let is_ours = name.map_or(Ok(true), |name| tables.is_ours(name, number))?;
+            has_other_tables |= !is_ours && !table.feed.table.is_empty();
             let Some(event) = event.filter(|_| is_ours) else {
                 skipped.push(rows as u64);
                 continue;
@@ -123,6 +128,10 @@ impl Feed {
                     inner if inner.starts_with(['{', '[']) => {
                         if charter::column_key(&name) == charter::column_key(table.id()) {
                             return Err(Problem::Nested { column: name, row: number });
+                        }
+                        let fields = is_metadata(&name).then(|| members_of(inner.as_bytes())).flatten();
+                        if fields.iter().flatten().any(|it| is_nested_mark(&it.0)) {
+                            with_marks_within.insert(name.clone());
                         }
                         // A placeholder is refused for what it is.
                         if memchr::memmem::find(inner.as_bytes(), PLACEHOLDER).is_none() {
@@ -154,12 +163,12 @@ impl Feed {
             }
         }
         if rows == 0 {
-            return Err(Problem::Empty);
+            return Err(if has_other_tables { Problem::OnlyOtherTables } else { Problem::Empty });
         }
         let finish = |(name, mut column): (_, Column)| (name, column.pad_to(rows).finish());
         let [columns, aside] = [columns, fields].map(|it| it.into_iter().map(finish).collect());
         let (partial, deletions, stated) = (BTreeMap::new(), Vec::new(), table.csv.notation());
-        Self { columns, partial, doubtful, pointed, nested, aside, deletions, skipped, rows, stated }
+        Self { columns, partial, doubtful, pointed, nested, with_marks_within, aside, deletions, skipped, rows, stated }
             .without_partial_columns(table, &are_vouched)
     }
 

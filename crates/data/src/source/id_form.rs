@@ -168,3 +168,22 @@ pub(super) fn says_total(cell: &[u8]) -> bool {
 pub(super) fn is_name(id: &[u8]) -> bool {
     !id.is_empty() && id.iter().all(u8::is_ascii_alphabetic) && !id.iter().all(u8::is_ascii_hexdigit)
 }
+
+/// For a word of three letters or more, a bit that says how it uses capitals. It is 0 for anything else.
+pub(super) fn capitals_of(word: &[u8]) -> u8 {
+    let are = |letters: &[u8], case: fn(&u8) -> bool| letters.iter().all(case);
+    match word {
+        [] | [_] | [_, _] => 0,
+        _ if are(word, u8::is_ascii_lowercase) => 1,
+        _ if are(word, u8::is_ascii_uppercase) => 2,
+        [first, rest @ ..] if first.is_ascii_uppercase() && are(rest, u8::is_ascii_lowercase) => 4,
+        _ => 0,
+    }
+}
+
+/// The `ann` of an ID that someone may have chosen, as `ann7` or `ann1984`. A code's number is padded, or longer.
+pub(super) fn name_before_number(id: &[u8]) -> Option<&[u8]> {
+    let (name, number) = id.split_at(id.iter().position(u8::is_ascii_digit)?);
+    (is_name(name) && number.len() <= 4 && number[0] != b'0' && number.iter().all(u8::is_ascii_digit))
+        .then_some(name)
+}

@@ -19,7 +19,7 @@ use rayon::prelude::*;
 use super::{
     Cells,
     dated::{Periods, row_key, row_keys},
-    id_form::{Decimals, IdForm, Rounded, has_lost_digits, is_name, says_total},
+    id_form::{Decimals, IdForm, Rounded, capitals_of, has_lost_digits, is_name, name_before_number, says_total},
 };
 use crate::Problem;
 
@@ -68,10 +68,14 @@ impl Ids {
         if let Some(at) = ids().position(has_lost_digits) {
             return Err(rounded(at));
         }
+        let is_like_others = |word: &str| {
+            let mut names = ids().filter_map(|id| name_before_number(id.as_bytes()));
+            names.any(|name| capitals_of(name) & capitals_of(word.as_bytes()) != 0)
+        };
         // The reader of CSV has left such rows out already.
         if matches!(cells, Cells::Typed(typed) if !typed.data_type().is_integer())
             && !ids().any(|id| is_name(id.as_bytes()) && !says_total(id.as_bytes()))
-            && let Some(at) = ids().skip(1).position(|id| says_total(id.as_bytes()))
+            && let Some(at) = ids().skip(1).position(|id| says_total(id.as_bytes()) && !is_like_others(id))
         {
             return Err(Problem::Totals { row: first_row + 1 + at as u64 });
         }

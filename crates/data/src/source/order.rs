@@ -54,7 +54,11 @@ const ENVELOPES: Columns = &[
     ("event.pos", Position),
     ("event.position", Position),
     ("event.source.ts_ms", Clock),
+    ("event.source.ts_us", Clock),
+    ("event.source.ts_ns", Clock),
     ("event.ts_ms", Clock),
+    ("event.ts_us", Clock),
+    ("event.ts_ns", Clock),
     ("event.op_ts", Clock),
     ("event.ts", Clock),
     ("event.metadata.commit-timestamp", Clock),
@@ -93,7 +97,11 @@ const TOOLS: &[Columns] = &[
         ("__commit_scn", Position),
         ("__scn", Position),
         ("__source_ts_ms", Clock),
+        ("__source_ts_us", Clock),
+        ("__source_ts_ns", Clock),
         ("__ts_ms", Clock),
+        ("__ts_us", Clock),
+        ("__ts_ns", Clock),
     ],
     GOLDENGATE,
     &[("_hoodie_commit_time", Clock), ("_hoodie_commit_seqno", Position)],
@@ -300,11 +308,12 @@ impl Source {
         let marks = self.marks.iter().filter(|it| it.1 == Mark::Kind).map(|it| it.0.as_str());
         let (names, mut batches) =
             (Vec::from_iter(columns.iter().map(|it| it.0.as_str()).chain(marks)), Vec::new());
+        let source = Self { description: self.description.of_order(), ..self.clone() };
         if let Some(feed) = self.feed() {
-            let cells = |&name: &&str| Some(self.description.interpret(name, feed.cells(name)?));
+            let cells = |&name: &&str| Some(source.description.interpret(name, feed.cells(name)?));
             batches.push((1, names.iter().chain(&[EVENTS_KIND]).filter_map(cells).collect()));
         } else if !columns.is_empty() {
-            self.scan_unmarked(&names, |batch| batches.push((batch.first_row, batch.columns)))?;
+            source.scan_unmarked(&names, |batch| batches.push((batch.first_row, batch.columns)))?;
         }
         Ok(Order { columns, is_net, kinds, batches })
     }

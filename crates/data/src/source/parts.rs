@@ -22,6 +22,7 @@ use super::{
     header::CsvLayout,
     parquet::Footer,
     storage::{Entry, HUDI_FOLDER, Storage, Window},
+    undeclared_marks::{is_metadata, is_nested_mark},
     world::Recipe,
 };
 use crate::Problem;
@@ -248,6 +249,22 @@ impl Part {
         Some(footer.type_of(self.position(name)?).clone())
     }
 
+    /// The columns that hold a tool's metadata, with a field that is named like a mark.
+    fn with_marks_within(&self) -> Vec<String> {
+        let has_one = |footer: &Footer, at: usize| match footer.type_of(at) {
+            DataType::Struct(fields) => fields.iter().any(|it| is_nested_mark(it.name())),
+            _ => false,
+        };
+        match &self.format {
+            Format::Feed(feed) => feed.with_marks_within.iter().cloned().collect(),
+            Format::Parquet(footer) => {
+                let names = self.names.iter().enumerate();
+                names.filter(|(at, name)| has_one(footer, *at) && is_metadata(name)).map(|it| it.1.clone()).collect()
+            }
+            Format::Csv(_) | Format::World(_) => Vec::new(),
+        }
+    }
+
     /// `None` if only reading it can tell.
     pub fn rows(&self) -> Option<u64> {
         if let Format::Parquet(footer) = &self.format { Some(footer.rows()) } else { None }
@@ -345,12 +362,14 @@ pub(super) struct Schema {
     pub kinds: BTreeMap<String, Kind>,
     pub groups: Vec<Option<Vec<(u64, u64)>>>,
     pub id_types: BTreeSet<Option<DataType>>,
+    pub with_marks_within: BTreeSet<String>,
 }
 
 impl Schema {
     pub fn admit(&mut self, table: &Description, part: &Part) -> Result<(), Problem> {
         let (is_first, mut own) = (self.kinds.is_empty(), BTreeSet::new());
         self.id_types.insert(part.type_of(table.id()));
+        self.with_marks_within.extend(part.with_marks_within());
         for name in part.names() {
             let (is_new, kind) = (!self.kinds.contains_key(name), part.kind_of(name));
             let known = self.kinds.entry(name.into()).or_insert(kind);

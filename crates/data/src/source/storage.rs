@@ -43,7 +43,7 @@ pub trait Storage: Send + Sync {
     fn is_remote_at(&self, _file: &Entry, _offset: u64) -> bool {
         self.is_remote()
     }
-    /// Whether no write can leave a listed file's stamp as it is, even one that keeps its length and its time.
+    /// Whether no write from now on can leave a listed file's stamp as it is, even one that keeps its length and its time.
     fn vouches_for(&self, file: &Entry) -> bool {
         self.is_remote() && !file.stamp.is_empty()
     }
@@ -156,14 +156,21 @@ fn stamp(file: &Metadata) -> String {
     format!("{} {}.{}", file.ino(), file.ctime(), file.ctime_nsec())
 }
 
-/// Whether every write changes the file's stamp. FUSE, SMB and FAT may make up the change time from the other one, and
-/// a time in whole seconds misses a quick second write.
+/// Whether every later write changes the file's stamp. FUSE, SMB and FAT may make up the change time from the other one,
+/// and a time in whole seconds misses a quick second write.
+///
+/// A write through a shared mapping moves the time only if its page was clean, so this cleans them all. That is not known
+/// to be enough on ZFS or overlayfs, and on tmpfs it is not.
 fn has_sure_stamp(file: &File) -> bool {
-    /// ext4, XFS, Btrfs, ZFS, tmpfs, overlayfs and NFS.
-    const KEEP_CHANGE_TIMES: [u32; 7] =
-        [0xEF53, 0x5846_5342, 0x9123_683E, 0x2FC1_2FC1, 0x0102_1994, 0x794C_7630, 0x6969];
+    /// ext4, XFS, Btrfs and NFS.
+    const KEEP_CHANGE_TIMES: [u32; 4] = [0xEF53, 0x5846_5342, 0x9123_683E, 0x6969];
+    // To clean a large file that has only just been written could take so long that the disk seemed to hang.
+    let is_quick = |it: &Metadata| {
+        it.len() < 1 << 27 || it.modified().is_ok_and(|at| at.elapsed().is_ok_and(|age| age.as_secs() > 300))
+    };
     rustix::fs::fstatfs(file).is_ok_and(|it| KEEP_CHANGE_TIMES.contains(&(it.f_type as u32)))
-        && file.metadata().is_ok_and(|it| it.ctime_nsec() != 0)
+        && file.metadata().is_ok_and(|it| it.ctime_nsec() != 0 && is_quick(&it))
+        && file.sync_data().is_ok()
 }
 
 fn read_at(file: &File, range: Range<u64>) -> Result<Bytes, Problem> {

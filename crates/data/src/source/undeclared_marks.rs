@@ -5,14 +5,14 @@
 //! says what the column is. Only the column's values as a whole can show that it is a feature, and never one odd cell:
 //! see [`Tally::shows_feature`]. In an update, those that count are the table's, as the model has learned them.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use arrow_array::BinaryArray;
 use charter::column_key;
 
 use super::{
     Cells, Notation, Source,
-    changes::{Change, Mark, WORDS},
+    changes::{Change, Mark, WORDS, is_first_mark},
     find_columns,
 };
 use crate::{DataError, OTHER, Preprocessing, Problem};
@@ -24,8 +24,9 @@ const PLAIN_NAMES: &str = "op optype opcode operation operationtype changetype c
 /// The same, for marks that give the time of a deletion.
 const NAMES_OF_TIMES: &str = "deletedat deletedon deleteddate deletedate deletedtime deletetime deletedts deletedtimestamp datedeleted removedat";
 /// What tools and warehouses put before those names.
-const PREFIXES: [&str; 18] = [
+const PREFIXES: [&str; 20] = [
     "cdc",
+    "datastreammetadata",
     "dbt",
     "dms",
     "dw",
@@ -41,6 +42,7 @@ const PREFIXES: [&str; 18] = [
     "row",
     "soft",
     "source",
+    "sourcemetadata",
     "src",
     "sys",
 ];
@@ -105,6 +107,16 @@ pub(super) fn may_be_mark(column: &str) -> bool {
     Name::of(column).is_some()
 }
 
+/// Whether a column with objects in it is a tool's own, as `datastream_metadata` is, and not a part of the row.
+pub(super) fn is_metadata(column: &str) -> bool {
+    column.starts_with('_') || ["meta", "cdc"].iter().any(|it| column_key(column).contains(it))
+}
+
+/// Whether a field within such a column is named like a mark.
+pub(super) fn is_nested_mark(field: &str) -> bool {
+    Name::of(field).is_some_and(|name| name != Name::Vague)
+}
+
 impl Tally {
     /// Counts a cell that is not null. Returns whether it might take its row away.
     fn add(&mut self, (name, mark): (Name, Mark), cells: &Cells, at: usize) -> bool {
@@ -138,6 +150,14 @@ impl Tally {
 }
 
 impl Source {
+    /// Takes the columns of metadata that have a mark within them, where nothing reads it. Some tools repeat it in a
+    /// column of its own. `__deleted` is no sign of that, since a line of NDJSON may lack it.
+    pub(super) fn refuse_nested_marks(&self, columns: &BTreeSet<String>) -> Result<(), DataError> {
+        let is_repeated = self.marks.iter().any(|(name, mark)| *mark != Mark::Order && !is_first_mark(name));
+        let open = columns.iter().find(|it| !is_repeated && self.description.declares(it).is_none());
+        open.map_or(Ok(()), |column| Err(self.error(Problem::NestedMark(column.clone()))))
+    }
+
     pub(crate) fn refuse_undeclared_marks(&self, how: Doubted) -> Result<(), DataError> {
         let bins = match how {
             Doubted::Table => None,

@@ -37,7 +37,7 @@ impl Views {
         let highest = (u64::MAX / days.values().sum::<u64>().max(1)).saturating_mul(most as u64);
         let mut drawn = Vec::new();
         table.scan_rows(&[], |batch| {
-            drawn.extend(batch.live().map(|(_, &key)| key).filter(|key| customers_part(key) <= highest));
+            drawn.extend(batch.bearing().map(|(_, &key)| key).filter(|key| customers_part(key) <= highest));
             Ok(())
         })?;
         drawn.sort_unstable_by_key(|key| (customers_part(key), period_in(key)));
@@ -47,6 +47,7 @@ impl Views {
             let spans = Vec::from_iter(own.iter().map(|key| calendar.span(period_in(key))));
             for (view, month) in held.iter_mut().zip(&months) {
                 let holding = Span::holding(spans.iter().copied(), month.start());
+                let holding = holding.filter(|&at| !period_in(&own[at]).is_deletion());
                 view.extend(holding.map(|at| own[at]));
                 count += usize::from(holding.is_some());
             }

@@ -623,10 +623,68 @@ fn a_period_whose_pattern_has_no_day_lasts_through_its_last_month() {
 }
 
 #[test]
-#[should_panic(expected = "open bug UK6")]
 fn a_deletion_in_a_months_later_snapshot_outranks_that_months_earlier_row() {
-    let rows = "1,2025-01-14,5,false\n2,2025-01-14,6,false\n1,2025-01-28,5,true\n2,2025-01-28,7,false\n";
-    let (table, ..) =
-        join(&csv(SNAPSHOTS, &format!("customer_id,month,a,__deleted\n{rows}")), &[(1, 2)]).unwrap();
-    assert_eq!(table.cells(Row(0)), [MISSING], "open bug UK6: the loan gets the row that was deleted");
+    let (live, deleted) = (|day| format!("1,{day},5,insert\n"), |day| format!("1,{day},6,delete\n"));
+    let [early, late, next] = ["2025-01-14", "2025-01-31", "2025-02-01"];
+    for (rows, expected) in [
+        ([live(early), deleted(late)], f64::NAN),
+        ([deleted(early), live(late)], 5.0),
+        ([live(early), deleted(early)], 5.0),
+        ([deleted(late), live(late)], 5.0),
+        ([live(late), deleted(next)], 5.0),
+        ([live(early), deleted("")], 5.0),
+        ([live(early), deleted("0")], 5.0),
+        ([live(early), deleted(late) + &deleted("0")], f64::NAN),
+        ([live(early), format!("1,{late},6,update_preimage\n")], 5.0),
+    ] {
+        let others = "2,2025-01-14,6,insert\n2,2025-01-31,7,insert\n2,2025-02-01,8,insert\n";
+        let export = csv(SNAPSHOTS, &format!("customer_id,month,a,_change_type\n{}{others}", rows.concat()));
+        assert_serves(&export, &[(2, expected)]);
+        let (source, loans) = (export.source().unwrap(), [(CustomerId::from(1).key(), month(2))]);
+        let survey = source.survey_dates(&loans, Instant::now() + Duration::from_hours(1)).unwrap().unwrap();
+        assert_eq!(survey.found, Some(f64::from(expected == 5.0)), "{rows:?}");
+        let checked = source.check_dates(&CheckedDates::default(), &|| Ok(())).unwrap();
+        let views = data::Views::of_dated(&source, &checked, 1000).unwrap();
+        assert_eq!(views.rows[0].len(), 1 + usize::from(expected == 5.0), "{rows:?}");
+    }
+}
+
+#[test]
+fn folders_that_are_named_by_local_midnights_in_utc_are_refused_until_their_zone_is_stated() {
+    // As pyarrow, DuckDB and Spark end them.
+    for end in [".000000Z", "%2B00", ""] {
+        let file = |(stamp, a): (&str, i32)| {
+            let rows = parquet_bytes(vec![ids([1]), column("a", Int32Array::from(vec![a]))], 10);
+            (format!("month=2025-{stamp}%3A00%3A00{end}/0.parquet"), rows)
+        };
+        let files = [("01-31%2023", 1), ("03-31%2022", 2)].map(file);
+        let with = |line: &str| history(&format!("{SNAPSHOTS}\n{line}"), files.clone());
+        assert_refused(join(&with(""), &[(1, 2)]).map(drop), &["`month`", "zone = "]);
+        assert_serves(&with("zone = 'Europe/Berlin'"), &[(2, f64::NAN), (3, 1.0), (5, 2.0)]);
+        for sound in ["01-31%2000", "01-31%2009"] {
+            assert_serves(&history(SNAPSHOTS, [(sound, 1), ("03-30%2000", 2)].map(file)), &[(2, 1.0)]);
+        }
+    }
+}
+
+#[test]
+#[expect(unsafe_code, reason = "only a mapping writes to a file with no call")]
+fn a_snapshot_that_is_edited_through_a_shared_mapping_does_not_pass_for_unchanged() {
+    // One is often in memory, and the other on a disk.
+    for place in [std::env::temp_dir(), env!("CARGO_TARGET_TMPDIR").into()] {
+        let export = Export(tempfile::tempdir_in(place).unwrap());
+        fs::write(export.0.path().join("bank.toml"), format!("source = 'rows'\n{SNAPSHOTS}")).unwrap();
+        add(&export, "all.csv", "customer_id,month,a\n1,202501,5");
+        let path = export.0.path().join("rows/all.csv");
+        let file = fs::OpenOptions::new().read(true).write(true).open(path).unwrap();
+        // SAFETY: nothing else writes to the file.
+        let mut bytes = unsafe { memmap2::MmapMut::map_mut(&file) }.unwrap();
+        let mut checked = CheckedDates::default();
+        for digit in *b"678" {
+            *bytes.last_mut().unwrap() = digit;
+            let earlier = checked.clone();
+            checked = export.source().unwrap().check_dates(&earlier, &|| Ok(())).unwrap();
+            assert_ne!(checked.digest(), earlier.digest(), "in {:?}", export.0);
+        }
+    }
 }

@@ -1,5 +1,8 @@
 //! A stream has more than one table's rows: those of other tables, control records, and Avro's wrappers.
 
+use std::sync::Arc;
+
+use arrow_array::{ArrayRef, Int64Array, StringArray, StructArray};
 use data::{Description, LoneRow, RowBinner};
 
 use crate::{change_feeds::*, exports::*, support::*};
@@ -151,11 +154,53 @@ fn a_lone_customer_whose_name_means_total_is_not_dropped_in_silence() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: a name that means total is skipped after IDs with digits")]
-fn a_customer_whose_name_means_total_counts_after_names_with_digits() {
-    let rows = served(&table(""), "customer_id,x\nuser7,2\nsuma,2\n");
-    assert!(
-        rows.is_err() || rows.unwrap().len() == 2,
-        "open bug: a name that means total is skipped after IDs with digits"
-    );
+fn a_customer_whose_name_means_total_is_not_dropped_among_names_with_digits() {
+    let rows = |[one, other]: [&str; 2]| served(&table(""), format!("customer_id,x\n{one},2\n{other},2\n"));
+    for ids in [["user7", "suma"], ["Ann1984", "Suma"], ["BOB2", "SUM"]] {
+        assert_refused(rows(ids), &["row 2", "totals"]);
+        assert_refused(rows([ids[1], ids[0]]), &["row 1", "totals"]);
+        for rows in &formats(&format!("customer_id,x\n{},2\n{},2\n", ids[0], ids[1]))[1..] {
+            assert_eq!(served(&table(""), rows).unwrap().len(), 2, "{ids:?}");
+        }
+    }
+    for ids in
+        [["user7", "Total"], ["cust007", "total"], ["CUST100001", "TOTAL"], ["C7", "TOTAL"], ["user7", "total:"]]
+    {
+        assert_eq!(rows(ids).unwrap().len(), 1, "{ids:?}");
+    }
+}
+
+#[test]
+fn a_mark_within_a_column_of_metadata_is_not_passed_over() {
+    let line = |more: &str| {
+        format!(r#"{{"customer_id":7,"x":2,{more}"datastream_metadata":{{"uuid":"a","change_type":"DELETE"}}}}"#)
+    };
+    let parquet = |field: &str| {
+        let kinds: ArrayRef = Arc::new(StringArray::from(vec!["DELETE"]));
+        let nested = column("datastream_metadata", StructArray::try_from(vec![(field, kinds)]).unwrap());
+        parquet_bytes(vec![ids([7]), column("x", Int64Array::from(vec![2])), nested], 1)
+    };
+    let ignoring = |lines: &str| {
+        let rows = String::from_iter((0..ROWS).map(|id| format!("{id},{},a\n", id % 3)));
+        let lines = format!("ignore = ['datastream_metadata']\n{lines}");
+        described(&lines, format!("customer_id,x,datastream_metadata\n{rows}"))
+    };
+    let (table, declared) = (ignoring(""), ignoring("change_marks = { datastream_metadata = false }"));
+    for rows in [line("").into_bytes(), parquet("CHANGE_TYPE")] {
+        assert_refused(served(&table, &rows), &["`datastream_metadata`", "`_change_type`"]);
+        assert_eq!(served(&declared, &rows).unwrap(), plain(&table, "7,2,\n"));
+    }
+    assert_eq!(served(&table, parquet("uuid")).unwrap(), plain(&table, "7,2,\n"));
+    assert_eq!(served(&table, line(r#""_change_type":"DELETE","#)).unwrap(), plain(&table, "7,2,true\n"));
+    for rows in formats("customer_id,x,datastream_metadata.change_type\n7,2,DELETE\n") {
+        assert_refused(served(&table, rows), &["row 1", "change_marks"]);
+    }
+}
+
+#[test]
+fn a_submission_with_only_other_tables_events_says_so() {
+    let row = event(EVENTS[0], "staff", "update", r#""customer_id":7,"x":2"#);
+    let nothing = served(&table("feed.table = 'stuff'"), row).unwrap_err();
+    assert!(nothing.is_empty() && nothing.doubt_of_empty().unwrap().contains("`feed.table`"), "{nothing}");
+    assert_eq!(served(&table("feed.table = 'staff'"), r#"{"ts_ms":5}"#).unwrap_err().doubt_of_empty(), None);
 }

@@ -5,7 +5,7 @@ use arrow_array::{BinaryArray, Int64Array};
 use crate::{change_feeds::*, support::*};
 
 /// Each tool's columns, with their cells in an earlier change and in a later one.
-const ORDERS: [(&str, &str, &str); 24] = [
+const ORDERS: [(&str, &str, &str); 27] = [
     ("_ab_cdc_lsn,_ab_cdc_updated_at", "999,2026-11-03T10:00:00Z", "1000,2026-11-03T10:00:00Z"),
     ("_ab_cdc_lsn,_ab_cdc_updated_at", ",2026-11-03T10:00:00Z", "1000,2026-11-03T10:00:01Z"),
     ("_ab_cdc_lsn", "00000025:00000d98:0002", "00000025:00001000:0001"),
@@ -14,6 +14,9 @@ const ORDERS: [(&str, &str, &str); 24] = [
     ("_sdc_sequence", "1799000000000000001", "1799000000000000002"),
     ("__op,__lsn", "u,99", "u,100"),
     ("__source_ts_ms,__ts_ms", "1799000000000,1799000009000", "1799000001000,1799000002000"),
+    ("__source_ts_us", "1799000000000001", "1799000000000002"),
+    ("__source_ts_ms,__source_ts_ns", "1799000000000,1799000000000000001", "1799000000000,1799000000000000002"),
+    ("__ts_us", "1799000000000001", "1799000000000002"),
     ("_metadata_timestamp,_metadata_lsn", "1799000000,9/FF", "1799000000,10/A"),
     ("_hoodie_commit_time", "20261103100000123", "20261103100001000"),
     ("_CHANGE_TIMESTAMP", "2026-11-03 10:00:00.25 UTC", "2026-11-03 10:00:01 UTC"),
@@ -55,6 +58,7 @@ fn every_envelopes_order_is_obeyed_for_rows_and_deletions() {
     let dms = r#"{"data":ROW,"metadata":{"operation":"KIND",STAMP}}"#;
     for (event, earlier, later) in [
         (debezium, r#""lsn":99,"ts_ms":5"#, r#""lsn":100,"ts_ms":5"#),
+        (debezium, r#""ts_ms":5,"ts_us":5001"#, r#""ts_ms":5,"ts_us":5002"#),
         (debezium, r#""file":"bin.01","pos":900"#, r#""file":"bin.02","pos":4"#),
         (
             debezium,
@@ -254,6 +258,20 @@ fn events_that_a_warehouse_has_only_appended_go_by_their_own_tools_order() {
                     plain(&table, "7,1,true\n8,2,\n9,2,\n"),
                     "{names}"
                 );
+            }
+            lines.reverse();
+        }
+    }
+}
+
+#[test]
+fn a_number_that_means_no_value_in_every_feature_still_gives_an_order() {
+    let table = table("missing = [0, 9999]\nfeed.order = 'version'");
+    for name in ["version", "_commit_version", "__row"] {
+        let mut lines = ["7,1,9998\n8,1,0\n", "7,2,9999\n8,2,1\n"];
+        for _ in 0..2 {
+            for rows in formats(&format!("customer_id,x,{name}\n{}", lines.concat())) {
+                assert_eq!(served(&table, rows).expect(name), plain(&table, "7,2,\n8,2,\n"), "{name}");
             }
             lines.reverse();
         }

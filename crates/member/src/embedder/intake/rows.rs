@@ -116,8 +116,8 @@ impl Intake {
             let pieces = match pieces {
                 // An empty submission is no error, since a feed may have had nothing to say.
                 Err(error) if error.is_empty() && !is_repair => {
-                    let (pieces, sent, warnings) =
-                        (Vec::new(), Arc::new(CustomerList::from_iter([])), Vec::new());
+                    let (pieces, sent) = (Vec::new(), Arc::new(CustomerList::from_iter([])));
+                    let warnings = Vec::from_iter(error.doubt_of_empty());
                     return Ok(Parsed { digest: Digest::of(b""), pieces, sent, warnings, parser });
                 }
                 pieces => pieces.map_err(malformed)?,
