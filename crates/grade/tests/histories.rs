@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    fs,
+    fs, io,
     time::{Duration, Instant},
 };
 
@@ -389,4 +389,31 @@ fn a_graded_snapshot_keeps_the_deletions_that_end_a_months_earlier_rows() {
         let survey = graded.survey_dates(&[loan], Instant::now() + Duration::from_hours(1)).unwrap();
         assert_eq!(survey.unwrap().found, Some(expected), "customer {id}");
     }
+}
+
+#[test]
+fn a_month_in_cents_is_refused_though_the_grader_was_fitted_to_it() {
+    let member = Member::new();
+    let in_june = |end: &'static str| {
+        move |id, habit, month| steady(id, habit, month) + if month == 6 { end } else { "" }
+    };
+    for form in FORMS {
+        let history = member.history(&in_june("00"), form);
+        let grader = member.fit(history.clone(), None).0;
+        let refusal = format!("{:#}", grader.apply(&history, io::sink()).err().expect("it is refused"));
+        assert!(refusal.contains("2025-06") && refusal.contains("`x` have changed a hundredfold"), "{refusal}");
+        grader.accepting_change().apply(&history, io::sink()).unwrap();
+    }
+    let season = member.history(&in_june("0"), Form::Monthly);
+    member.fit(season.clone(), None).0.apply(&season, io::sink()).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "open bug O14")]
+fn a_month_that_has_lost_a_column_is_refused_before_it_is_graded() {
+    let member = Member::new();
+    let x = |id, habit, month| if month == 6 { String::new() } else { steady(id, habit, month) };
+    let history = member.history(&x, Form::Monthly);
+    let applied = member.fit(history.clone(), None).0.apply(&history, io::sink());
+    assert!(applied.is_err(), "open bug O14: a grader compares only the units of its raw months");
 }

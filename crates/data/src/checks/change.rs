@@ -46,6 +46,8 @@ pub enum Change {
     LessAlike,
     #[error("some customers have others' former rows, as when part of a file is shuffled or shifted")]
     OthersRows,
+    #[error("values in column `{0}` no longer resemble the same customers' last ones, as when it is sorted by itself")]
+    OutOfOrder(String),
     #[error("its history is a copy of today's table, which may show the outcomes")]
     CopiedHistory,
     #[error("its history has dates, but its rows never differ from today's, which may show the outcomes")]
@@ -104,6 +106,7 @@ impl Change {
             | Self::Shifted(_)
             | Self::ShiftedInPart(_)
             | Self::Drifted(_)
+            | Self::OutOfOrder(_)
             | Self::Apart(_) => {
                 "if a column moves by its nature, list it under `volatile` in the table's TOML file, or under `ignore` \
                  if it only describes the export"
@@ -145,6 +148,7 @@ impl Change {
             | Self::ShiftedInPart(column)
             | Self::DatesMoved(column)
             | Self::Drifted(column)
+            | Self::OutOfOrder(column)
             | Self::Hundredfold(column)
             | Self::Apart(column) => Some(column),
             _ => None,

@@ -3,6 +3,8 @@
 //! A shuffle moves whole rows, so it takes the same share from every column's resemblance. One column that has kept
 //! its own therefore vouches for the rest, which may well be new each night, as yesterday's spending is.
 //!
+//! But a column that has always stayed with its customers, and now does not at all, may have been sorted by itself.
+//!
 //! A smaller shuffle is found by [a search](crate::Search) for the rows themselves.
 
 use super::{Change, Column, Finding, Succession, shift::has_moved};
@@ -10,6 +12,8 @@ use crate::preprocessing::Pairs;
 
 /// A column is judged only if this many customers have had some other value than its commonest.
 const MIN_UNUSUAL: u64 = 30;
+/// A column whose usual resemblance is this high is not one that is new each time.
+const STEADY: f64 = 0.8;
 
 /// How one column's values resemble their last ones: 1 if they are the same, and 0 if they are like strangers'.
 struct Resemblance<'a> {
@@ -17,6 +21,8 @@ struct Resemblance<'a> {
     found: f64,
     /// The standard error of `found`, if the rows were strangers'.
     standard_error: f64,
+    /// How many customers had some other value than its commonest.
+    unusual: u64,
 }
 
 pub(super) fn of_rows(it: &Succession, columns: &[Column]) -> Option<Finding> {
@@ -31,8 +37,10 @@ pub(super) fn of_rows(it: &Succession, columns: &[Column]) -> Option<Finding> {
         Some(Change::Shuffled)
     } else if is_judged && are_far_less_alike(&all) {
         Some(Change::LessAlike)
+    } else if it.now.profile.has_others_rows {
+        Some(Change::OthersRows)
     } else {
-        it.now.profile.has_others_rows.then_some(Change::OthersRows)
+        estranged(&all).map(|it| Change::OutOfOrder(it.column.name()))
     };
     change.map(Change::halting)
 }
@@ -51,9 +59,20 @@ pub(super) fn usual_after(it: &Succession, columns: &[Column]) -> Vec<(usize, Op
     usual
 }
 
-/// The highest resemblance that any column has to its last values.
-pub(super) fn best(it: &Succession) -> f64 {
-    resemblances(it, &it.columns()).iter().map(|it| it.found).fold(0.0, f64::max)
+/// The highest resemblance that any column has to its last values, and that of each that has changed, with its place.
+pub(super) fn survey(it: &Succession) -> (f64, Vec<(usize, f64)>) {
+    let columns = it.columns();
+    let all = resemblances(it, &columns);
+    let changed = all.iter().filter(|it| it.has_changed()).map(|it| (it.column.at, it.found));
+    (all.iter().map(|it| it.found).fold(0.0, f64::max), changed.collect())
+}
+
+/// A steady column, or else the steadiest, that has lost three quarters of its usual resemblance. One that has never been
+/// seen to change is not judged, since it may be new each month.
+fn estranged<'a>(all: &'a [Resemblance]) -> Option<&'a Resemblance<'a>> {
+    let steadiest = all.iter().filter_map(Resemblance::remembered).fold(0.0, f64::max);
+    let is_steady = |it: &Resemblance| it.remembered().is_some_and(|usual| usual >= steadiest.min(STEADY));
+    all.iter().find(|it| !it.column.is_volatile && is_steady(it) && it.has_fallen_below(0.25, 6.0))
 }
 
 fn are_like_strangers(all: &[Resemblance]) -> bool {
@@ -67,13 +86,15 @@ fn are_like_strangers(all: &[Resemblance]) -> bool {
 fn are_far_less_alike(all: &[Resemblance]) -> bool {
     let reaches = |it: &Resemblance, level: f64| it.found + 2.0 * it.standard_error >= level;
     let has_halved = |it: &&Resemblance| {
-        !it.column.is_volatile && it.usual().is_some_and(|usual| !reaches(it, usual / 2.0))
+        !it.column.is_volatile
+            && (it.usual().is_some_and(|usual| !reaches(it, usual / 2.0)) || it.has_fallen_below(0.5, 3.5))
     };
     let halved = Vec::from_iter(all.iter().filter(has_halved));
     // While nothing is remembered, a half may well be what is usual.
     let if_unknown = if halved.iter().any(|it| it.remembered().is_some()) { 0.75 } else { 0.5 };
+    // Among many weak columns, chance lets one seem to have kept all that it had. So it must clearly have kept over half.
     let vouches = |it: &Resemblance| {
-        it.is_beyond_chance(it.found) && reaches(it, it.usual().map_or(if_unknown, |usual| 0.75 * usual))
+        it.is_beyond_chance(it.found - it.remembered().unwrap_or(0.0) / 2.0) && reaches(it, it.usual().map_or(if_unknown, |usual| 0.75 * usual))
     };
     !halved.is_empty() && !all.iter().any(vouches)
 }
@@ -83,14 +104,14 @@ fn are_far_less_alike(all: &[Resemblance]) -> bool {
 fn resemblances<'a>(it: &Succession, columns: &'a [Column]) -> Vec<Resemblance<'a>> {
     let of = |column: &'a Column| {
         let ([before, _], rows) = (column.pairs.spreads(), column.pairs.cells.len());
-        let is_judged =
-            before.total() - before.0[before.commonest()] >= MIN_UNUSUAL && !has_moved(it, column);
+        let unusual = before.total() - before.0[before.commonest()];
+        let is_judged = unusual >= MIN_UNUSUAL && !has_moved(it, column);
         let distance = |a: u8, b: u8| match column.has_numbers() {
             true => u64::from((a as i8).abs_diff(b as i8)).pow(2),
             false => u64::from(a != b),
         };
         let found = is_judged.then(|| resemblance(&column.pairs, distance))??;
-        Some(Resemblance { column, found, standard_error: 1.0 / (rows as f64).sqrt() })
+        Some(Resemblance { column, found, standard_error: 1.0 / (rows as f64).sqrt(), unusual })
     };
     columns.iter().filter_map(of).collect()
 }
@@ -111,6 +132,15 @@ impl Resemblance<'_> {
     /// chance.
     fn is_beyond_chance(&self, resemblance: f64) -> bool {
         resemblance > (3.5 * self.standard_error).min(0.25)
+    }
+
+    /// Whether it is under a `share` of the one that is remembered, and so many standard `errors` below that. Both are
+    /// estimates, and Fisher's transformation gives a correlation the same error however high it is.
+    fn has_fallen_below(&self, share: f64, errors: f64) -> bool {
+        self.remembered().is_some_and(|usual| {
+            let [before, now] = [usual, self.found].map(|it| libm::atanh(it.clamp(0.0, 0.99)));
+            self.found < share * usual && before - now > errors * (2.0 / self.unusual as f64).sqrt()
+        })
     }
 
     /// Whether the column has really changed. A night on which it hardly does says nothing of the month's end.

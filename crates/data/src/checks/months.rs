@@ -105,6 +105,15 @@ fn median(numbers: impl Iterator<Item = f64>) -> f64 {
     numbers.get(numbers.len() / 2).copied().unwrap_or_default()
 }
 
+/// Takes a column's place and its resemblance for each month in which it changed. Gives each column's median, in
+/// percent, if it has changed too often for broken months to decide that.
+fn usual_resemblances(changes: impl Iterator<Item = (usize, f64)>) -> Vec<(usize, u8)> {
+    let mut by_column = BTreeMap::<_, Vec<_>>::new();
+    changes.for_each(|(at, found)| by_column.entry(at).or_default().push(found));
+    let often = by_column.into_iter().filter(|(_, own)| own.len() > MAX_BREAKS);
+    often.map(|(at, own)| (at, (100.0 * median(own.into_iter())) as u8)).collect()
+}
+
 fn place_of(change: &Change, bins: &Preprocessing) -> Option<usize> {
     change.column().and_then(|name| bins.columns().position(|it| it == name))
 }
@@ -161,23 +170,31 @@ impl Followed {
         let dates = bins.columns().enumerate().filter(|&(at, _)| bins.column(at).has_dates());
         let mut tolerance = tolerance.clone();
         tolerance.volatile.extend(dates.map(|(_, name)| name.into()));
-        let step = |pair: &[Month]| {
-            let [earlier, now] = [pair[0], pair[1]].map(|month| self.profile(month, bins, &tolerance));
-            let succession = Succession::under(bins, &earlier, &now);
-            let mut findings = succession.findings();
+        // Much may change honestly across a gap, as when only the ends of the older years were kept.
+        let gap = |pair: &[Month]| f64::from(pair[1].since(pair[0]));
+        let widest = MAX_GAPS * median(months.windows(2).map(gap));
+        let pairs = Vec::from_iter(months.windows(2).filter(|pair| gap(pair) <= widest));
+        let profiles = |pair: &[Month]| [pair[0], pair[1]].map(|month| self.profile(month, bins, &tolerance));
+        let survey = |pair: &&[Month]| {
+            let [earlier, now] = profiles(pair);
+            identity::survey(&Succession::under(bins, &earlier, &now))
+        };
+        let (best, changed): (Vec<_>, Vec<_>) = pairs.par_iter().map(survey).unzip();
+        let usual = usual_resemblances(changed.into_iter().flatten());
+        let step = |(pair, resemblance): (&[Month], f64)| {
+            let [mut earlier, now] = profiles(pair);
+            usual.iter().for_each(|&(at, usual)| earlier.columns[at].usual_resemblance = Some(usual));
+            let mut findings = Succession::under(bins, &earlier, &now).findings();
             findings.retain(|it| can_break_a_month(&it.change, bins, [&earlier, &now]));
             Step {
                 month: pair[1].plus(-1),
                 findings,
-                resemblance: identity::best(&succession),
+                resemblance,
                 filled: now.columns.iter().map(|it| it.present as f64 / now.customers as f64).collect(),
                 varies: now.columns.iter().map(|it| it.varies).collect(),
             }
         };
-        // Much may change honestly across a gap, as when only the ends of the older years were kept.
-        let gap = |pair: &[Month]| f64::from(pair[1].since(pair[0]));
-        let widest = MAX_GAPS * median(months.windows(2).map(gap));
-        let steps: Vec<_> = months.par_windows(2).filter(|pair| gap(pair) <= widest).map(step).collect();
+        let steps: Vec<_> = pairs.into_par_iter().zip(best).map(step).collect();
         let mut by_column = BTreeMap::<_, Vec<_>>::new();
         for step in &steps {
             step.findings

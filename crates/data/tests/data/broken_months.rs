@@ -114,3 +114,37 @@ fn amounts_of_two_sizes_that_leap_both_ways_are_no_change_of_unit() {
     };
     assert_eq!(halts(10, &debit), [""; 0]);
 }
+
+/// The months that halt a run on 26 snapshots of three amounts that drift. `holder` says whose cell a customer has.
+fn halts_of_drifting(holder: impl Fn(u32, u64, u64) -> u64) -> Vec<String> {
+    let row = |number: u32, id: u64| {
+        let [a, b, c] = [0, 1, 2].map(|at| {
+            let id = holder(number, id, at);
+            random([id, at, 20], 3000) + random([id, number.into(), 21 + at], 600)
+        });
+        format!("{id},{},{a},{b},{c}\n", month(number))
+    };
+    let rows = String::from_iter((1..=26).flat_map(|month| (0..1500).map(move |id| (month, id))).map(|it| row(it.0, it.1)));
+    let export = csv(SNAPSHOTS, &format!("customer_id,month,a,b,c\n{rows}"));
+    let (_, bins, (history, _)) = join(&export, &[(1, 3)]).unwrap();
+    let findings = Tables::new(bins, history.clone(), Some(history)).findings(None, true, &[]);
+    findings.into_iter().filter(|it| it.1.halts).map(|it| it.1.change.to_string()).collect()
+}
+
+#[test]
+fn a_month_with_one_column_out_of_order_halts_but_one_that_is_renewed_each_year_or_quarter_does_not() {
+    let halts = halts_of_drifting(|month, id, at| id + u64::from(month == 20 && at == 1));
+    assert_eq!(halts.len(), 2, "{halts:?}");
+    assert!(halts[0].starts_with("by the end of 2026-08, values in column `b` no longer"), "{halts:?}");
+    for every in [3, 12] {
+        let renewed = |month: u32, id, at| id + if at == 1 { 10_000 * u64::from(month / every) } else { 0 };
+        assert_eq!(halts_of_drifting(renewed), [""; 0], "every {every} months");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug O14")]
+fn a_month_with_a_fifth_of_its_rows_shuffled_halts() {
+    let halts = halts_of_drifting(|month, id, _| if month == 20 && id % 5 == 0 { id + 5 } else { id });
+    assert!(!halts.is_empty(), "open bug O14: the month is trained on");
+}

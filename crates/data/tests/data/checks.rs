@@ -312,6 +312,59 @@ fn rows_that_are_far_less_alike_than_usual_halt_until_that_is_accepted_once() {
     }
 }
 
+/// A table of columns that each keep a share of their variance from night to night. `holder` says whose cell a customer has.
+fn drifting(kept: &[f64], customers: u64, night: u64, holder: impl Fn(u64, u64) -> u64) -> Export {
+    let cells = |(at, kept): (u64, &f64)| {
+        let level = |id| kept.sqrt() * normal(id, at) + (1.0 - kept).sqrt() * normal(id, 100 * night + at);
+        let cells = (0..customers).map(|id| level(holder(id, at)));
+        column(format!("c{at}").leak(), Float64Array::from_iter_values(cells))
+    };
+    Export::parquet([ids(0..customers)].into_iter().chain((0..).zip(kept).map(cells)).collect())
+}
+
+/// What halts each of some nights on which the cells are `holder`'s, each after an honest one.
+fn halts_after_honest_nights(kept: &[f64], customers: u64, holder: impl Fn(u64, u64) -> u64) -> Vec<Vec<Change>> {
+    let mut member = Member::trained_on(&drifting(kept, customers, 1, |id, _| id));
+    let night = |night| {
+        member.publish(&drifting(kept, customers, night, |id, _| id));
+        member.halts_refresh(&drifting(kept, customers, night + 1, &holder))
+    };
+    (2..10).map(night).collect()
+}
+
+#[test]
+fn a_large_shuffle_halts_beside_many_weak_columns_and_in_a_small_restless_table() {
+    let mostly = |id: u64, _| if id % 10 < 3 { id } else { id + 10 };
+    let wide = Vec::from_iter([0.95].into_iter().chain([0.15; 39]));
+    for (kept, customers) in [(&wide[..], 1500), (&[0.6, 0.1], 300)] {
+        for halts in halts_after_honest_nights(kept, customers, mostly) {
+            assert!(matches!(halts[..], [Change::LessAlike | Change::Shuffled]), "{halts:?} of {customers}");
+        }
+    }
+}
+
+#[test]
+fn one_column_that_has_left_its_customers_halts_if_it_was_steady_or_the_steadiest() {
+    let first = |id: u64, at| id + u64::from(at == 0);
+    for kept in [[0.9, 0.99, 0.2], [0.45, 0.35, 0.3]] {
+        for halts in halts_after_honest_nights(&kept, 1500, first) {
+            assert_eq!(halts, [Change::OutOfOrder("c0".into())], "{kept:?}");
+        }
+    }
+    // A restless column may have an odd day, and one that has never changed may be new each month.
+    for kept in [[0.5, 0.95, 0.2], [1.0, 0.95, 0.2]] {
+        assert!(halts_after_honest_nights(&kept, 1500, first).iter().all(Vec::is_empty), "{kept:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug O13")]
+fn a_shuffle_of_a_fifth_halts_though_every_amount_moves_each_night() {
+    let some = |id: u64, _| if id.is_multiple_of(5) { id + 5 } else { id };
+    let halts = halts_after_honest_nights(&[0.95; 3], 1500, some);
+    assert!(halts.iter().all(|it| !it.is_empty()), "open bug O13: a small shuffle is published");
+}
+
 #[test]
 fn a_table_in_which_nothing_is_steady_passes_once_all_its_columns_are_volatile() {
     let night = |night, settings| table(0..CUSTOMERS, settings, |id| row(id + night * CUSTOMERS, 0));

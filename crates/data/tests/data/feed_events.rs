@@ -204,3 +204,32 @@ fn a_submission_with_only_other_tables_events_says_so() {
     assert!(nothing.is_empty() && nothing.doubt_of_empty().unwrap().contains("`feed.table`"), "{nothing}");
     assert_eq!(served(&table("feed.table = 'staff'"), r#"{"ts_ms":5}"#).unwrap_err().doubt_of_empty(), None);
 }
+
+#[test]
+fn a_count_of_days_is_no_code_among_dates_in_any_format() {
+    let table = described("", text(',', ROWS, |id| date(id, "%F")));
+    for rows in formats("customer_id,x\n7,5000\n8,2021-03-04\n") {
+        assert_refused(served(&table, rows), &["`x`, row 1", "bare number"]);
+    }
+    for rows in formats("customer_id,x\n6,0\n7,9999\n8,2021-03-04\n") {
+        assert_eq!(served(&table, rows).unwrap().len(), 3);
+    }
+}
+
+#[test]
+fn a_flag_that_the_table_lacks_and_that_says_a_row_no_longer_holds_is_refused() {
+    for (name, no) in [("active", "false"), ("IS_CURRENT", "0"), ("_fivetran_active", "False"), ("active_flag", "N")] {
+        let file = |cell| formats(&format!("customer_id,x,{name}\n7,2,1\n8,2,{cell}\n"));
+        for rows in file(no) {
+            assert_refused(served(&table(""), &rows), &[name, "row 2", "`__deleted`"]);
+            assert_eq!(served(&table(&format!("change_marks.{name} = false")), &rows).unwrap().len(), 2);
+        }
+        for rows in file("1") {
+            assert_eq!(served(&table(""), rows).unwrap().len(), 2);
+        }
+    }
+    let with_deletion = served(&table(""), "customer_id,x,active,__deleted\n7,2,false,true\n");
+    assert_eq!(with_deletion.unwrap(), plain(&table(""), "7,2,true\n"));
+    let rows = String::from_iter((0..ROWS).map(|id| format!("{id},{},{}\n", id % 3, id % 2 == 0)));
+    update(&Export::csv(format!("customer_id,x,active\n{rows}")), "customer_id,x,active\n7,2,false\n").unwrap();
+}

@@ -186,3 +186,19 @@ fn honest_deciles_give_the_very_file_that_a_partial_shuffle_gives() {
     nights.iter_mut().for_each(|night| night.sort_unstable());
     assert_eq!(nights[0], nights[1], "the second night has the first one's rows, under other IDs");
 }
+
+#[test]
+#[should_panic(expected = "open bug O13")]
+fn rows_that_turn_up_under_new_ids_stop_a_run() {
+    let export = |prefix: &str| {
+        let line = |id: u64| {
+            let cells = String::from_iter((0..6).map(|at| format!(",{}", amount(id, at, 0))));
+            format!("{}{id}{cells}\n", if id.is_multiple_of(5) { prefix } else { "" })
+        };
+        Export::csv(format!("customer_id,a,b,c,d,e,f\n{}", String::from_iter((0..CUSTOMERS).map(line))))
+    };
+    let (earlier, bins) = profile(&export(""), None, None);
+    let (now, _) = profile(&export("C"), Some(&bins), Some((&earlier, &bins)));
+    let halts = halting([&earlier, &now], [&bins; 2], false);
+    assert!(!halts.is_empty(), "open bug O13: they pass for customers who have left and others who have come");
+}
