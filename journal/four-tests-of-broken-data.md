@@ -58,3 +58,37 @@ The first version had no false halt in 216 tuning months, and caught 165 of 216 
 - It caught 7 of 14 files that were shifted by a row. New customers have neighbouring IDs and the same tenure, so that column kept half of its resemblance and vouched for the rest. It must now keep three quarters.
 - When the only steady column changed its unit, the others were called shuffled. A column that has shifted now silences that finding.
 - Whatever lay in the old bins' outermost cell seemed to stay put in new bins, so a whole change of unit looked like a partial one, and halted a training. Those who stay must now come from many of the former cells.
+
+## Mending what got worse
+
+For 8.0.0 we traced each shuffle that 6.0.0 had halted and 7.0.0 passed. The guess above was wrong for all but one, in a year's first month.
+
+| cause | options | chosen |
+|---|---|---|
+| One weak column vouched for the table. It usually resembled itself at .13, and by chance did so again, while the steady ones fell from .97 to .3. | Let only columns vouch whose usual resemblance is beyond chance; ask that they be two standard errors above half of it; ask that they be beyond chance above half of it | The last. The first two together still let a rare flag vouch in one table of 41 columns. |
+| In a small table a fall from .38 to .14 was not two standard errors below the half. | Pool the columns; ask whether the fall itself is beyond chance | Under half, and 3.5 errors below the remembered value. Pooling was not built, since correlated columns would overstate its evidence. |
+| Any sound column vouched for one that was out of order. | Judge every column; only steady ones; steady ones and the steadiest | The last: under a quarter of a remembered .8 or more, or of the table's highest, and six errors below it. A restless column may have an odd day, and one that has never been seen to change may be new each month. |
+
+These ran the bench's own tables through the trainer's functions in one process. With 7.0.0's rules, that gave the table above to the last count for the generated years. Taiwan's breaks are other draws. The rules were chosen on seeds 3000 to 3029, and then run once on 5000 to 5089 and on Taiwan with seed 7.
+
+| halted, 7.0.0 → now | seeds 3000 to 3029, and Taiwan | fresh seeds, and Taiwan |
+|---|---|---|
+| honest months | 0 → 0 of 385 | 1 → 1 of 1,105 |
+| broken tables | 376 → 398 of 435 | 982 → 1,044 of 1,155 |
+| 70% shuffled | 20 → 25 of 26 | 49 → 61 of 63 |
+| one column out of order | 2 → 19 of 23 | 3 → 51 of 62 |
+| 20% shuffled | 0 → 0 of 17 | 4 → 4 of 60 |
+
+No table that halted before passes now. The one honest halt is a December in which Shift finds a third of a column moved. The five misses of the two mended kinds on the first seeds all come in a year's first month, when nothing is remembered.
+
+A dated history now takes each column's median resemblance for its usual one. On 24 generated histories of each length, with 400 or 1,500 customers and one month broken:
+
+| halted (warned), before → now | 12 months | 30 months |
+|---|---|---|
+| honest | 0 (0) → 0 (0) | 0 (0) → 0 (0) |
+| 70% shuffled | 17 (2) → 20 (4) | 16 (2) → 20 (4) |
+| one column out of order | 1 (0) → 3 (20) | 1 (0) → 23 (1) |
+| 5% in cents | 9 → 9 | 10 → 10 |
+| 20% shuffled | 0 → 0 | 0 → 0 |
+
+**The price.** A column that is corrected on some nights, and is wholly new at the month's end, halts one run. Once that is accepted its usual resemblance is low, and it is not judged alone again.

@@ -17,7 +17,7 @@ So errors, doubts and the profile come from every row. The search for rows under
 
 - **Clashes.** The ingest's own sort would take 37 bytes a row, and each of its ranges reads from every run, which grows as the square. The check deals 8-byte hashes into 1,024 piles instead, and reads again only to confirm and name a clash.
 - **Remembering a snapshot** goes by a digest of its bytes, and a new file makes only those with the same dates be read again. It first went by the file's stamp alone. That checked and joined a history again whenever it was exported anew, and would miss a rewrite where the time of change is made up, as FUSE may do.
-  To hash every file in every run would be the reading that a refresh is to be spared. So a stamp stands for its digest, as in Git's index, but only on file systems that keep a true time of change. Git compares clocks to catch a second write within one tick. We wait out the tick before hashing, which needs no clock. A write through a shared mapping can still leave a stamp as it was.
+  To hash every file in every run would be the reading that a refresh is to be spared. So a stamp stands for its digest, as in Git's index, but only on file systems that keep a true time of change. Git compares clocks to catch a second write within one tick. We wait out the tick before hashing, which needs no clock. A write through a shared mapping [needs more](bugs/8-O16-a-mapped-edit-passed-for-unchanged.md).
 - **`to` has two meanings in the wild**: the next row's `from`, or the row's own last day or second. Read the wrong way, monthly periods leave a gap on just the day that the join asks about, and no loan finds a row. To allow a day of slack everywhere gives a leaver one row too many, and two rows to a customer who changed within the day. So the way in which most of a table's periods meet decides.
 - **Periods weigh customers by how often they change.** With half of the customers dormant, today's table seemed to have lost two fifths of a column's values beside its history, and the first run halted. That is a warning for periods.
 

@@ -92,7 +92,7 @@ impl Source {
         mut visit: impl FnMut(Binned) -> Result<(), DataError> + Send,
     ) -> Result<Vec<Doubt>, DataError> {
         let mut binner = Binner::new(preprocessing, Some(self), extent);
-        self.scan_rows(&preprocessing.columns().collect::<Vec<_>>(), |batch| {
+        self.scan_rows(&preprocessing.columns().collect::<Vec<_>>(), |mut batch| {
             // A grader that does not say may be reading its very table.
             if extent == Extent::Unknown && preprocessing.has_dotted_ids == Some(false) {
                 batch.refuse_dotted_ids().map_err(|problem| self.error(problem))?;
@@ -102,6 +102,9 @@ impl Source {
                     .refuse_other_decimals(preprocessing.decimals_of_ids())
                     .map_err(|problem| self.error(problem))?;
                 binner.refuse_placeholders(&batch).map_err(|problem| self.error(problem))?;
+                let dates =
+                    batch.columns.iter_mut().enumerate().filter(|it| preprocessing.column(it.0).has_dates());
+                dates.for_each(|(_, cells)| *cells = cells.maybe_in_days());
             }
             let columns = binner.bin(&batch).map_err(|problem| self.error(problem))?;
             let far = binner.columns.iter().map(|column| column.far).collect();

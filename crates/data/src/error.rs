@@ -197,7 +197,9 @@ pub enum Problem {
          again, or list the column under `ignore`"
     )]
     UnlikeFolder { column: String, row: u64 },
-    #[error("row {row} seems to hold totals, and not a customer; remove it or, if it is a customer's, use Parquet")]
+    #[error(
+        "row {row} seems to hold totals, and not a customer; remove it or, if it is a customer's, use Parquet"
+    )]
     Totals { row: u64 },
     #[error(
         "column `{column}`, row {row}: the ID is written as a float, like 1.23457E+11 or 9100000000000002.0, which \
@@ -233,6 +235,12 @@ pub enum Problem {
          `_change_type` or, if it is no such mark, add `change_marks = {{ \"{0}\" = false }}` to the table's TOML file"
     )]
     NestedMark(String),
+    #[error(
+        "column `{column}`, row {row}: the model has no such column, and the cell may say that the row no longer holds; \
+         if so, mark it in a column `__deleted`, and otherwise add `change_marks = {{ \"{column}\" = false }}` to the \
+         table's TOML file"
+    )]
+    Inactive { column: String, row: u64 },
     #[error(
         "row {row} is a customer's row from before a change, and the row from after it is not here; send both \
          together, or leave the old images out"
@@ -514,6 +522,7 @@ impl Problem {
             | Self::FractionalId { row, .. }
             | Self::BadChange { row, .. }
             | Self::UndeclaredMark { row, .. }
+            | Self::Inactive { row, .. }
             | Self::LoneOldImage { row }
             | Self::ForeignDeletion { row, .. }
             | Self::Nested { row, .. }

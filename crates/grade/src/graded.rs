@@ -37,8 +37,8 @@ pub fn write_no_grades(out: impl Write + Send) -> Result<()> {
 }
 
 impl Graded {
-    pub fn like(table: &Source, calendar: Option<Calendar>) -> Self {
-        let ends_in_months = calendar == Some(Calendar::Periods(Ending::LastMonth));
+    pub fn like(table: &Source, calendar: Option<&Calendar>) -> Self {
+        let ends_in_months = calendar == Some(&Calendar::Periods(Ending::LastMonth));
         Self {
             date_columns: table.date_columns().map(String::from).collect(),
             ends_in_months,

@@ -2,7 +2,8 @@ use std::io::{self, Write};
 
 use anyhow::{Context, Result, bail};
 use data::{
-    Census, CheckedDates, Doubt, Finding, Preprocessing, Shape, Source, Succession, Tolerance, has_record,
+    Census, CheckedDates, Doubt, Finding, MonthlyUnits, Preprocessing, Shape, Source, Succession, Tolerance,
+    has_record,
 };
 use model::LoneTower;
 use serde::{Deserialize, Serialize};
@@ -165,7 +166,7 @@ impl Grader {
         let checked = table.is_dated().then(|| table.check_dates(&CheckedDates::default(), &|| Ok(())));
         let calendar = checked.transpose()?.map(|it| it.calendar());
         let (bins, mut census, mut graded) =
-            (&self.preprocessing, Census::default(), Graded::like(table, calendar));
+            (&self.preprocessing, Census::default(), Graded::like(table, calendar.as_ref()));
         if !self.accepts_change
             && table
                 .customers_if_stamps_delete()?
@@ -177,12 +178,20 @@ impl Grader {
                  rows, add `--accept-data-change`"
             );
         }
+        let mut units = MonthlyUnits::default();
         let doubts = table.for_each_binned(bins, |binned| {
+            calendar.iter().for_each(|calendar| units.add(&binned, calendar, bins));
             census.add(&binned.cells, bins);
             census.note_far(&binned.far);
             graded.extend(binned.ids(), self.grades(&binned.cells), &binned.periods);
             Ok(())
         })?;
+        if let Some(Finding { change, .. }) = units.findings(bins).first().filter(|_| !self.accepts_change) {
+            bail!(
+                "the history looks broken: {change}; export every month in the same unit and fit the grader again or, \
+                 if the change is real, add `--accept-data-change`"
+            );
+        }
         let is_table = census.records() >= MIN_CHECKED_ROWS;
         let mismatch = self.mismatch(table).filter(|_| is_table);
         if is_table && !self.accepts_change {

@@ -46,7 +46,9 @@ pub enum Change {
     LessAlike,
     #[error("some customers have others' former rows, as when part of a file is shuffled or shifted")]
     OthersRows,
-    #[error("values in column `{0}` no longer resemble the same customers' last ones, as when it is sorted by itself")]
+    #[error(
+        "values in column `{0}` no longer resemble the same customers' last ones, as when it is sorted by itself"
+    )]
     OutOfOrder(String),
     #[error("its history is a copy of today's table, which may show the outcomes")]
     CopiedHistory,

@@ -94,7 +94,8 @@ fn are_far_less_alike(all: &[Resemblance]) -> bool {
     let if_unknown = if halved.iter().any(|it| it.remembered().is_some()) { 0.75 } else { 0.5 };
     // Among many weak columns, chance lets one seem to have kept all that it had. So it must clearly have kept over half.
     let vouches = |it: &Resemblance| {
-        it.is_beyond_chance(it.found - it.remembered().unwrap_or(0.0) / 2.0) && reaches(it, it.usual().map_or(if_unknown, |usual| 0.75 * usual))
+        it.is_beyond_chance(it.found - it.remembered().unwrap_or(0.0) / 2.0)
+            && reaches(it, it.usual().map_or(if_unknown, |usual| 0.75 * usual))
     };
     !halved.is_empty() && !all.iter().any(vouches)
 }

@@ -28,6 +28,7 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     change::{Change, Fall, Finding},
     history::Tables,
+    months::MonthlyUnits,
     range::Far,
 };
 pub(crate) use self::{

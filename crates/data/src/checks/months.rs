@@ -14,7 +14,13 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::{Change, Finding, Succession, Tolerance, identity, unit};
-use crate::{Month, Preprocessing, Profile, Span, profile::Counts, spill::Entry, transpose::transpose};
+use crate::{
+    Binned, Calendar, Month, Preprocessing, Profile, Span, has_record,
+    profile::Counts,
+    source::dated::{customers_part, period_in},
+    spill::Entry,
+    transpose::transpose,
+};
 
 /// How many customers are followed. It is twice a night's sample, since some have left or are yet to come.
 const CUSTOMERS: usize = 2048;
@@ -162,10 +168,15 @@ impl Followed {
         }
     }
 
+    /// The latest months that follow one in which some row begins.
+    fn months(&self) -> Vec<Month> {
+        let months = BTreeSet::from_iter(self.0.values().flat_map(BTreeMap::keys).map(|it| it.plus(1)));
+        months.into_iter().rev().take(MAX_MONTHS).rev().collect()
+    }
+
     /// All that the tests find from each month to the next.
     pub fn breaks(&self, bins: &Preprocessing, tolerance: &Tolerance) -> Vec<Break> {
-        let months = BTreeSet::from_iter(self.0.values().flat_map(BTreeMap::keys).map(|it| it.plus(1)));
-        let months = Vec::from_iter(months.into_iter().rev().take(MAX_MONTHS).rev());
+        let months = self.months();
         // Dates move on with time.
         let dates = bins.columns().enumerate().filter(|&(at, _)| bins.column(at).has_dates());
         let mut tolerance = tolerance.clone();
@@ -265,6 +276,24 @@ impl Followed {
         counts.add(&entries, &Vec::from_iter(columns.chunks(rows.len().max(1))), &rows.concat());
         // A row with no value counts, or a table of one column could lose it all and seem only to have fewer customers.
         Profile { customers: rows.len() as u64, ..Profile::of(bins, &counts, tolerance.clone()) }
+    }
+}
+
+/// Seeks a hundredfold change between the months of a raw history, which its grades would hide from the trainer.
+#[derive(Default)]
+pub struct MonthlyUnits(Followed);
+
+impl MonthlyUnits {
+    pub fn add(&mut self, binned: &Binned, calendar: &Calendar, bins: &Preprocessing) {
+        let highest = self.0.highest();
+        let rows = binned.keys().iter().zip(binned.cells.chunks(bins.columns().len().max(1)));
+        let rows = rows.filter(|(key, cells)| customers_part(key) <= highest && has_record(cells));
+        self.0.add(rows.map(|(key, cells)| (customers_part(key), calendar.span(period_in(key)), cells)));
+    }
+
+    pub fn findings(&self, bins: &Preprocessing) -> Vec<Finding> {
+        let breaks = self.0.changes_of_unit(&self.0.months(), bins).into_iter();
+        breaks.map(|it| Change::InMonth(it.month, it.finding.change.into()).halting()).collect()
     }
 }
 

@@ -281,7 +281,7 @@ impl Column {
     /// Text may write a date as 20260131, or as ticks of any unit. So dates take only such numbers as their table had.
     fn refuse_numbers_for_dates(&self, cells: &Cells, numbers: &Numbers) -> Result<(), Refusal> {
         let Some(strays) = &self.stray_numbers else { return Ok(()) };
-        // Debezium writes a date as its days since 1970. So a feed may have only the usual codes, and its table's.
+        // Debezium writes a date as its days since 1970. So an update may have only the usual codes, and its table's.
         let may_be_days = |&(at, number): &(usize, f64)| {
             (2.0..9999.0).contains(&number.abs())
                 && !numbers.is_time(at)

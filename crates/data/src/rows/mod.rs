@@ -118,6 +118,7 @@ impl Source {
             None if reading == Reading::Whole && self.may_repeat_customers() => Some(source.latest_rows()?.0),
             None => None,
         };
+        let places = find_columns(&names, &Vec::from_iter(bins.columns()));
         let mut take = |batch: &Batch| {
             // An old image that comes alone is refused, and it is then for its own reading to say so.
             if reading == Reading::Apart && batch.has_old_image() {
@@ -129,8 +130,15 @@ impl Source {
             batch.refuse_other_decimals(binner.preprocessing.decimals_of_ids())?;
             let withdrawn = batch.deleted.clone().map(|it| Cells::Typed(Arc::new(BooleanArray::from(it))));
             let customers = Cells::Typed(Arc::new(batch.ids.text.clone()));
+            let features = Vec::from_iter(batch.columns.iter().zip(&places).map(|(cells, place)| {
+                if place.is_some_and(|at| bins.column(at).has_dates()) {
+                    cells.maybe_in_days()
+                } else {
+                    cells.clone()
+                }
+            }));
             let ours = withdrawn.iter().map(|cells| (WITHDRAWN, cells)).chain([(ID_COLUMN, &customers)]);
-            let all = names.iter().copied().zip(&batch.columns).chain(ours);
+            let all = names.iter().copied().zip(&features).chain(ours);
             let (fields, columns): (Vec<_>, _) = all.map(|(name, cells)| stored(name, cells)).unzip();
             let schema = Schema::new(fields).with_metadata([(RECORDED, UNITS)]);
             let rows = Rows(RecordBatch::try_new(schema.into(), columns).map_err(|_| Problem::Corrupt)?);

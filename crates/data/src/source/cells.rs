@@ -182,6 +182,17 @@ impl Cells {
         }
     }
 
+    /// These cells, in which a small number [may be a date](Notation::may_count_days).
+    #[must_use]
+    pub fn maybe_in_days(&self) -> Self {
+        let notation = Notation { may_count_days: true, ..self.notation() };
+        match (self, self.text()) {
+            (Self::Text(..), Some(text)) => Self::Text(text, notation),
+            (_, Some(text)) => Self::Strings(text, notation),
+            (_, None) => self.clone(),
+        }
+    }
+
     /// The cells with Parquet's type, if they have one.
     pub fn typed(&self) -> Option<&dyn Array> {
         match self {

@@ -168,8 +168,20 @@ impl Feed {
         let finish = |(name, mut column): (_, Column)| (name, column.pad_to(rows).finish());
         let [columns, aside] = [columns, fields].map(|it| it.into_iter().map(finish).collect());
         let (partial, deletions, stated) = (BTreeMap::new(), Vec::new(), table.csv.notation());
-        Self { columns, partial, doubtful, pointed, nested, with_marks_within, aside, deletions, skipped, rows, stated }
-            .without_partial_columns(table, &are_vouched)
+        Self {
+            columns,
+            partial,
+            doubtful,
+            pointed,
+            nested,
+            with_marks_within,
+            aside,
+            deletions,
+            skipped,
+            rows,
+            stated,
+        }
+        .without_partial_columns(table, &are_vouched)
     }
 
     fn without_partial_columns(mut self, table: &Description, are_vouched: &[bool]) -> Result<Self, Problem> {

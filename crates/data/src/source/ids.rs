@@ -19,7 +19,9 @@ use rayon::prelude::*;
 use super::{
     Cells,
     dated::{Periods, row_key, row_keys},
-    id_form::{Decimals, IdForm, Rounded, capitals_of, has_lost_digits, is_name, name_before_number, says_total},
+    id_form::{
+        Decimals, IdForm, Rounded, capitals_of, has_lost_digits, is_name, name_before_number, says_total,
+    },
 };
 use crate::Problem;
 

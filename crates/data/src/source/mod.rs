@@ -663,7 +663,8 @@ impl Source {
             .transpose()?;
         let deleted = changes.as_ref().map(Changes::are_past);
         let dates = columns.len().checked_sub(self.date_columns().count()).ok_or(Problem::Changed)?;
-        let periods = self.periods(part, columns.split_off(dates), (deleted.as_deref(), changes.as_ref()), first_row)?;
+        let periods =
+            self.periods(part, columns.split_off(dates), (deleted.as_deref(), changes.as_ref()), first_row)?;
         let (id, form) = (self.description.id(), &self.description.id_form);
         let mut ids = Ids::read(id, (&ids, &periods), form, first_row)?;
         ids.integers.take_if(|_| self.mixes_ids);

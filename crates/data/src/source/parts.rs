@@ -259,7 +259,10 @@ impl Part {
             Format::Feed(feed) => feed.with_marks_within.iter().cloned().collect(),
             Format::Parquet(footer) => {
                 let names = self.names.iter().enumerate();
-                names.filter(|(at, name)| has_one(footer, *at) && is_metadata(name)).map(|it| it.1.clone()).collect()
+                names
+                    .filter(|(at, name)| has_one(footer, *at) && is_metadata(name))
+                    .map(|it| it.1.clone())
+                    .collect()
             }
             Format::Csv(_) | Format::World(_) => Vec::new(),
         }

@@ -52,6 +52,9 @@ const ENDINGS: [&str; 2] = ["isdeleted", "isdelete"];
 const VAGUE_NAMES: &str = "type kind mode action actiontype event eventtype eventname change changed changeflag changekind image metadataaction metadata$action";
 /// A name with one of these in it is vague too, or plain if it begins with `_` as a tool's names do.
 const HINTS: [&str; 5] = ["delet", "remov", "cdc", "dml", "operation"];
+/// Under these names, as keys, false may mean that the row no longer holds.
+const NAMES_OF_LIVE: &str =
+    "active isactive activeflag fivetranactive iscurrent currentflag enabled isenabled isvalid";
 /// Odd cells are common if they are at least one in so many.
 const COMMON: u64 = 10;
 /// No mark has so many values, so no more are kept.
@@ -164,16 +167,23 @@ impl Source {
             Doubted::Update(bins) | Doubted::EachRow(bins) => Some(bins),
         };
         for column in self.features(true).into_iter().chain(self.ignored.iter().map(String::as_str)) {
+            let key = column_key(column);
+            let says_live = NAMES_OF_LIVE.split(' ').any(|it| it == key);
             let is_open = |_: &Name| !self.is_mark(column) && self.description.declares(column).is_none();
-            let Some(name) = Name::of(column).filter(is_open) else { continue };
+            let name = Name::of(column).or(says_live.then_some(Name::Vague));
+            let Some(name) = name.filter(is_open) else { continue };
             let place = |bins: &Preprocessing| find_columns(&[column], &Vec::from_iter(bins.columns()))[0];
             let learned = bins.and_then(|bins| Some((bins, place(bins)?)));
             let is_stranger = bins.is_some() && learned.is_none() && !self.ignored.contains(column);
             if name == Name::Vague && !is_stranger {
                 continue;
             }
+            if says_live {
+                self.refuse_false_in(column)?;
+                continue;
+            }
             // It may be SQL Server's column under a plainer name.
-            let mark = if is_stranger && column_key(column).ends_with("operation") {
+            let mark = if is_stranger && key.ends_with("operation") {
                 Mark::Operation
             } else {
                 Mark::suggested_by(column)
@@ -191,6 +201,18 @@ impl Source {
             }
         }
         Ok(())
+    }
+
+    /// Refuses a row that has false in a column such as `active`, unless a mark deletes it.
+    fn refuse_false_in(&self, column: &str) -> Result<(), DataError> {
+        self.scan_rows(&[column], |batch| {
+            let cells = &batch.columns[0];
+            let is_false =
+                |at| !cells.is_null(at) && Mark::IsUpdate.read(cells, at) == Some(Some(Change::Live));
+            batch.live().find(|&(at, _)| is_false(at)).map_or(Ok(()), |(at, _)| {
+                Err(self.error(Problem::Inactive { column: column.into(), row: batch.row_number(at) }))
+            })
+        })
     }
 
     /// `feature` is the column's place in some bins, if they have learned it as a feature. What they know takes no row.

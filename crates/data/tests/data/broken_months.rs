@@ -124,7 +124,9 @@ fn halts_of_drifting(holder: impl Fn(u32, u64, u64) -> u64) -> Vec<String> {
         });
         format!("{id},{},{a},{b},{c}\n", month(number))
     };
-    let rows = String::from_iter((1..=26).flat_map(|month| (0..1500).map(move |id| (month, id))).map(|it| row(it.0, it.1)));
+    let rows = String::from_iter(
+        (1..=26).flat_map(|month| (0..1500).map(move |id| (month, id))).map(|it| row(it.0, it.1)),
+    );
     let export = csv(SNAPSHOTS, &format!("customer_id,month,a,b,c\n{rows}"));
     let (_, bins, (history, _)) = join(&export, &[(1, 3)]).unwrap();
     let findings = Tables::new(bins, history.clone(), Some(history)).findings(None, true, &[]);
@@ -147,4 +149,12 @@ fn a_month_with_one_column_out_of_order_halts_but_one_that_is_renewed_each_year_
 fn a_month_with_a_fifth_of_its_rows_shuffled_halts() {
     let halts = halts_of_drifting(|month, id, _| if month == 20 && id % 5 == 0 { id + 5 } else { id });
     assert!(!halts.is_empty(), "open bug O14: the month is trained on");
+}
+
+#[test]
+#[should_panic(expected = "open bug O14")]
+fn a_few_rows_in_cents_halt_in_a_column_that_is_new_each_month() {
+    let spent = |month: u32, id| (10 + random([id, month.into(), 1], 90)).pow(2);
+    let cell = |month, id| Some(spent(month, id) * if month == 20 && id % 20 == 0 { 100 } else { 1 });
+    assert!(!halts(26, &cell).is_empty(), "open bug O14: the month is trained on");
 }

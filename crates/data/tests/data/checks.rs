@@ -323,7 +323,11 @@ fn drifting(kept: &[f64], customers: u64, night: u64, holder: impl Fn(u64, u64) 
 }
 
 /// What halts each of some nights on which the cells are `holder`'s, each after an honest one.
-fn halts_after_honest_nights(kept: &[f64], customers: u64, holder: impl Fn(u64, u64) -> u64) -> Vec<Vec<Change>> {
+fn halts_after_honest_nights(
+    kept: &[f64],
+    customers: u64,
+    holder: impl Fn(u64, u64) -> u64,
+) -> Vec<Vec<Change>> {
     let mut member = Member::trained_on(&drifting(kept, customers, 1, |id, _| id));
     let night = |night| {
         member.publish(&drifting(kept, customers, night, |id, _| id));

@@ -451,15 +451,17 @@ fn an_update_with_numbers_far_outside_the_tables_names_the_column() {
         (cycling(&["250", "1250", "9750"]), "12000", "1.25"),
         (cycling(&["19.99", "250.5"]), "0", "1999"),
         (cycling(&["10", "20", "30", "40", "50", "60", "70", "80", "9999", "9999"]), "9999", "4000"),
-        (cycling(&["1961-03-14", "2004-01-31"]), "2090-01-01", "1200"),
-        (cycling(&["1961-03-14", "2004-01-31", "0"]), "0", "1200"),
+        (cycling(&["1961-03-14", "2004-01-31"]), "2090-01-01", "9999"),
+        (cycling(&["1961-03-14", "2004-01-31", "0"]), "0", "9999"),
     ] {
         assert_eq!([usual, ""].map(|cell| update_cell(&table, cell).unwrap().1), ["", ""]);
         assert!(update_cell(&table, far).unwrap().1.contains("`x` has numbers far outside"), "{far}");
     }
     assert_refused(update_cell(&cycling(&["250", "1250", "9750"]), "1.250"), &["`x`, row 1", "decimal = "]);
     for dates in [&["1961-03-14", "2004-01-31"][..], &["1961-03-14", "2004-01-31", "0"]] {
-        assert_refused(update_cell(&cycling(dates), "1984"), &["`x`, row 1", "dates"]);
+        for bare in ["1984", "1200"] {
+            assert_refused(update_cell(&cycling(dates), bare), &["`x`, row 1", "dates"]);
+        }
     }
     assert_eq!(update_cell(&cycling(&["1", "2", "inf"]), "inf").unwrap().1, "");
 }

@@ -163,9 +163,13 @@ fn a_customer_whose_name_means_total_is_not_dropped_among_names_with_digits() {
             assert_eq!(served(&table(""), rows).unwrap().len(), 2, "{ids:?}");
         }
     }
-    for ids in
-        [["user7", "Total"], ["cust007", "total"], ["CUST100001", "TOTAL"], ["C7", "TOTAL"], ["user7", "total:"]]
-    {
+    for ids in [
+        ["user7", "Total"],
+        ["cust007", "total"],
+        ["CUST100001", "TOTAL"],
+        ["C7", "TOTAL"],
+        ["user7", "total:"],
+    ] {
         assert_eq!(rows(ids).unwrap().len(), 1, "{ids:?}");
     }
 }
@@ -173,7 +177,9 @@ fn a_customer_whose_name_means_total_is_not_dropped_among_names_with_digits() {
 #[test]
 fn a_mark_within_a_column_of_metadata_is_not_passed_over() {
     let line = |more: &str| {
-        format!(r#"{{"customer_id":7,"x":2,{more}"datastream_metadata":{{"uuid":"a","change_type":"DELETE"}}}}"#)
+        format!(
+            r#"{{"customer_id":7,"x":2,{more}"datastream_metadata":{{"uuid":"a","change_type":"DELETE"}}}}"#
+        )
     };
     let parquet = |field: &str| {
         let kinds: ArrayRef = Arc::new(StringArray::from(vec!["DELETE"]));
@@ -218,7 +224,9 @@ fn a_count_of_days_is_no_code_among_dates_in_any_format() {
 
 #[test]
 fn a_flag_that_the_table_lacks_and_that_says_a_row_no_longer_holds_is_refused() {
-    for (name, no) in [("active", "false"), ("IS_CURRENT", "0"), ("_fivetran_active", "False"), ("active_flag", "N")] {
+    for (name, no) in
+        [("active", "false"), ("IS_CURRENT", "0"), ("_fivetran_active", "False"), ("active_flag", "N")]
+    {
         let file = |cell| formats(&format!("customer_id,x,{name}\n7,2,1\n8,2,{cell}\n"));
         for rows in file(no) {
             assert_refused(served(&table(""), &rows), &[name, "row 2", "`__deleted`"]);
@@ -231,5 +239,6 @@ fn a_flag_that_the_table_lacks_and_that_says_a_row_no_longer_holds_is_refused() 
     let with_deletion = served(&table(""), "customer_id,x,active,__deleted\n7,2,false,true\n");
     assert_eq!(with_deletion.unwrap(), plain(&table(""), "7,2,true\n"));
     let rows = String::from_iter((0..ROWS).map(|id| format!("{id},{},{}\n", id % 3, id % 2 == 0)));
-    update(&Export::csv(format!("customer_id,x,active\n{rows}")), "customer_id,x,active\n7,2,false\n").unwrap();
+    update(&Export::csv(format!("customer_id,x,active\n{rows}")), "customer_id,x,active\n7,2,false\n")
+        .unwrap();
 }

@@ -260,6 +260,12 @@ fn dates_that_text_writes_as_bare_numbers_are_refused() {
         ["0,19700102\n1,19700103\n", "0,1970-01-02\n1,172800000\n"].map(|it| format!("customer_id,x\n{it}"));
     let with_codes = "customer_id,x\n0,1970-01-02\n1,1970-01-03\n2,0\n3,0\n4,0\n5,10000\n6,99991231\n";
     assert_eq!(updated(&Export::csv(with_codes), with_codes).len(), 7);
+    // A small number may count days, unless the table had such numbers.
+    let days = "customer_id,x\n0,1200\n";
+    assert_eq!(updated(&Export::csv(with_codes), days).len(), 1);
+    for table in [Export::of("bank.parquet", &typed), Export::csv(&with_a_stray)] {
+        assert_refused(crate::exports::update(&table, days), &["`x`", "dates"]);
+    }
     let cell = |id| if id < 10 { format!("{}", 40_000 + id) } else { format!("1970-01-{id}") };
     let with_many =
         format!("customer_id,x\n{}", String::from_iter((0..30).map(|id| format!("{id},{}\n", cell(id)))));
@@ -272,7 +278,7 @@ fn dates_that_text_writes_as_bare_numbers_are_refused() {
         Export::csv(with_many),
     ] {
         // These are no dates, whether or not the bins' table had them.
-        assert_eq!(updated(&table, "customer_id,x\n0,0\n1,1200\n2,99999999\n").len(), 3);
+        assert_eq!(updated(&table, "customer_id,x\n0,0\n1,9999\n2,99999999\n").len(), 3);
         let (description, bins) = (Description::find(table.0.path(), "bank").unwrap(), table.fit().unwrap());
         for rows in [bare.as_bytes(), mixed.as_bytes(), &as_parquet] {
             let rows = description.open_rows(Path::new("rows"), rows.to_vec().into()).unwrap();

@@ -200,5 +200,8 @@ fn rows_that_turn_up_under_new_ids_stop_a_run() {
     let (earlier, bins) = profile(&export(""), None, None);
     let (now, _) = profile(&export("C"), Some(&bins), Some((&earlier, &bins)));
     let halts = halting([&earlier, &now], [&bins; 2], false);
-    assert!(!halts.is_empty(), "open bug O13: they pass for customers who have left and others who have come");
+    assert!(
+        !halts.is_empty(),
+        "open bug O13: they pass for customers who have left and others who have come"
+    );
 }
