@@ -400,7 +400,7 @@ fn a_month_in_cents_is_refused_though_the_grader_was_fitted_to_it() {
     for form in FORMS {
         let history = member.history(&in_june("00"), form);
         let grader = member.fit(history.clone(), None).0;
-        let refusal = format!("{:#}", grader.apply(&history, io::sink()).err().expect("it is refused"));
+        let refusal = format!("{:#}", grader.apply(&history, io::sink()).unwrap_err());
         assert!(
             refusal.contains("2025-06") && refusal.contains("`x` have changed a hundredfold"),
             "{refusal}"

@@ -93,6 +93,7 @@ fn a_dated_historys_dates_reach_no_loan_and_no_customer_and_are_named() {
         let (table, bins, (_, of_history)) = join(&export, &loans).unwrap();
         let late = bins.columns().position(|it| it == "late").unwrap();
         assert!((0..loans.len() as u32).all(|row| table.cells(Row(row))[late] == MISSING));
+        assert!((0..loans.len() as u32).all(|row| table.cells(Row(row))[1 - late] != MISSING));
         let (cells, _, of_today) = serve(&bins, |id| last_late(id, END));
         assert!(cells.iter().all(|&cell| cell == MISSING));
         for doubts in [of_history, of_today] {
