@@ -13,7 +13,7 @@ use crate::{
 /// Consecutive rows of a file.
 pub struct Binned {
     ids: Ids,
-    /// In a dated table, when each row held, unless it is deleted.
+    /// In a dated table, when each row held. A deleted row has a period only if it is a [deletion](Period::is_deletion).
     pub periods: Vec<Option<Period>>,
     /// Row after row, with a byte for each of [`Preprocessing::columns`].
     pub cells: Vec<u8>,
@@ -92,7 +92,7 @@ impl Source {
         mut visit: impl FnMut(Binned) -> Result<(), DataError> + Send,
     ) -> Result<Vec<Doubt>, DataError> {
         let mut binner = Binner::new(preprocessing, Some(self), extent);
-        self.scan_rows(&preprocessing.columns().collect::<Vec<_>>(), |batch| {
+        self.scan_rows(&preprocessing.columns().collect::<Vec<_>>(), |mut batch| {
             // A grader that does not say may be reading its very table.
             if extent == Extent::Unknown && preprocessing.has_dotted_ids == Some(false) {
                 batch.refuse_dotted_ids().map_err(|problem| self.error(problem))?;
@@ -102,10 +102,13 @@ impl Source {
                     .refuse_other_decimals(preprocessing.decimals_of_ids())
                     .map_err(|problem| self.error(problem))?;
                 binner.refuse_placeholders(&batch).map_err(|problem| self.error(problem))?;
+                let dates =
+                    batch.columns.iter_mut().enumerate().filter(|it| preprocessing.column(it.0).has_dates());
+                dates.for_each(|(_, cells)| *cells = cells.maybe_in_days());
             }
             let columns = binner.bin(&batch).map_err(|problem| self.error(problem))?;
             let far = binner.columns.iter().map(|column| column.far).collect();
-            let period = |at| batch.periods.get(at).map(|period| (!batch.is_deleted(at)).then_some(period));
+            let period = |at| batch.periods.get(at).map(|period| batch.bears(at).then_some(period));
             let periods = (0..batch.ids.keys.len()).map_while(period).collect();
             visit(Binned { cells: transpose(&columns, batch.ids.keys.len()), ids: batch.ids, periods, far })
         })?;

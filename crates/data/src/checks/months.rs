@@ -14,7 +14,13 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::{Change, Finding, Succession, Tolerance, identity, unit};
-use crate::{Month, Preprocessing, Profile, Span, profile::Counts, spill::Entry, transpose::transpose};
+use crate::{
+    Binned, Calendar, Month, Preprocessing, Profile, Span, has_record,
+    profile::Counts,
+    source::dated::{customers_part, period_in},
+    spill::Entry,
+    transpose::transpose,
+};
 
 /// How many customers are followed. It is twice a night's sample, since some have left or are yet to come.
 const CUSTOMERS: usize = 2048;
@@ -105,6 +111,15 @@ fn median(numbers: impl Iterator<Item = f64>) -> f64 {
     numbers.get(numbers.len() / 2).copied().unwrap_or_default()
 }
 
+/// Takes a column's place and its resemblance for each month in which it changed. Gives each column's median, in
+/// percent, if it has changed too often for broken months to decide that.
+fn usual_resemblances(changes: impl Iterator<Item = (usize, f64)>) -> Vec<(usize, u8)> {
+    let mut by_column = BTreeMap::<_, Vec<_>>::new();
+    changes.for_each(|(at, found)| by_column.entry(at).or_default().push(found));
+    let often = by_column.into_iter().filter(|(_, own)| own.len() > MAX_BREAKS);
+    often.map(|(at, own)| (at, (100.0 * median(own.into_iter())) as u8)).collect()
+}
+
 fn place_of(change: &Change, bins: &Preprocessing) -> Option<usize> {
     change.column().and_then(|name| bins.columns().position(|it| it == name))
 }
@@ -153,31 +168,44 @@ impl Followed {
         }
     }
 
+    /// The latest months that follow one in which some row begins.
+    fn months(&self) -> Vec<Month> {
+        let months = BTreeSet::from_iter(self.0.values().flat_map(BTreeMap::keys).map(|it| it.plus(1)));
+        months.into_iter().rev().take(MAX_MONTHS).rev().collect()
+    }
+
     /// All that the tests find from each month to the next.
     pub fn breaks(&self, bins: &Preprocessing, tolerance: &Tolerance) -> Vec<Break> {
-        let months = BTreeSet::from_iter(self.0.values().flat_map(BTreeMap::keys).map(|it| it.plus(1)));
-        let months = Vec::from_iter(months.into_iter().rev().take(MAX_MONTHS).rev());
+        let months = self.months();
         // Dates move on with time.
         let dates = bins.columns().enumerate().filter(|&(at, _)| bins.column(at).has_dates());
         let mut tolerance = tolerance.clone();
         tolerance.volatile.extend(dates.map(|(_, name)| name.into()));
-        let step = |pair: &[Month]| {
-            let [earlier, now] = [pair[0], pair[1]].map(|month| self.profile(month, bins, &tolerance));
-            let succession = Succession::under(bins, &earlier, &now);
-            let mut findings = succession.findings();
+        // Much may change honestly across a gap, as when only the ends of the older years were kept.
+        let gap = |pair: &[Month]| f64::from(pair[1].since(pair[0]));
+        let widest = MAX_GAPS * median(months.windows(2).map(gap));
+        let pairs = Vec::from_iter(months.windows(2).filter(|pair| gap(pair) <= widest));
+        let profiles = |pair: &[Month]| [pair[0], pair[1]].map(|month| self.profile(month, bins, &tolerance));
+        let survey = |pair: &&[Month]| {
+            let [earlier, now] = profiles(pair);
+            identity::survey(&Succession::under(bins, &earlier, &now))
+        };
+        let (best, changed): (Vec<_>, Vec<_>) = pairs.par_iter().map(survey).unzip();
+        let usual = usual_resemblances(changed.into_iter().flatten());
+        let step = |(pair, resemblance): (&[Month], f64)| {
+            let [mut earlier, now] = profiles(pair);
+            usual.iter().for_each(|&(at, usual)| earlier.columns[at].usual_resemblance = Some(usual));
+            let mut findings = Succession::under(bins, &earlier, &now).findings();
             findings.retain(|it| can_break_a_month(&it.change, bins, [&earlier, &now]));
             Step {
                 month: pair[1].plus(-1),
                 findings,
-                resemblance: identity::best(&succession),
+                resemblance,
                 filled: now.columns.iter().map(|it| it.present as f64 / now.customers as f64).collect(),
                 varies: now.columns.iter().map(|it| it.varies).collect(),
             }
         };
-        // Much may change honestly across a gap, as when only the ends of the older years were kept.
-        let gap = |pair: &[Month]| f64::from(pair[1].since(pair[0]));
-        let widest = MAX_GAPS * median(months.windows(2).map(gap));
-        let steps: Vec<_> = months.par_windows(2).filter(|pair| gap(pair) <= widest).map(step).collect();
+        let steps: Vec<_> = pairs.into_par_iter().zip(best).map(step).collect();
         let mut by_column = BTreeMap::<_, Vec<_>>::new();
         for step in &steps {
             step.findings
@@ -248,6 +276,24 @@ impl Followed {
         counts.add(&entries, &Vec::from_iter(columns.chunks(rows.len().max(1))), &rows.concat());
         // A row with no value counts, or a table of one column could lose it all and seem only to have fewer customers.
         Profile { customers: rows.len() as u64, ..Profile::of(bins, &counts, tolerance.clone()) }
+    }
+}
+
+/// Seeks a hundredfold change between the months of a raw history, which its grades would hide from the trainer.
+#[derive(Default)]
+pub struct MonthlyUnits(Followed);
+
+impl MonthlyUnits {
+    pub fn add(&mut self, binned: &Binned, calendar: &Calendar, bins: &Preprocessing) {
+        let highest = self.0.highest();
+        let rows = binned.keys().iter().zip(binned.cells.chunks(bins.columns().len().max(1)));
+        let rows = rows.filter(|(key, cells)| customers_part(key) <= highest && has_record(cells));
+        self.0.add(rows.map(|(key, cells)| (customers_part(key), calendar.span(period_in(key)), cells)));
+    }
+
+    pub fn findings(&self, bins: &Preprocessing) -> Vec<Finding> {
+        let breaks = self.0.changes_of_unit(&self.0.months(), bins).into_iter();
+        breaks.map(|it| Change::InMonth(it.month, it.finding.change.into()).halting()).collect()
     }
 }
 

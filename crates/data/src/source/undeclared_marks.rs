@@ -5,14 +5,14 @@
 //! says what the column is. Only the column's values as a whole can show that it is a feature, and never one odd cell:
 //! see [`Tally::shows_feature`]. In an update, those that count are the table's, as the model has learned them.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use arrow_array::BinaryArray;
 use charter::column_key;
 
 use super::{
     Cells, Notation, Source,
-    changes::{Change, Mark, WORDS},
+    changes::{Change, Mark, WORDS, is_first_mark},
     find_columns,
 };
 use crate::{DataError, OTHER, Preprocessing, Problem};
@@ -24,8 +24,9 @@ const PLAIN_NAMES: &str = "op optype opcode operation operationtype changetype c
 /// The same, for marks that give the time of a deletion.
 const NAMES_OF_TIMES: &str = "deletedat deletedon deleteddate deletedate deletedtime deletetime deletedts deletedtimestamp datedeleted removedat";
 /// What tools and warehouses put before those names.
-const PREFIXES: [&str; 18] = [
+const PREFIXES: [&str; 20] = [
     "cdc",
+    "datastreammetadata",
     "dbt",
     "dms",
     "dw",
@@ -41,6 +42,7 @@ const PREFIXES: [&str; 18] = [
     "row",
     "soft",
     "source",
+    "sourcemetadata",
     "src",
     "sys",
 ];
@@ -50,6 +52,9 @@ const ENDINGS: [&str; 2] = ["isdeleted", "isdelete"];
 const VAGUE_NAMES: &str = "type kind mode action actiontype event eventtype eventname change changed changeflag changekind image metadataaction metadata$action";
 /// A name with one of these in it is vague too, or plain if it begins with `_` as a tool's names do.
 const HINTS: [&str; 5] = ["delet", "remov", "cdc", "dml", "operation"];
+/// Under these names, as keys, false may mean that the row no longer holds.
+const NAMES_OF_LIVE: &str =
+    "active isactive activeflag fivetranactive iscurrent currentflag enabled isenabled isvalid";
 /// Odd cells are common if they are at least one in so many.
 const COMMON: u64 = 10;
 /// No mark has so many values, so no more are kept.
@@ -105,6 +110,16 @@ pub(super) fn may_be_mark(column: &str) -> bool {
     Name::of(column).is_some()
 }
 
+/// Whether a column with objects in it is a tool's own, as `datastream_metadata` is, and not a part of the row.
+pub(super) fn is_metadata(column: &str) -> bool {
+    column.starts_with('_') || ["meta", "cdc"].iter().any(|it| column_key(column).contains(it))
+}
+
+/// Whether a field within such a column is named like a mark.
+pub(super) fn is_nested_mark(field: &str) -> bool {
+    Name::of(field).is_some_and(|name| name != Name::Vague)
+}
+
 impl Tally {
     /// Counts a cell that is not null. Returns whether it might take its row away.
     fn add(&mut self, (name, mark): (Name, Mark), cells: &Cells, at: usize) -> bool {
@@ -138,22 +153,37 @@ impl Tally {
 }
 
 impl Source {
+    /// Takes the columns of metadata that have a mark within them, where nothing reads it. Some tools repeat it in a
+    /// column of its own. `__deleted` is no sign of that, since a line of NDJSON may lack it.
+    pub(super) fn refuse_nested_marks(&self, columns: &BTreeSet<String>) -> Result<(), DataError> {
+        let is_repeated = self.marks.iter().any(|(name, mark)| *mark != Mark::Order && !is_first_mark(name));
+        let open = columns.iter().find(|it| !is_repeated && self.description.declares(it).is_none());
+        open.map_or(Ok(()), |column| Err(self.error(Problem::NestedMark(column.clone()))))
+    }
+
     pub(crate) fn refuse_undeclared_marks(&self, how: Doubted) -> Result<(), DataError> {
         let bins = match how {
             Doubted::Table => None,
             Doubted::Update(bins) | Doubted::EachRow(bins) => Some(bins),
         };
         for column in self.features(true).into_iter().chain(self.ignored.iter().map(String::as_str)) {
+            let key = column_key(column);
+            let says_live = NAMES_OF_LIVE.split(' ').any(|it| it == key);
             let is_open = |_: &Name| !self.is_mark(column) && self.description.declares(column).is_none();
-            let Some(name) = Name::of(column).filter(is_open) else { continue };
+            let name = Name::of(column).or(says_live.then_some(Name::Vague));
+            let Some(name) = name.filter(is_open) else { continue };
             let place = |bins: &Preprocessing| find_columns(&[column], &Vec::from_iter(bins.columns()))[0];
             let learned = bins.and_then(|bins| Some((bins, place(bins)?)));
             let is_stranger = bins.is_some() && learned.is_none() && !self.ignored.contains(column);
             if name == Name::Vague && !is_stranger {
                 continue;
             }
+            if says_live {
+                self.refuse_false_in(column)?;
+                continue;
+            }
             // It may be SQL Server's column under a plainer name.
-            let mark = if is_stranger && column_key(column).ends_with("operation") {
+            let mark = if is_stranger && key.ends_with("operation") {
                 Mark::Operation
             } else {
                 Mark::suggested_by(column)
@@ -171,6 +201,18 @@ impl Source {
             }
         }
         Ok(())
+    }
+
+    /// Refuses a row that has false in a column such as `active`, unless a mark deletes it.
+    fn refuse_false_in(&self, column: &str) -> Result<(), DataError> {
+        self.scan_rows(&[column], |batch| {
+            let cells = &batch.columns[0];
+            let is_false =
+                |at| !cells.is_null(at) && Mark::IsUpdate.read(cells, at) == Some(Some(Change::Live));
+            batch.live().find(|&(at, _)| is_false(at)).map_or(Ok(()), |(at, _)| {
+                Err(self.error(Problem::Inactive { column: column.into(), row: batch.row_number(at) }))
+            })
+        })
     }
 
     /// `feature` is the column's place in some bins, if they have learned it as a feature. What they know takes no row.
