@@ -415,7 +415,7 @@ impl Shelf {
 
     /// [Tidies](Self::tidy), and also keeps every entry from this revision on, whose facts some checkpoint lacks.
     pub async fn tidy_keeping(&self, head: &Head, facts_from: Revision) -> Result<(), StoreError> {
-        let (firsts, needed) = (&head.summary.firsts, needed_by(head).min(facts_from).0);
+        let needed = needed_by(head).min(facts_from).0;
         let (packs, mark) = (self.packs().await?, self.loose().mark().await?);
         let mut spare = mark.max(needed.saturating_sub(1));
 
@@ -426,26 +426,10 @@ impl Shelf {
                 tail.splice(..0, self.surviving_loose(spare + 1..=first - 1).await?);
             }
             tail.truncate(tail.len().saturating_sub(ALWAYS_LOOSE));
-            let (mut count, mut bytes) = (0, 0);
-            // A pack ends where a version begins, so that it can go when the version before does.
-            let fits = |earlier: &Stored, later: &Stored| {
-                (count, bytes) = (count + 1, bytes + earlier.signed.body.len());
-                let ends = count == PACK_ENTRIES
-                    || bytes >= PACK_BYTES
-                    || later.head.revision != earlier.head.revision.next()
-                    || firsts.values().any(|&first| first == later.head.revision);
-                if ends {
-                    (count, bytes) = (0, 0);
-                }
-                !ends
-            };
-            for entries in tail.chunk_by(fits).collect::<Vec<_>>() {
-                let span = entries[0].head.revision.0..=entries[entries.len() - 1].head.revision.0;
-                let pack = wire::Pack { entries: entries.iter().map(|entry| entry.signed.clone()).collect() };
-                self.0.put(&pack_name(&span), pack.encode_to_vec().into()).await?;
-                spare = *span.end();
-            }
+            self.put_in_packs(&tail, head).await?;
+            spare = tail.last().map_or(spare, |last| last.head.revision.0);
         }
+        self.put_in_packs(&self.restored(needed..=mark, &packs).await?, head).await?;
 
         if spare > mark {
             delete_where(&self.0, FORMER_BALLOTS, |_| true).await?;
@@ -453,6 +437,44 @@ impl Shelf {
         self.loose().delete_through(spare).await?;
         for name in Vec::from_iter(packs.iter().filter(|span| *span.end() < needed).map(pack_name)) {
             self.0.delete(&name).await?;
+        }
+        Ok(())
+    }
+
+    /// The loose entries in this span that no pack has. Below the mark, those were lost when their neighbours were packed,
+    /// and a restore has brought them back.
+    async fn restored(&self, span: Span, packs: &[Span]) -> Result<Vec<Stored>, StoreError> {
+        let reach = |next: u64, pack: &Span| if pack.contains(&next) { pack.end() + 1 } else { next };
+        let first = packs.iter().fold((*span.start()).max(1), reach);
+        if first > *span.end() {
+            return Ok(Vec::new());
+        }
+        let mut votes = Vec::from_iter(self.loose().votes_from(first).await?.into_values());
+        votes.retain(|it| {
+            (first..=*span.end()).contains(&it.number) && !packs.iter().any(|pack| pack.contains(&it.number))
+        });
+        let reads = stream::iter(votes).map(|vote| async move { self.entry(&vote).await });
+        Ok(reads.buffered(READS_AT_ONCE).try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
+
+    async fn put_in_packs(&self, entries: &[Stored], head: &Head) -> Result<(), StoreError> {
+        let (mut count, mut bytes) = (0, 0);
+        // A pack ends where a version begins, so that it can go when the version before does.
+        let fits = |earlier: &Stored, later: &Stored| {
+            (count, bytes) = (count + 1, bytes + earlier.signed.body.len());
+            let ends = count == PACK_ENTRIES
+                || bytes >= PACK_BYTES
+                || later.head.revision != earlier.head.revision.next()
+                || head.summary.firsts.values().any(|&first| first == later.head.revision);
+            if ends {
+                (count, bytes) = (0, 0);
+            }
+            !ends
+        };
+        for entries in entries.chunk_by(fits).collect::<Vec<_>>() {
+            let span = entries[0].head.revision.0..=entries[entries.len() - 1].head.revision.0;
+            let pack = wire::Pack { entries: entries.iter().map(|entry| entry.signed.clone()).collect() };
+            self.0.put(&pack_name(&span), pack.encode_to_vec().into()).await?;
         }
         Ok(())
     }

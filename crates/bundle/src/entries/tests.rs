@@ -228,6 +228,23 @@ async fn a_name_that_a_put_left_without_an_object_is_no_loss() {
     assert_eq!(shelf.newest().await.unwrap(), head);
 }
 
+/// UO4.
+#[tokio::test]
+async fn an_entry_that_is_restored_after_its_neighbours_were_packed_is_packed_too() {
+    let folder = tempfile::tempdir().unwrap();
+    let (shelf, mut head) =
+        (Shelf(Store::open(&StoreConfig::folder(folder.path())).unwrap()), Head::default());
+    extend(&shelf, &mut head, 300, &[(1, 1)]).await;
+    let name = shelf.0.list("overlay/entries").await.unwrap().remove(10);
+    let bytes = shelf.0.get(&name).await.unwrap().unwrap();
+    shelf.0.delete(&name).await.unwrap();
+    shelf.tidy(&head).await.unwrap();
+    shelf.0.put(&name, bytes).await.unwrap();
+    shelf.tidy(&head).await.unwrap();
+    assert_eq!(read(&mut Reader::new(&shelf.0, base(1)), &head).await.unwrap(), Vec::from_iter(1..=300));
+    assert_eq!(shelf.0.list("overlay/entries").await.unwrap().len(), ALWAYS_LOOSE);
+}
+
 #[tokio::test]
 async fn what_survives_a_loss_is_packed_and_kept_as_long_as_its_version() {
     let folder = tempfile::tempdir().unwrap();

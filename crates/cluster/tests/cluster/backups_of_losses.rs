@@ -245,3 +245,72 @@ async fn the_first_day_that_is_kept_excuses_only_the_versions_that_had_been_repl
         assert_eq!(outcome.is_ok(), ["baselines/1", "models/versions/1"].contains(&name), "{name}");
     }
 }
+
+/// UO2.
+#[tokio::test]
+async fn the_banks_weights_may_expire_with_their_version() {
+    let [dir, out] = [(); 2].map(|()| TempDir::new().unwrap());
+    let (store, weights) = (folder(dir.path()), named_by_digest("models/weights/1-", "a training"));
+    put_all(&store, &[&weights, &"models/versions/2".into()]).await;
+    back_up(&store, out.path()).await.unwrap();
+    store.delete(&weights).await.unwrap();
+    fails(back_up(&store, out.path()).await, &weights);
+    let backup = Backup::begin(&store, Owner { member: "bank".into(), consortium: None }, out.path()).await;
+    let retention = Retention { since: Some("9999-01-01".into()), ..Retention::default() };
+    backup.unwrap().keeping(retention).finish(|_| ()).await.unwrap();
+}
+
+/// UO3.
+#[tokio::test]
+async fn a_damaged_object_with_no_sound_copy_can_be_given_up() {
+    let [dir, out] = [(); 2].map(|()| TempDir::new().unwrap());
+    let (store, [damaged, other]) = (folder(dir.path()), ["0-1", "1-1"].map(|it| decisions(1, it)));
+    store.put(&damaged, "{ }".into()).await.unwrap();
+    put_all(&store, &[&other]).await;
+    fails(back_up(&store, out.path()).await, "--accept-losses");
+    back_up_as_it_is(&store, out.path()).await;
+    back_up(&store, out.path()).await.unwrap();
+    assert_eq!(restored(out.path(), None).await, contents(&store).await);
+    store.delete(&other).await.unwrap();
+    fails(back_up(&store, out.path()).await, &other);
+}
+
+/// UO1 and UO5.
+#[tokio::test]
+async fn a_history_that_every_member_has_gone_back_on_is_neither_missed_nor_restored() {
+    let [abandoned, present, out] = [(); 3].map(|()| TempDir::new().unwrap());
+    let [abandoned, present] = [&abandoned, &present].map(|it| folder(it.path()));
+    let mut second = String::new();
+    for (store, run) in [(&abandoned, 2), (&present, 200)] {
+        sign(store, 1, 1).await;
+        second = sign(store, 2, run).await;
+        put_all(store, &[&"updates/log/10-shared-1".into(), &format!("updates/log/20-of{run}-1")]).await;
+        store.put("models/versions/2", format!("[{run}]").into()).await.unwrap();
+        back_up(store, out.path()).await.unwrap();
+    }
+    assert_eq!(restored(out.path(), None).await, contents(&present).await);
+
+    sign(&present, 3, 201).await;
+    present.delete(&second).await.unwrap();
+    back_up(&present, out.path()).await.unwrap();
+    assert_eq!(restored(out.path(), None).await, contents(&present).await, "version 2 has been forgotten");
+}
+
+/// UO1, if a trainer's disk has kept the abandoned version's number from being used again.
+#[tokio::test]
+async fn a_table_may_be_patched_again_against_another_that_the_store_has() {
+    let [dir, out] = [(); 2].map(|()| TempDir::new().unwrap());
+    let (store, listing) = (folder(dir.path()), charter::Digest::of(b"{}"));
+    let name = format!("sealed/1/patch/of-{listing}");
+    let lean_on = async |run: u64| {
+        let patch = serde_json::json!({"next": {"run": run, "listing": listing}, "pieces": {}});
+        store.put(&name, patch.to_string().into()).await.unwrap();
+        back_up(&store, out.path()).await
+    };
+    sign(&store, 1, 1).await;
+    put_all(&store, &[&format!("sealed/300/listing/{listing}")]).await;
+    lean_on(2).await.unwrap();
+    fails(lean_on(40).await, "written only once");
+    lean_on(300).await.unwrap();
+    assert_eq!(restored(out.path(), None).await, contents(&store).await);
+}

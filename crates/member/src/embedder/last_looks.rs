@@ -13,8 +13,7 @@ use std::{
 };
 
 use charter::Digest;
-use cluster::{Node, blocking};
-use rustix::time::{ClockId, clock_gettime};
+use cluster::{Node, blocking, clock};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use updates::{Look, UpdateLog};
@@ -38,14 +37,10 @@ fn boot() -> io::Result<String> {
     fs::read_to_string("/proc/sys/kernel/random/boot_id")
 }
 
-fn uptime() -> Duration {
-    clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
-}
-
 /// The looks of the last process on this disk, with their ages by now. There are none if anything is amiss.
 pub async fn read(node: &Node) -> Vec<Look> {
     let file = file_of(node);
-    blocking(move || read_from(&file)).await.and_then(|it| it.by(uptime())).unwrap_or_default()
+    blocking(move || read_from(&file)).await.and_then(|it| it.by(clock::now().0)).unwrap_or_default()
 }
 
 fn read_from(file: &Path) -> Option<Kept> {
@@ -64,7 +59,8 @@ impl Kept {
 
 /// Writes over the first line. To truncate or rename the file would have some file systems sync it.
 fn write(file: &Path, log: &UpdateLog) -> io::Result<()> {
-    let json = serde_json::to_string(&Kept { boot: boot()?, uptime: uptime(), looks: log.last_looks() })?;
+    let json =
+        serde_json::to_string(&Kept { boot: boot()?, uptime: clock::now().0, looks: log.last_looks() })?;
     let line = format!("{} {json}\n", Digest::of(json.as_bytes()));
     File::options().write(true).create(true).truncate(false).open(file)?.write_all_at(line.as_bytes(), 0)
 }

@@ -28,6 +28,12 @@ pub struct Taken {
     pub is_faulty: bool,
 }
 
+impl Taken {
+    pub fn is_beyond_mending(&self) -> bool {
+        self.is_faulty && self.saved.soundness == Some(Soundness::Damaged)
+    }
+}
+
 pub fn saved(taken: &BTreeMap<String, Taken>) -> BTreeMap<String, Saved> {
     taken.iter().map(|(name, it)| (name.clone(), it.saved.clone())).collect()
 }
@@ -68,7 +74,8 @@ impl Copier<'_> {
                 let is_disputed = before == soundness
                     && matches!(soundness, Soundness::Unknown | Soundness::Note)
                     && last.is_some_and(|last| last.digest == earlier)
-                    && self.must_stay_the_same(name);
+                    && self.must_stay_the_same(name)
+                    && !records::is_patched_anew(name, (&held, &bytes), &self.backup.listed);
                 if is_disputed {
                     shelf.set_aside(digest, bytes.clone()).await?;
                 }

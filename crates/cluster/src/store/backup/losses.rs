@@ -102,7 +102,9 @@ pub async fn lost(
             }
             ["models" | "sealed", "weights", ..] => {
                 let latest = &trainings[usize::from(name.starts_with("sealed"))];
-                training_in(name).is_some_and(|(_, training)| latest.contains_key(&training))
+                let has_expired = |version: Version| name.starts_with("models") && version.0 < first_version;
+                training_in(name)
+                    .is_some_and(|(version, it)| latest.contains_key(&it) && !has_expired(version))
             }
             // Those that a later version still names are found below.
             ["models", "objects", _] => !retention.has_expired(name, last),
@@ -121,7 +123,7 @@ pub async fn lost(
                 ..,
             ]
             | ["consent", "raw-columns"]
-            | ["tables", "opened" | "seen", _]
+            | ["tables", "seen", _]
             | ["updates", "converted" | "expired" | "index" | "missed" | "waits", ..]
             | [
                 "sealed",

@@ -33,6 +33,7 @@ use tokio::sync::Semaphore;
 use self::{
     copier::{Copier, Taken, saved},
     records::Objects,
+    regress::History,
     shelf::{EARLIER, Lock, Saved, Shelf, Snapshot},
     soundness::{Judge, Soundness},
 };
@@ -89,7 +90,7 @@ pub struct Backup {
     retention: Retention,
     accepts_losses: bool,
     number: u64,
-    /// The last snapshot, unless that is of a former log.
+    /// The last snapshot, unless that is of a former log or an abandoned history.
     last: Option<Snapshot>,
     /// The first covers the log of updates too, and ends once that is copied.
     holds: Vec<Hold>,
@@ -121,6 +122,8 @@ impl Backup {
         }
         let log = LogIdentity::among(listed.keys()).filed;
         let last = last.filter(|last| !LogIdentity::among(last.objects.keys()).is_before(log));
+        let history = History::among(listed.keys());
+        let last = last.filter(|last| !history.has_abandoned(&History::among(last.objects.keys())));
         let (store, number) = (store.clone(), newest.unwrap_or(0) + 1);
         Ok(Self {
             store,
@@ -203,11 +206,11 @@ impl Backup {
         self.require_nothing_hidden(&taken).await?;
         let mut given_up = given_up.unwrap_or_default();
         let mut uncopied = copier.make_up_for_losses(&mut taken, &disowned).await?;
-        given_up.retain(|name| uncopied.contains(name));
-        if self.accepts_losses {
-            given_up.clone_from(&uncopied);
-        }
+        let damaged = taken.iter().filter(|(_, it)| it.is_beyond_mending()).map(|(name, _)| name);
+        let hopeless = BTreeSet::from_iter(uncopied.iter().chain(damaged).cloned());
+        given_up = if self.accepts_losses { hopeless } else { &given_up & &hopeless };
         uncopied.retain(|name| !given_up.contains(name));
+        taken.iter_mut().for_each(|(name, it)| it.is_faulty &= !given_up.contains(name));
 
         let sizes = taken.values().filter(|it| it.is_new).map(|it| it.saved.bytes).collect();
         let copied = Copied::new(self.number, taken.len(), sizes);
@@ -249,14 +252,16 @@ impl Backup {
 /// Why the backup fails, if it does. `uncopied` are the lost objects of which the folder has no copy either.
 fn complaint(taken: &BTreeMap<String, Taken>, uncopied: &BTreeSet<String>) -> Option<String> {
     let faulty = Vec::from_iter(taken.iter().filter(|(_, it)| it.is_faulty));
-    let is_beyond_mending = |(_, it): &&(_, &Taken)| it.saved.soundness == Some(Soundness::Damaged);
     let disputed = faulty.iter().find_map(|(name, it)| Some((name, it.saved.rival?)));
-    let (name, remedy) = if let Some((name, _)) = faulty.iter().find(is_beyond_mending) {
-        (*name, "This backup has no sound copy of that one, so restore it from another".into())
-    } else if let Some(name) = uncopied.first() {
-        let remedy = "This backup has no copy of that one, so restore it from another. If it is lost for good, back \
-                      up once with --accept-losses";
-        (name, remedy.into())
+    let hopeless = faulty.iter().find(|(_, it)| it.is_beyond_mending()).map(|it| it.0);
+    // The wrong one of two copies may name objects that never existed, so a dispute comes first.
+    let (name, remedy) = if let Some(name) = hopeless.or(uncopied.first()).filter(|_| disputed.is_none()) {
+        let remedy = format!(
+            "This backup has no {}copy of that one, so restore it from another. If it is lost for good, back up once \
+             with --accept-losses",
+            if hopeless.is_some() { "sound " } else { "" }
+        );
+        (name, remedy)
     } else if let Some((name, rival)) = disputed {
         let remedy = format!(
             "That one is written only once, and either copy may be the damaged one. The backup's folder has the \

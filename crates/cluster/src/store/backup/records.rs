@@ -12,7 +12,7 @@ use commit::{Phase, Record};
 use serde::{Deserialize, de::DeserializeOwned};
 
 use super::{Saved, Shelf};
-use crate::{folders, shards::Index};
+use crate::{folders, shards::Index, store::Listed};
 
 /// The objects of one snapshot, which may still be in the making.
 #[derive(Clone, Copy)]
@@ -113,6 +113,18 @@ pub async fn named(objects: Objects<'_>, member: &str) -> Result<BTreeSet<String
         tables.extend(named.by_a_table(table).await?.filter(|&next| next > table));
     }
     Ok(named.names)
+}
+
+/// Whether a table's patch now leans on another table, which the store has. A store that had gone back to when the table
+/// was whole has patched it again, and no damage would name another table's digest.
+pub fn is_patched_anew(name: &str, (before, now): (&[u8], &[u8]), listed: &BTreeMap<String, Listed>) -> bool {
+    let next = |json| serde_json::from_slice::<Patch>(json).ok().map(|it| it.next);
+    let is_there = |Table { run, listing }| {
+        let [whole, patch] = ["listing", "patch"].map(|kind| folders::sealed(run, kind));
+        listed.contains_key(&format!("{whole}/{listing}"))
+            || listed.contains_key(&format!("{patch}/of-{listing}"))
+    };
+    name.contains("/patch/of-") && next(now).is_some_and(|it| Some(it) != next(before) && is_there(it))
 }
 
 struct Named<'a> {

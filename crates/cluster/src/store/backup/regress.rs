@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Owner, Saved, Shelf, Snapshot};
+use super::{Owner, Saved, Shelf, Snapshot, records::leading_number};
 use crate::{
     folders,
     store::{LogIdentity, top_folder},
@@ -53,7 +53,26 @@ impl Batches {
     }
 }
 
-/// Fails unless this snapshot has the latest version, every batch and every decision that any earlier one of its log has.
+/// The manifests that a store has signed, by their versions.
+#[derive(Default)]
+pub struct History(BTreeSet<(u64, String)>);
+
+impl History {
+    pub fn among<'a>(names: impl IntoIterator<Item = &'a String>) -> Self {
+        let signed = names.into_iter().filter(|name| top_folder(name) == folders::SIGNED);
+        Self(signed.filter_map(|name| Some((leading_number(name)?, name.clone()))).collect())
+    }
+
+    /// Whether this has given one of the other's versions to another manifest. Every member had then gone back to before
+    /// that version, so the other's objects are not lost, and no store may have both.
+    pub fn has_abandoned(&self, other: &Self) -> bool {
+        let versions = BTreeSet::from_iter(self.0.iter().map(|it| it.0));
+        other.0.difference(&self.0).any(|(version, _)| versions.contains(version))
+    }
+}
+
+/// Fails unless this snapshot has the latest version, every batch and every decision that any earlier one of its log and
+/// its history has.
 /// The log never lets go of a batch's name, however it is packed or thinned, so one that is missing has been lost.
 /// Decisions expire by whole days, oldest first.
 pub async fn require_furthest(
@@ -68,7 +87,7 @@ pub async fn require_furthest(
     held.add(reader.batches(own).await?.into_iter().map(|it| it.1).collect());
     held.add(own.keys().filter_map(|name| decisions_in(name)).collect());
     let first_day = own.keys().filter(|name| name.starts_with("decisions/")).find_map(|it| decision_day(it));
-    let log = LogIdentity::among(own.keys());
+    let (log, mut history) = (LogIdentity::among(own.keys()), History::among(own.keys()));
     for earlier in (1..number).rev() {
         // One that cannot be read could not be restored either.
         let Ok(Snapshot { objects, disowned, .. }) = shelf.whole_snapshot(earlier, owner) else { continue };
@@ -77,6 +96,12 @@ pub async fn require_furthest(
         {
             continue;
         }
+        let its = History::among(objects.keys());
+        if history.has_abandoned(&its) {
+            continue;
+        }
+        // The store may have forgotten the manifest that shows an earlier snapshot to be abandoned.
+        history.0.extend(its.0);
         let mut runs = Vec::from_iter(reader.batches(&objects).await?.into_iter().map(|it| it.1));
         let kept = objects.keys().filter(|name| decision_day(name) >= first_day);
         runs.extend(kept.filter_map(|name| decisions_in(name)).filter(|it| !disowned.contains(&it.stream)));

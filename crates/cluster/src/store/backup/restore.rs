@@ -35,6 +35,8 @@ pub struct Restore {
     is_unjudged: bool,
     /// What the snapshot's records name, and the folder has no copy of.
     uncopied: BTreeSet<String>,
+    /// What the operator has given up, which may be in the snapshot although it is damaged.
+    given_up: BTreeSet<String>,
     /// What the store had when the restore began.
     live: BTreeMap<String, Listed>,
     /// The store is a copy from before the snapshot's version, so its notes are too, whatever dates the copying gave them.
@@ -103,6 +105,7 @@ impl Restore {
             signed_runs,
             is_unjudged: given_up.is_none(),
             uncopied,
+            given_up: given_up.unwrap_or_default(),
             live,
             is_older_copy,
             is_default: snapshot.is_none(),
@@ -177,6 +180,7 @@ impl Restore {
             match outcome {
                 Outcome::Present => {}
                 Outcome::Copied(bytes) => sizes.push(bytes),
+                Outcome::Damaged(name) if self.given_up.contains(&name) => {}
                 Outcome::Damaged(name) => damaged.push(name),
                 Outcome::Disputed(name) => _ = disputed.insert(name),
             }
