@@ -36,7 +36,7 @@ impl Home {
             let Ok(table) = blocking(move || table::open(&home.node, &home.data, false)).await else {
                 continue;
             };
-            let stamp = Some(table.stamp());
+            let stamp = Some((table.stamp(), table.stated_position().ok()));
             if std::mem::replace(&mut last, stamp) != stamp || sighted == stamp {
                 continue;
             }

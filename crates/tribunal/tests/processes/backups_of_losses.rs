@@ -79,6 +79,8 @@ async fn used_stores() -> [(&'static str, Objects); 2] {
     for member in ["bank", "telecom"] {
         let is_tidied = async || open(member).list("sealed/1/table").await.unwrap().is_empty();
         eventually("the first table is a patch", is_tidied).await;
+        let is_told = async || open(member).series("served").list().await.unwrap().iter().any(|it| it.0 == 2);
+        eventually("the store knows which version is served", is_told).await;
     }
     it.stop("gateway").await;
     it.stop("").await;

@@ -19,8 +19,8 @@ pub enum TableError {
     )]
     NoSuchPosition { stated: u64, head: u64 },
     #[error(
-        "its table was not exported again. Check the export and run it again, or else state `contains_updates = {had}`. \
-         The very same bytes were there before. They now state `contains_updates = {stated}`, which may discard rows, \
+        "its table was not exported again. Check the export and run it again, or else state `contains_updates = {had}`, \
+         or less if the file is from before that update. The very same bytes were there before. They now state `contains_updates = {stated}`, which may discard rows, \
          since {why}. If the export is right all the same, write its rows in another order"
     )]
     NotExportedAgain { had: u64, stated: u64, why: String },

@@ -72,7 +72,8 @@ pub async fn find(
     let known = readings.iter().find(|it| it.digest == table.digest);
     let last = readings.iter().rfind(|it| it.has_bytes_of(&table));
     // Releases before 8.0.0 kept only readings.
-    let vouched = log.sighted_at(&table.source).await?.or(last.map(|it| it.contains().highest_position()));
+    let read_at = last.map(|it| it.contains().highest_position());
+    let vouched = log.sighted_at(&table.source).await?.into_iter().chain(read_at).min();
     let plainly = |contains| Found { contains, warning: None };
     let stated = table.source.stated_position()?;
     let found = match (stated, known.and_then(|it| Some((it, it.claim()?)))) {

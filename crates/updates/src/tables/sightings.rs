@@ -27,15 +27,21 @@ fn note_of_files(table: &Source) -> bytes::Bytes {
     wire::json(&("files", table.stamp()))
 }
 
-/// Notes the files of a table that no run may ever read. They were open before this call, so they contain no later update.
+/// Notes the files of a table that no run may ever read, at the position that they state. If an earlier table has stated
+/// that too, their own may have yet to be written. They were open before this call, so they contain no more than the log has.
 pub async fn sight_files(store: &Store, table: &Source) -> anyhow::Result<()> {
-    let (sightings, note) = (store.series(SIGHTINGS), note_of_files(table));
-    if sightings.list().await?.iter().all(|&(_, digest)| digest != Digest::of(&note)) {
-        let listing = shelf::list_log(store, 0).await?;
-        // The store may have lost its last updates, and the table still have them.
-        let positions = listing.names().filter_map(|name| shelf::position_of(name));
-        sightings.save(positions.chain(table.stated_position()?).max().unwrap_or(0), note).await?;
-    }
+    let (sightings, note, stated) = (store.series(SIGHTINGS), note_of_files(table), table.stated_position()?);
+    let known = sightings.list().await?;
+    let position = match stated {
+        Some(own) if known.iter().all(|&(position, _)| position != own) => own,
+        _ if known.iter().any(|&(_, digest)| digest == Digest::of(&note)) => return Ok(()),
+        _ => {
+            let listing = shelf::list_log(store, 0).await?;
+            // The store may have lost its last updates, and the table still have them.
+            listing.names().filter_map(|name| shelf::position_of(name)).chain(stated).max().unwrap_or(0)
+        }
+    };
+    sightings.save(position, note).await?;
     Ok(())
 }
 

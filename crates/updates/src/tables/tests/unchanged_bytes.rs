@@ -171,24 +171,48 @@ async fn the_banks_unchanged_table_passes_a_loss_only_if_that_is_shown_to_have_h
 
 #[tokio::test]
 async fn files_that_no_run_has_read_may_state_only_the_updates_that_had_come_when_they_were_noticed() {
-    let member = Member::new();
-    let (log, description) = (member.embedder("disk").await, member.folder.path().join("table.toml"));
-    let stating = |position: u64| {
-        fs::write(&description, format!("source = 'table.csv'\ncontains_updates = {position}")).unwrap();
-        Source::at(&description).unwrap()
-    };
-    let monday = append(&log, member.rows("1,7")).await;
-    // Its position has yet to be written, and its first row has changed again with no update.
-    sight_files(&member.store, &stating(0)).await.unwrap();
-    let tuesday = append(&log, member.rows("2,7")).await;
-    for (position, halts) in [(tuesday, true), (monday, false)] {
-        let (source, preprocessing) = (stating(position), member.binner.preprocessing.clone());
-        sight_files(&member.store, &source).await.unwrap();
-        let table = Table { digest: source.digest().unwrap(), source, preprocessing, is_label_holder: false };
-        let found = find(&member.log().await, table.into(), None).await;
-        assert_eq!(matches!(found, Err(TableError::NotExportedAgain { .. })), halts, "{found:?}");
-        assert_eq!(found.is_err(), halts);
+    for is_position_written in [false, true] {
+        let member = Member::new();
+        member.state("1,1", 0).await.unwrap();
+        let (log, description) = (member.embedder("disk").await, member.folder.path().join("table.toml"));
+        let stating = |position: u64| {
+            fs::write(&description, format!("source = 'table.csv'\ncontains_updates = {position}")).unwrap();
+            Source::at(&description).unwrap()
+        };
+        let monday = append(&log, member.rows("1,7")).await;
+        // Its first row has changed again with no update.
+        fs::write(member.folder.path().join("table.csv"), csv("1,8 2,2")).unwrap();
+        if !is_position_written {
+            sight_files(&member.store, &stating(0)).await.unwrap();
+        }
+        let tuesday = append(&log, member.rows("2,7")).await;
+        if is_position_written {
+            sight_files(&member.store, &stating(monday)).await.unwrap();
+        }
+        let find_at = async |position| {
+            let (source, preprocessing) = (stating(position), member.binner.preprocessing.clone());
+            sight_files(&member.store, &source).await.unwrap();
+            let table =
+                Table { digest: source.digest().unwrap(), source, preprocessing, is_label_holder: false };
+            find(&member.log().await, table.into(), None).await
+        };
+        let halt = find_at(tuesday).await;
+        assert!(matches!(halt, Err(TableError::NotExportedAgain { had, .. }) if had == monday), "{halt:?}");
+        find_at(monday).await.unwrap();
     }
+}
+
+/// UL1.
+#[tokio::test]
+async fn a_sighting_does_not_outrank_the_reading_of_a_release_that_kept_none() {
+    let member = Member::new();
+    member.state("1,1 2,2", 0).await.unwrap();
+    fs::remove_dir_all(member.folder.path().join("store").join(SIGHTINGS)).unwrap();
+    let last = append(&member.embedder("disk").await, member.rows("1,7")).await;
+    let table = Source::at(&member.folder.path().join("table.csv")).unwrap();
+    table.digest().unwrap();
+    member.log().await.sight(&table).await.unwrap();
+    assert!(member.is_not_exported_again("1,1 2,2", last).await);
 }
 
 #[tokio::test]
