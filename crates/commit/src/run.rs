@@ -123,6 +123,9 @@ pub struct Run {
     /// Pinned with that: the members whose tables contain served updates that no peaks account for.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub doubted: Vec<String>,
+    /// What was [forgotten](crate::Serving::forgotten) when its seals were examined.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub examined_without: Option<Version>,
     /// Whether [`Record::auc_verdicts`](crate::Record::auc_verdicts) has counted this run.
     #[serde(default)]
     pub is_judged_on_auc: bool,
@@ -271,6 +274,7 @@ impl Run {
             commits: Vec::new(),
             replies: vec![BTreeMap::new(); members],
             examined_through: None,
+            examined_without: None,
             doubted: Vec::new(),
             is_judged_on_auc: false,
             candidate: None,

@@ -103,6 +103,10 @@ pub enum RunError {
     )]
     LabelsLost(RunId),
     #[error(
+        "run {0} came back with a backup, and its alerts lack those of the versions served since; start a new run"
+    )]
+    ExaminedBeforeALoss(RunId),
+    #[error(
         "a release before 5.0.0 began run {0}, and this one cannot go on from what that stored; start a new run"
     )]
     BegunByEarlierRelease(RunId),
@@ -193,6 +197,7 @@ impl RunError {
     pub fn vetoer(&self, charter: &Charter) -> Option<MemberId> {
         match self {
             Self::CharterChanged(_) | Self::Impasse(_) | Self::EarlierWeights(_) => None,
+            Self::ExaminedBeforeALoss(_) => None,
             Self::ErasedUnderFormerIds(_) | Self::ErasedUnderLaterIds(_) | Self::RewrittenIds => None,
             Self::Diverged { suspects, .. } => match &suspects[..] {
                 [only] => charter.member(only),

@@ -303,6 +303,14 @@ impl Record {
         self.numbered = self.numbered.max(signed);
     }
 
+    /// Whether the active run's alerts make up for every [forgotten](Serving::forgotten) version but its own. Those of a
+    /// candidate that came back with a backup do not.
+    pub fn has_examined_every_loss(&self) -> bool {
+        self.active_run().is_some_and(|run| {
+            self.serving.forgotten <= run.examined_without || self.serving.forgotten == run.version
+        })
+    }
+
     /// Takes every number up to a gateway's floor as spent. Members never sign a lower number again, so one wild floor
     /// must not use them all up.
     pub fn skip_past(&mut self, floor: Version) {
@@ -344,7 +352,8 @@ impl Record {
         let latest = self.serving.runs(self.serving.active.as_ref()).into_iter().next();
         let is_a_new_run =
             latest.as_ref().is_none_or(|it| it.manifest.contents.run < next.manifest.contents.run);
-        self.serving.forgotten.take_if(|_| is_a_new_run);
+        let makes_up = is_a_new_run && self.has_examined_every_loss();
+        self.serving.forgotten.take_if(|_| makes_up);
         self.serving.latest_run = latest.filter(|it| it.manifest.contents.run > next.manifest.contents.run);
         if let Some(previous) = self.serving.active.replace(next.clone()) {
             let is_new = |it: &String| previous.manifest.contents.place(it).is_none();

@@ -49,6 +49,8 @@ pub struct Track {
     pub(super) checkpoint: Coverage,
     /// Whether the checkpoint in use is the latest run's, and not an older one that replaces a lost one.
     pub(super) has_the_latest: bool,
+    /// See [`Recollection::is_blind`].
+    pub is_blind: bool,
     alert_bytes: usize,
     tally: RwLock<Tally>,
     bases: Mutex<Bases>,
@@ -108,6 +110,7 @@ impl Track {
                  `tribunal repair void-run`"
             );
         }
+        let is_blind = past.is_blind(&journal);
         let next =
             serving.next.as_ref().map(|it| it.publication.version).filter(|&it| it != publication.version);
         let behind = Some(&head.summary).filter(|it| !it.firsts.contains_key(&publication.version));
@@ -130,6 +133,7 @@ impl Track {
             signed: signed.map(|(place, signed)| place.map(|_| signed)).collect(),
             checkpoint: past.coverage(),
             has_the_latest: past.is_latest(),
+            is_blind,
             alert_bytes: bundle.layout.alert_bytes(),
             tally: RwLock::default(),
             bases: Mutex::default(),

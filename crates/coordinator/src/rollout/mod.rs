@@ -185,6 +185,9 @@ impl Gateways {
             let voters = if is_beginning { self.choose_voters(leader).await } else { None };
             match OptionFuture::from(decision.map(|it| heed_updates(leader, version, it, &mut lull))).await {
                 Some(Decision::Enter(phase)) => {
+                    if is_beginning && phase == Phase::Switching {
+                        sequencer::require_known_alerts(leader, version)?;
+                    }
                     if phase == Phase::Announced {
                         tracing::warn!(
                             version = version.0,

@@ -137,6 +137,10 @@ impl Attempt<'_> {
             };
             self.leader.update(pin).await;
         }
+        let forgotten = serving.forgotten;
+        if self.pinned(|run| run.examined_without) != forgotten {
+            self.leader.update(move |record| record.run_mut().examined_without = forgotten).await;
+        }
         if let Some(clearance) = clearance.as_ref().filter(|it| it.voided_run.is_none() && has_a_reference) {
             self.warn_of_uncleared(clearance, &shards.iter().flat_map(|it| &it.cleared).copied().collect())
                 .await;

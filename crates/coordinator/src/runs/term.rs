@@ -289,6 +289,9 @@ impl Attempt<'_> {
         let (job, candidate) = self.pinned(|run| (run.job, run.candidate.clone()));
         if let Some(Candidate { manifest, .. }) = candidate.filter(|_| !matches!(job, Job::Rollback { .. })) {
             let record = self.leader.record();
+            if !record.has_examined_every_loss() {
+                return Err(RunError::ExaminedBeforeALoss(self.run));
+            }
             super::id_forms::require_none_erased_since(&self.leader.hub, &record, &manifest.contents).await?;
         }
         let mut publication = self.sign().await?;

@@ -2,7 +2,8 @@
 //!
 //! Only those rows say which customers are in doubt, and the next version is never sent them if its table contains them.
 
-use charter::{MemberId, MemberSet, Publication};
+use charter::{MemberId, MemberSet, Publication, Version};
+use commit::{Job, Outcome};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -49,6 +50,20 @@ pub async fn until_gaps_are_known(leader: &Leader, served: &Publication) {
         leader.progress.keep_holding(&mut hold, awaited, why.into());
         sleep(timers::LEDGER_REREAD).await;
     }
+}
+
+/// Fails if the `next` version is a rollback, and nothing tells which alerts stood before it. Only a run can doubt every
+/// customer. It must have been loaded, as it is once its switch is allowed.
+pub fn require_known_alerts(leader: &Leader, next: Version) -> Result<(), Outcome> {
+    let is_rollback = leader.record().active_run().is_some_and(|it| matches!(it.job, Job::Rollback { .. }));
+    let is_blind =
+        |state: &State| state.tracks.iter().any(|it| it.base.origin.version == next && it.is_blind);
+    if is_rollback && leader.sequencing.state().is_some_and(|it| is_blind(&it.borrow())) {
+        let reason = "the bank has lost the alert history of later versions, so a rollback would end their alerts; start \
+                      every coordinator that still has its disk and try again, or run `tribunal train`";
+        return Err(Outcome::Halted { reason: reason.into() });
+    }
+    Ok(())
 }
 
 /// The members that have yet to send the served version what it has lost, and are not known to be unable to.

@@ -31,7 +31,10 @@ use self::{
     asker::Asker,
     session::{Session, Setback, shelf},
 };
-pub use self::{gaps::until_gaps_are_known, session::signers};
+pub use self::{
+    gaps::{require_known_alerts, until_gaps_are_known},
+    session::signers,
+};
 use crate::{
     leader::{Leader, sequencing::State},
     timers,

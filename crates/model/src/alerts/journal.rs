@@ -28,6 +28,9 @@ pub struct Batch {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub publication: Option<Publication>,
     pub version: Version,
+    /// If the version is a rollback: the latest run, unless a restore had made that uncertain.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub latest_run: Option<RunId>,
     /// The members' names, in the order by which the facts' `MemberId`s count.
     pub members: Vec<String>,
     pub logs: Vec<LogStep>,

@@ -43,6 +43,7 @@ pub fn watch(
         boundary_number: 1,
         customers: Arc::new(Numbered(rows)),
         is_rollback: false,
+        latest_run: None,
         is_blind: false,
     };
     let mut watch =

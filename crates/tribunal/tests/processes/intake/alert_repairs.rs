@@ -301,43 +301,71 @@ async fn records_that_a_table_lacked_come_back_with_no_replay_although_its_histo
     assert_eq!(consortium.replays_of([lacked, leaper]).await, [false, true]);
 }
 
-/// The bank's store goes back to before version 2, which alone found the first customer risky, and the ledger is lost.
-/// That happens while the `last` version is served.
+impl Consortium {
+    async fn with_one_coordinator(terms: &[&str]) -> Self {
+        Self::up_with(world(), |it| {
+            it.replicas = 1;
+            it.amendments
+                .extend([EXACT, "serving.lease_seconds = 8"].iter().chain(terms).map(|&it| it.into()));
+        })
+        .await
+    }
+
+    async fn back_up_the_bank(&mut self) {
+        self.stop("coordinator").await;
+        disk::snapshot(&self.cluster.store("bank")).unwrap();
+        self.start("coordinator");
+    }
+
+    /// Waits until the coordinator's disk has facts or a copy of a checkpoint under this version.
+    async fn until_the_disk_has(&self, kind: &str, version: u64) {
+        let (folder, mark) =
+            (self.nodes("coordinator")[0].data_dir.join("peaks"), format!(r#""version":{version},"#));
+        let has_it = |it: fs::DirEntry| {
+            it.file_name().to_string_lossy().starts_with(kind)
+                && fs::read(it.path()).is_ok_and(|file| String::from_utf8_lossy(&file).contains(&mark))
+        };
+        eventually("the disk has it", async || {
+            fs::read_dir(&folder).is_ok_and(|it| it.flatten().any(has_it))
+        })
+        .await;
+    }
+
+    /// The bank's store goes back to its backup, and the ledger is lost.
+    async fn restore_the_bank(&mut self, keeps_the_disk: bool) {
+        self.stop("").await;
+        disk::Damage::Old.befall(&self.cluster.store("bank")).unwrap();
+        fs::remove_file(self.cluster.store("ledger.redb")).unwrap();
+        MEMBERS.iter().for_each(|it| _ = fs::remove_dir_all(self.cluster.store(it).join("chain")));
+        if !keeps_the_disk {
+            fs::remove_dir_all(&self.nodes("coordinator")[0].data_dir).unwrap();
+        }
+        self.start("");
+        let restore = async || self.command(&["repair", "restore-ledger"]).await.status.success();
+        eventually("the ledger is restored", restore).await;
+    }
+}
+
+/// Version 2 alone finds the first customer risky, and the `later` orders follow it. The bank is then restored to when the
+/// `kept` version was served.
 /// Returns who has a `replay` after the next training, of that customer and an honest one, and the training's warning.
-async fn after_a_restore_that_loses_a_version(last: u64, keeps_the_disk: bool) -> (Vec<bool>, String) {
-    let mut consortium = Consortium::up_with(world(), |it| {
-        it.replicas = 1;
-        it.amendments.extend([EXACT, "serving.lease_seconds = 8"].map(String::from));
-    })
-    .await;
+async fn after_a_restore(kept: u64, later: &[&str], keeps_the_disk: bool) -> (Vec<bool>, String) {
+    let mut consortium = Consortium::with_one_coordinator(&[]).await;
     consortium.train().await;
     let ([leaper, honest, _], risky) = consortium.safe_and_risky().await;
-    let (store, disk) =
-        (consortium.cluster.store("bank"), consortium.nodes("coordinator")[0].data_dir.clone());
-    consortium.stop("coordinator").await;
-    disk::snapshot(&store).unwrap();
-    consortium.start("coordinator");
+    if kept == 1 {
+        consortium.back_up_the_bank().await;
+    }
     consortium.refresh_with_risky_rows(&[leaper], risky).await;
-    for _ in 2..last {
-        success(consortium.command(&["refresh"]).await);
+    consortium.until_the_disk_has("standing", 2).await;
+    if kept == 2 {
+        consortium.back_up_the_bank().await;
     }
-    let is_the_copy =
-        |it: fs::DirEntry| it.file_name().to_string_lossy().starts_with(&format!("standing-{last}-"));
-    eventually("the alerts are copied", async || {
-        fs::read_dir(disk.join("peaks")).unwrap().flatten().any(is_the_copy)
-    })
-    .await;
-
-    consortium.stop("").await;
-    disk::Damage::Old.befall(&store).unwrap();
-    fs::remove_file(consortium.cluster.store("ledger.redb")).unwrap();
-    MEMBERS.iter().for_each(|it| _ = fs::remove_dir_all(consortium.cluster.store(it).join("chain")));
-    if !keeps_the_disk {
-        fs::remove_dir_all(disk).unwrap();
+    for (version, &order) in (3..).zip(later) {
+        success(consortium.command(&[order]).await);
+        consortium.until_the_disk_has(if order == "rollback" { "facts" } else { "standing" }, version).await;
     }
-    consortium.start("");
-    let restore = async || consortium.command(&["repair", "restore-ledger"]).await.status.success();
-    eventually("the ledger is restored", restore).await;
+    consortium.restore_the_bank(keeps_the_disk).await;
     let train = ["train", "--accept-data-change", "bank", "--json"];
     let mut trained = consortium.command(&train).await;
     // As the manual says, the first may only find out which numbers are spent.
@@ -350,21 +378,75 @@ async fn after_a_restore_that_loses_a_version(last: u64, keeps_the_disk: bool) -
 
 #[tokio::test]
 async fn a_coordinators_disk_gives_back_the_peaks_of_a_version_that_the_record_has_lost() {
-    let (replays, warning) = after_a_restore_that_loses_a_version(2, true).await;
+    let (replays, warning) = after_a_restore(1, &[], true).await;
     assert_eq!(replays, [true, false]);
     assert!(warning.contains("which a coordinator's disk had"), "{warning}");
 }
 
 #[tokio::test]
 async fn everyone_is_doubted_if_no_disk_has_a_version_that_the_record_has_lost() {
-    let (replays, warning) = after_a_restore_that_loses_a_version(2, false).await;
+    let (replays, warning) = after_a_restore(1, &[], false).await;
     assert_eq!(replays, [true, true]);
     assert!(warning.contains("every customer has a `replay`"), "{warning}");
 }
 
 #[tokio::test]
 async fn everyone_is_doubted_if_the_record_has_lost_more_runs_than_a_disk_gives_back() {
-    let (replays, warning) = after_a_restore_that_loses_a_version(3, true).await;
+    let (replays, warning) = after_a_restore(1, &["refresh"], true).await;
     assert_eq!(replays, [true, true]);
     assert!(warning.contains("every customer has a `replay`"), "{warning}");
+}
+
+#[tokio::test]
+async fn nobody_is_doubted_if_the_record_has_lost_only_a_rollback() {
+    assert_eq!(after_a_restore(2, &["rollback"], true).await.0, [true, false]);
+}
+
+#[tokio::test]
+async fn a_lost_run_is_given_back_although_a_rollback_has_followed_it() {
+    assert_eq!(after_a_restore(1, &["rollback"], true).await.0, [true, false]);
+}
+
+#[tokio::test]
+async fn a_candidate_that_comes_back_with_a_backup_is_not_served_in_place_of_the_lost_runs() {
+    let mut consortium = Consortium::with_one_coordinator(&["gates.approval = true"]).await;
+    consortium.approved(&["train"], async {}).await;
+    let ([leaper, ..], risky) = consortium.safe_and_risky().await;
+    let refresh = tokio::spawn(consortium.command(&["refresh"]));
+    consortium.until_the_record("the candidate waits", |it| it.waiting().is_some()).await;
+    let store = cluster::store::Store::open(&consortium.cluster.operator_config().unwrap().store).unwrap();
+    let copied = async || {
+        let copy = control::ledger::mirror::newest(&store).await;
+        copy.is_ok_and(|it| it.waiting().is_some())
+    };
+    eventually("the store's copy of the record has it", copied).await;
+    consortium.back_up_the_bank().await;
+    success(consortium.command(&["approve"]).await);
+    success(refresh.await.unwrap());
+    consortium.with_risky_rows(&[leaper], risky, consortium.approved(&["refresh"], async {})).await;
+    consortium.restore_the_bank(false).await;
+
+    consortium.command(&["approve"]).await;
+    consortium.until_the_record("the restored run has ended", |it| it.active_run().is_none()).await;
+    let record = consortium.operator().record().await.unwrap();
+    let outcome = format!("{:?}", record.runs.last().unwrap().outcome);
+    assert!(outcome.contains("came back with a backup"), "{outcome}");
+    consortium.approved(&["train", "--accept-data-change", "bank"], async {}).await;
+    assert!(consortium.has_a_replay(leaper).await);
+}
+
+#[tokio::test]
+async fn a_rollback_halts_if_the_alerts_of_later_versions_are_lost() {
+    let mut consortium = Consortium::with_one_coordinator(&[]).await;
+    consortium.train().await;
+    let ([leaper, ..], risky) = consortium.safe_and_risky().await;
+    success(consortium.command(&["refresh"]).await);
+    consortium.back_up_the_bank().await;
+    consortium.refresh_with_risky_rows(&[leaper], risky).await;
+    consortium.restore_the_bank(false).await;
+    let rollback = consortium.command(&["rollback", "--to", "1"]).await;
+    let said = String::from_utf8_lossy(&rollback.stderr);
+    assert!(!rollback.status.success() && said.contains("lost the alert history"), "{said}");
+    success(consortium.command(&["train", "--accept-data-change", "bank"]).await);
+    assert!(consortium.has_a_replay(leaper).await);
 }
