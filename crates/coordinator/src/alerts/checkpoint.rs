@@ -499,8 +499,6 @@ impl Recollection {
         let (table, checkpoint) = (table.finish().await?, (Absent(absent.finish().await?), self.coverage()));
         let Target { customers, members, .. } = self.target.clone();
         let own = own.or(self.checkpoint.clone().filter(|it| it.contents.run == manifest.contents.run));
-        let latest_run =
-            (is_rollback && self.beyond == Beyond::Nothing).then(|| self.line[0].manifest.contents.run);
         let finish = move || {
             let Bundle { publication, heads, roster, .. } = &*bundle;
             // The run's own seed gives its very boundary, so a row that is sent again unchanged is no new outlier. Failing
@@ -519,7 +517,6 @@ impl Recollection {
                 boundary_number: publication.manifest.contents.run.0 as u16,
                 customers,
                 is_rollback,
-                latest_run,
                 is_blind,
             };
             builder.finish(heads.clone(), watched, table, checkpoint)

@@ -147,7 +147,6 @@ fn batch(
         revision,
         copy_of: None,
         publication: None,
-        latest_run: None,
         version,
         members,
         logs: examined.map(step).collect(),

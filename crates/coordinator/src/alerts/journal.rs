@@ -217,15 +217,16 @@ impl Facts {
             return Ok(Line { runs, beyond: Beyond::Nothing });
         };
         self.gather().await?;
-        // If the last of the lost versions was a rollback, its facts say which run was then the latest.
-        let last_run =
-            self.journal().iter().find_map(|it| it.1.latest_run.filter(|_| it.1.version == forgotten));
-        if last_run.is_some() && last_run == latest {
+        let last = self
+            .journal()
+            .copy()
+            .filter(|it| it.version >= forgotten)
+            .map(|it| (it.copy_of, it.publication.clone()));
+        // No run is lost if the lost versions were all rollbacks.
+        if last.as_ref().is_some_and(|it| it.0 == latest) {
             return Ok(Line { runs, beyond: Beyond::Nothing });
         }
-        let is_the_last = |it: &Publication| it.version >= forgotten || Some(run_of(it)) == last_run;
-        let copy = self.journal().iter().find_map(|it| it.1.publication.clone());
-        let copy = copy.filter(|it| is_the_last(it) && Some(run_of(it)) > latest);
+        let copy = last.and_then(|it| it.1).filter(|it| Some(run_of(it)) > latest);
         let beyond = if copy.is_some() { Beyond::Named } else { Beyond::Unknown };
         runs.splice(..0, copy);
         Ok(Line { runs, beyond })

@@ -14,6 +14,7 @@ use commit::{
     overlay::{Draft, Head},
 };
 use futures::{FutureExt, TryFutureExt};
+use model::alerts::Batch;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::track::{Reply, Track};
@@ -80,9 +81,15 @@ impl Replica {
                 .await?;
             if !following.is_copied && track.has_the_latest && Some(version) != self.next {
                 let publication = serving.wanted().find(|it| it.version == version).cloned();
-                let copy =
-                    blocking(move || alerts::encode(&track.watch.lock().copy_of_checkpoint(publication)))
-                        .await;
+                let facts = self.facts.clone();
+                let copy = blocking(move || {
+                    // A rollback cannot read the latest run's seals, so it only adds its number to that run's own copy.
+                    let own =
+                        facts.journal().copy().filter(|it| it.copy_of == Some(track.checkpoint.run)).cloned();
+                    let copy = own.unwrap_or_else(|| track.watch.lock().copy_of_checkpoint(publication));
+                    alerts::encode(&Batch { version, ..copy })
+                })
+                .await;
                 self.facts.insert(vec![copy], false).await;
                 following.is_copied = true;
             }

@@ -27,10 +27,8 @@ pub struct Batch {
     /// With such a copy: that run's version. If the bank's record loses it too, this finds its seals on a disk.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub publication: Option<Publication>,
+    /// In such a copy: the last version that was served while that run was the latest.
     pub version: Version,
-    /// If the version is a rollback: the latest run, unless a restore had made that uncertain.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub latest_run: Option<RunId>,
     /// The members' names, in the order by which the facts' `MemberId`s count.
     pub members: Vec<String>,
     pub logs: Vec<LogStep>,
@@ -173,11 +171,11 @@ pub struct Journal {
 }
 
 impl Journal {
-    /// Adds a batch, and returns whether it is new. Of the copies of checkpoints only the latest run's is kept, since
-    /// an older copy has alerts that have since ended.
+    /// Adds a batch, and returns whether it is new. Of the copies of checkpoints only the latest is kept, since
+    /// an older run's has alerts that have since ended.
     pub fn insert(&mut self, id: BatchId, batch: Arc<Batch>) -> bool {
         if id.copy_of.is_some() {
-            if self.batches.keys().any(|it| it.copy_of >= id.copy_of) {
+            if self.batches.keys().any(|it| (it.copy_of, it.version) >= (id.copy_of, id.version)) {
                 return false;
             }
             self.batches.retain(|it, _| it.copy_of.is_none());
@@ -186,6 +184,11 @@ impl Journal {
         let is_new = self.batches.insert(id, batch).is_none();
         self.late.extend((is_new && is_late).then_some(id));
         is_new
+    }
+
+    /// The latest copy of a checkpoint.
+    pub fn copy(&self) -> Option<&Batch> {
+        self.batches.values().find(|it| it.copy_of.is_some()).map(|it| &**it)
     }
 
     pub fn get(&self, id: &BatchId) -> Option<&Batch> {

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, mem, sync::Arc};
 
 use arrayvec::ArrayVec;
 use bytes::Bytes;
-use charter::{MAX_MEMBERS, MemberId, MemberSet, Publication, Revision, Row, RunId, Version};
+use charter::{MAX_MEMBERS, MemberId, MemberSet, Publication, Revision, Row, Version};
 use foldhash::HashMap;
 use rayon::prelude::*;
 
@@ -44,8 +44,6 @@ pub struct Watched {
     pub customers: Arc<dyn Customers>,
     /// A later run has sealed other tables, so this version's rows may be older than their peaks.
     pub is_rollback: bool,
-    /// See [`Batch::latest_run`].
-    pub latest_run: Option<RunId>,
     /// The latest checkpoint is lost, and nothing tells what it held. Every updated row then gets a `replay`.
     pub is_blind: bool,
 }
@@ -759,17 +757,8 @@ impl Watch {
         let showings = || changed.iter().flat_map(|(row, it)| it.1.iter().map(|&fact| (Some(*row), fact)));
         facts.extend(showings().map(|it| it.1));
         self.apply(showings());
-        let batch = Batch {
-            revision,
-            copy_of: None,
-            publication: None,
-            version,
-            latest_run: self.of.latest_run,
-            members,
-            logs,
-            boundaries,
-            facts,
-        };
+        let batch =
+            Batch { revision, copy_of: None, publication: None, version, members, logs, boundaries, facts };
         let doubts = self.reading().read(identify(&batch), &batch).filter(|it| it.event == Event::Doubted);
         let doubts = Vec::from_iter(doubts.map(|fact| (None, fact)));
         if !doubts.is_empty() {
@@ -992,7 +981,6 @@ impl Watch {
             copy_of: Some(run),
             publication: publication.filter(|_| !self.of.is_rollback),
             version: self.of.version,
-            latest_run: None,
             members: self.of.members.clone(),
             logs: examined.into_iter().map(step).collect(),
             boundaries,

@@ -73,7 +73,6 @@ impl Sealed {
             boundary_number: self.run,
             customers: Arc::new(Listed(self.customers.clone())),
             is_rollback,
-            latest_run: None,
             is_blind,
         };
         let table = std::mem::take(&mut part.table).into();

@@ -43,7 +43,6 @@ pub fn watch(
         boundary_number: 1,
         customers: Arc::new(Numbered(rows)),
         is_rollback: false,
-        latest_run: None,
         is_blind: false,
     };
     let mut watch =

@@ -317,12 +317,14 @@ impl Consortium {
         self.start("coordinator");
     }
 
-    /// Waits until the coordinator's disk has facts or a copy of a checkpoint under this version.
-    async fn until_the_disk_has(&self, kind: &str, version: u64) {
-        let (folder, mark) =
-            (self.nodes("coordinator")[0].data_dir.join("peaks"), format!(r#""version":{version},"#));
+    /// Waits until the coordinator's disk has the copy of a checkpoint that names this version.
+    async fn until_the_disk_has(&self, version: u64) {
+        let (folder, mark) = (
+            self.nodes("coordinator")[0].data_dir.join("peaks"),
+            format!(r#""version":{version},"members""#),
+        );
         let has_it = |it: fs::DirEntry| {
-            it.file_name().to_string_lossy().starts_with(kind)
+            it.file_name().to_string_lossy().starts_with("standing")
                 && fs::read(it.path()).is_ok_and(|file| String::from_utf8_lossy(&file).contains(&mark))
         };
         eventually("the disk has it", async || {
@@ -357,13 +359,13 @@ async fn after_a_restore(kept: u64, later: &[&str], keeps_the_disk: bool) -> (Ve
         consortium.back_up_the_bank().await;
     }
     consortium.refresh_with_risky_rows(&[leaper], risky).await;
-    consortium.until_the_disk_has("standing", 2).await;
+    consortium.until_the_disk_has(2).await;
     if kept == 2 {
         consortium.back_up_the_bank().await;
     }
     for (version, &order) in (3..).zip(later) {
         success(consortium.command(&[order]).await);
-        consortium.until_the_disk_has(if order == "rollback" { "facts" } else { "standing" }, version).await;
+        consortium.until_the_disk_has(version).await;
     }
     consortium.restore_the_bank(keeps_the_disk).await;
     let train = ["train", "--accept-data-change", "bank", "--json"];
