@@ -98,7 +98,7 @@ fn an_embedder_has_a_say_for_as_long_as_a_peer_names_it() {
         for ms in (0..=end_ms).step_by(100) {
             presence.on_directory(member, &addresses, &addresses[..if ms < 1000 { 2 } else { 1 }]);
             presence.on_stays(member, &stays("second", 1, (ms >= 1000).then_some(1)), at(ms));
-            named.iter().for_each(|address| _ = presence.on_stays(member, &stays(address, 2, None), at(ms)));
+            named.iter().for_each(|address| presence.on_stays(member, &stays(address, 2, None), at(ms)));
             let reply = Reply {
                 sent: at(ms),
                 stands_by: vec![VERSION],
