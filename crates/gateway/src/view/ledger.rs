@@ -53,11 +53,11 @@ impl Views {
     pub async fn leave(&self) {
         self.tell(|viewer, _| viewer.leave());
         let key = self.key.lock().await;
-        let delete = async || {
+        let delete = || async {
             self.ledger.put(&self.departure_key(), <_>::default(), &[]).await?;
             self.ledger.delete(&key, &[]).await
         };
-        if let Err(error) = retry::within(limits::LEDGER_AWAITED_FOR, RETRY, || delete()).await {
+        if let Err(error) = retry::within(limits::LEDGER_AWAITED_FOR, RETRY, delete).await {
             tracing::warn!("leaving without telling the ledger, so updates may wait for one lease: {error}");
         }
     }
