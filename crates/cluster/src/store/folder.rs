@@ -30,6 +30,8 @@ const EMPTY_DRAFT_LIFETIME: Duration = Duration::from_secs(3600);
 pub const DISK_TIMEOUT: Duration = Duration::from_secs(300);
 /// A call that hangs keeps its thread after its caller has given up. So one folder gets only a quarter of the runtime's.
 const MAX_THREADS: usize = 128;
+/// Probes have threads of their own, so that those which never return leave some for the calls that matter.
+const MAX_PROBE_THREADS: usize = 32;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Durability {
@@ -51,7 +53,15 @@ pub struct Folder {
 /// What all of a process's calls to one folder share.
 struct Calls {
     threads: Arc<Semaphore>,
+    probe_threads: Arc<Semaphore>,
     lost: LostCalls,
+}
+
+impl Default for Calls {
+    fn default() -> Self {
+        let [threads, probe_threads] = [MAX_THREADS, MAX_PROBE_THREADS].map(|it| Semaphore::new(it).into());
+        Self { threads, probe_threads, lost: LostCalls::default() }
+    }
 }
 
 /// The attempts at one put. None may place its draft once the put has returned, or it could undo a later put or deletion.
@@ -82,8 +92,7 @@ impl Folder {
         static BOUNDS: Mutex<BTreeMap<Arc<Path>, Weak<Calls>>> = Mutex::new(BTreeMap::new());
         let (root, mut bounds) = (Arc::from(std::path::absolute(root)?), BOUNDS.lock());
         bounds.retain(|_, calls| calls.strong_count() > 0);
-        let new = || Calls { threads: Semaphore::new(MAX_THREADS).into(), lost: LostCalls::default() }.into();
-        let calls = bounds.get(&root).and_then(Weak::upgrade).unwrap_or_else(new);
+        let calls = bounds.get(&root).and_then(Weak::upgrade).unwrap_or_default();
         bounds.insert(Arc::clone(&root), Arc::downgrade(&calls));
         Ok(Self { root, durability, calls })
     }
@@ -118,7 +127,7 @@ impl Folder {
         name: &str,
         work: impl FnOnce(&Self, &str) -> io::Result<T> + Clone + Send + Sync + 'static,
     ) -> io::Result<T> {
-        self.calls.lost.outlast(Call::Read, || self.run(name, work.clone())).await
+        self.calls.lost.outlast(Call::Read, || self.run(name, work.clone()), || self.probe()).await
     }
 
     /// [Puts](Self::put) an object, and repeats that if the call is [lost](super::lost_calls).
@@ -128,7 +137,13 @@ impl Folder {
             let (attempts, bytes) = (attempts.clone(), bytes.clone());
             self.run(name, move |folder, name| folder.attempt_put(name, &bytes, &attempts))
         };
-        self.calls.lost.outlast(Call::Write { bytes: bytes.len() }, attempt).await
+        self.calls.lost.outlast(Call::Write { bytes: bytes.len() }, attempt, || self.probe()).await
+    }
+
+    async fn probe(&self) -> bool {
+        let Ok(thread) = self.calls.probe_threads.clone().try_acquire_owned() else { return false };
+        let root = self.root.clone();
+        crate::blocking(move || (fs::read_dir(root).is_ok(), thread).0).await
     }
 
     fn attempt_put(&self, name: &str, bytes: &[u8], attempts: &Mutex<Attempts>) -> io::Result<()> {

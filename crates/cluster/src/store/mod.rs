@@ -417,7 +417,7 @@ impl Store {
     pub(crate) async fn reader(&self, name: &str) -> Result<Box<dyn Read + Send>, StoreError> {
         let found: Option<Box<dyn Read + Send>> = match &self.place {
             Place::Folder(folder) if !is_of_the_decision_log(name) => {
-                let file = folder.run(name, Folder::file).await;
+                let file = folder.read(name, Folder::file).await;
                 file.map_err(|error| self.unreachable("read", name, &error.into()))?
                     .map(|it| Box::new(it) as _)
             }
