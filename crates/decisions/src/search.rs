@@ -60,8 +60,9 @@ pub struct Search {
     pub reads_marks: bool,
 }
 
-/// Gives an application another risk and action, if it can.
-pub type Challenger = Arc<dyn Fn(Application) -> Option<(f64, &'static str)> + Send + Sync>;
+/// Gives an application that was answered at some revision another risk and action, if it can.
+pub type Challenger =
+    Arc<dyn Fn(Application, charter::Revision) -> Option<(f64, &'static str)> + Send + Sync>;
 
 /// What is known of the streams from outside the store.
 #[derive(Clone, Default)]
@@ -226,7 +227,7 @@ impl Search {
             answers.try_for_each(|it| if it.application_id.is_some() { repeats.add(&it) } else { take(it) })
         };
         let applications: Make<_> = match self.challenger {
-            Some(_) => |file, _| columns::applications(file, &TERMS),
+            Some(_) => |file, _| columns::applications(file, &[&TERMS[..], &["revision"]].concat()),
             None if self.reads_marks => |file, _| columns::applications(file, &marks::COLUMNS),
             None => |file, _| columns::applications(file, &[charter::PRODUCT]),
         };
@@ -238,7 +239,10 @@ impl Search {
     fn challenge(&self, table: &RecordBatch) -> Vec<Option<(f64, &'static str)>> {
         let Some(challenger) = &self.challenger else { return Vec::new() };
         let rows = (0..table.num_rows()).into_par_iter().with_min_len(256);
-        rows.map(|row| challenger(Application::at(table, row)?)).collect()
+        let revisions: Option<&arrow_array::UInt64Array> =
+            table.column_by_name("revision").and_then(|it| it.as_any().downcast_ref());
+        rows.map(|row| challenger(Application::at(table, row)?, charter::Revision(revisions?.value(row))))
+            .collect()
     }
 
     async fn each<T: Send + 'static>(

@@ -8,10 +8,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use bundle::{Bundle, Overlay, Snapshot};
+use bundle::{Bundle, History, Overlay, Snapshot, Timeline};
 use charter::{
-    Contents, CustomerId, CustomerKey, FieldValues, Life, Lives, LogCursor, MemberSet, Publication, Row,
-    Version,
+    Contents, CustomerId, CustomerKey, FieldValues, Life, Lives, LogCursor, MemberSet, Publication, Revision,
+    Row, Version,
 };
 use data::CustomerList;
 use model::scoring::{Case, Ruling};
@@ -35,6 +35,13 @@ pub struct Book {
     known_now: Option<Customers>,
     /// The erasures that only other versions have been told of and, for a candidate, the bank's withdrawals since its table.
     gone_since: HashSet<CustomerKey>,
+}
+
+/// A book as it stood at each revision, so that no application is scored on an update that came after it.
+pub struct PastBook {
+    pub book: Book,
+    /// A candidate has none, since it takes no updates.
+    timeline: Option<(Timeline, Revision)>,
 }
 
 /// The IDs of a book's rows, with those of customers who have been erased.
@@ -92,17 +99,21 @@ impl Operator {
         Ok(book)
     }
 
-    /// A version on the rows that its run read, with none of the updates since. Whoever has left since is still left out.
-    pub async fn book_as_sealed(&self, choice: Choice) -> Result<Book> {
-        let mut book = self.book(Some(choice)).await?;
+    /// Whoever has left since the version was made is left out at every revision.
+    pub async fn past_book(&self, choice: Choice) -> Result<PastBook> {
+        let (mut book, mut timeline) = (self.book(Some(choice)).await?, None);
         if choice != Choice::Candidate {
-            let known = self.replay(&book.snapshot.bundle.publication, |_, _| ()).await?;
+            let bundle = book.snapshot.bundle.clone();
+            let known = self.replay(&bundle.publication, |_, _| ()).await?;
             book.gone_since.extend(known.ever_erased.iter());
             book.known_now.get_or_insert(known);
-            book.snapshot = Snapshot::sealed(book.snapshot.bundle.clone()).into();
-            book.behind = MemberSet::EMPTY;
+            book.snapshot = Snapshot::sealed(bundle.clone()).into();
+            let (mut history, head) = (History::new(bundle, &self.store), self.head().await?);
+            let newest = head.revision;
+            history.load(head).await?;
+            timeline = Some((history.timeline().clone(), newest));
         }
-        Ok(book)
+        Ok(PastBook { book, timeline })
     }
 
     pub(super) async fn banks_log(&self) -> Result<LogView> {
@@ -139,8 +150,8 @@ impl Operator {
     }
 
     /// A kept version at each of its revisions so far.
-    pub async fn history(&self, version: Version) -> Result<bundle::History> {
-        let mut history = bundle::History::new(self.bundle(version).await?, &self.store);
+    pub async fn history(&self, version: Version) -> Result<History> {
+        let mut history = History::new(self.bundle(version).await?, &self.store);
         history.load(self.head().await?).await?;
         Ok(history)
     }
@@ -166,26 +177,54 @@ impl Operator {
 impl Book {
     /// `None` for a customer who is unknown, or has been erased at any time since.
     pub fn row(&self, customer: CustomerId) -> Option<Row> {
+        self.snapshot.row(customer).filter(|_| !self.is_gone(customer))
+    }
+
+    fn is_gone(&self, customer: CustomerId) -> bool {
         let is_gone = |key| {
             self.gone_since.contains(&key) || self.known_now.as_ref().is_some_and(|it| !it.serves(&key))
         };
-        let has_news = self.known_now.is_some() || !self.gone_since.is_empty();
-        self.snapshot.row(customer).filter(|_| !(has_news && is_gone(customer.key())))
+        (self.known_now.is_some() || !self.gone_since.is_empty()) && is_gone(customer.key())
     }
 
     /// What a gateway would say with every member present. `None` if it would refuse, for too few members' rows.
     pub fn rule(&self, row: Row, fields: &FieldValues, cutoff: Option<f64>) -> Option<Ruling> {
-        let (Bundle { charter, recipe, heads, .. }, inputs) =
-            (&*self.snapshot.bundle, self.snapshot.inputs(row));
-        let case = Case {
-            embeddings: &inputs.embeddings(),
-            alerts: inputs.alerts,
-            fields: fields.of(charter),
-            missing: self.behind.iter().chain(inputs.awaited.iter()).collect(),
-            recently_present: false,
-        };
-        recipe.at(case.fields, cutoff).apply(heads, &case, false)
+        rule((&self.snapshot, self.behind), row, fields, cutoff)
     }
+}
+
+impl PastBook {
+    /// [`Book::rule`], with the updates that the version had been sent by this revision.
+    pub fn rule(
+        &self,
+        (customer, revision): (CustomerId, Revision),
+        fields: &FieldValues,
+        cutoff: Option<f64>,
+    ) -> Option<Ruling> {
+        let snapshot = match &self.timeline {
+            Some((timeline, newest)) => timeline.at(revision.min(*newest))?,
+            None => &self.book.snapshot,
+        };
+        let row = snapshot.row(customer).filter(|_| !self.book.is_gone(customer))?;
+        rule((snapshot, MemberSet::EMPTY), row, fields, cutoff)
+    }
+}
+
+fn rule(
+    (snapshot, behind): (&Snapshot, MemberSet),
+    row: Row,
+    fields: &FieldValues,
+    cutoff: Option<f64>,
+) -> Option<Ruling> {
+    let (Bundle { charter, recipe, heads, .. }, inputs) = (&*snapshot.bundle, snapshot.inputs(row));
+    let case = Case {
+        embeddings: &inputs.embeddings(),
+        alerts: inputs.alerts,
+        fields: fields.of(charter),
+        missing: behind.iter().chain(inputs.awaited.iter()).collect(),
+        recently_present: false,
+    };
+    recipe.at(case.fields, cutoff).apply(heads, &case, false)
 }
 
 impl Names {

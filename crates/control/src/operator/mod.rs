@@ -28,7 +28,7 @@ use tokio::sync::Mutex;
 
 pub use self::{
     approval::{AWAITS_APPROVAL, Approver},
-    book::{Book, Choice, Names},
+    book::{Book, Choice, Names, PastBook},
     notices::{Level, Notice, Scoring, ledger_notice},
     orders::{LABELS_NOT_NOISY, Published, Waivers},
     restore::leap_past,

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{bail, ensure};
 use clap::Args;
 use control::{
-    operator::{Book, Choice},
+    operator::{Choice, PastBook},
     reports::Which,
 };
 use decisions::{Challenger, Day, Logged, Search, recent::Application};
@@ -68,8 +68,8 @@ impl Monitor {
         let baselines = operator.reports().baselines(product).await?;
         let (mut book, mut challenges) = (None, None);
         if let Some(choice) = self.challenger {
-            let loaded = spinning("loading the challenger", operator.book_as_sealed(choice)).await?;
-            let run = loaded.snapshot.bundle.publication.manifest.contents.run;
+            let loaded = spinning("loading the challenger", operator.past_book(choice)).await?;
+            let run = loaded.book.snapshot.bundle.publication.manifest.contents.run;
             let made = Made {
                 unix_ms: operator.reports().get(Which::Run(run)).await?.map(|it| it.assessed_unix_ms),
                 version: if let Choice::Version(version) = choice { Some(version) } else { None },
@@ -141,11 +141,11 @@ impl Monitor {
 }
 
 /// A request's own cut-off counts only if the challenger's charter would allow it.
-fn challenger(book: Book) -> Challenger {
-    Arc::new(move |application: Application| {
-        let charter = &book.snapshot.bundle.charter;
+fn challenger(past: PastBook) -> Challenger {
+    Arc::new(move |application: Application, revision| {
+        let charter = &past.book.snapshot.bundle.charter;
         let (terms, cutoff) = application.is_offered_by(charter).then(|| application.under(charter))?;
-        let ruling = book.rule(book.row(application.customer)?, &terms, cutoff)?;
+        let ruling = past.rule((application.customer, revision), &terms, cutoff)?;
         Some((ruling.verdict.risk, ruling.advice.action.name()))
     })
 }
