@@ -68,6 +68,43 @@ On new seeds, with no member left out. Each is for up to 150 declined customers.
 No new rule was tried. What a small book lacks is information: the same customers get reasons once their labels are less noisy, and at 30,000 every rule above that named a code was under 90% true.
 A rule might still be found for the narrow band from 40,000 to 60,000.
 
+## Small books and idle members
+
+Two faults were left. A member with no signal was named in up to three notices of four, and the tutorial's book was vague throughout. We exported the effects, strengths and drivers of 43 trained clusters, with up to 250 declined customers each, and tried rules on those.
+In `synth`, a code counts as true if its measure reflects a hidden factor and the customer is above its median.
+
+**The bank knows what the member cannot.** The heads are refitted to true labels, so towers that have learned only noise get small drivers. An idle member's stayed under about 0.15 log-odds.
+
+| a reason must weigh | notices that name an idle member, in six worlds | reasons in one of the tutorial's notices |
+|---|---|---|
+| over 0, as before | 9% to 76% | 3.9 |
+| 0.1 | 0%, but 12% and 19% in two of 6,000 customers | 3.5 |
+| **0.15, or a third of the strongest if that is less, and at least 0.05** | 0% to 2% | 3.2 |
+| 0.2 | 0% | 2.9 |
+
+The bound holds for fields and later codes too, which the first attempt had missed. It also makes every code that is given truer, since members with small drivers were the ones that guessed.
+
+**The test of having learned was too hard on narrow members.** It took the luckiest of n columns for √(2 ln n) standard errors, which is 1.7 for four columns where the truth is 1.0, and then raised that by three quarters for being narrow. The tutorial's members have four columns each. Now it is √(2 ln n) − 0.8, with no surcharge, and must come to under 0.105 log-odds. A column's effect is weighed by the cube of its strength, which gained up to three points over the square.
+
+| world | columns a member | before | the bound alone | **both** | always give a code |
+|---|---|---|---|---|---|
+| the tutorial's book, four draws | 4 | 99 to 100 | 94 to 97 | **0 / 100** | 0 / 100 |
+| `synth`, 250,000, members know a third to two thirds | 40 | 23 | 21 | **0 / 99** | 0 / 99 |
+| planted, 150,000, the same | 40 | 33 / 100 | 30 / 100 | **0 / 100** | 0 / 100 |
+| planted, 10,000 to 25,000, four draws | 4 | 97 to 100 | 64 to 95 | **0 / 92 to 99** | the same |
+| the same with one real column, three draws | 2 to 4 | 99 to 100 | 78 to 98 | **0 / 82, 90, 93** | the same |
+| planted, 32,000 and 36,000 | 8 | 83 / 100, 93 / 86 | 80, 89 | **0 / 100, 0 / 93** | the same |
+| planted, 12,000 to 25,000, three draws | 8 | 98 to 100 | 96 | **96 / 100** | 0 / 77 to 90 |
+| planted, anchored, 25,000 | 10 | 89 / 86 | 86 / 88 | **86 / 88** | 0 / 90 |
+| planted, 30,000 and 40,000, three draws | 40 | 87 to 97 | 80 to 96 | **80 to 96 / 97 to 100** | 0 / 87 to 91 |
+| planted, 75,000, two draws | 68 | 47, 80 | 39, 76 | **39 / 96, 76 / 95** | 0 / 96, 0 / 82 |
+| planted, 148,000, two members idle, two draws | 40 | 0 / 99, 4 / 95 | 0 / 99, 0 / 95 | **0 / 99, 0 / 95** | the same |
+
+- **Our first constants were too bold.** With 0.6 and 0.125, a new seed at 75,000 customers gave 82%. So wide members now have about the limit that they had before.
+- **Two of the 32 planted worlds are still under 90%.** In one, noise columns outweighed the only real one. In the other a member named the bystander, which is correlated with its strongest cause, and it did so before too. Neither shows in anything that the member can see.
+- **The tutorial is near the limit.** The standard error rests on the default rate that the noisy labels show. By our estimate about one first training in fifty lands above the limit, and is vague as before. After the tutorial's year there are more labels.
+- **Many columns with few labels stay vague**, since always giving a code was under 90% true in about half of those worlds. That includes the tests' book of 6,000 customers.
+
 ## Who holds a record
 
 The log has each member's values, and values other than its blank prove a record. But rounding gives some real records the blank too.
@@ -77,6 +114,6 @@ The log has each member's values, and values other than its blank prove a record
 | Ask only where the values differ. | A stranger's notice could then say only "The record at MEMBER, or the lack of one". |
 | Seal who holds a record with the alerts, as the anchored layer does. | It changes every bundle and receipt under the panels. |
 | Keep each member's bitmap of records. | Reading it needs the roster, which is gigabytes. |
-| **List the records that look blank**, by eight bytes of their keys. | Chosen. It goes when its version does, so an erasure needs nothing more. |
+| **List the records that look blank**, by eight bytes of their keys. | Chosen. It goes with the members' tables of its version, so an erasure needs nothing more. |
 
 Where the list is gone or too long, or the customer was added since, the member is not asked, and the notice says that it cannot tell.

@@ -8,7 +8,7 @@
 
 **Fix.** While the members seal, the coordinator follows its sample through the served version's entries (`runs/later_rows.rs`). A later row replaces the sealed one, with its record and its alerts. The figures, `min_auc` and `min_certified` are for those rows. Two versions are still compared on their seals, or new towers would differ from old ones by the updates alone.
 
-**What is left.** A member embeds updates only under towers that it has signed. So after a training, only their records and alerts count. The report gives that share as `unseen_updates`, and the next refresh has them in full. Customers whom the bank has added since its table are in no sample.
+**What is left.** A member embeds updates only under towers that it has signed. So after a training, only their records and alerts count. The report gives that share as `unseen_updates`, and the next refresh has them in full. Customers whom the bank has added since its table are in no sample. The updates' `replay` and `anomaly` are the served version's, and the candidate may raise others once it is served.
 
 **Cost.** A run reads the served version's entries once more, if any table lacks some. That was not timed at full size.
 

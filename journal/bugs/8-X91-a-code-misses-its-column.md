@@ -8,8 +8,8 @@
 
 **Fix.** Names match by `column_key`. That drops separators, so a prefix that ends in one must also end a word of the column: `late_*` must not take `latest`.
 
-A name that matches nothing stops the release. Two cases are let through, since they can give no false reason and would halt sound files: the name is of a banned column, or no column is left to `*`.
+A name that matches nothing stops the release. [TD2](8-TD2-a-broader-prefix-hides-a-mistyped-name.md) says which are let through, since they can give no false reason.
 
 **Test.** `reasons::codes::tests::a_name_finds_its_columns_in_any_spelling_and_one_that_finds_none_is_refused`.
 
-**Cost.** A file that has `*` and names a column which an older version lacks is refused for that version.
+**Cost.** A file that has `*` and names a column which the member has never had is refused. The tester's own file did. Without that name, all 71 late payers got the right code.

@@ -34,7 +34,7 @@ const USUAL_NOISE: f32 = 0.4;
 /// All of a model's columns together may be stronger than chance makes them by this share of that, however many they are.
 const NOISE_SPREAD: f32 = 0.5;
 /// If chance gives the luckiest column an effect below this, the strongest are mostly real, however much training has shrunk them.
-const WELL_TAUGHT_LOG_ODDS: f32 = 0.125;
+const WELL_TAUGHT_LOG_ODDS: f32 = 0.105;
 /// A column that is so many times as strong as the noise is certainly real, and earns no more trust by being stronger.
 const CERTAIN: f32 = 2.0;
 
@@ -117,8 +117,8 @@ impl Peers {
         let peers = Self { rows, mean_score, swings, noise, trust: Vec::new() };
         let all = Vec::from_iter(0..peers.swings.len());
         let by_chance = noise * (USUAL_NOISE * (all.len() as f32).sqrt() + NOISE_SPREAD);
-        // The largest of so many standard normals is about this on average, for anything from two to a thousand.
-        let luckiest = ((2.0 * (all.len() as f32).ln()).sqrt() - 0.6) * precision.roughness;
+        // The largest of so many standard normals is a little above this, in half of all draws.
+        let luckiest = ((2.0 * (all.len() as f32).ln()).sqrt() - 0.8) * precision.roughness;
         let is_well_taught =
             precision.standard_error.is_some_and(|error| luckiest * error < WELL_TAUGHT_LOG_ODDS);
         let has_learned = is_well_taught || strongest > noise || peers.strength(&all) > by_chance;

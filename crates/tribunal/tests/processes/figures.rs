@@ -337,14 +337,11 @@ async fn check_reviews(consortium: &Consortium, loans: &[Loan]) {
     for member in consortium.world.members() {
         let could_flip = |it: &Loan| it.answer.could_flip.iter().any(|it| it == member);
         let dissents = |it: &Loan| it.answer.could_flip.len() == 4 && !could_flip(it);
-        let marks: [(_, &dyn Fn(&Loan) -> bool); 3] = [
-            ("could_flip", &could_flip),
-            ("dissent", &dissents),
-            ("alerted", &|it| it.is_alerted_on(member)),
-        ];
-        for (mark, has_it) in marks {
+        let marked =
+            [those(loans, could_flip), those(loans, dissents), those(loans, |it| it.is_alerted_on(member))];
+        for (mark, marked) in ["could_flip", "dissent", "alerted"].into_iter().zip(marked) {
             let count = told["members"][member]["marks"][mark].as_u64().unwrap_or_default();
-            assert_eq!(count as usize, those(loans, has_it).len(), "{mark} of {member}");
+            assert_eq!(count as usize, marked.len(), "{mark} of {member}");
         }
     }
 }
