@@ -168,7 +168,9 @@ mod tests {
             begun.push((name, bucket.send_ahead(name, &bytes).await.unwrap()));
         }
         let earlier = abort_again_listed(stale, &none).await.unwrap();
-        assert_eq!(earlier.len(), begun.len());
+        // A slow call is repeated, so one object may have several uploads.
+        let listed = BTreeSet::from_iter(earlier.iter().map(|it| it.key.clone()));
+        assert_eq!(listed, BTreeSet::from_iter(begun.iter().map(|it| format!("own/{}", it.0))));
         let (_, Haste::SentAhead(_)) = begun.pop().unwrap() else { panic!("nothing was sent ahead") };
         garage.kill(2);
         for (name, upload) in begun {
@@ -178,7 +180,8 @@ mod tests {
         garage.restart(2).unwrap();
 
         // The server may list an upload for a while after its end.
-        while abort_again_listed(stale, &earlier).await.unwrap().iter().any(|it| it.key == "own/unfinished") {
+        let is_due = |it: &Upload| it.key == "own/unfinished" && earlier.contains(it);
+        while abort_again_listed(stale, &earlier).await.unwrap().iter().any(is_due) {
             sleep(Duration::from_millis(200)).await;
         }
         assert!(abort_again_listed(bucket, &none).await.unwrap().iter().any(|it| it.key == "own/recent"));
