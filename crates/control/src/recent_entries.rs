@@ -1,7 +1,7 @@
 //! Passing the newest entries from the leader to the gateways, through the memory of the bank's embedders.
 //!
-//! The leader sends each entry while it is putting it in the store, and a gateway fetches it once it is announced. Only speed
-//! rests on this, since whatever fails here is read from the store. A folder is as quick, so it is done only for a bucket.
+//! The leader sends each entry while it is putting it in the store, and a gateway fetches it once it is announced. Whatever
+//! fails here is read from the store. A folder is as quick, so a gateway reads that first, and comes here only if it hangs.
 
 use std::{collections::BTreeMap, convert::Infallible, ops::RangeInclusive, sync::Arc, time::Duration};
 

@@ -131,6 +131,8 @@ pub const PULSE_POLL: Duration = Duration::from_millis(25);
 /// The gateway warns if the bank's store takes this long to give its copy of the ledger's record.
 pub const SLOW_STORE_WARNING: Duration = Duration::from_secs(2);
 pub const LOAD_RETRY: Duration = Duration::from_millis(500);
+/// While the store keeps an entry waiting, the bank's embedders are asked for it this often. They hold it for 5 s.
+pub const RECENT_ENTRIES_RETRY: Duration = Duration::from_millis(500);
 /// While updates are collected anew, a load waits this long for the members, as the leader does.
 pub const COLLECTION_TIMEOUT: Duration = Duration::from_secs(6);
 /// Between tries at writing the floor to a disk that refuses it.

@@ -1,6 +1,6 @@
 //! What the viewer takes from the ledger, and from the bank's store when the ledger may have been restored.
 
-use charter::{Revision, Version};
+use charter::Version;
 
 use super::{Loaded, Tenure, Viewer};
 use crate::{
@@ -232,26 +232,14 @@ impl<S: Loaded> Viewer<S> {
 
     /// Takes in a head of updates from a read that `began` then. Reads overlap, so an older head may come second.
     pub fn on_head(&mut self, head: &Head, began: Moment, now: Moment) {
-        let Tenure { announced, sightings, aged, .. } = &mut self.tenure;
+        let Tenure { announced, sightings, overdue, .. } = &mut self.tenure;
         if announced.revision < head.revision {
             announced.clone_from(head);
             self.announced_cursors.clone_from(&head.summary.floors);
         }
-        if sightings.back().map_or(*aged, |&(_, revision)| revision) != head.revision {
+        if sightings.back().map_or(*overdue, |&(_, revision)| revision) != head.revision {
             sightings.push_back((began, head.revision));
         }
-        self.advance(now);
-    }
-
-    /// Whether the gateway has been without an announced entry for longer than the staleness limit. It then needs to be
-    /// told [how far the others have come](Self::on_answers_elsewhere).
-    pub fn lacks_an_aged_entry(&self) -> bool {
-        self.active().is_some_and(|(_, it)| it.progress().revision < self.tenure.aged)
-    }
-
-    /// Another gateway is giving answers, from this revision or a later one.
-    pub fn on_answers_elsewhere(&mut self, revision: Revision, now: Moment) {
-        self.tenure.elsewhere = revision;
         self.advance(now);
     }
 

@@ -97,12 +97,10 @@ struct Tenure {
     /// The newest version that the gateway could give full answers from.
     ready: Option<Version>,
     announced: Head,
-    /// When each revision after `aged` was first seen announced.
+    /// When each revision that is not yet overdue was first seen announced.
     sightings: VecDeque<(Moment, Revision)>,
-    /// The newest revision announced longer ago than the staleness limit.
-    aged: Revision,
-    /// The newest revision that another gateway has been seen to answer from.
-    elsewhere: Revision,
+    /// The newest revision announced longer ago than the staleness limit. It may hold an erasure, so answers need it.
+    overdue: Revision,
 }
 
 /// What a gateway writes to the ledger: its registration, floor and mirrors, and figures on which no promise rests.
@@ -157,17 +155,8 @@ impl Tenure {
             ready: None,
             announced: Head::default(),
             sightings: VecDeque::new(),
-            aged: Revision(0),
-            elsewhere: Revision(0),
+            overdue: Revision(0),
         }
-    }
-
-    /// A gateway that lacks this revision refuses, so that it keeps no update from being reported as served.
-    ///
-    /// If no gateway can read an entry, refusing would stop all scoring and serve nothing. Its updates then count as if it
-    /// had not been written: their members report them overdue, for the customers concerned.
-    fn overdue(&self) -> Revision {
-        self.aged.min(self.elsewhere)
     }
 
     fn has_news(&self, now: Moment) -> bool {
@@ -309,14 +298,14 @@ impl<S: Loaded> Viewer<S> {
 
     /// Does whatever has become due, by the time or by the last event.
     fn advance(&mut self, now: Moment) {
-        let has_aged = |(at, _): &mut (Moment, Revision)| now.since(*at) >= self.timers.staleness;
-        while let Some((_, revision)) = self.tenure.sightings.pop_front_if(has_aged) {
-            self.tenure.aged = revision;
+        let is_overdue = |(at, _): &mut (Moment, Revision)| now.since(*at) >= self.timers.staleness;
+        while let Some((_, revision)) = self.tenure.sightings.pop_front_if(is_overdue) {
+            self.tenure.overdue = revision;
         }
         self.offer_versions(now);
         // A gateway that is refusing anyway promises to wait for all that is announced, so that nobody need wait for it.
         // It may also have applied the head already, as part of a version that was not yet active.
-        let on_its_way = self.tenure.overdue()..self.tenure.announced.revision;
+        let on_its_way = self.tenure.overdue..self.tenure.announced.revision;
         if self.active().is_none_or(|(_, it)| !on_its_way.contains(&it.progress().revision)) {
             self.floors.pledge(&self.tenure.announced);
         }

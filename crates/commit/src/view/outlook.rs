@@ -120,11 +120,11 @@ impl<S: Loaded> Viewer<S> {
         let (floor, progress, behind) =
             (self.floors.own(), snapshot.progress(), self.behind(version, snapshot));
         // The members may tell of a switch a moment before the ledger does.
-        let is_nearly_there = (self.tenure.aged..floor.revision).contains(&progress.revision)
+        let is_nearly_there = (self.tenure.overdue..floor.revision).contains(&progress.revision)
             || number < floor.version
             || self.floors.awaits_an_activation();
         let is_fresh = floor.admits_contents(number, version.contents)
-            && progress.revision >= floor.revision.max(self.tenure.overdue())
+            && progress.revision >= floor.revision.max(self.tenure.overdue)
             && !floor.has_a_twin_of(progress.revision, progress.entry)
             && !progress.lacks_positions
             && !self.floors.awaits_an_activation()

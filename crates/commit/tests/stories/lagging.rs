@@ -133,21 +133,3 @@ fn no_version_is_served_without_an_entry_that_was_announced_before_its_switch() 
         assert_eq!(gateway.served(), Ok((Version(2), WITH_ALERTS)));
     }
 }
-
-#[test]
-fn a_gateway_that_cannot_read_an_entry_refuses_only_once_another_answers_from_it() {
-    let (mut record, mut gateway) = (Record::default(), Gateway::start(Floor::default()));
-    announce(&mut record, 1);
-    activate(&mut record);
-    gateway.load(&record, BEFORE);
-    gateway.viewer.on_head(&head(WITH_ALERTS), gateway.now, gateway.now);
-    (0..200).for_each(|_| gateway.read(&record, WITH_ALERTS));
-    gateway.viewer.on_answers_elsewhere(BEFORE, gateway.now);
-    assert!(gateway.viewer.lacks_an_aged_entry());
-    assert_eq!(gateway.served(), Ok((Version(1), BEFORE)));
-    assert_eq!(gateway.viewer.status(gateway.now).floor.revision, BEFORE, "so it is not reported as served");
-
-    gateway.viewer.on_answers_elsewhere(WITH_ALERTS, gateway.now);
-    assert_eq!(gateway.served(), Err(Hold::CatchingUp));
-    assert_eq!(gateway.viewer.status(gateway.now).floor.revision, WITH_ALERTS);
-}

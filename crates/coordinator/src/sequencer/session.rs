@@ -56,7 +56,7 @@ struct Writing {
     claim: Option<HeldClaim>,
     /// On a bucket a claim takes about a second, so it is made before any row waits for it.
     claiming: Option<AbortOnDropHandle<Option<HeldClaim>>>,
-    recent: Option<Sender>,
+    recent: Sender,
 }
 
 impl Writing {
@@ -69,13 +69,13 @@ impl Writing {
             seat: leader.seat(),
             claim: None,
             claiming: is_bucket.then(|| AbortOnDropHandle::new(tokio::spawn(claim))),
-            recent: is_bucket.then(|| Sender::start(hub.node.clone(), hub.directory.clone())),
+            recent: Sender::start(hub.node.clone(), hub.directory.clone()),
         }
     }
 
     /// Returns once the entry has its revision for good. It waits out an outage of the store.
     async fn store(&mut self, shelf: &Shelf, entry: &Stored) -> Result<(), Setback> {
-        self.recent.iter_mut().for_each(|recent| recent.send(entry));
+        self.recent.send(entry);
         if let Some(claiming) = self.claiming.take() {
             self.claim = claiming.await.ok().flatten();
         }

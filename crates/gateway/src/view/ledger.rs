@@ -17,7 +17,7 @@ use cluster::{
 use commit::{
     Record,
     overlay::Head,
-    rollout::{RENEWAL, StoredCopy, dismissal::Fullness},
+    rollout::{RENEWAL, StoredCopy},
     view::{GatewayStatus, Need, Read},
 };
 use control::{
@@ -42,7 +42,6 @@ impl Views {
             self.keep_reading(),
             self.keep_registering(),
             self.follow_updates(),
-            self.follow_the_others(),
             self.follow_the_leader(),
             self.end_dead_leases()
         )
@@ -276,25 +275,6 @@ impl Views {
                 anyhow::Ok(())
             };
             changes.wait_or_retry(read.await.is_ok(), limits::LEDGER_REREAD).await;
-        }
-    }
-
-    /// Follows how far the other gateways have come, while this one cannot read an entry.
-    async fn follow_the_others(&self) -> Infallible {
-        let mut listed = None;
-        loop {
-            sleep(RENEWAL).await;
-            let before = listed.take();
-            if self.viewer.lock().lacks_an_aged_entry() {
-                listed = self.ledger.list(keys::GATEWAYS).await.ok();
-            }
-            let Some((before, listed)) = before.zip(listed.as_ref()) else { continue };
-            // A gateway that has died leaves its registration behind, so only renewals count.
-            let renewals = listed.iter().filter(|it| !before.contains(it)).map(keys::gateway_status);
-            let answering = renewals.filter(|it| it.fullness > Fullness::NO_ANSWERS);
-            if let Some(revision) = answering.map(|it| it.floor.revision).max() {
-                self.tell(|viewer, now| viewer.on_answers_elsewhere(revision, now));
-            }
         }
     }
 

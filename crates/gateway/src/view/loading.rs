@@ -1,9 +1,9 @@
 //! Loading a version, and following its updates for as long as the ledger names it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, future::pending, sync::Arc};
 
 use bundle::{
-    Bundle, Overlay,
+    Bundle, Overlay, Snapshot,
     entries::{ReadError, Shelf, bank_keys},
 };
 use charter::Publication;
@@ -70,12 +70,7 @@ impl Views {
         let (mut reread, mut recent) = (None, Fetcher::new(self.node.clone()));
         loop {
             let (head, began) = (announced.borrow_and_update().clone(), clock::now());
-            if let Some(revisions) = overlay.reader().lacking(&head).filter(|_| self.store.is_bucket()) {
-                let copies = recent.fetch(&self.mirrors(), revisions).await;
-                let taken = overlay.reader().hand_copies(&head, copies).await;
-                self.metrics.entries_from_memory.inc_by(taken as u64);
-            }
-            let mut followed = overlay.follow(&head).await;
+            let mut followed = self.follow(&mut overlay, &head, &mut recent).await;
             // After a restore the entries may be sound, and only not follow on from those that this gateway has. Reading
             // them from the beginning forgets no erasure, since the floor still holds the cursors.
             if matches!(followed, Err(ReadError::Lost(_)))
@@ -99,6 +94,40 @@ impl Views {
                 Err(error) => self.pause_after(id, error.into()).await,
             }
         }
+    }
+
+    /// Applies the entries up to this head, from the store or from the memory of the bank's embedders. A store that hangs
+    /// just after an entry's put would otherwise stop every gateway, once that entry was overdue.
+    async fn follow(
+        &self,
+        overlay: &mut Overlay,
+        head: &Head,
+        recent: &mut Fetcher,
+    ) -> Result<Arc<Snapshot>, ReadError> {
+        let lacking = overlay.reader().lacking(head);
+        let mut copies = match lacking.clone().filter(|_| self.store.is_bucket()) {
+            Some(revisions) => recent.fetch(&self.mirrors(), revisions).await,
+            None => Vec::new(),
+        };
+        if copies.is_empty() {
+            let fetch = async {
+                let Some(revisions) = lacking.clone() else { return pending().await };
+                loop {
+                    sleep(limits::RECENT_ENTRIES_RETRY).await;
+                    let copies = recent.fetch(&self.mirrors(), revisions.clone()).await;
+                    if !copies.is_empty() {
+                        return copies;
+                    }
+                }
+            };
+            copies = tokio::select! {
+                followed = overlay.follow(head) => return followed,
+                copies = fetch => copies,
+            };
+        }
+        let taken = overlay.reader().hand_copies(head, copies).await;
+        self.metrics.entries_from_memory.inc_by(taken as u64);
+        overlay.follow(head).await
     }
 
     /// The head to load. It is the store's newest if that is later than the ledger's, since a restored ledger may have

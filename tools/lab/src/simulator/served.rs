@@ -252,7 +252,6 @@ impl Scene {
             Event::Poll => {
                 let viewer = self.gateway.node.tell(now);
                 viewer.on_head(&head(self.ledger.announced), now, now);
-                viewer.on_answers_elsewhere(Revision(self.ledger.announced), now);
                 viewer.on_served(&head(self.ledger.served), None, now);
                 viewer.on_pulse(Some(now_ms as i64), VERSION, now, self.restored, now);
                 let stalled_ms = self.gateway.stalled_until_ms.saturating_sub(now_ms);

@@ -1,6 +1,9 @@
-//! Open bugs that hold an erasure up. Their lease is longer than any test waits.
+//! Open bugs that stop scoring, or hold an erasure up. Most have a lease that is longer than any test waits.
+
+use std::{fs, os::unix::fs::symlink};
 
 use charter::CustomerId;
+use cluster::{config::RoleConfig, store::StoreConfig};
 use local::Lifetime;
 use tokio::time::timeout;
 
@@ -9,7 +12,7 @@ use super::{
     stalls::LONG_LEASE,
 };
 use crate::{
-    open_bugs::{SOON, three_members},
+    open_bugs::{SOON, lasts, three_members},
     support::{edit_config, eventually},
 };
 
@@ -73,4 +76,26 @@ async fn an_erasure_waits_for_no_lease_after_a_site_is_lost() {
     let position = scene.hand_in_an_erasure(customer).await;
     scene.until_unknown(0, customer).await;
     assert!(scene.is_soon_reported_served(position).await, "open bug X90: it is served, and not reported so");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "open bug TN1")]
+async fn scoring_outlasts_a_folder_that_fails_between_an_entrys_put_and_the_gateways_read() {
+    let mut scene = Scene::under_terms(three_members(), 1, &["serving.lease_seconds = 8"]).await;
+    let link = scene.cluster.dir.join("link");
+    symlink(scene.cluster.store("bank"), &link).unwrap();
+    scene.stop("gateway").await;
+    edit_config(&scene.nodes("gateway")[0], |config| match &mut config.role {
+        RoleConfig::Gateway(own) => own.store = StoreConfig::folder(&link),
+        _ => unreachable!(),
+    });
+    scene.start("gateway");
+    scene.settle(&[0]).await;
+
+    // Only the gateway's calls fail, which is as if the coordinator's last one had just got through.
+    fs::remove_file(&link).unwrap();
+    symlink(&link, &link).unwrap();
+    scene.hand_in_a_row("telecom").await;
+    let is_scoring = async || scene.ask(0, scene.world.customer(0)).await.is_some_and(|it| it.risk.is_some());
+    assert!(lasts(is_scoring).await, "open bug TN1: it refuses a customer whom no update has touched");
 }

@@ -78,7 +78,7 @@ impl Scene {
     }
 
     /// Returns once this member has acknowledged a changed row for the second customer.
-    async fn hand_in_a_row(&self, member: &str) {
+    pub(super) async fn hand_in_a_row(&self, member: &str) {
         let (file, pair) =
             (self.cluster.dir.join("row.parquet"), (self.world.customer(1), self.world.customer(2)));
         Records::read(&self.file(member))
@@ -111,22 +111,25 @@ impl Scene {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn scoring_outlasts_a_folder_that_hangs_between_an_entrys_put_and_the_gateways_read() {
-    let mut scene = Scene::under_terms(three_members(), 1, &[]).await;
+    let mut scene = Scene::under_terms(three_members(), 1, &[LONG_LEASE]).await;
     let (preload, hung) = (scene.preload("hang", HANG), scene.cluster.dir.join("hung"));
     let below = format!("BELOW={}", text(&scene.cluster.store("bank").join("overlay")));
     scene.restart_under("gateway", &["env", &preload, &below, &format!("HUNG={}", text(&hung))]).await;
     scene.settle(&[0]).await;
 
     // Only the gateway's calls hang, which is as if the coordinator's last one had just got through.
-    fs::write(&hung, "").unwrap();
-    scene.hand_in_a_row("telecom").await;
-    scene.until_the_metric_has_risen("gateway", "tribunal_revisions_behind").await;
-    sleep(scene.operator.charter.serving.staleness() + Duration::from_secs(1)).await;
-    assert_eq!(scene.answer_without(&[], 0).await.revision, Some(0));
-    scene.answer_without(&["telecom"], 1).await;
-
-    fs::remove_file(hung).unwrap();
-    assert!(scene.answer_without(&[], 1).await.revision > Some(0));
+    // The embedder holds an entry for 5 s, which a starved gateway may miss, so there are several tries.
+    for donor in 2..7 {
+        fs::write(&hung, "").unwrap();
+        let pair = [(scene.world.customer(1), scene.world.customer(donor))];
+        let mut update = std::pin::pin!(super::revisions::update(&scene, "telecom", &pair));
+        if let Ok(revision) = timeout(scene.operator.charter.serving.staleness() / 2, &mut update).await {
+            return assert!(scene.answer_without(&[], 1).await.revision >= Some(revision));
+        }
+        fs::remove_file(&hung).unwrap();
+        update.await;
+    }
+    panic!("the gateway waits for the folder, and would refuse everybody once the entry was overdue");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
