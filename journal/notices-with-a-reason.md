@@ -105,6 +105,19 @@ The bound holds for fields and later codes too, which the first attempt had miss
 - **The tutorial is near the limit.** The standard error rests on the default rate that the noisy labels show. By our estimate about one first training in fifty lands above the limit, and is vague as before. After the tutorial's year there are more labels.
 - **Many columns with few labels stay vague**, since always giving a code was under 90% true in about half of those worlds. That includes the tests' book of 6,000 customers.
 
+On new seeds, `bench/reasons.py` then gave these. The 96.7% is 96.8% under release 7.0.0, and is the bystander again.
+
+| customers | columns a member | seed | result |
+|---|---|---|---|
+| 148,000 | 40 | 305 | 0 / 96.7 |
+| 100,000 | 40 | 304 | 0 / 100 |
+| 75,000 | 40 | 306 | 0 / 94.4 |
+| 75,000 | 68 | 302 | 84 / 96.3 |
+| 60,000 | 40 | 301 | 0 / 95.3 |
+| 60,000 | 18 | 307 | 0 / 99.6 |
+| 40,000 | 40 | 308 | 100 / 99.1 |
+| 36,000 | 8 | 303 | 0 / 99.8 |
+
 ## Who holds a record
 
 The log has each member's values, and values other than its blank prove a record. But rounding gives some real records the blank too.
