@@ -6,7 +6,7 @@ A tester, a model, found it while checking the fix for X7.
 
 **Cause.** Only a run that admits a newcomer gives a log its identity, so both logs were 0.
 
-**Fix.** The snapshots do tell. A member's later store has begun anew if all its versions are later, and its log neither has nor misses a batch of any stream in the earlier one. A store that had only lost those batches would have them back from a journal, or have noted them under `updates/missed`. `restore` advises no snapshot from before such a beginning, and `backup` does not hold the store to one.
+**Fix.** The snapshots do tell. A member's later store has begun anew if all its versions are later, it [shares no lasting object](8-UL5-a-lost-log-passed-for-a-new-store.md) with the earlier one, and its log neither has nor misses a batch of any stream in the earlier one. A store that had only lost those batches would have them back from a journal, or have noted them under `updates/missed`. `restore` advises no snapshot from before such a beginning, and `backup` does not hold the store to one.
 
 We did not file the identity at the upgrade, as first planned. That needs a run, and the store may be lost before there is one.
 

@@ -314,3 +314,18 @@ async fn a_table_may_be_patched_again_against_another_that_the_store_has() {
     lean_on(300).await.unwrap();
     assert_eq!(restored(out.path(), None).await, contents(&store).await);
 }
+
+/// UL5.
+#[tokio::test]
+async fn a_store_that_has_forgotten_its_versions_and_lost_its_log_is_not_taken_for_a_new_one() {
+    let [dir, out] = [(); 2].map(|()| TempDir::new().unwrap());
+    let (store, batch) = (folder(dir.path()), "updates/log/10-stream-1".to_owned());
+    let first = sign(&store, 1, 1).await;
+    put_all(&store, &[&batch, &"sealed/errors/towers".into()]).await;
+    back_up(&store, out.path()).await.unwrap();
+    sign(&store, 3, 3).await;
+    for name in [&first, &batch] {
+        store.delete(name).await.unwrap();
+    }
+    fails(back_up(&store, out.path()).await, &batch);
+}

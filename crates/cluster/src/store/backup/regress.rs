@@ -156,8 +156,16 @@ impl Reader<'_> {
         later: &BTreeMap<String, Saved>,
     ) -> Result<bool> {
         let is_the_banks = earlier.keys().any(|name| top_folder(name) == folders::LEDGER_COPIES);
+        // A store forgets its versions in time, but none of these, and no node's disk has a copy to put in a new one.
+        let lasts = |name: &&String| {
+            ["charters/", "sealed/errors/", "sealed/views/"].iter().any(|it| name.starts_with(it))
+        };
+        let is_the_same_store = earlier.keys().filter(lasts).any(|name| later.contains_key(name));
         let first_signed = LogIdentity::among(later.keys()).first_signed.map(|it| it.0);
-        if is_the_banks || highest_signed(earlier.keys()).is_none_or(|last| first_signed <= Some(last)) {
+        if is_the_banks
+            || is_the_same_store
+            || highest_signed(earlier.keys()).is_none_or(|last| first_signed <= Some(last))
+        {
             return Ok(false);
         }
         let mut known = BTreeSet::from_iter(self.batches(later).await?.into_iter().map(|it| it.1.stream));

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use axum::http::StatusCode;
 use bundle::entries::Shelf;
 use charter::{CustomerId, CustomerKey, Digest, Erasure, ErasureBounds};
-use cluster::{blocking, store::unless_lost, tables::new_keys::NewKeys};
+use cluster::{blocking, folders, store::unless_lost, tables::new_keys::NewKeys};
 use commit::overlay::Head;
 use data::IdRewriter;
 use serde::Deserialize;
@@ -64,7 +64,7 @@ impl Intake {
         })
         .await?;
 
-        let (mut bounds, added) = tokio::join!(self.bounds_of_members(), self.add_new_keys(&mut ids));
+        let (mut bounds, added) = tokio::join!(self.bounds_of_members(), self.add_other_keys(&mut ids));
         added.map_err(unavailable)?;
         let keys = Vec::from_iter(ids.iter().flat_map(Named::keys));
         let Some(after) = posted.repair_after else {
@@ -91,13 +91,23 @@ impl Intake {
         Ok(json!({ "rows": rows, "position": position, "unknown": self.unknown(ids).await }))
     }
 
-    /// Adds the keys that a run with another form gives these customers, unless its version is served already.
-    async fn add_new_keys(&self, ids: &mut [Named]) -> anyhow::Result<()> {
+    /// Adds these customers' keys under the served version's form, and those that a later run with another form gives them.
+    async fn add_other_keys(&self, ids: &mut [Named]) -> anyhow::Result<()> {
         let (store, mut new) = (&self.home.store, HashMap::<_, Vec<_>>::new());
+        // An erasure needs no version, which a store that is an old copy may lack.
+        let served =
+            async { Some(self.home.versions.get(&self.home.served_version()?).await.ok()?.contents.run) };
+        let served = served.await;
+        if let Some(run) = served
+            && let Some(form) = store.get_json::<IdRewriter>(&folders::sealed(run, "id-form")).await?
+        {
+            for id in &mut *ids {
+                let key = form.rewrite(id.written).ok().flatten().map(|it| it.key());
+                id.others.extend(key.filter(|key| id.keys().all(|it| it != *key)));
+            }
+        }
         for list in NewKeys::latest(store).await? {
-            // An erasure needs no version, which a store that is an old copy may lack.
-            let served = async { self.home.versions.get(&self.home.served_version()?).await.ok() };
-            if served.await.is_none_or(|it| it.contents.run < list.run) {
+            if served < Some(list.run) {
                 let pairs = unless_lost(list.of(store, ids.iter().flat_map(Named::keys).collect()).await)?;
                 pairs
                     .into_iter()

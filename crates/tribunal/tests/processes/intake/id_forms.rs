@@ -202,6 +202,20 @@ async fn an_erasure_by_the_served_id_holds_in_a_candidate_whose_ids_no_longer_sh
     assert!(is_scored(&consortium, customers[1].as_str()).await);
 }
 
+/// UL3.
+#[tokio::test]
+async fn an_erasure_by_the_written_id_holds_in_the_served_version_although_the_form_has_changed() {
+    let consortium = Consortium::up_with(world(), |settings| settings.replicas = 1).await;
+    let customers = consortium.customers();
+    write_ids_with_a_mark(&consortium);
+    success(consortium.command(&["train"]).await);
+    let description = consortium.settings.data.join("bank.toml");
+    fs::write(description, "source = 'bank.csv'\ncontains_updates = 0\nid_form.remove = '%'").unwrap();
+    success(consortium.command(&["erase", &format!("#{}", customers[0])]).await);
+    assert!(!is_scored(&consortium, customers[0].as_str()).await);
+    assert!(is_scored(&consortium, customers[1].as_str()).await);
+}
+
 /// TC7.
 #[tokio::test]
 async fn the_description_of_a_version_that_a_rollback_serves_again_is_not_out_of_date() {
