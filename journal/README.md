@@ -60,6 +60,8 @@ early model in PyTorch, whose figures are marked as such.
 - [Handshake probes](handshake-probes.md): how `doctor` questions a node that will not let it in.
 - [Safe defaults](safe-defaults.md): consent, what counts as a training, and the drafted charter.
 - [One rule for alerts](one-rule-for-alerts.md): one record of facts, in place of the earlier ways of carrying peaks between versions.
+- [Alerts and trainings](alerts-and-trainings.md): why a band's fall cannot be told from a lie, and how far a training may move one.
+- [Alerts and old rows](alerts-and-old-rows.md): one rule for repairs, rollbacks and restores, and the replays that a recorder saw vanish.
 - [Alerts at the edges](alerts-at-the-edges.md): crowds, thresholds, repairs, restores and empty rows, and what the alerts catch now.
 
 ## Data
@@ -135,6 +137,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Quick handshakes](handshakes.md): P-256 and X25519.
 - [The tail of an answer's wait](the-tail.md): the generator, a new segment's three syncs, and paced writes.
 - [The mirrors' votes](votes-of-the-mirrors.md): a switch without the ledger, and no wait for a dead gateway.
+- [What a dismissal may cost](what-a-dismissal-may-cost.md): asking the mirrors before a silent gateway is dismissed.
 - [Columns and lanes](columns-and-lanes.md): a batch, stage by stage, beside the prototype.
 - [Idle threads](idle-threads.md): why memory grew with no leak.
 - [What stops a gateway](serving-limits.md): the release beside 4.0.0, and what each layer of a request costs.
@@ -194,6 +197,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Waiting candidates](waiting-candidates.md): what an approval serves once the nights have gone on.
 - [A day's notices](daily-notices.md): who asks whom for reason codes, and what each side gives away.
 - [A limit on new IDs](new-ids.md): what counts as new, the ways round it, and what it costs.
+- [What a member is charged for](what-a-member-is-charged.md): repeats that are free, and the bound on a liar.
 - [Gates](gates.md): why a candidate is judged after sealing and before signing, what honest nights measure, and how one waits for approval.
 - [Rollbacks](rollbacks.md): why one member cannot block one.
 - [The console](console.md): seeing every node without asking any, and a report behind a token.

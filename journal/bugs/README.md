@@ -25,14 +25,8 @@ These leads were read from the code, or seen only in passing:
 
 - A row of the bank's that is acknowledged just while a repair makes that customer's erasure again may be ended by it. The two overlap in time, so either order is allowed.
 - A customer whose row a repair has left out is not doubted.
-- A second recorder of answers reports a `replay` that has vanished (P27) in nearly every run, in 7.0.0 too. Nobody has traced that to the product or to the recorder.
 - The schedules of updates allow [a retry to be withheld](8-E80-a-slow-clock-hid-a-retry.md) on a slow clock, but do not require it.
-- `restore` does not put back the decision log's pointer, so until the nodes start, a backup into a new folder passes with the log unmounted.
-- Once, `train` did not end in 40 s after a member was expelled and admitted again on an empty store, with no training between.
-- `backup --since` also excuses lost `approvals/` and `models/` objects by their date.
 - An intake's mistaken token shows in its log and in `doctor`, but not in `status`.
-- No test on real processes checks `monitor`'s default rule for nulls beside an overridden decline.
-- In the upgrade tests, one customer gains a lasting `replay` for the retailer, and in 4.0.0's another gains one for the bank. They may be leaps that a crowd once excused. The tests now expect them, and nobody has shown why.
 - Removing a column of dates that the model leaves out halts a `refresh`, and updates must still carry it.
 - A change to MySQL that waited for a lock, and is sent again, is refused. The `order` that the error suggests would then pick the older row.
 - The test of a rollback across layers allows a new `replay` on under 1% of the customers, and does not check that each is a leap.
@@ -40,15 +34,15 @@ These leads were read from the code, or seen only in passing:
 - Recovery once took 79 s after a loss of power in a join of the decision log's files.
 - After a backup is killed, the log of updates is not tidied until its hold has run out, and acknowledgements on S3 slow down meanwhile.
 - `doctor` [can miss a full disk](7-K50-a-full-disk-that-failed-no-write.md) that holds only one or two of a SeaweedFS bucket's six volumes, since nearly every put then finds another.
-- A customer who was refused under `consent.new_ids_a_month`, and later counted, gets no reason codes in that version. A small or mistaken first roster uses up the free one.
-- A gateway's registration that was repeated at another of the ledger's servers can land after the gateway has left. Updates then wait for its dismissal, or for one lease.
-- After an outage of the ledger, a gateway takes any change in the bank's embedders for a new mirror, even a departure. With two members away too, it refuses anchored answers until one is back.
-- A gateway that has lost the ledger is dismissed once another is serving, whether or not that one can reach the members and its log.
-- A large addition that fails, and is never sent again, keeps its room until the next version, or for a day.
 - On a bucket, an idle embedder takes up to 15 s to notice a lost batch other than its newest, and 3 minutes for a pack.
 - An object whose reads a proxy cuts short seven times in a row counts as damaged.
 - If both voting embedders vanish just as a switch is decided, it waits until one is back, or for one lease.
-- The check for broken data passed four shuffles of 70% of the rows, and two columns out of order, that 6.0.0 halted. A shuffle that passes also lowers the resemblance that later nights must reach.
+- Once, stopping the gateways and the ledger together and then replacing the bank's secret left an empty stream `unvouched` for good.
+- An update that is both sent and lost between two snapshots probably passes `backup`.
+- After a new key, `SignedConsent::later` breaks a tie by the signature's bytes, so the bank may keep a withdrawal that no embedder can verify.
+- `Told::active` ignores `is_confirmed`, so tidying or `new-customers` may briefly use a stale list after a restore.
+- Three rollbacks in a row with 3 million additions took 73, 111 and 145 s on a busy machine.
+- A woken gateway can say that it is ready for one ping after its dismissal, though no answer leaves.
 
 These have no test, or have not been tried:
 
@@ -57,54 +51,25 @@ These have no test, or have not been tried:
 
 ## Open in 8.0.0
 
-Some are open only in part. Testers, who are models, found those marked X in 7.0.0. They found those marked T since, in that release or in the fixes.
+Some are open only in part. Testers, who are models, found those marked X in 7.0.0. They found those marked T or U since, in that release or in the fixes.
 
-- [X80](8-X80-catching-up-uses-the-quota.md). A new version's catching up uses the member's quota.
-- [X81](8-X81-a-pause-has-all-additions-sent-again.md). Each short pause has all additions sent again.
-- [X82](8-X82-new-customers-beyond-64-mb.md). `export new-customers` fails beyond 64 MB.
-- [X83](8-X83-the-only-answering-gateway-is-dismissed.md). The only gateway that can answer is dismissed.
-- [X84](8-X84-a-slow-gateway-is-dismissed-again-and-again.md). A gateway on a slow line is dismissed again and again.
-- [X85](8-X85-a-restart-without-the-ledger-stops-anchored-answers.md). An embedder's restart in an outage of the ledger stops anchored answers.
-- [X86](8-X86-a-switch-with-one-embedder-needs-the-ledger.md). With one embedder down, a ledger's failure in a switch stops scoring.
-- [X87](8-X87-one-lost-call-holds-erasures-up.md). One lost call holds erasures up for five minutes.
-- [X88](8-X88-restarts-make-a-fresh-update-overdue.md). Restarting embedders in turn makes a fresh update overdue.
 - [X89](8-X89-erase-waits-after-an-orderly-restart.md). After an orderly `down` and `start`, `erase` waits for a lease.
 - [X90](8-X90-nothing-is-reported-served-after-a-sites-loss.md). After a site's loss, changes are reported as served only after a lease.
-- [X92](8-X92-notices-lose-their-reasons.md). Four versions later, a day's notices lose their reasons.
-- [X93](8-X93-noise-is-cited.md). A member whose data is noise is cited.
-- [X94](8-X94-vague-notices.md). Under the default label privacy, most notices are vague.
-- [X101](8-X101-cancelled-trainings-are-free.md). Cancelled trainings passed a spent limit.
-- [TC8](8-TC8-reports-leave-out-updates.md). A report leaves out rows that are still updates.
-- [TC13](8-TC13-dropped-rows.md). A deletion with no order, and a customer named `suma`, were dropped.
-- [TD2](8-TD2-a-broader-prefix-hides-a-mistyped-name.md). A broader prefix hides a mistyped name among the reason codes.
-- [TD3](8-TD3-a-third-value-splits-a-flag.md). One third value splits the groups Y and yes again.
-- [TD4](8-TD4-former-fields-after-a-bare-mount-point.md). A gateway that starts on a bare mount point rejects former fields.
-- [TD5](8-TD5-a-refresh-after-a-restore-counts-ids-twice.md). A refresh just after a restore counts added IDs twice.
-- [TD6](8-TD6-an-empty-disk-cannot-end-a-withdrawal.md). A trainer with an empty disk cannot end a withdrawal that only embedders remember.
-- [TE2](8-TE2-local-midnights-overlap.md). Local midnights make sound periods overlap (open).
-- [TE7](8-TE7-two-sound-histories-halted.md). Two sound histories halted (the second is open).
-- [TL2](8-TL2-a-history-of-only-dates-halts-every-run.md). A history of nothing but dates halts every run.
-- [TM2](8-TM2-a-night-that-halts-on-the-banks-file-leaves-no-reading.md). A night that halts on the bank's file leaves no reading of a member's table.
-- [TM3](8-TM3-a-restore-forgets-which-bytes-were-read.md). A restore forgets which bytes were read.
-- [TM4](8-TM4-the-banks-unchanged-table-made-up-for-lost-rows.md). The bank's unchanged table made up for lost rows.
-- [TM6](8-TM6-an-approval-undid-an-erasure.md). An approval undid an erasure that was made while another `id_form` waited.
+- [X94](8-X94-vague-notices.md). Under the default label privacy, most notices were vague.
+- [What 7.0.0 knew of losses, and what became of each](8-O5-what-was-known-of-losses.md).
+- [O11, O12 and O49](8-O11-O12-O49-what-alerts-miss.md). Alerts that are missed or needless.
+- [O13](8-O13-broken-exports-were-published.md). Broken exports were published that 6.0.0 had halted (partly open).
+- [O14](8-O14-a-broken-month-was-trained-on.md). A broken month of a dated history was trained on (partly open).
+- [O40](8-O40-two-embedders-pass-the-limit-on-new-ids.md). Two embedders that are asked at once pass the limit on new IDs.
+- [TC8](8-TC8-reports-leave-out-updates.md). A report left out rows that were still updates.
 - [TN1](8-TN1-a-hung-folder-after-an-entry-stops-scoring.md). A folder that hangs just after an entry stops all scoring.
-- [TN6](8-TN6-a-late-note-takes-back-codes.md). A paused trainer's late note takes back the day's codes.
-- [TO1](8-TO1-a-version-that-the-log-names-is-used-again.md). A version's number is used again, though the surviving log names it.
 - [TO2](8-TO2-moving-log-dir-after-a-crash-leaves-false-gaps.md). Moving `log_dir` after a crash leaves false gaps.
-- [TO6](8-TO6-restarts-note-every-addition-again.md). Restarts and rollbacks use up the notes of additions.
-- [TR1](8-TR1-trainings-refer-honest-bands.md). Trainings refer whole bands of honest customers (open).
-- [TR2](8-TR2-void-run-keeps-rows-of-added-customers.md). `void-run` keeps a broken table's peaks for added customers (open).
-- [TR3](8-TR3-void-run-brings-back-a-cleared-replay.md). `void-run` brings back a replay that was cleared (open).
-- [TR4](8-TR4-a-rollbacks-replays-cannot-be-cleared.md). `clear-alerts` makes the replays that a rollback shows last (open).
-- [TR5](8-TR5-a-rollback-and-a-refresh-undo-a-clearing.md). A rollback and a refresh undo a clearing (open).
-- [TR6](8-TR6-a-restore-of-two-versions-lost-peaks.md). A restore that lost two runs forgot peaks, and makes empty rows peaks (half open).
-- [TR7](8-TR7-an-accepted-withdrawal-makes-a-replay.md). After an accepted withdrawal, the same record is a replay (open).
-- [TR9](8-TR9-a-crowd-turns-referrals-into-approvals.md). A crowd's excuse still turns referrals into approvals (open).
-- [TS2](8-TS2-x7-remains-for-a-member-readmitted-before-the-upgrade.md). X7 remains for a member that was admitted again before the upgrade.
-- [TS4](8-TS4-a-first-backup-passes-a-log-with-a-lost-update.md). A first backup passes a log that has lost an update.
-- [TS5](8-TS5-restoring-the-ledger-throws-away-served-updates.md). Restoring only the ledger throws away the bank's sound entries.
-- [TW2](8-TW2-erasures-hand-the-role-back-to-a-broken-embedder.md). Erasures hand the writer's role back to an embedder that cannot take calls.
+- [TR1](8-TR1-trainings-refer-honest-bands.md). Trainings refer whole bands of honest customers (mostly fixed).
+- [TR3](8-TR3-void-run-brings-back-a-cleared-replay.md). `void-run` brought back a replay that was cleared (one case is open).
+- [TR11](8-TR11-a-refresh-loses-a-lifted-threshold.md). A refresh loses the threshold that updates have lifted.
+- [TS4](8-TS4-a-first-backup-passes-a-log-with-a-lost-update.md). A first backup passed a log that had lost an update.
+- [UL2](8-UL2-a-halt-advised-too-high-a-position.md). After a night with no run, the halt advised too high a position.
+- [UL4](8-UL4-a-tables-agreement-ends-no-replay-of-an-update.md). A table's agreement ends no `replay` of an updated row.
 
 ## Open before 7.0.0
 
@@ -209,13 +174,25 @@ Each entry shows why, and [the limits](../../docs/limits.md) state what happens.
 - [X77](8-X77-a-hung-folder-stopped-the-healthy-peer.md). One embedder's hung folder stopped erasures at its healthy peer.
 - [X78](8-X78-a-large-submission-was-always-deposed.md). A large submission was never taken while embedders could not reach each other.
 - [X79](8-X79-wrong-ids-drew-no-warning-after-a-takeover.md). After a takeover, rows with wrong IDs drew no warning.
+- [X80](8-X80-catching-up-uses-the-quota.md). A new version's catching up used the member's quota.
+- [X81](8-X81-a-pause-has-all-additions-sent-again.md). Each short pause had all additions sent again.
+- [X82](8-X82-new-customers-beyond-64-mb.md). `export new-customers` failed beyond 64 MB.
+- [X83](8-X83-the-only-answering-gateway-is-dismissed.md). The only gateway that could answer was dismissed.
+- [X84](8-X84-a-slow-gateway-is-dismissed-again-and-again.md). A gateway on a slow line was dismissed again and again.
+- [X85](8-X85-a-restart-without-the-ledger-stops-anchored-answers.md). An embedder's restart in an outage of the ledger stopped anchored answers.
+- [X86](8-X86-a-switch-with-one-embedder-needs-the-ledger.md). With one embedder down, a ledger's failure in a switch stopped scoring.
+- [X87](8-X87-one-lost-call-holds-erasures-up.md). One lost call held erasures up for five minutes.
+- [X88](8-X88-restarts-make-a-fresh-update-overdue.md). Restarting embedders in turn made a fresh update overdue.
 - [X91](8-X91-a-code-misses-its-column.md). A reason code missed its column by capitals.
+- [X92](8-X92-notices-lose-their-reasons.md). Four versions later, a day's notices lost their reasons.
+- [X93](8-X93-noise-is-cited.md). A member whose data is noise was cited.
 - [X95](8-X95-groups-split-by-capitals.md). `review fairness` split a group by its capitals.
 - [X96](8-X96-one-overridden-decline.md). One overridden decline made every decline a repaid loan.
 - [X97](8-X97-one-tokens-vintages.md). `monitor --token` counted every token's loans.
 - [X98](8-X98-the-report-approves-an-unlearned-product.md). The report approved a product that gateways refer.
 - [X99](8-X99-a-rollback-serves-a-banned-column.md). A rollback served a banned column in silence.
 - [X100](8-X100-check-faulted-a-right-404.md). `check` faulted a right 404.
+- [X101](8-X101-cancelled-trainings-are-free.md). Cancelled trainings passed a spent limit.
 - [X102](8-X102-new-ids-count-twice.md). After a restore, new IDs counted twice.
 - [X103](8-X103-one-mistaken-token.md). One mistaken token kept every gateway from restarting.
 - [X104](8-X104-a-replaced-field-is-rejected.md). Replacing an application field rejected every call.
@@ -223,6 +200,18 @@ Each entry shows why, and [the limits](../../docs/limits.md) state what happens.
 - [X106](8-X106-an-unsendable-id-passed-for-an-outage.md). Python waited out its deadline on an ID that it could not send.
 - [X107](8-X107-a-moved-schedule-runs-twice.md). Moving the schedule started a second run at once.
 - [X108](8-X108-a-stores-certificate.md). `doctor` said nothing of a store's certificate.
+- [C1](8-C1-the-console-was-green-beside-trouble.md). The console was green beside trouble, and misnamed refusals.
+- [C2](8-C2-the-console-logged-look-ups-wrongly.md). The console logged look-ups wrongly, and hid things.
+- [E80](8-E80-a-slow-clock-hid-a-retry.md). A retry that a slow clock had numbered below the loss counted as new.
+- [J4 and O1](8-J4-what-a-stated-position-can-still-hide.md). What a stale export can still hide.
+- [J29 and J30](8-J30-a-repeat-in-another-format.md). A returned customer's row was withheld if a repair had it in another format.
+- [K12](8-K12-facts-that-came-back-after-a-run.md). Facts that came back after the next run were forgotten.
+- [O15](8-O15-silent-misreadings.md). Silent misreadings that the manual called limits.
+- [O16](8-O16-a-mapped-edit-passed-for-unchanged.md). A history that was edited through a shared mapping passed for unchanged.
+- [O17](8-O17-an-answer-about-erasures-rested-on-a-clock.md). A writer answered about erasures by its own clock.
+- [O23](8-O23-a-challenger-ignores-updates.md). `monitor --challenger` ignored updates.
+- [O31](8-O31-a-registration-lands-after-the-leave.md). A registration could land after its gateway had left.
+- [O47](8-O47-no-codes-for-a-customer-who-is-counted-late.md). A customer who was refused, and counted later, got no reason codes.
 - [TC1](8-TC1-an-id-form-brought-erased-customers-back.md). A new `id_form` at the bank brought erased customers back.
 - [TC2](8-TC2-a-changed-id.md). An event that changed a customer's ID was taken.
 - [TC3](8-TC3-one-odd-word.md). One odd word turned a file's deletions into live rows.
@@ -234,34 +223,84 @@ Each entry shows why, and [the limits](../../docs/limits.md) state what happens.
 - [TC10](8-TC10-feeds-skipped-the-test-of-range.md). A grader skipped the test of Range for feeds.
 - [TC11](8-TC11-marker-and-limit.md). An empty `_temporary/` marker, and a limit that no page stated.
 - [TC12](8-TC12-deleted-loans.md). Deleted loans were learned from.
+- [TC13](8-TC13-dropped-rows.md). A deletion with no order, and a customer named `suma`, were dropped.
+- [TD2](8-TD2-a-broader-prefix-hides-a-mistyped-name.md). A broader prefix hid a mistyped name among the reason codes.
+- [TD3](8-TD3-a-third-value-splits-a-flag.md). One third value split the groups Y and yes again.
+- [TD4](8-TD4-former-fields-after-a-bare-mount-point.md). A gateway that starts on a bare mount point rejects former fields.
+- [TD5](8-TD5-a-refresh-after-a-restore-counts-ids-twice.md). A refresh just after a restore counted added IDs twice.
+- [TD6](8-TD6-an-empty-disk-cannot-end-a-withdrawal.md). A trainer with an empty disk could not end a withdrawal that only embedders remembered.
 - [TE1](8-TE1-one-mistyped-date-aged-everyone.md). One mistyped date moved every customer's ages.
+- [TE2](8-TE2-local-midnights-overlap.md). Local midnights make sound periods overlap.
 - [TE3](8-TE3-a-position-outranked-line-and-time.md). A log's position outranked both the line and the time.
 - [TE4](8-TE4-dates-of-the-first-aged-everyone.md). An export with dates up to the 1st aged everyone by a month.
 - [TE5](8-TE5-future-periods-aged-everyone.md). Periods that begin in the future moved today's month.
 - [TE6](8-TE6-a-named-order-dropped-a-deletion.md). A named order dropped Debezium's deletion.
+- [TE7](8-TE7-two-sound-histories-halted.md). Two sound histories halted.
+- [TL2](8-TL2-a-history-of-only-dates-halts-every-run.md). A history of nothing but dates halts every run.
 - [TM1](8-TM1-a-rollback-to-a-dropped-id-form-scored-erased-customers.md). A rollback to a dropped `id_form` scored erased customers.
+- [TM2](8-TM2-a-night-that-halts-on-the-banks-file-leaves-no-reading.md). A night that halted on the bank's file left no reading of a member's table.
+- [TM3](8-TM3-a-restore-forgets-which-bytes-were-read.md). A restore forgot which bytes were read.
+- [TM4](8-TM4-the-banks-unchanged-table-made-up-for-lost-rows.md). The bank's unchanged table made up for lost rows.
 - [TM5](8-TM5-refresh-and-erase-each-asked-for-the-other.md). `refresh` and `erase` each asked for the other.
+- [TM6](8-TM6-an-approval-undid-an-erasure.md). An approval undid an erasure that was made while another `id_form` waited.
 - [TN2](8-TN2-a-rollback-accepted-a-missing-column.md). After a rollback, `train` published over updates that it could not read.
 - [TN3](8-TN3-one-burst-locked-a-token-out.md). One burst locked a token out for good.
 - [TN4](8-TN4-an-expired-id-passed-for-a-loss.md). `/v1/served` called a submission lost once its ID had expired.
 - [TN5](8-TN5-check-faulted-a-refusal-for-a-withdrawal.md). `check` faulted a right refusal while the bank's withdrawal waited.
+- [TN6](8-TN6-a-late-note-takes-back-codes.md). A paused trainer's late note took back the day's codes.
+- [TO1](8-TO1-a-version-that-the-log-names-is-used-again.md). A version's number is used again, though the surviving log names it.
 - [TO3](8-TO3-start-gave-back-a-deleted-consent.md). In a trial, `start` gave back a consent that was deleted.
 - [TO4](8-TO4-doctor-never-looked-at-log-dir.md). `doctor --config` passed a `log_dir` with which the node could not start.
 - [TO5](8-TO5-an-unfinished-month-counted-day-by-day.md). With `matures_months = 0`, an unfinished month counted day by day.
+- [TO6](8-TO6-restarts-note-every-addition-again.md). Restarts and rollbacks used up the notes of additions.
 - [TO7](8-TO7-a-restore-gives-back-a-consent.md). A restore gave back a withdrawn consent.
 - [TO8](8-TO8-nodes-list-one-sites-servers.md). `doctor` passed nodes that list only one site's servers.
 - [TO9](8-TO9-backup-refuses-the-operators-folder.md). `backup` refused the operator's configuration.
+- [TR2](8-TR2-void-run-keeps-rows-of-added-customers.md). `void-run` kept a broken table's peaks for added customers.
+- [TR4](8-TR4-a-rollbacks-replays-cannot-be-cleared.md). `clear-alerts` made the replays that a rollback shows last.
+- [TR5](8-TR5-a-rollback-and-a-refresh-undo-a-clearing.md). A rollback and a refresh undid a clearing.
+- [TR6](8-TR6-a-restore-of-two-versions-lost-peaks.md). A restore that lost two runs forgot peaks, and made empty rows peaks.
+- [TR7](8-TR7-an-accepted-withdrawal-makes-a-replay.md). After an accepted withdrawal, the same record was a replay.
 - [TR8](8-TR8-void-run-made-an-empty-row-a-peak.md). `void-run` made an empty row a peak.
+- [TR9](8-TR9-a-crowd-turns-referrals-into-approvals.md). A crowd's excuse turned referrals into approvals.
+- [TR10](8-TR10-a-lagging-table-hid-an-agreement.md). A table that lagged its updates hid that a member agreed.
 - [TS1](8-TS1-no-backup-of-a-readmitted-member-could-be-restored.md). No backup of a readmitted member could be restored.
+- [TS2](8-TS2-x7-remains-for-a-member-readmitted-before-the-upgrade.md). X7 remained for a member that was admitted again before the upgrade.
 - [TS3](8-TS3-backup-called-a-forgotten-version-lost.md). `backup` called a forgotten version lost.
+- [TS5](8-TS5-restoring-the-ledger-throws-away-served-updates.md). Restoring only the ledger threw away the bank's sound entries.
 - [TW1](8-TW1-a-read-never-left-a-server-that-trickled.md). A read never left a server that trickled.
+- [TW2](8-TW2-erasures-hand-the-role-back-to-a-broken-embedder.md). Erasures handed the writer's role back to an embedder that could not take calls.
 - [TW3](8-TW3-an-embedder-deadlocked.md). An embedder deadlocked under large submissions.
-- [E80](8-E80-a-slow-clock-hid-a-retry.md). A retry that a slow clock had numbered below the loss counted as new.
-- [J4 and O1](8-J4-what-a-stated-position-can-still-hide.md). What a stale export can still hide.
-- [J29 and J30](8-J30-a-repeat-in-another-format.md). A returned customer's row was withheld if a repair had it in another format.
-- [O17](8-O17-an-answer-about-erasures-rested-on-a-clock.md). A writer answered about erasures by its own clock.
+- [UC1](8-UC1-a-lost-rollback-doubted-everyone.md). A restore that lost only a rollback doubted everyone.
+- [UC2](8-UC2-a-restored-candidate-hid-lost-runs.md). A candidate in the restored backup hid the loss of later runs.
+- [UC3](8-UC3-a-rollback-after-a-loss-certified-replays.md). After the latest versions were lost, a rollback certified their replays.
+- [UG1](8-UG1-a-gateways-lost-call-is-not-repeated.md). A gateway's lost call to a folder was not repeated.
+- [UK1](8-UK1-dms-time-was-ignored.md). DMS's ordinary envelope had its time ignored.
+- [UK2](8-UK2-a-grader-took-another-tables-events.md). A grader took another table's events if the feed was a folder.
+- [UK3, UK7](8-UK3-periods-in-months-lost-their-last.md). Periods in months lost their last month.
+- [UK4](8-UK4-a-grader-took-a-table-for-a-feed.md). A grader took a nightly table for a change feed.
+- [UK5](8-UK5-a-removed-code-stayed-in-the-grader.md). A code that left today's TOML file still applied to changed rows.
+- [UK6](8-UK6-a-snapshots-deletion-is-passed-over.md). A snapshot's deletion was passed over for an earlier row of that month.
+- [UK8](8-UK8-a-deletion-through-a-warehouse-was-dropped.md). Debezium's deletion was dropped if it came through a warehouse's feed.
+- [UK9](8-UK9-folders-named-in-utc.md). Folders that were named by local midnights in UTC served their own month's loans.
+- [UK10](8-UK10-finer-clocks-were-no-order.md). Debezium's clocks in microseconds and nanoseconds gave no order.
+- [UK11](8-UK11-a-nested-mark-passed-as-live.md). A deletion within a column of metadata passed as a live row.
+- [UK12](8-UK12-missing-blanked-the-order.md). `missing` blanked a feed's order.
+- [UK13](8-UK13-python-failed-on-ordinary-frames.md). Python's `Intake.update` failed on ordinary frames and cells.
+- [UK14](8-UK14-a-misspelt-table-skipped-everything.md). A misspelt `feed.table` skipped every event in silence.
+- [UL1](8-UL1-a-sighting-outranked-a-reading.md). After the upgrade, a sighting outranked 7.0.0's reading.
+- [UL3](8-UL3-an-erasure-missed-the-served-id.md). An erasure by the table's ID missed the served one.
+- [UL5](8-UL5-a-lost-log-passed-for-a-new-store.md). A store that had lost its log passed for a readmitted member's.
+- [UO1](8-UO1-a-backup-saved-an-abandoned-patch.md). A sound store's backup saved the patch of an abandoned history.
+- [UO2](8-UO2-expired-weights-failed-every-backup.md). Letting `models/` expire failed every backup.
+- [UO3](8-UO3-a-damaged-object-could-not-be-given-up.md). `--accept-losses` could not give up a damaged object.
+- [UO4](8-UO4-a-restored-entry-was-deleted-again.md). The coordinator deleted a restored entry again.
+- [UO5](8-UO5-restore-advised-an-abandoned-history.md). `restore` advised a snapshot of an abandoned history.
+- [V1](8-V1-a-test-did-not-wait-for-stays.md). A test removed a folder that was not yet there.
+- [V2](8-V2-a-test-counted-uploads.md). A test counted uploads where it meant objects.
 - [Y11](8-Y11-a-check-gave-up-on-one-slow-handshake.md). `decisions --check` gave up after one slow handshake with the ledger.
 - [A forwarded submission that was cut short passed for a whole body](8-a-cancelled-forward-passed-for-a-whole-body.md).
+- [Reads of the ledger kept up their own overload](8-ledger-reads-keep-up-an-overload.md).
 
 ## Fixed in part in 6.0.0, and whole in 7.0.0
 
