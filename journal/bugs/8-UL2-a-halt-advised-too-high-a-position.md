@@ -12,4 +12,4 @@ A tester, a model, found it. The fix for TM2 had caused it.
 
 **Cost.** None.
 
-**Test.** `files_that_no_run_has_read_may_state_only_the_updates_that_had_come_when_they_were_noticed`.
+**Test.** `files_that_no_run_has_read_may_state_only_the_updates_that_had_come_when_they_were_noticed`. Expected to fail: `a_halt_advises_no_position_beyond_the_export_of_files_that_stated_none_of_their_own`.

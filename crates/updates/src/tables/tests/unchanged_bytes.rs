@@ -202,6 +202,28 @@ async fn files_that_no_run_has_read_may_state_only_the_updates_that_had_come_whe
     }
 }
 
+#[tokio::test]
+#[should_panic(expected = "open bug UL2")]
+async fn a_halt_advises_no_position_beyond_the_export_of_files_that_stated_none_of_their_own() {
+    let member = Member::new();
+    member.state("1,1", 0).await.unwrap();
+    let (log, description) = (member.embedder("disk").await, member.folder.path().join("table.toml"));
+    let stating = |position: u64| {
+        fs::write(&description, format!("source = 'table.csv'\ncontains_updates = {position}")).unwrap();
+        Source::at(&description).unwrap()
+    };
+    let exported = append(&log, member.rows("1,7")).await;
+    fs::write(member.folder.path().join("table.csv"), csv("1,7 2,2 3,3")).unwrap();
+    append(&log, member.rows("2,7")).await;
+    sight_files(&member.store, &stating(0)).await.unwrap();
+    let source = stating(append(&log, member.rows("3,7")).await);
+    let (digest, preprocessing) = (source.digest().unwrap(), member.binner.preprocessing.clone());
+    let table = Table { digest, source, preprocessing, is_label_holder: false };
+    let halt = find(&member.log().await, table.into(), None).await;
+    let Err(TableError::NotExportedAgain { had, .. }) = halt else { panic!("{halt:?}") };
+    assert!(had <= exported, "open bug UL2: obeying the halt discards the second update");
+}
+
 /// UL1.
 #[tokio::test]
 async fn a_sighting_does_not_outrank_the_reading_of_a_release_that_kept_none() {
