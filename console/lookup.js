@@ -35,14 +35,16 @@ let mayExplain = false;
 let lookUps = 0;
 let shownTerms = "";
 /** The customer of the last look-up, and the other boxes that went with it and have not been edited since. */
-let sent = { customer: null, boxes: new Set() };
+let sent = { customer: null, boxes: new Set(), isNobody: false };
 
 export function startLookUp(permissions) {
   mayExplain = permissions.includes("explain");
   withdrawAnswer();
   byId("lookup").addEventListener("submit", (event) => {
     event.preventDefault();
-    if (byId("answer").ariaBusy !== "true") lookUp(byId("customer").value);
+    if (byId("answer").ariaBusy === "true") return;
+    if (sent.isNobody && sent.boxes.size > 0 && byId("customer").value !== sent.customer) return askWhose();
+    lookUp(byId("customer").value);
   });
   // Each look-up is logged as a decision, so a double click or a held key counts once.
   byId("score").addEventListener("click", (event) => event.detail > 1 && event.preventDefault());
@@ -50,7 +52,7 @@ export function startLookUp(permissions) {
   byId("lookup").addEventListener("input", ({ target }) => {
     withdrawAnswer();
     sent.boxes.delete(target);
-    if (byId("customer").value === sent.customer) return;
+    if (byId("customer").value === sent.customer || sent.isNobody) return;
     // One customer's application ID or terms must not be logged for the next.
     sent.boxes.forEach((box) => (box.value = ""));
     sent.boxes.clear();
@@ -61,6 +63,13 @@ export function startLookUp(permissions) {
     event.preventDefault();
     byId("customer").select();
   });
+}
+
+/** After an ID that named nobody, the next is either its correction or another applicant's. */
+function askWhose() {
+  sent.boxes.clear();
+  const advice = "The other boxes were filled in for the last ID. Score again to log them for this customer, or change them first.";
+  show("answer", notice("warn", "Is this the same application?", advice));
 }
 
 /** An answer stands only beside the form that asked for it, so one that is still on its way is dropped too. */
@@ -102,13 +111,12 @@ export async function lookUp(customer) {
   const turn = ++lookUps;
   byId("customer").value = customer;
   const filled = [...byId("lookup").querySelectorAll("input:not(#customer)")].filter(({ value }) => value);
-  sent = { customer, boxes: new Set(filled) };
+  sent = { customer, boxes: new Set(filled), isNobody: false };
   byId("answer").ariaBusy = "true";
   const failed = (error) => ({ drawn: notice("bad", "No answer.", error.message) });
   const { drawn, isNobody } = await answerFor(customer).catch(failed);
   if (turn !== lookUps) return;
-  // An ID that names nobody is about to be corrected, and the application stays the same.
-  if (isNobody) sent.boxes.clear();
+  sent.isNobody = isNobody;
   byId("answer").ariaBusy = "false";
   show("answer", drawn);
 }

@@ -5,7 +5,8 @@
 //! - A period that ends within a day of the start of its customer's next lasts until then. Any other ends as most of its
 //!   table's do.
 //! - A period that begins and ends on the first day of a longer one is passed over. A local midnight counts as its day's
-//!   start in UTC, so the evening before can seem to follow it. Such a period holds at no month's start.
+//!   start in UTC, so the evening before can seem to follow it. Such a period holds at no month's start. East of Greenwich
+//!   the midnight moves forward, and its period then ends before it begins, inside the next. That is passed over too.
 
 use std::ops::RangeInclusive;
 
@@ -141,7 +142,8 @@ fn with_ends(spans: impl IntoIterator<Item = Span>) -> impl Iterator<Item = (usi
     let mut spans = spans.into_iter().enumerate().peekable();
     std::iter::from_fn(move || {
         let (at, span) = spans.next()?;
-        while spans.next_if(|(_, next)| next.is_eve_of(span)).is_some() {}
+        let never_held = |it: &Span| it.end <= it.from && it.from < span.to;
+        while spans.next_if(|(_, next)| next.is_eve_of(span) || never_held(next)).is_some() {}
         let next = spans.peek().map(|(_, next)| next.from);
         Some((
             at,

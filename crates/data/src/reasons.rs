@@ -79,6 +79,8 @@ pub struct Effects {
     damping: f32,
     /// Whether the row as a whole counts against the customer.
     is_adverse: bool,
+    /// Whether it does so mostly by being a record at all, as the peers' rows do.
+    is_like_any_record: bool,
 }
 
 fn with_cell_of(other: &[u8], at: usize, row: &[u8]) -> Vec<u8> {
@@ -158,7 +160,13 @@ impl Preprocessing {
         let (columns, here): (_, Vec<_>) = self.columns().enumerate().map(effect).unzip();
         let usual: f32 = peers.swings.iter().map(|it| variance(it)).sum();
         let damping = (here.iter().sum::<f32>() / usual).sqrt().min(1.0);
-        Effects { columns, peers: peers.clone(), damping, is_adverse: own > peers.mean_score }
+        Effects {
+            columns,
+            peers: peers.clone(),
+            damping,
+            is_adverse: own > peers.mean_score,
+            is_like_any_record: false,
+        }
     }
 }
 
@@ -177,10 +185,10 @@ impl Effects {
         principal(&Vec::from_iter(clear.map(|(_, it)| it.clone())), |it| it.log_odds)
     }
 
-    /// Overrides whether the verdict is adverse, for a model whose real one is known better than from these scores.
+    /// Goes by the row's real `push`, for a model whose scores are 0 for a typical customer, with a record or without.
     #[must_use]
-    pub fn counting_against(self, is_adverse: bool) -> Self {
-        Self { is_adverse, ..self }
+    pub fn pushing(self, push: f32) -> Self {
+        Self { is_adverse: push > 0.0, is_like_any_record: push <= 2.0 * self.peers.mean_score, ..self }
     }
 
     /// For when nothing stands clear: the group of columns that most probably counted against the customer. A large effect of
@@ -194,7 +202,7 @@ impl Effects {
         // A group that has every column says only that the row counted against the customer.
         let is_whole = weights.len() == 1;
         let (group, weight) = weights.into_iter().max_by(|a, b| a.1.total_cmp(&b.1))?;
-        (self.is_adverse && (is_whole || weight > 0.0)).then_some(group)
+        (self.is_adverse && (is_whole || weight > 0.0 && !self.is_like_any_record)).then_some(group)
     }
 
     /// What some columns add together. Those that are too faint alone count if they stand out as one, as a year of
@@ -246,7 +254,7 @@ mod tests {
             swings,
             Precision { standard_error, roughness: 1.0, narrowness: 1.0 },
         );
-        Effects { columns, peers, damping: 1.0, is_adverse: false }
+        Effects { columns, peers, damping: 1.0, is_adverse: false, is_like_any_record: false }
     }
 
     #[test]
@@ -270,8 +278,8 @@ mod tests {
     fn if_nothing_stands_clear_a_real_columns_small_effect_beats_a_faint_ones_larger_one() {
         let columns =
             [("noise at an extreme", 0.12, 0.03), ("real", 0.05, 0.3), ("real, and in favour", -0.02, 0.3)];
-        let named = |error, is_adverse| {
-            effects(Some(error), &columns).counting_against(is_adverse).likeliest(|at| at)
+        let named = |error, is_adverse: bool| {
+            effects(Some(error), &columns).pushing(if is_adverse { 0.1 } else { -0.1 }).likeliest(|at| at)
         };
         assert!(effects(Some(0.05), &columns).reasons().is_empty());
         assert_eq!(named(0.05, true), Some(1));
@@ -279,12 +287,22 @@ mod tests {
         assert_eq!(named(0.5, true), None, "a model that may be all noise must not guess");
         let shrunk = |(error, idle)| {
             let columns = [vec![("real", 0.05, 0.06)], vec![("idle", 0.0, 0.001); idle]].concat();
-            effects(Some(error), &columns).counting_against(true).likeliest(|at| at)
+            effects(Some(error), &columns).pushing(0.1).likeliest(|at| at)
         };
         let named = [(0.1, 3), (0.13, 3), (0.1, 7), (0.05, 39), (0.06, 39)].map(shrunk);
         assert_eq!(named, [Some(0), None, None, Some(0), None], "more columns need more labels");
-        let unlearned = effects(Some(0.5), &columns).counting_against(true);
+        let unlearned = effects(Some(0.5), &columns).pushing(0.1);
         assert_eq!([unlearned.likeliest(|_| 7), unlearned.likeliest(|at| at / 2)], [Some(7), None]);
+    }
+
+    #[test]
+    fn no_column_is_guessed_for_a_push_that_any_record_would_give() {
+        let named = |push| {
+            let mut effects = effects(Some(0.05), &[("a", 0.05, 0.06), ("b", 0.0, 0.01)]);
+            Arc::get_mut(&mut effects.peers).unwrap().mean_score = 0.8;
+            effects.pushing(push).likeliest(|at| at)
+        };
+        assert_eq!([0.9, 2.0].map(named), [None, Some(0)]);
     }
 
     #[test]

@@ -420,3 +420,18 @@ fn a_month_that_has_lost_a_column_is_refused_before_it_is_graded() {
     let applied = member.fit(history.clone(), None).0.apply(&history, io::sink());
     assert!(applied.is_err(), "open bug O14: a grader compares only the units of its raw months");
 }
+
+#[test]
+#[should_panic(expected = "open bug UR8")]
+fn a_folder_with_a_live_row_and_its_deletion_gives_one_graded_row() {
+    let member = Member::new();
+    let grader = member.fit(member.today(&steady, ""), None).0;
+    let folder = member.folder.path().join("changes");
+    fs::create_dir(&folder).unwrap();
+    for (at, is_deleted) in [false, true].into_iter().enumerate() {
+        let rows = format!("customer_id,sign,x,__deleted,__lsn\n0,1,100,{is_deleted},{at}1\n");
+        fs::write(folder.join(format!("part-{at}.csv")), rows).unwrap();
+    }
+    let applied = grader.apply(&grader.shape().open(&folder).unwrap().unwrap(), Vec::new()).unwrap();
+    assert_eq!(applied.rows, 1, "open bug UR8: `update` refuses the two rows");
+}

@@ -34,7 +34,8 @@ struct LaterRow {
     has_record: bool,
     /// `None` if the candidate's towers would give another.
     embedding: Option<Vec<u8>>,
-    served_place: MemberId,
+    /// `None` if the served version's alerts do not go with it.
+    served_place: Option<MemberId>,
 }
 
 /// How one of the served version's members stands in the candidate.
@@ -44,6 +45,8 @@ struct Seat {
     /// The last position that its table contains.
     contained: u64,
     embeds_alike: bool,
+    /// This run clears alerts of its, so those of the served version say nothing of the candidate's.
+    is_cleared: bool,
 }
 
 /// Follows some customers through the served version's entries.
@@ -83,7 +86,8 @@ impl Attempt<'_> {
         }
         // The sequencer's cache has this bundle already.
         let bundle = Bundle::load(&hub.overlay.facts.sources.cache, self.charter(), served).await?;
-        let seat = |member| Seat::of((&bundle, member), (self.charter(), contents));
+        let cleared = self.pinned(|run| run.cleared.as_ref().map(|it| it.member));
+        let seat = |member| Seat::of((&bundle, member), (self.charter(), contents), cleared);
         let (seats, base) = (bundle.charter.everyone().iter().map(seat).collect(), Base::of(&bundle));
         let (roster, alert_bytes) = (bundle.roster.clone(), bundle.layout.alert_bytes());
         drop(bundle);
@@ -112,7 +116,11 @@ impl Attempt<'_> {
 }
 
 impl Seat {
-    fn of((served, member): (&Bundle, MemberId), (charter, contents): (&Charter, &Contents)) -> Option<Self> {
+    fn of(
+        (served, member): (&Bundle, MemberId),
+        (charter, contents): (&Charter, &Contents),
+        cleared: Option<MemberId>,
+    ) -> Option<Self> {
         let place = contents.place(served.charter.name(member))?;
         let towers = |charter: &Charter, contents: &Contents, at: MemberId| {
             let digests = [&contents.towers, &contents.preprocessing].map(|it| it[at.index()]);
@@ -120,7 +128,12 @@ impl Seat {
         };
         let embeds_alike = towers(charter, contents, place)
             == towers(&served.charter, &served.publication.manifest.contents, member);
-        Some(Self { place, contained: contents.positions[place.index()], embeds_alike })
+        Some(Self {
+            place,
+            contained: contents.positions[place.index()],
+            embeds_alike,
+            is_cleared: cleared == Some(place),
+        })
     }
 }
 
@@ -134,18 +147,24 @@ impl Follower {
                     self.next_row += 1;
                 }
             }
-            let Some(Seat { place, contained, embeds_alike }) = self.seats[member.index()] else { continue };
+            let Some(Seat { place, contained, embeds_alike, is_cleared }) = self.seats[member.index()] else {
+                continue;
+            };
             for change in changes.iter() {
                 let Some(updated) = self.at(change.row) else { continue };
-                // A withdrawal has no position, so it goes by the last that it could have had.
-                let position = change.position.unwrap_or(changes.until.log.position());
+                // A withdrawal has no position, so it replaces the seal only if the table cannot contain it.
+                let position = change.position.unwrap_or(changes.since.log.position() + 1);
                 if position <= contained || is_withheld(change.embedding) {
                     updated.rows.remove(&place);
                 } else {
                     let embedding = embeds_alike.then(|| change.embedding.to_vec());
                     updated.rows.insert(
                         place,
-                        LaterRow { has_record: change.has_record, embedding, served_place: *member },
+                        LaterRow {
+                            has_record: change.has_record,
+                            embedding,
+                            served_place: (!is_cleared).then_some(*member),
+                        },
                     );
                 }
             }
@@ -171,9 +190,10 @@ impl Updated {
         };
         for (&member, row) in &self.rows {
             put(holders, member, row.has_record);
-            put(&mut alerts.replay, member, self.alerts.replay.contains(row.served_place));
-            put(&mut alerts.anomaly, member, self.alerts.anomaly.contains(row.served_place));
-            put(&mut alerts.withdrawn, member, self.alerts.withdrawn.contains(row.served_place));
+            let Some(served_place) = row.served_place else { continue };
+            put(&mut alerts.replay, member, self.alerts.replay.contains(served_place));
+            put(&mut alerts.anomaly, member, self.alerts.anomaly.contains(served_place));
+            put(&mut alerts.withdrawn, member, self.alerts.withdrawn.contains(served_place));
         }
         let Alerts { no_record, unknown_to, .. } =
             rule.alerts(|member| holders.contains(MemberId(member as u8)));

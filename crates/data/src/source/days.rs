@@ -250,7 +250,8 @@ impl AsLocalMidnights {
             }
         };
         let mut all = if is_in_utc { Self::SameMonth } else { Self::Impossible };
-        for &moment in moments.iter().flatten() {
+        // London's midnights are UTC's in winter, and a year that stands for "always" has an odd offset.
+        for &moment in moments.iter().flatten().filter(|it| it.is_likely() && **it != it.midnight()) {
             let day = moment.midnight().plus(Moment::MICROS_PER_DAY);
             let offset = day.0.saturating_sub(moment.0);
             if all == Self::Impossible
@@ -267,7 +268,7 @@ impl AsLocalMidnights {
     }
 }
 
-const UTC: [&str; 5] = ["UTC", "Z", "+00", "+0000", "+00:00"];
+const UTC: [&str; 6] = ["UTC", "GMT", "Z", "+00", "+0000", "+00:00"];
 
 fn is_utc(zone: &str) -> bool {
     UTC.contains(&zone.trim_start_matches("Etc/"))

@@ -133,8 +133,8 @@ const OF_NET_CHANGES: [&str; 10] = [
     "_snowflake_updated_at",
 ];
 
-/// The columns in which a warehouse's own feed says what kind of change a row is.
-const WAREHOUSES_KINDS: [&str; 2] = ["_change_type", "metadata$action"];
+/// The columns in which a warehouse's own feed says what kind of change a row is, the outermost first.
+pub(super) const WAREHOUSES_KINDS: [&str; 2] = ["metadata$action", "_change_type"];
 
 /// The paths of the fields that give an envelope's order, each after [`EVENT`].
 pub(super) fn fields_of_envelopes() -> impl Iterator<Item = &'static str> {
@@ -145,6 +145,8 @@ pub(super) fn fields_of_envelopes() -> impl Iterator<Item = &'static str> {
 struct Order<'a> {
     columns: Vec<(String, Role)>,
     is_net: bool,
+    /// Whether the lines are in the order of the changes, which a warehouse's never are.
+    is_a_stream: bool,
     /// Each row's kind of change.
     kinds: &'a [Change],
     /// Each batch's first row, with the cells of those columns, and then of those that give the kind of change.
@@ -315,16 +317,23 @@ impl Source {
         } else if !columns.is_empty() {
             source.scan_unmarked(&names, |batch| batches.push((batch.first_row, batch.columns)))?;
         }
-        Ok(Order { columns, is_net, kinds, batches })
+        Ok(Order {
+            is_a_stream: tools == 1 && !is_net && !columns.is_empty(),
+            columns,
+            is_net,
+            kinds,
+            batches,
+        })
     }
 
     /// If this is a warehouse's feed of another tool's table, whether the warehouse has inserted each row.
     fn insertions(&self) -> Result<Option<Vec<bool>>, DataError> {
-        let kind = self.change_marks().find(|name| WAREHOUSES_KINDS.iter().any(|it| is_named(name, it)));
-        let Some(kind) = kind.filter(|_| self.columns_of_tools(2).len() > self.columns_of_tools(1).len())
-        else {
-            return Ok(None);
+        let kind = WAREHOUSES_KINDS.iter().find_map(|it| self.change_marks().find(|name| is_named(name, it)));
+        let has_events = |&kind: &&str| {
+            self.columns_of_tools(2).len() > self.columns_of_tools(1).len()
+                || self.marks.iter().any(|(name, mark)| *mark == Mark::Kind && name != kind)
         };
+        let Some(kind) = kind.filter(has_events) else { return Ok(None) };
         let mut all = Vec::new();
         self.scan_unmarked(&[kind], |batch| {
             let cells = &batch.columns[0];
@@ -394,7 +403,7 @@ impl Source {
         let (old_images, changes): (Vec<u64>, Vec<u64>) =
             rows.iter().partition(|&&it| kind(it) == Change::OldImage);
         let (mut best, mut tie) = (*changes.first().ok_or(Problem::LoneOldImage { row: rows[0] })?, None);
-        let lines_tell = self.feed().is_some() || !order.is_net && !order.columns.is_empty();
+        let lines_tell = self.feed().is_some() || order.is_a_stream;
         for &row in &changes[1..] {
             if let Some(lacking) = self.description.feed.order.first().filter(|_| order.columns.is_empty()) {
                 return Err(Problem::UnclearOrder { column: lacking.clone(), row, first: best });

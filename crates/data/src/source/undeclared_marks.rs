@@ -15,6 +15,7 @@ use super::{
     changes::{Change, Mark, WORDS, is_first_mark},
     find_columns,
 };
+use super::{changes::is_named, order::WAREHOUSES_KINDS};
 use crate::{DataError, OTHER, Preprocessing, Problem};
 
 /// The column names, as keys, that feeds use for marks and that features might have too.
@@ -154,9 +155,15 @@ impl Tally {
 
 impl Source {
     /// Takes the columns of metadata that have a mark within them, where nothing reads it. Some tools repeat it in a
-    /// column of its own. `__deleted` is no sign of that, since a line of NDJSON may lack it.
+    /// column of its own. `__deleted` is no sign of that, since a line of NDJSON may lack it. Nor is a warehouse's mark,
+    /// which may say only that the event was appended.
     pub(super) fn refuse_nested_marks(&self, columns: &BTreeSet<String>) -> Result<(), DataError> {
-        let is_repeated = self.marks.iter().any(|(name, mark)| *mark != Mark::Order && !is_first_mark(name));
+        let is_its_own =
+            |name: &str| !is_first_mark(name) && !WAREHOUSES_KINDS.iter().any(|it| is_named(name, it));
+        let is_repeated = self
+            .marks
+            .iter()
+            .any(|(name, mark)| !matches!(mark, Mark::Order | Mark::IsUpdate) && is_its_own(name));
         let open = columns.iter().find(|it| !is_repeated && self.description.declares(it).is_none());
         open.map_or(Ok(()), |column| Err(self.error(Problem::NestedMark(column.clone()))))
     }

@@ -452,3 +452,18 @@ fn a_profile_without_the_newer_fields_still_guards() {
     member.served = serde_json::from_str(&stored).unwrap();
     assert_eq!(member.halts_refresh(&with_pay(0.03, "", |pay| 100.0 * pay)), [Change::FarOut("pay".into())]);
 }
+
+#[test]
+#[should_panic(expected = "open bug UR6")]
+fn a_column_that_is_new_for_a_few_each_night_may_be_new_for_most_on_pay_day() {
+    let after = |shares: &[f64]| {
+        whole(|id| {
+            let renewed = (1..).zip(shares).filter(|&(night, &share)| chance(id, 100 + night) < share).last();
+            let [_, second, third] = row(id, 0);
+            [3000.0 + 500.0 * normal(id, 200 + 10 * renewed.map_or(0, |it| it.0)), second, third]
+        })
+    };
+    let mut member = Member::trained_on(&after(&[]));
+    member.publish(&after(&[0.15]));
+    assert_eq!(member.halts_refresh(&after(&[0.15, 0.9])), [], "open bug UR6: an honest night halts");
+}

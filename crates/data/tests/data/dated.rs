@@ -574,6 +574,15 @@ fn periods_that_meet_at_a_local_midnight_and_just_before_do_not_overlap() {
             assert_serves(&periods(&stamps, offset), &[(2, 0.0), (3, 3.0), (4, 3.0), (5, 4.0)]);
         }
     }
+    let mornings = [
+        "01-10T12:00:00",
+        "02-10T00:00:00",
+        "02-10T05:00:00",
+        "03-10T00:00:00",
+        "03-10T06:00:00",
+        "04-10T12:00:00",
+    ];
+    assert_serves(&periods(&mornings, "+09:00"), &[(2, 0.0), (3, 2.0), (4, 4.0), (5, 5.0)]);
     // In UTC, the evening's rows begin after February does.
     let at_months_end = ["01-10T12:00:00", "01-31T20:12:00", "01-31T23:55:00", "02-01T00:00:00"];
     assert_serves(&periods(&at_months_end, "-05:00"), &[(2, 0.0), (3, 3.0)]);
@@ -603,6 +612,16 @@ fn local_midnights_that_were_turned_to_utc_are_refused_until_their_zone_is_state
         assert_serves(&with("zone = 'Europe/Berlin'"), &[(2, f64::NAN), (3, 1.0), (4, 1.0), (5, 2.0)]);
         assert_serves(&with("zone = 'UTC'"), &[(2, 1.0), (4, 2.0)]);
         assert_refused(with("zone = 'Berlin'").source().map(drop), &["`zone` must be"]);
+    }
+    // London's winter, a start that stands for "always", and another name for UTC.
+    for (other, label) in
+        [("2025-01-01T00:00:00", "Z"), ("1899-12-31T23:50:39", "Z"), ("2025-04-30T23:00:00", "GMT")]
+    {
+        let rows = format!("customer_id,month,a\n1,2025-03-31T23:00:00 {label},1\n1,{other} {label},2\n");
+        assert_refused(
+            join(&csv(SNAPSHOTS, &rows.replace(" Z", "Z")), &[(1, 2)]).map(drop),
+            &["`month`", "zone = "],
+        );
     }
     // A job's own time, a clock with no zone, another zone's evening, and a day that ends no month.
     for sound in

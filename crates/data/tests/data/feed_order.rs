@@ -281,3 +281,20 @@ fn a_number_that_means_no_value_in_every_feature_still_gives_an_order() {
         }
     }
 }
+
+#[test]
+fn a_warehouses_lines_break_no_tie_and_its_mark_hides_no_deletion() {
+    let table = table("");
+    for (names, first, second) in [("__source_ts_ms", "1799000000000", "1799000000000"), ("__op", "u", "d")] {
+        let rows = format!(
+            "customer_id,x,_change_type,_commit_version,{names}\n7,1,insert,5,{first}\n7,2,insert,5,{second}\n"
+        );
+        assert_refused(served(&table, rows), &["row 2", "feed = { order"]);
+    }
+    let of_delta = "customer_id,x,METADATA$ACTION,_change_type,_commit_version\n\
+        7,1,INSERT,update_postimage,5\n7,1,INSERT,delete,6\n";
+    assert_eq!(served(&table, of_delta).unwrap(), plain(&table, "7,1,true\n"));
+    let nested =
+        r#"{"customer_id":7,"x":1,"_change_type":"INSERT","datastream_metadata":{"change_type":"DELETE"}}"#;
+    assert_refused(served(&table, nested), &["datastream_metadata"]);
+}

@@ -177,3 +177,10 @@ fn a_few_days_of_lending_after_an_empty_month_are_taken_but_no_strays_and_no_sin
         assert_refused(strays, &["`day`, row 1201", "after a month with none"]);
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug UR7")]
+fn loans_whose_local_midnights_were_turned_to_utc_are_refused_until_their_zone_is_stated() {
+    let table = format!("{HEADER}a,1,2025-01-31T23:00:00Z,0,\nb,2,2025-02-28T23:00:00Z,0,\n");
+    assert!(read("", 0, &table).1.is_err(), "open bug UR7: they fall into the month before");
+}

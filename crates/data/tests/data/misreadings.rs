@@ -260,9 +260,8 @@ fn dates_that_text_writes_as_bare_numbers_are_refused() {
         ["0,19700102\n1,19700103\n", "0,1970-01-02\n1,172800000\n"].map(|it| format!("customer_id,x\n{it}"));
     let with_codes = "customer_id,x\n0,1970-01-02\n1,1970-01-03\n2,0\n3,0\n4,0\n5,10000\n6,99991231\n";
     assert_eq!(updated(&Export::csv(with_codes), with_codes).len(), 7);
-    // A small number may count days, unless the table had such numbers.
+    // A small number may count days.
     let days = "customer_id,x\n0,1200\n";
-    assert_eq!(updated(&Export::csv(with_codes), days).len(), 1);
     for table in [Export::of("bank.parquet", &typed), Export::csv(&with_a_stray)] {
         assert_refused(crate::exports::update(&table, days), &["`x`", "dates"]);
     }
@@ -516,4 +515,13 @@ fn a_parquet_part_that_an_export_left_empty_is_refused() {
     let rows = parquet_bytes(vec![ids(0..30)], 64);
     let export = folder(&[("part-0.parquet", &rows), ("part-9.parquet", b"")]);
     assert!(export.source().is_err());
+}
+
+#[test]
+#[should_panic(expected = "open bug UR9")]
+fn a_count_of_days_is_refused_although_it_lies_between_two_of_the_tables_codes() {
+    let table =
+        Export::csv("customer_id,x\n0,1970-01-02\n1,1970-01-03\n2,0\n3,0\n4,0\n5,10000\n6,99991231\n");
+    let outcome = crate::exports::update(&table, "customer_id,x\n0,1200\n");
+    assert!(outcome.is_err(), "open bug UR9: it is read as a code");
 }

@@ -175,7 +175,7 @@ impl Scales {
         let push = self.push(&self.towers, &[cells.to_vec()])[0];
         let effects = preprocessing
             .effects((cells, record), &self.peers, |rows| self.push(&self.unrounded, rows))
-            .counting_against(push > 0.0);
+            .pushing(push);
         let differs =
             |&(at, _): &(usize, &str)| record.map_or(MISSING, |record| record.cells[at]) != cells[at];
         let changed: Vec<_> =

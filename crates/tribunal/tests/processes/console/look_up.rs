@@ -72,6 +72,8 @@ async fn a_corrected_id_keeps_its_application_and_a_double_click_is_one_decision
     let count = "window.asked = 0, window.fetch = ((real) => (path, ...rest) => \
                  (asked += path.includes('score'), real(path, ...rest)))(fetch.bind(window)), 0";
     browser.evaluate(count)?;
+    browser.press("\r")?;
+    browser.sees("#answer", "Is this the same application?")?;
     browser.double_click("#lookup button", |browser| browser.sees("#answer-customer", &customer))?;
     browser.sees("#application-id", "A-7")?;
     assert_eq!(browser.evaluate("asked")?, 1);

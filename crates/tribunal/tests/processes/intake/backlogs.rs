@@ -258,6 +258,8 @@ async fn an_embedder_that_starts_does_not_take_the_date_of_a_waiting_update_for_
 
     consortium.kill("payroll-embedder").await;
     eventually("payroll is away", async || consortium.lacks(other, &["payroll"], true).await).await;
+    // As after a reboot, only the update's date is left to tell its age.
+    std::fs::remove_file(consortium.nodes("payroll-embedder")[0].data_dir.join("last-looks")).ok();
     consortium.start("payroll-embedder");
     eventually("payroll is back", async || consortium.lacks(other, &[], true).await).await;
     assert!(!consortium.lacks(changed, &[], true).await, "the replaced row is served in full");

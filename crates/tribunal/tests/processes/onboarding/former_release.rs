@@ -33,6 +33,8 @@ const LOST_CODE: &str = "a reason's code has gone";
 const GAINED_CODE: &str = "is a new first code";
 /// The difference that a member makes which is known to have had no record.
 const UNASKED: &str = "a member's codes are no longer awaited";
+/// The differences that a member makes whose driver is too slight to be a reason.
+const SLIGHT: &str = "a slight member is left out, or a general reason takes the place of the last such";
 /// No fewer than the fixture's nodes have.
 const PORTS: u16 = 63;
 
@@ -56,7 +58,7 @@ struct Upgraded {
 
 #[tokio::test]
 async fn what_release_7_stored_gives_the_same_answers() {
-    upgrade_from("7.0.0", 0, &[], 0).await;
+    upgrade_from("7.0.0", 0, &[], [0, 8]).await;
 }
 
 #[tokio::test]
@@ -66,7 +68,7 @@ async fn every_alert_and_peak_that_release_7_stored_outlasts_the_upgrade() {
 
 #[tokio::test]
 async fn what_release_6_stored_gives_the_same_answers() {
-    upgrade_from("6.0.0", 0, &[], 0).await;
+    upgrade_from("6.0.0", 0, &[], [0, 4]).await;
 }
 
 #[tokio::test]
@@ -96,17 +98,17 @@ async fn what_release_5_stored_gives_the_same_answers() {
         ("late-added-at-last", "level"),
         ("1-before-the-crash", "level"),
     ];
-    upgrade_from("5.0.0", 0, &likeliest_codes, 18).await;
+    upgrade_from("5.0.0", 0, &likeliest_codes, [18, 22]).await;
 }
 
 #[tokio::test]
 async fn what_release_4_stored_gives_the_same_answers() {
-    upgrade_from("4.0.0", 5, &[], 0).await;
+    upgrade_from("4.0.0", 5, &[], [0, 1]).await;
 }
 
 #[tokio::test]
 async fn what_release_1_stored_gives_the_same_answers() {
-    upgrade_from("1.0.0", 0, &[], 0).await;
+    upgrade_from("1.0.0", 0, &[], [0, 0]).await;
 }
 
 /// A backup has neither the ledger nor a coordinator's disk.
@@ -151,7 +153,7 @@ async fn upgrade_from(
     release: &str,
     codes_within_noise: usize,
     likeliest_codes: &[(&str, &str)],
-    unasked: usize,
+    [unasked, slight]: [usize; 2],
 ) {
     let _turn = turn().await;
     let mut upgraded = Upgraded::unpack(release);
@@ -167,7 +169,9 @@ async fn upgrade_from(
     let lost = Vec::from_iter(differences.extract_if(.., |it| it.ends_with(LOST_CODE)));
     let gained = Vec::from_iter(differences.extract_if(.., |it| it.ends_with(GAINED_CODE)));
     let not_awaited = Vec::from_iter(differences.extract_if(.., |it| it.ends_with(UNASKED)));
+    let left_out = Vec::from_iter(differences.extract_if(.., |it| it.ends_with(SLIGHT)));
     assert!(differences.is_empty(), "{}", differences.join("\n"));
+    assert_eq!(left_out.len(), slight, "{}", left_out.join("\n"));
     assert_eq!(lost.len(), codes_within_noise, "{}", lost.join("\n"));
     let gain = |(notice, code): &(&str, &str)| {
         format!("the notice of {notice}: \"{code}\" of \"payroll\" {GAINED_CODE}")
@@ -470,17 +474,26 @@ fn differences(place: &str, former: &Value, now: &Value) -> Vec<String> {
         (Value::Object(fields), Value::Object(_)) => {
             let place = fields.get("customer_id").and_then(Value::as_str).unwrap_or(place);
             // A notice no longer waits for the codes of a member that it says had no record.
-            let (mut fields, mut unasked) = (fields.clone(), 0);
+            let (mut fields, mut unasked, mut slight) = (fields.clone(), 0, 0);
             if let Some(Value::Array(lacks)) = fields.get_mut("lacks") {
                 let reasons = now["reasons"].as_array().cloned().unwrap_or_default();
                 let had_none = |member: &mut Value| {
                     reasons.iter().any(|it| it["member"] == *member && it["no_record"] == true)
                 };
                 unasked = lacks.extract_if(.., had_none).count();
+                let is_unnamed = |member: &mut Value| {
+                    !now["lacks"].as_array().is_some_and(|it| it.contains(member))
+                        && reasons.iter().all(|it| it["member"] != *member)
+                };
+                slight = lacks.extract_if(.., is_unnamed).count();
             }
             let of_field = |(name, former)| differences(&format!("{place}.{name}"), former, &now[name]);
             let fields = fields.iter().filter(|(name, _)| !CHANGED.contains(&name.as_str()));
-            fields.flat_map(of_field).chain(vec![UNASKED.into(); unasked]).collect()
+            fields
+                .flat_map(of_field)
+                .chain(vec![UNASKED.into(); unasked])
+                .chain(vec![SLIGHT.into(); slight])
+                .collect()
         }
         // Reasons that are within noise are no longer given, so a notice may name their member without them.
         (Value::Array(former), Value::Array(now)) if place.ends_with(".reasons") => {
@@ -498,6 +511,8 @@ fn differences(place: &str, former: &Value, now: &Value) -> Vec<String> {
                     it["code"].is_string() && of_member(now, it) == 1 && of_member(former, it) > 0;
                 if is_likeliest {
                     format!("{} of {} {GAINED_CODE}", it["code"], it["member"])
+                } else if it["member"].is_null() && it["code"].is_null() && now.len() == 1 {
+                    SLIGHT.into()
                 } else {
                     format!("{place} now has {it}")
                 }
