@@ -17,3 +17,5 @@
 **Cost.** One unsynced write of a few kilobytes a second. A restart adds up to the time between two looks to an age, plus a second: that is a quarter of the limit for an idle embedder on a bucket.
 
 **Tests.** `tests::ages` in `updates`, and `intake::backlogs::a_waiting_update_keeps_its_age_when_its_embedder_is_killed_and_started_again`.
+
+An older test, `an_embedder_that_starts_does_not_take_the_date_of_a_waiting_update_for_its_age`, required the bug. It now removes the embedder's notes of ages first, so that only the date is left, and asserts the same.

@@ -11,3 +11,5 @@
 **Cost.** A notice has about 3.2 reasons, where it had 3.9. A real cause below the bound goes unnamed.
 
 **Test.** `notices::a_member_whose_columns_tell_nothing_is_seldom_a_reason`.
+
+**Notices of earlier releases' decisions change too.** The upgrade tests count each such difference exactly. Those counts, and the codes that X94's rule adds for 6.0.0's store, were taken from the program's output.

@@ -42,6 +42,8 @@ These leads were read from the code, or seen only in passing:
 - After a new key, `SignedConsent::later` breaks a tie by the signature's bytes, so the bank may keep a withdrawal that no embedder can verify.
 - `Told::active` ignores `is_confirmed`, so tidying or `new-customers` may briefly use a stale list after a restore.
 - Three rollbacks in a row with 3 million additions took 73, 111 and 145 s on a busy machine.
+- `clear-alerts --all` after 3,000 wrong rows raised 772 new replays, which needed a second clearing. 7.0.0 does the same.
+- The console stays green while every call gets 400.
 - A woken gateway can say that it is ready for one ping after its dismissal, though no answer leaves.
 
 These have no test, or have not been tried:
@@ -58,18 +60,24 @@ Some are open only in part. Testers, who are models, found those marked X in 7.0
 - [X94](8-X94-vague-notices.md). Under the default label privacy, most notices were vague.
 - [What 7.0.0 knew of losses, and what became of each](8-O5-what-was-known-of-losses.md).
 - [O11, O12 and O49](8-O11-O12-O49-what-alerts-miss.md). Alerts that are missed or needless.
-- [O13](8-O13-broken-exports-were-published.md). Broken exports were published that 6.0.0 had halted (partly open).
-- [O14](8-O14-a-broken-month-was-trained-on.md). A broken month of a dated history was trained on (partly open).
+- [O13](8-O13-broken-exports-were-published.md). Broken exports were published that 6.0.0 had halted.
+- [O14](8-O14-a-broken-month-was-trained-on.md). A broken month of a dated history was trained on.
 - [O40](8-O40-two-embedders-pass-the-limit-on-new-ids.md). Two embedders that are asked at once pass the limit on new IDs.
 - [TC8](8-TC8-reports-leave-out-updates.md). A report left out rows that were still updates.
 - [TN1](8-TN1-a-hung-folder-after-an-entry-stops-scoring.md). A folder that hangs just after an entry stops all scoring.
 - [TO2](8-TO2-moving-log-dir-after-a-crash-leaves-false-gaps.md). Moving `log_dir` after a crash leaves false gaps.
-- [TR1](8-TR1-trainings-refer-honest-bands.md). Trainings refer whole bands of honest customers (mostly fixed).
-- [TR3](8-TR3-void-run-brings-back-a-cleared-replay.md). `void-run` brought back a replay that was cleared (one case is open).
+- [TR1](8-TR1-trainings-refer-honest-bands.md). Trainings refer whole bands of honest customers.
+- [TR3](8-TR3-void-run-brings-back-a-cleared-replay.md). `void-run` brought back a replay that was cleared.
 - [TR11](8-TR11-a-refresh-loses-a-lifted-threshold.md). A refresh loses the threshold that updates have lifted.
 - [TS4](8-TS4-a-first-backup-passes-a-log-with-a-lost-update.md). A first backup passed a log that had lost an update.
 - [UL2](8-UL2-a-halt-advised-too-high-a-position.md). After a night with no run, the halt advised too high a position.
 - [UL4](8-UL4-a-tables-agreement-ends-no-replay-of-an-update.md). A table's agreement ends no `replay` of an updated row.
+- [UR6](8-UR6-an-honest-pay-day-halts.md). An honest pay day halts a run.
+- [UR7](8-UR7-loans-have-no-check-of-their-zone.md). Loans and a grader's labels have no check of their zone.
+- [UR8](8-UR8-a-grader-writes-two-rows-from-a-folder.md). A grader writes two rows for a customer if its input is a folder.
+- [UR9](8-UR9-days-between-two-codes.md). A count of days passes as a code if the table's dates have two codes.
+- [UT2](8-UT2-other-answers-split-a-flag.md). An answer such as "Prefer not to say" still splits a flag's groups.
+- [UT6](8-UT6-a-second-loss-doubts-everyone.md). A second loss before any new run doubts everyone.
 
 ## Open before 7.0.0
 
@@ -296,6 +304,12 @@ Each entry shows why, and [the limits](../../docs/limits.md) state what happens.
 - [UO3](8-UO3-a-damaged-object-could-not-be-given-up.md). `--accept-losses` could not give up a damaged object.
 - [UO4](8-UO4-a-restored-entry-was-deleted-again.md). The coordinator deleted a restored entry again.
 - [UO5](8-UO5-restore-advised-an-abandoned-history.md). `restore` advised a snapshot of an abandoned history.
+- [UR1](8-UR1-one-odd-start-turned-the-zone-check-off.md). One odd start turned off the check for local midnights.
+- [UR2, UR3 and UR4](8-UR2-a-warehouses-feed-of-events.md). A warehouse's feed of another tool's events was still misread.
+- [UR5](8-UR5-periods-overlapped-in-the-east.md). Sound periods still overlapped east of Greenwich.
+- [UT1](8-UT1-noise-was-named-where-the-record-is-the-risk.md). Where having a record is the risk, noise columns were given as reasons.
+- [UT3](8-UT3-a-strangers-application-went-to-the-next.md). The console logged the next customer under a stranger's application.
+- [UT4 and UT5](8-UT4-a-gate-rejected-a-clearing.md). Reports counted alerts that were being cleared, and withdrawals that were over.
 - [V1](8-V1-a-test-did-not-wait-for-stays.md). A test removed a folder that was not yet there.
 - [V2](8-V2-a-test-counted-uploads.md). A test counted uploads where it meant objects.
 - [Y11](8-Y11-a-check-gave-up-on-one-slow-handshake.md). `decisions --check` gave up after one slow handshake with the ledger.

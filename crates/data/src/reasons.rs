@@ -62,6 +62,8 @@ pub struct Precision {
 pub struct Peers {
     rows: Vec<Vec<u8>>,
     mean_score: f32,
+    /// That of those who have a record.
+    holders_mean: f32,
     /// By column, how far each peer's score moves with the next peer's cell.
     swings: Vec<Vec<f32>>,
     /// The most that noise explains in one column, in log-odds.
@@ -79,7 +81,7 @@ pub struct Effects {
     damping: f32,
     /// Whether the row as a whole counts against the customer.
     is_adverse: bool,
-    /// Whether it does so mostly by being a record at all, as the peers' rows do.
+    /// Whether it does so mostly by being a record at all, as other holders' rows do.
     is_like_any_record: bool,
 }
 
@@ -102,11 +104,12 @@ impl Peers {
             own.iter().zip(swapped).map(|(own, swapped)| (own - swapped) / SQRT_2).collect()
         };
         let swings = (0..rows.first().map_or(0, Vec::len)).map(swings).collect();
-        Self::with_swings((rows, mean(&own)), swings, precision)
+        let holders = Vec::from_iter(rows.iter().zip(&own).filter(|it| has_record(it.0)).map(|it| *it.1));
+        Self::with_swings((rows, [mean(&own), mean(&holders)]), swings, precision)
     }
 
     fn with_swings(
-        (rows, mean_score): (Vec<Vec<u8>>, f32),
+        (rows, [mean_score, holders_mean]): (Vec<Vec<u8>>, [f32; 2]),
         swings: Vec<Vec<f32>>,
         precision: Precision,
     ) -> Arc<Self> {
@@ -116,7 +119,7 @@ impl Peers {
             Some(error) => roughness * (STANDARD_ERRORS * error + SPILL * strongest),
             None => roughness.sqrt() * SPILL_ALONE * strongest,
         };
-        let peers = Self { rows, mean_score, swings, noise, trust: Vec::new() };
+        let peers = Self { rows, mean_score, holders_mean, swings, noise, trust: Vec::new() };
         let all = Vec::from_iter(0..peers.swings.len());
         let by_chance = noise * (USUAL_NOISE * (all.len() as f32).sqrt() + NOISE_SPREAD);
         // The largest of so many standard normals is a little above this, in half of all draws.
@@ -188,7 +191,7 @@ impl Effects {
     /// Goes by the row's real `push`, for a model whose scores are 0 for a typical customer, with a record or without.
     #[must_use]
     pub fn pushing(self, push: f32) -> Self {
-        Self { is_adverse: push > 0.0, is_like_any_record: push <= 2.0 * self.peers.mean_score, ..self }
+        Self { is_adverse: push > 0.0, is_like_any_record: push <= 2.0 * self.peers.holders_mean, ..self }
     }
 
     /// For when nothing stands clear: the group of columns that most probably counted against the customer. A large effect of
@@ -250,7 +253,7 @@ mod tests {
         };
         let (columns, swings) = columns.iter().map(of_column).unzip();
         let peers = Peers::with_swings(
-            (vec![Vec::new(); 2], 0.0),
+            (vec![Vec::new(); 2], [0.0; 2]),
             swings,
             Precision { standard_error, roughness: 1.0, narrowness: 1.0 },
         );
@@ -299,7 +302,7 @@ mod tests {
     fn no_column_is_guessed_for_a_push_that_any_record_would_give() {
         let named = |push| {
             let mut effects = effects(Some(0.05), &[("a", 0.05, 0.06), ("b", 0.0, 0.01)]);
-            Arc::get_mut(&mut effects.peers).unwrap().mean_score = 0.8;
+            Arc::get_mut(&mut effects.peers).unwrap().holders_mean = 0.8;
             effects.pushing(push).likeliest(|at| at)
         };
         assert_eq!([0.9, 2.0].map(named), [None, Some(0)]);

@@ -134,7 +134,11 @@ const OF_NET_CHANGES: [&str; 10] = [
 ];
 
 /// The columns in which a warehouse's own feed says what kind of change a row is, the outermost first.
-pub(super) const WAREHOUSES_KINDS: [&str; 2] = ["metadata$action", "_change_type"];
+const WAREHOUSES_KINDS: [&str; 2] = ["metadata$action", "_change_type"];
+
+fn is_of_net_changes(column: &str) -> bool {
+    OF_NET_CHANGES.iter().any(|ours| is_named(column, ours))
+}
 
 /// The paths of the fields that give an envelope's order, each after [`EVENT`].
 pub(super) fn fields_of_envelopes() -> impl Iterator<Item = &'static str> {
@@ -289,6 +293,12 @@ impl Source {
         self.marks.iter().any(|(_, mark)| *mark == Mark::Action)
     }
 
+    /// A bare `_change_type` may be the member's own. A warehouse's comes with its commits.
+    pub(super) fn is_warehouses_kind(&self, mark: &str) -> bool {
+        let has_commits = || self.columns_of_order().iter().any(|it| is_of_net_changes(&it.0));
+        WAREHOUSES_KINDS.iter().any(|it| is_named(mark, it)) && (self.is_snowflakes() || has_commits())
+    }
+
     pub(super) fn gives_order(&self, column: &str) -> bool {
         self.columns_of_order().iter().any(|it| it.0 == column)
     }
@@ -304,7 +314,6 @@ impl Source {
     /// The order by the first few `tools`. The last of them says whether the changes are net.
     fn order<'a>(&self, tools: usize, kinds: &'a [Change]) -> Result<Order<'a>, DataError> {
         let columns = self.columns_of_tools(tools);
-        let is_of_net_changes = |name: &str| OF_NET_CHANGES.iter().any(|ours| is_named(name, ours));
         let of_last = &columns[if tools == 1 { 0 } else { self.columns_of_tools(tools - 1).len() }..];
         let is_net = tools == 1 && self.is_snowflakes() || of_last.iter().any(|it| is_of_net_changes(&it.0));
         let marks = self.marks.iter().filter(|it| it.1 == Mark::Kind).map(|it| it.0.as_str());

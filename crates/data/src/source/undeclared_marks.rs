@@ -15,7 +15,6 @@ use super::{
     changes::{Change, Mark, WORDS, is_first_mark},
     find_columns,
 };
-use super::{changes::is_named, order::WAREHOUSES_KINDS};
 use crate::{DataError, OTHER, Preprocessing, Problem};
 
 /// The column names, as keys, that feeds use for marks and that features might have too.
@@ -158,8 +157,7 @@ impl Source {
     /// column of its own. `__deleted` is no sign of that, since a line of NDJSON may lack it. Nor is a warehouse's mark,
     /// which may say only that the event was appended.
     pub(super) fn refuse_nested_marks(&self, columns: &BTreeSet<String>) -> Result<(), DataError> {
-        let is_its_own =
-            |name: &str| !is_first_mark(name) && !WAREHOUSES_KINDS.iter().any(|it| is_named(name, it));
+        let is_its_own = |name: &str| !is_first_mark(name) && !self.is_warehouses_kind(name);
         let is_repeated = self
             .marks
             .iter()

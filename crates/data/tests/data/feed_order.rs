@@ -294,7 +294,6 @@ fn a_warehouses_lines_break_no_tie_and_its_mark_hides_no_deletion() {
     let of_delta = "customer_id,x,METADATA$ACTION,_change_type,_commit_version\n\
         7,1,INSERT,update_postimage,5\n7,1,INSERT,delete,6\n";
     assert_eq!(served(&table, of_delta).unwrap(), plain(&table, "7,1,true\n"));
-    let nested =
-        r#"{"customer_id":7,"x":1,"_change_type":"INSERT","datastream_metadata":{"change_type":"DELETE"}}"#;
+    let nested = r#"{"customer_id":7,"x":1,"_change_type":"INSERT","_commit_version":5,"datastream_metadata":{"change_type":"DELETE"}}"#;
     assert_refused(served(&table, nested), &["datastream_metadata"]);
 }

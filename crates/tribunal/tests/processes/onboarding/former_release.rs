@@ -27,7 +27,7 @@ use crate::support::*;
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade");
 /// The fields that the changelog says have changed: how reasons name their row, and a notice's wording.
 const CHANGED: [&str; 3] = ["stood", "returned", "text"];
-/// The difference that a reason within noise makes.
+/// The difference that a reason makes which is within noise, or too slight.
 const LOST_CODE: &str = "a reason's code has gone";
 /// The difference that a member's likeliest code makes, where none stands clear of noise.
 const GAINED_CODE: &str = "is a new first code";
@@ -58,7 +58,7 @@ struct Upgraded {
 
 #[tokio::test]
 async fn what_release_7_stored_gives_the_same_answers() {
-    upgrade_from("7.0.0", 0, &[], [0, 8]).await;
+    upgrade_from("7.0.0", 1, &[], [0, 8]).await;
 }
 
 #[tokio::test]
@@ -68,7 +68,16 @@ async fn every_alert_and_peak_that_release_7_stored_outlasts_the_upgrade() {
 
 #[tokio::test]
 async fn what_release_6_stored_gives_the_same_answers() {
-    upgrade_from("6.0.0", 0, &[], [0, 4]).await;
+    let likeliest_codes = [
+        ("early-updated-at-first", "level"),
+        ("early-updated-once-updated", "level"),
+        ("early-returned-once-updated", "trend"),
+        ("middle-updated-once-updated", "level"),
+        ("middle-returned-once-updated", "trend"),
+        ("middle-added-at-last", "level"),
+        ("1-before-the-crash", "level"),
+    ];
+    upgrade_from("6.0.0", 0, &likeliest_codes, [0, 4]).await;
 }
 
 #[tokio::test]
@@ -95,15 +104,14 @@ async fn what_release_5_stored_gives_the_same_answers() {
         ("middle-updated-once-updated", "trend"),
         ("middle-returned-once-updated", "trend"),
         ("middle-added-at-last", "trend"),
-        ("late-added-at-last", "level"),
         ("1-before-the-crash", "level"),
     ];
-    upgrade_from("5.0.0", 0, &likeliest_codes, [18, 22]).await;
+    upgrade_from("5.0.0", 0, &likeliest_codes, [1, 22]).await;
 }
 
 #[tokio::test]
 async fn what_release_4_stored_gives_the_same_answers() {
-    upgrade_from("4.0.0", 5, &[], [0, 1]).await;
+    upgrade_from("4.0.0", 6, &[], [0, 1]).await;
 }
 
 #[tokio::test]
@@ -172,12 +180,14 @@ async fn upgrade_from(
     let left_out = Vec::from_iter(differences.extract_if(.., |it| it.ends_with(SLIGHT)));
     assert!(differences.is_empty(), "{}", differences.join("\n"));
     assert_eq!(left_out.len(), slight, "{}", left_out.join("\n"));
-    assert_eq!(lost.len(), codes_within_noise, "{}", lost.join("\n"));
     let gain = |(notice, code): &(&str, &str)| {
         format!("the notice of {notice}: \"{code}\" of \"payroll\" {GAINED_CODE}")
     };
-    assert_eq!(gained, Vec::from_iter(likeliest_codes.iter().map(gain)));
-    assert_eq!(not_awaited.len(), unasked, "{}", not_awaited.join("\n"));
+    assert_eq!(
+        (lost.len(), gained, not_awaited.len()),
+        (codes_within_noise, Vec::from_iter(likeliest_codes.iter().map(gain)), unasked),
+        "{lost:#?} {not_awaited:#?}"
+    );
     upgraded.export_old_and_new_decisions(release).await;
 
     for node in &upgraded.cluster.nodes {

@@ -88,7 +88,7 @@ async fn old_checkpoints_are_collected_and_never_a_committed_or_later_one() {
     // The tables stay in the stores with their version, and must not on the trainers' own disks.
     for trainer in trial.nodes("trainer") {
         // Only the short notes that must outlive a restore of the store may stay.
-        let notes = ["sealed/runs", "sealed/trainings", "signatures", "profile"]
+        let notes = ["sealed/runs", "sealed/trainings", "signatures", "profile", "tables/seen"]
             .map(|it| trainer.data_dir.join("consent").join(it));
         let is_bare = async || {
             let mut left = files(&trainer.data_dir).into_iter();

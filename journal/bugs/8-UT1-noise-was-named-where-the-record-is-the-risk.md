@@ -1,0 +1,15 @@
+# UT1. Where having a record is the risk, noise columns were given as reasons
+
+**Found** by a tester, a model, in the fix for X94. Having a record at the insurer added 1.2 log-odds, and its two columns were noise. 367 of 625 notices gave a noise column's code. 7.0.0 stayed vague at 15,000 customers, and did the same at 40,000.
+
+**Cause.** A column's effect is measured against peers, of whom most have no record. So any column takes the credit for the record, and the likeliest was named.
+
+**Fix.** A member guesses a column only if the row pushes over twice as far as its holders' rows do on average. The tester's world then has no false code among 988, and the tutorial's book still has no vague notice.
+
+**What failed.** The mean of all peers changed nothing, since those with no record bring it to 0.
+
+**What is left.** Codes that stand clear of noise do not ask this. The tester saw false ones with label privacy off, which was not run again. Nor was X94's book of 600,000.
+
+**Cost.** Such a notice names the member without a code, and so is vague.
+
+**Test.** `reasons::tests::no_column_is_guessed_for_a_push_that_any_record_would_give`.
