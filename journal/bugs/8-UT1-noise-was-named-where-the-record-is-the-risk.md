@@ -8,8 +8,8 @@
 
 **What failed.** The mean of all peers changed nothing, since those with no record bring it to 0.
 
-**What is left.** Codes that stand clear of noise do not ask this. The tester saw false ones with label privacy off, which was not run again. Nor was X94's book of 600,000.
+**What is left.** Codes that stand clear of noise do not ask this. So [false ones remain](8-UZ3-noise-is-named-without-label-privacy.md) with label privacy off. X94's book of 600,000 was not run again.
 
-**Cost.** Such a notice names the member without a code, and so is vague.
+**Cost.** Such a notice names the member without a code, and so is vague. Where that member also had a real cause, vague notices rose from 6% to 42% on one seed.
 
 **Test.** `reasons::tests::no_column_is_guessed_for_a_push_that_any_record_would_give`.

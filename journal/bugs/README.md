@@ -78,6 +78,10 @@ Some are open only in part. Testers, who are models, found those marked X in 7.0
 - [UR9](8-UR9-days-between-two-codes.md). A count of days passes as a code if the table's dates have two codes.
 - [UT2](8-UT2-other-answers-split-a-flag.md). An answer such as "Prefer not to say" still splits a flag's groups.
 - [UT6](8-UT6-a-second-loss-doubts-everyone.md). A second loss before any new run doubts everyone.
+- [UZ1 and UZ2](8-UZ1-reports-misjudge-updated-rows.md). Reports misjudge some updated rows.
+- [UZ3](8-UZ3-noise-is-named-without-label-privacy.md). With label privacy off, noise is still named where the record is the risk.
+- [UZ4](8-UZ4-appended-deletions-are-still-dropped.md). Deletions that a warehouse has appended are still dropped.
+- [UZ5](8-UZ5-one-odd-start-still-turns-the-zone-check-off.md). One start at an odd minute still turns off the check for local midnights.
 
 ## Open before 7.0.0
 
