@@ -1,7 +1,11 @@
-# UR7. Loans and a grader's labels have no check of their zone (open)
+# UR7. Loans and a grader's labels had no check of their zone
 
-**Found** by a tester, a model. If their dates are local midnights that were turned to UTC, those of a month's first day get rows that are a month too old. Nothing leaks. A grader whose labels were all so dated had an AUC of .69 in place of .99.
+**Found** by a tester, a model. If their dates were local midnights that had been turned to UTC, those of a month's first day got rows that were a month too old. A grader whose labels were all so dated had an AUC of .69 in place of .99.
 
-**Cause.** Only a history's starts are checked. The loans obey the bank's `zone`, and the labels obey none.
+**Cause.** Only a history's starts were checked.
 
-**Test**, which is expected to fail: `loans::loans_whose_local_midnights_were_turned_to_utc_are_refused_until_their_zone_is_stated`.
+**Fix.** Both get [the same check](8-UZ5-one-odd-start-still-turns-the-zone-check-off.md). The labels do not take the history's `zone`, since they come from the bank and the history is the member's. `--labels` takes a TOML file that states theirs.
+
+**Cost.** Such files are refused until their zone is stated.
+
+**Test.** `loans::loans_whose_local_midnights_were_turned_to_utc_are_refused_until_their_zone_is_stated`, and the same for labels in `histories`.

@@ -75,6 +75,7 @@ impl Census {
                 varies: spread.as_ref().is_some_and(|it| it.0[it.commonest()] < it.total()),
                 far: self.far.get(at).copied().unwrap_or_default(),
                 usual_resemblance: None,
+                movers_resemblance: None,
                 spread,
             }
         };

@@ -231,8 +231,8 @@ pub enum Problem {
     )]
     UndeclaredMark { column: String, row: u64 },
     #[error(
-        "column `{0}` has a field that may mark deleted rows, which is not read there; move it to a column named \
-         `_change_type` or, if it is no such mark, add `change_marks = {{ \"{0}\" = false }}` to the table's TOML file"
+        "column `{0}` has a field that may mark deleted rows, which is not read there; copy it to a column named \
+         `_metadata_change_type` or, if it is no such mark, add `change_marks = {{ \"{0}\" = false }}` to the table's TOML file"
     )]
     NestedMark(String),
     #[error(
@@ -267,6 +267,12 @@ pub enum Problem {
          table's TOML file, and otherwise send them apart"
     )]
     OrdersDisagree { column: String, clock: String, row: u64, first: u64 },
+    #[error(
+        "column `{column}`, row {row}: this change is older than the same customer's in row {first}, but was appended \
+         later; name the column that gives their order in the table's TOML file, as with \
+         `feed = {{ order = \"{column}\" }}`"
+    )]
+    AppendedLate { column: String, row: u64, first: u64 },
     #[error(
         "column `{column}`, row {row}: duplicate of the ID in row {first}; keep one row for each customer, or name the \
          column that gives their order in the table's TOML file, with `feed = {{ order = \"...\" }}`"
@@ -496,6 +502,7 @@ impl Problem {
             Self::DuplicateRow { row, first, .. }
             | Self::UnclearOrder { row, first, .. }
             | Self::OrdersDisagree { row, first, .. }
+            | Self::AppendedLate { row, first, .. }
             | Self::Unordered { row, first, .. }
             | Self::RepeatedLoan { row, first, .. }
             | Self::TwiceAtOneDate { row, first }

@@ -58,6 +58,9 @@ pub(crate) struct ColumnProfile {
     /// How far its values usually resemble their last ones, in percent. See [`crate::Succession::remembered`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub usual_resemblance: Option<u8>,
+    /// The same for only the customers whose values moved, in percent. A profile from before release 8.0.0 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub movers_resemblance: Option<u8>,
     /// The distribution of all its values, if the profile was made from a [`crate::Census`], which has no cohort.
     #[serde(skip)]
     pub spread: Option<Spread>,
@@ -76,6 +79,7 @@ impl Profile {
                 varies: lowest < highest.saturating_sub(1),
                 far,
                 usual_resemblance: None,
+                movers_resemblance: None,
                 spread: None,
             }
         };

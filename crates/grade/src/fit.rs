@@ -189,8 +189,8 @@ struct Lesson {
 /// all the table's columns is that table itself, and its `month` is one of them.
 fn refuse_months(table: &Source, labels: &Source, customers: &[CustomerKey]) -> Result<()> {
     let theirs = labels.features(true);
-    let has_months = !table.features(true).iter().all(|it| theirs.contains(it))
-        && labels.months_of(customers).is_ok_and(|months| months.iter().any(Option::is_some));
+    let has_months =
+        !table.features(true).iter().all(|it| theirs.contains(it)) && labels.dates_a_loan_of(customers);
     ensure!(
         !has_months,
         "the labels give each loan's `month`, but the table has no dates, so its rows may show how the loans ended; \

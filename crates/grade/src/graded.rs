@@ -6,7 +6,7 @@ use std::{io::Write, sync::Arc};
 use anyhow::{Result, bail};
 use arrow_array::{
     Array, ArrayRef, BooleanArray, Date32Array, Int8Array, RecordBatch, StringArray,
-    TimestampMicrosecondArray, UInt8Array, cast::AsArray, new_empty_array,
+    TimestampMicrosecondArray, UInt8Array, UInt32Array, cast::AsArray, new_empty_array,
 };
 use arrow_cast::{cast, display::array_value_to_string};
 use arrow_ord::{
@@ -99,18 +99,10 @@ impl Graded {
             &Vec::from_iter(keys.map(|values| SortColumn { values, options: None })),
             None,
         )?;
-        let compare = make_comparator(&ids, &ids, Default::default())?;
-        // A deleted row has no grade, and so comes before its customer's new one.
-        let is_repeat = |&[one, next]: &[usize; 2]| grades.is_valid(one) && compare(one, next).is_eq();
-        let mut pairs = order.values().windows(2).map(|pair| [pair[0] as usize, pair[1] as usize]);
-        if let Some([row, _]) = dates.is_empty().then(|| pairs.find(is_repeat)).flatten() {
-            bail!(
-                "the table has more than one row for the duplicate ID `{}`; if it is a dated history, give `--table` \
-                 its TOML file, with its `as_of` or `valid`",
-                array_value_to_string(&ids, row)?
-            );
-        }
-        let deletions = BooleanArray::from_iter(self.periods.iter().map(|it| it.is_deletion()));
+        let (order, deletions) = match dates.is_empty() {
+            true => without_repeats(&order, &ids, &grades)?,
+            false => (order, BooleanArray::from_iter(self.periods.iter().map(|it| it.is_deletion()))),
+        };
         let has_deletions = deletions.true_count() > 0;
         let batch = |start: usize, rows: usize| {
             let order = order.slice(start, rows.min(order.len() - start));
@@ -132,4 +124,31 @@ impl Graded {
         writer.close()?;
         Ok(order.len())
     }
+}
+
+/// Takes the `order` of an undated table's rows, in which one with no grade comes before its customer's others. Gives
+/// that order without repeated deletions, and which rows must be marked as deleted.
+///
+/// A deletion beside a live row means nothing in a whole table, and may be the later of two changes. It keeps its mark, so
+/// that the graded file is read, or refused, just as the raw one would be.
+fn without_repeats(
+    order: &UInt32Array,
+    ids: &ArrayRef,
+    grades: &ArrayRef,
+) -> Result<(UInt32Array, BooleanArray)> {
+    let compare = make_comparator(ids, ids, Default::default())?;
+    let (mut kept, mut are_deleted) = (Vec::<u32>::with_capacity(order.len()), vec![false; order.len()]);
+    for own in order.values().chunk_by(|&one, &next| compare(one as usize, next as usize).is_eq()) {
+        let (deleted, live) = own.split_at(own.partition_point(|&row| grades.is_null(row as usize)));
+        if let [row, _, ..] = live {
+            bail!(
+                "the table has more than one row for the duplicate ID `{}`; if it is a dated history, give `--table` \
+                 its TOML file, with its `as_of` or `valid`",
+                array_value_to_string(ids, *row as usize)?
+            );
+        }
+        deleted.first().inspect(|&&row| are_deleted[row as usize] = !live.is_empty());
+        kept.extend(deleted.first().into_iter().chain(live));
+    }
+    Ok((UInt32Array::from_iter_values(kept), are_deleted.into()))
 }

@@ -422,7 +422,6 @@ fn a_month_that_has_lost_a_column_is_refused_before_it_is_graded() {
 }
 
 #[test]
-#[should_panic(expected = "open bug UR8")]
 fn a_folder_with_a_live_row_and_its_deletion_gives_one_graded_row() {
     let member = Member::new();
     let grader = member.fit(member.today(&steady, ""), None).0;
@@ -432,6 +431,41 @@ fn a_folder_with_a_live_row_and_its_deletion_gives_one_graded_row() {
         let rows = format!("customer_id,sign,x,__deleted,__lsn\n0,1,100,{is_deleted},{at}1\n");
         fs::write(folder.join(format!("part-{at}.csv")), rows).unwrap();
     }
-    let applied = grader.apply(&grader.shape().open(&folder).unwrap().unwrap(), Vec::new()).unwrap();
-    assert_eq!(applied.rows, 1, "open bug UR8: `update` refuses the two rows");
+    let changes = grader.shape().open(&folder).unwrap().unwrap();
+    assert_eq!(grader.apply(&changes, Vec::new()).unwrap().rows, 1);
+    assert_eq!(member.grades(&grader, &changes).unwrap(), [""]);
+}
+
+#[test]
+fn a_deletion_that_no_order_settles_is_left_out_of_a_graded_table_and_refused_in_an_update() {
+    let member = Member::new();
+    let grader = member.fit(member.today(&steady, ""), None).0;
+    let live = member.rows(&steady, MONTHS, ",false");
+    let deleted = "0,1,100,true\n".repeat(2);
+    let raw = member.write("loaded.csv", format!("customer_id,sign,x,_fivetran_deleted\n{deleted}{live}"));
+    let expected = member.grades(&grader, &member.today(&steady, "")).unwrap();
+    assert_eq!(member.grades(&grader, &raw).unwrap(), expected);
+    let graded = Source::at(&member.folder.path().join("graded.parquet")).unwrap();
+    assert_eq!(graded.customers().unwrap().len(), CUSTOMERS);
+    let binner = data::RowBinner::new(data::Preprocessing::fit(&graded, false).unwrap());
+    let refusal = graded.whole_rows(false, &binner, CUSTOMERS).map(drop).unwrap_err().to_string();
+    assert!(refusal.contains("duplicate"), "{refusal}");
+}
+
+#[test]
+fn labels_whose_local_midnights_were_turned_to_utc_are_refused_until_their_zone_is_stated() {
+    let member = Member::new();
+    let history = member.history(&steady, Form::Monthly);
+    let expected = member.fit(history.clone(), None).0.to_json().unwrap();
+    let line = |(id, &it): (usize, &bool)| {
+        let eve = data::Month::new(2025, 2 + id as u32 % 11).start().date().pred_opt().unwrap();
+        format!("{id},{},{eve}T15:00:00Z\n", u8::from(it))
+    };
+    let lines = String::from_iter(member.defaults.iter().enumerate().map(line));
+    let labels = member.write("utc.csv", format!("customer_id,default,month\n{lines}"));
+    let refusal = |table| format!("{:#}", grade::fit(table, &labels, &PLAIN).map(drop).unwrap_err());
+    assert!(refusal(history.clone()).contains("zone = "));
+    assert!(refusal(member.today(&steady, "")).contains("the table has no dates"));
+    let described = member.write("utc.toml", "source = 'utc.csv'\nzone = 'Asia/Tokyo'".into());
+    assert_eq!(grade::fit(history, &described, &PLAIN).unwrap().0.to_json().unwrap(), expected);
 }

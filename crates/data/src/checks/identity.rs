@@ -3,17 +3,23 @@
 //! A shuffle moves whole rows, so it takes the same share from every column's resemblance. One column that has kept
 //! its own therefore vouches for the rest, which may well be new each night, as yesterday's spending is.
 //!
-//! But a column that has always stayed with its customers, and now does not at all, may have been sorted by itself.
+//! But a column that has always stayed with its customers, and now does not at all, may have been sorted by itself. That
+//! does not hold of one that only seems steady since few of its cells are renewed at a time, as a last payment is.
 //!
 //! A smaller shuffle is found by [a search](crate::Search) for the rows themselves.
 
-use super::{Change, Column, Finding, Succession, shift::has_moved};
+use super::{
+    Change, Column, Finding, Succession,
+    shift::{STAY, has_moved},
+};
 use crate::preprocessing::Pairs;
 
 /// A column is judged only if this many customers have had some other value than its commonest.
 const MIN_UNUSUAL: u64 = 30;
 /// A column whose usual resemblance is this high is not one that is new each time.
 const STEADY: f64 = 0.8;
+/// Fewer movers than this share of the customers may be corrections, and count as this many.
+const FEWEST_MOVERS: f64 = 0.02;
 
 /// How one column's values resemble their last ones: 1 if they are the same, and 0 if they are like strangers'.
 struct Resemblance<'a> {
@@ -23,6 +29,7 @@ struct Resemblance<'a> {
     standard_error: f64,
     /// How many customers had some other value than its commonest.
     unusual: u64,
+    has_a_unit: bool,
 }
 
 pub(super) fn of_rows(it: &Succession, columns: &[Column]) -> Option<Finding> {
@@ -45,33 +52,38 @@ pub(super) fn of_rows(it: &Succession, columns: &[Column]) -> Option<Finding> {
     change.map(Change::halting)
 }
 
-/// The least resemblance that each column has had on a night when it changed, with its place in the newer table. A
+/// The least [resemblances](Resemblance::of_all_and_movers) that each column has had on a night when it changed, with its place in the newer table. A
 /// shuffle that was accepted must not lower that, or no later one would halt.
-pub(super) fn usual_after(it: &Succession, columns: &[Column]) -> Vec<(usize, Option<u8>)> {
-    let mut usual = Vec::from_iter(columns.iter().map(|it| (it.at, it.earlier.usual_resemblance)));
+pub(super) fn usual_after(it: &Succession, columns: &[Column]) -> Vec<(usize, [Option<u8>; 2])> {
+    let known = |it: &Column| [it.earlier.usual_resemblance, it.earlier.movers_resemblance];
+    let mut usual = Vec::from_iter(columns.iter().map(|it| (it.at, known(it))));
     let all = resemblances(it, columns);
     if !(are_like_strangers(&all) && all.iter().any(|it| it.remembered().is_some())) {
         for it in all.iter().filter(|it| it.has_changed()) {
-            let percent = (100.0 * it.found.max(0.0)) as u8;
-            usual.push((it.column.at, Some(it.column.earlier.usual_resemblance.unwrap_or(100).min(percent))));
+            let (known, found) = (known(it.column), it.of_all_and_movers());
+            let least = |at: usize| Some(known[at].unwrap_or(100).min((100.0 * found[at]) as u8));
+            usual.push((it.column.at, [least(0), least(1)]));
         }
     }
     usual
 }
 
-/// The highest resemblance that any column has to its last values, and that of each that has changed, with its place.
-pub(super) fn survey(it: &Succession) -> (f64, Vec<(usize, f64)>) {
+/// The highest resemblance that any column has to its last values, and those of each that has changed, with its place.
+pub(super) fn survey(it: &Succession) -> (f64, Vec<(usize, [f64; 2])>) {
     let columns = it.columns();
     let all = resemblances(it, &columns);
-    let changed = all.iter().filter(|it| it.has_changed()).map(|it| (it.column.at, it.found));
+    let changed = all.iter().filter(|it| it.has_changed()).map(|it| (it.column.at, it.of_all_and_movers()));
     (all.iter().map(|it| it.found).fold(0.0, f64::max), changed.collect())
 }
 
 /// A steady column, or else the steadiest, that has lost three quarters of its usual resemblance. One that has never been
-/// seen to change is not judged, since it may be new each month.
+/// seen to change is not judged, since it may be new each month. Nor is one whose movers have not stayed close.
 fn estranged<'a>(all: &'a [Resemblance]) -> Option<&'a Resemblance<'a>> {
     let steadiest = all.iter().filter_map(Resemblance::remembered).fold(0.0, f64::max);
-    let is_steady = |it: &Resemblance| it.remembered().is_some_and(|usual| usual >= steadiest.min(STEADY));
+    let is_steady = |it: &Resemblance| {
+        let movers = f64::from(it.column.earlier.movers_resemblance.unwrap_or(0)) / 100.0;
+        it.remembered().is_some_and(|usual| usual >= steadiest.min(STEADY) && movers >= usual / 2.0)
+    };
     all.iter().find(|it| !it.column.is_volatile && is_steady(it) && it.has_fallen_below(0.25, 6.0))
 }
 
@@ -112,7 +124,8 @@ fn resemblances<'a>(it: &Succession, columns: &'a [Column]) -> Vec<Resemblance<'
             false => u64::from(a != b),
         };
         let found = is_judged.then(|| resemblance(&column.pairs, distance))??;
-        Some(Resemblance { column, found, standard_error: 1.0 / (rows as f64).sqrt(), unusual })
+        let has_a_unit = it.now.bins.has_a_unit(column.at);
+        Some(Resemblance { column, found, standard_error: 1.0 / (rows as f64).sqrt(), unusual, has_a_unit })
     };
     columns.iter().filter_map(of).collect()
 }
@@ -142,6 +155,15 @@ impl Resemblance<'_> {
             let [before, now] = [usual, self.found].map(|it| libm::atanh(it.clamp(0.0, 0.99)));
             self.found < share * usual && before - now > errors * (2.0 / self.unusual as f64).sqrt()
         })
+    }
+
+    /// What was found, and what it would be if everybody moved as far as those who did. A flag or a category cannot move
+    /// by a little, so its movers say nothing more.
+    fn of_all_and_movers(&self) -> [f64; 2] {
+        let pairs = &self.column.pairs.cells;
+        let movers = pairs.iter().filter(|&&[before, now]| (before as i8).abs_diff(now as i8) > STAY).count();
+        let share = (movers as f64 / pairs.len() as f64).max(FEWEST_MOVERS);
+        [self.found, if self.has_a_unit { 1.0 - (1.0 - self.found) / share } else { self.found }]
     }
 
     /// Whether the column has really changed. A night on which it hardly does says nothing of the month's end.

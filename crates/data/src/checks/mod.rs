@@ -137,7 +137,8 @@ impl<'a> Succession<'a> {
     pub fn remembered(&self) -> Profile {
         let mut profile = self.now.profile.clone();
         for (at, usual) in identity::usual_after(self, &self.columns()) {
-            profile.columns[at].usual_resemblance = usual;
+            let column = &mut profile.columns[at];
+            [column.usual_resemblance, column.movers_resemblance] = usual;
         }
         profile
     }

@@ -111,13 +111,15 @@ fn median(numbers: impl Iterator<Item = f64>) -> f64 {
     numbers.get(numbers.len() / 2).copied().unwrap_or_default()
 }
 
-/// Takes a column's place and its resemblance for each month in which it changed. Gives each column's median, in
+/// Takes a column's place and its two resemblances for each month in which it changed. Gives each column's medians, in
 /// percent, if it has changed too often for broken months to decide that.
-fn usual_resemblances(changes: impl Iterator<Item = (usize, f64)>) -> Vec<(usize, u8)> {
+fn usual_resemblances(changes: impl Iterator<Item = (usize, [f64; 2])>) -> Vec<(usize, [u8; 2])> {
     let mut by_column = BTreeMap::<_, Vec<_>>::new();
     changes.for_each(|(at, found)| by_column.entry(at).or_default().push(found));
     let often = by_column.into_iter().filter(|(_, own)| own.len() > MAX_BREAKS);
-    often.map(|(at, own)| (at, (100.0 * median(own.into_iter())) as u8)).collect()
+    often
+        .map(|(at, own)| (at, [0, 1].map(|of| (100.0 * median(own.iter().map(|it| it[of]))) as u8)))
+        .collect()
 }
 
 fn place_of(change: &Change, bins: &Preprocessing) -> Option<usize> {
@@ -194,7 +196,10 @@ impl Followed {
         let usual = usual_resemblances(changed.into_iter().flatten());
         let step = |(pair, resemblance): (&[Month], f64)| {
             let [mut earlier, now] = profiles(pair);
-            usual.iter().for_each(|&(at, usual)| earlier.columns[at].usual_resemblance = Some(usual));
+            for &(at, usual) in &usual {
+                let column = &mut earlier.columns[at];
+                [column.usual_resemblance, column.movers_resemblance] = usual.map(Some);
+            }
             let mut findings = Succession::under(bins, &earlier, &now).findings();
             findings.retain(|it| can_break_a_month(&it.change, bins, [&earlier, &now]));
             Step {

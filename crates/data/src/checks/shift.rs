@@ -13,7 +13,7 @@ use crate::preprocessing::Spread;
 /// Numbers are counted in bands of half a standard deviation.
 const BAND: i32 = Input::ONE.0 as i32 / 2;
 /// A number has stayed if it is within a quarter of a standard deviation of its last value, and has leapt if it is over one away.
-const STAY: u8 = Input::ONE.0 as u8 / 4;
+pub(super) const STAY: u8 = Input::ONE.0 as u8 / 4;
 const LEAP: u8 = Input::ONE.0 as u8;
 /// Numbers in this many different cells are measurements, and not a few codes or prices.
 const MIN_CELLS: usize = 8;

@@ -13,7 +13,7 @@ use super::{
     codes::Ordinary,
     is_common,
     numbers::{NumberBins, NumberIndex},
-    sample::ColumnSample,
+    sample::{ColumnSample, may_count_days},
 };
 use crate::{
     Problem,
@@ -43,6 +43,10 @@ pub(crate) struct Column {
     /// In a column of dates, the ranges of the only [bare](Numbers::bare) numbers that it takes, since its table had them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     stray_numbers: Option<Vec<[f64; 2]>>,
+    /// In a column of dates, the ranges of its table's numbers that [may count days](may_count_days). Bins from before
+    /// release 8.0.0 know only those at the ends of `range`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    small_codes: Vec<[f64; 2]>,
     /// What its table showed of how it writes numbers and dates. Bins from before release 5.0.0 do not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     notation: Option<Notation>,
@@ -118,6 +122,7 @@ impl Column {
             has_no_times: is_plain,
             has_stray_times: is_plain && sample.has_any_time && sample.has_few_numbers(),
             stray_numbers: sample.stray_numbers(),
+            small_codes: sample.small_codes(),
             notation: has_numbers.then(|| sample.shown_notation()),
             percentages: sample.are_percentages(),
             codes_among_percentages: sample.codes_among_percentages(),
@@ -283,9 +288,10 @@ impl Column {
         let Some(strays) = &self.stray_numbers else { return Ok(()) };
         // Debezium writes a date as its days since 1970. So an update may have only the usual codes, and its table's.
         let may_be_days = |&(at, number): &(usize, f64)| {
-            (2.0..9999.0).contains(&number.abs())
+            may_count_days(number)
                 && !numbers.is_time(at)
-                && self.range.is_none_or(|[low, high]| !(low..=high).contains(&number))
+                && self.range.is_none_or(|ends| !ends.contains(&number))
+                && !self.small_codes.iter().any(|&[low, high]| (low..=high).contains(&number))
         };
         let from_a_feed = numbers.values.iter().copied().take_while(|_| cells.notation().may_count_days);
         numbers

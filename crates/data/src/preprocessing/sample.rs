@@ -17,6 +17,8 @@ use crate::{
 pub(crate) const SAMPLE_ROWS: usize = 32_768;
 /// More distinct bare numbers than this are no codes.
 const MAX_STRAYS: usize = 8;
+/// Nor are more small ones than this.
+const MAX_SMALL_CODES: usize = 64;
 
 pub(crate) struct Sample {
     pub rows: usize,
@@ -68,6 +70,8 @@ pub(crate) struct ColumnSample {
     plain_numbers: Vec<f64>,
     /// The distinct [bare](crate::source::Numbers::bare) numbers of all that were read, up to the same count.
     bare_numbers: Vec<f64>,
+    /// The sampled numbers that [may count days](may_count_days), in ranges. Each has its own, unless there are too many.
+    small_numbers: Vec<[f64; 2]>,
     /// The least and the greatest of the sampled numbers that are no times.
     pub(super) range: [f64; 2],
     numbers_present: Presence,
@@ -213,6 +217,25 @@ impl ColumnSample {
         has_dates.then(|| strays.into_iter().map(|it| [it; 2]).collect())
     }
 
+    /// The small numbers that a column of dates has, and so takes in an update.
+    pub(super) fn small_codes(&self) -> Vec<[f64; 2]> {
+        let mut codes = if self.stray_numbers().is_some() { self.small_numbers.clone() } else { Vec::new() };
+        codes.sort_by(|a, b| a[0].total_cmp(&b[0]));
+        codes
+    }
+
+    fn note_small(&mut self, number: f64) {
+        let all = &mut self.small_numbers;
+        match all[..] {
+            [[low, high]] if low < high => all[0] = [low.min(number), high.max(number)],
+            _ if all.contains(&[number; 2]) => {}
+            _ if all.len() < MAX_SMALL_CODES => all.push([number; 2]),
+            _ => {
+                *all = vec![all.iter().fold([number; 2], |[low, high], it| [low.min(it[0]), high.max(it[0])])]
+            }
+        }
+    }
+
     fn add(&mut self, cells: &Cells, picks: &[Pick]) {
         // A writer gives a column of nulls whatever type it likes.
         if cells.typed().is_some_and(|typed| typed.null_count() < typed.len()) {
@@ -281,6 +304,9 @@ impl ColumnSample {
             note_distinct(&mut self.distinct_times, number);
         } else {
             note_distinct(&mut self.plain_numbers, number);
+            if may_count_days(number) {
+                self.note_small(number);
+            }
             // JSON has no infinities, and adding zero turns -0 into 0.
             let finite = number.clamp(f64::MIN, f64::MAX) + 0.0;
             self.range = [self.range[0].min(finite), self.range[1].max(finite)];
@@ -322,6 +348,11 @@ impl ColumnSample {
             && !self.has_punctuation
             && (self.has_leading_zero || are_few())
     }
+}
+
+/// Whether a number among dates is neither one of the usual codes, nor so large that it is [bare](Numbers::bare).
+pub(super) fn may_count_days(number: f64) -> bool {
+    (2.0..9999.0).contains(&number.abs())
 }
 
 /// Any other number could be a share, as 0.85 or 85 could.

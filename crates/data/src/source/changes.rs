@@ -143,6 +143,15 @@ impl Mark {
         if key.contains("delet") || key.contains("remov") { Self::Deleted } else { Self::Kind }
     }
 
+    /// Whether a cell of this mark is for a row that is new in its table.
+    pub(super) fn says_inserted(self, cell: &str) -> bool {
+        match self {
+            Self::Kind | Self::Action => ["insert", "i"].iter().any(|it| it.eq_ignore_ascii_case(cell)),
+            Self::Operation => cell.parse() == Ok(2.0),
+            Self::Deleted | Self::IsUpdate | Self::Order => false,
+        }
+    }
+
     /// The change that a cell of this mark stands for. The outer `None` is for a cell that no such mark has.
     pub(super) fn read(self, cells: &Cells, at: usize) -> Option<Option<Change>> {
         if cells.is_null(at) {

@@ -9,8 +9,9 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 use super::{
     Batch, Cells, Description, Source,
     changes::{Change, Changes},
-    days::{AsLocalMidnights, are_months},
+    days::are_months,
     declared::DatePattern,
+    midnights::TimesOfDay,
     parts::Part,
 };
 use crate::{DataError, Moment, Problem, known_keys::IdHash};
@@ -62,7 +63,7 @@ pub(crate) struct Periods {
     all: Vec<Period>,
     /// Whether their ends are written as months, with no day.
     pub end_in_months: bool,
-    pub(super) starts: AsLocalMidnights,
+    pub(super) starts: TimesOfDay,
 }
 
 impl Periods {
@@ -142,7 +143,9 @@ impl Source {
             ([days], Some(changes)) => self.days_of_deletions(days, changes),
             _ => Vec::new(),
         };
+        let mut rows_each = 1;
         if deleted.is_none() && columns.iter().all(are_all_alike) {
+            rows_each = columns.first().map_or(1, Cells::len) as u64;
             columns.iter_mut().for_each(|cells| *cells = cells.slice(0, 1));
         }
         let pattern = self.date_columns().nth(1).and_then(|to| self.description.date_patterns()?.of(to));
@@ -152,7 +155,7 @@ impl Source {
         let read = |(name, mut cells): (&str, Cells)| {
             self.interpret((part, name), &mut cells, deleted, first_row)?;
             let moments = self.moments(&cells, name, first_row)?;
-            starts.get_or_insert_with(|| AsLocalMidnights::of(&cells, &moments));
+            starts.get_or_insert_with(|| TimesOfDay::of(&cells, &moments, rows_each));
             Ok::<_, Problem>(moments)
         };
         let columns: Vec<_> = self.date_columns().zip(columns).map(read).collect::<Result<_, _>>()?;

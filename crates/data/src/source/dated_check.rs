@@ -15,8 +15,8 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Batch, Period, Source, Stretch, contents::Stamps, dated::customers_part, days::AsLocalMidnights,
-    first_error, lowest::Lowest, piles::Piles,
+    Batch, Period, Source, Stretch, contents::Stamps, dated::customers_part, first_error, lowest::Lowest,
+    midnights::TimesOfDay, piles::Piles,
 };
 use crate::{
     Calendar, DataError, Doubt, Ending, Moment, Month, Problem, Span, doubt::Concern,
@@ -192,15 +192,11 @@ impl Source {
             files.len() == self.filled().count() && !self.groups.contains(&None) && !self.is_remote();
         let sample = is_whole.then(|| Mutex::new(Lowest::new(SAMPLE_ROWS, u64::MAX)));
         let is_in_months = AtomicBool::new(false);
-        let starts = Mutex::new(BTreeMap::<usize, AsLocalMidnights>::new());
+        let starts = Mutex::new(BTreeMap::<usize, TimesOfDay>::new());
         self.scan_files(files, |file, batch| {
             carry_on()?;
             is_in_months.fetch_or(batch.periods.end_in_months, Relaxed);
-            starts
-                .lock()
-                .entry(file)
-                .and_modify(|it| *it = batch.periods.starts.max(*it))
-                .or_insert(batch.periods.starts);
+            *starts.lock().entry(file).or_default() += &batch.periods.starts;
             if let Some(sample) = &sample {
                 let mut own = sample.lock().fork();
                 own.add(batch, || Some(false));
@@ -221,11 +217,9 @@ impl Source {
             }
             piles.add(&records)
         })?;
-        let unsure = starts.into_inner().into_iter().find(|it| it.1 == AsLocalMidnights::NextMonth);
-        if let Some(((file, _), column)) = unsure.zip(self.date_columns().next())
-            && self.description.zone.is_none()
-        {
-            return Err(self.error_in(file, Problem::NoZone(column.into())));
+        let column = self.date_columns().next().unwrap_or_default();
+        for (file, times) in starts.into_inner() {
+            self.require_zone(column, &times).map_err(|problem| self.error_in(file, problem))?;
         }
         sample.into_iter().for_each(|sample| _ = self.sampled.set(sample.into_inner()));
         Ok((days.into_inner(), is_in_months.into_inner()))

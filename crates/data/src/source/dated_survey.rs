@@ -5,7 +5,7 @@ use std::time::Instant;
 use charter::CustomerKey;
 use parking_lot::Mutex;
 
-use super::{CheckedDates, Source, find_columns};
+use super::{CheckedDates, Source, find_columns, midnights::TimesOfDay};
 use crate::{Calendar, DataError, Doubt, MONTH_COLUMN, Moment, Month, Problem, Span};
 
 /// The most loans that are sought. That gives the share which find a row to a few thousandths.
@@ -67,13 +67,25 @@ impl Source {
 
     /// For a file of labels, the month of each of these customers' loan. The customers must be sorted.
     pub fn months_of(&self, customers: &[CustomerKey]) -> Result<Vec<Option<Month>>, DataError> {
+        let (months, times) = self.read_months(customers)?;
+        self.require_zone(MONTH_COLUMN, &times).map_err(|it| self.error(it))?;
+        Ok(months)
+    }
+
+    /// Whether a file of labels dates the loan of any of these customers, in whatever zone. The customers must be sorted.
+    pub fn dates_a_loan_of(&self, customers: &[CustomerKey]) -> bool {
+        self.read_months(customers).is_ok_and(|(months, _)| months.iter().any(Option::is_some))
+    }
+
+    fn read_months(&self, customers: &[CustomerKey]) -> Result<(Vec<Option<Month>>, TimesOfDay), DataError> {
         let names = Vec::from_iter(self.columns.keys().map(String::as_str));
         find_columns(&[MONTH_COLUMN], &names)[0].ok_or_else(|| self.error(Problem::NoMonths))?;
-        let mut months = vec![None; customers.len()];
+        let (mut months, mut times) = (vec![None; customers.len()], TimesOfDay::default());
         self.scan(&[MONTH_COLUMN], |batch| {
             let dates = self
                 .moments(&batch.columns[0], MONTH_COLUMN, batch.first_row)
                 .map_err(|it| self.error(it))?;
+            times += &TimesOfDay::of(&batch.columns[0], &dates, 1);
             for (at, place) in
                 batch.live().filter_map(|(at, key)| Some((at, customers.binary_search(key).ok()?)))
             {
@@ -81,7 +93,7 @@ impl Source {
             }
             Ok(())
         })?;
-        Ok(months)
+        Ok((months, times))
     }
 }
 

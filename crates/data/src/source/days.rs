@@ -18,7 +18,7 @@ use super::{
     Cells, Description, Notation, Source, Value, YEARS,
     dates::{self, DateOrder},
 };
-use crate::{DataError, Moment, Problem};
+use crate::{DataError, Moment, Month, Problem};
 
 /// For each column that has been searched, which of the day and the month comes first in it, if it shows just one order.
 pub(super) type Orders = Arc<Mutex<BTreeMap<String, Option<DateOrder>>>>;
@@ -226,56 +226,18 @@ impl Zone {
     }
 }
 
-/// What some stamps with no zone of their own would be if they were midnights east of Greenwich. Together, two sets of
-/// stamps are the greater.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum AsLocalMidnights {
-    #[default]
-    SameMonth,
-    /// One would be the first instant of the next month.
-    NextMonth,
-    /// They are no such midnights.
-    Impossible,
-}
+/// How the texts of times in UTC end.
+pub(super) const UTC: [&str; 6] = ["UTC", "GMT", "Z", "+00", "+0000", "+00:00"];
 
-impl AsLocalMidnights {
-    pub fn of(cells: &Cells, moments: &[Option<Moment>]) -> Self {
-        let is_in_utc = match cells.typed().map(Array::data_type) {
-            Some(DataType::Timestamp(_, zone)) => zone.as_deref().is_none_or(is_utc),
-            _ => {
-                let first = first_value(cells);
-                // A folder's name stands for one of Parquet's stamps, and Spark writes no offset there.
-                UTC.iter().any(|it| first.trim_end().ends_with(it))
-                    || matches!(cells, Cells::Folder(..)) && before_offset(&first).is_none()
-            }
-        };
-        let mut all = if is_in_utc { Self::SameMonth } else { Self::Impossible };
-        // London's midnights are UTC's in winter, and a year that stands for "always" has an odd offset.
-        for &moment in moments.iter().flatten().filter(|it| it.is_likely() && **it != it.midnight()) {
-            let day = moment.midnight().plus(Moment::MICROS_PER_DAY);
-            let offset = day.0.saturating_sub(moment.0);
-            if all == Self::Impossible
-                || offset > Moment::LARGEST_OFFSET
-                || offset % (15 * Moment::MICROS_PER_MINUTE) != 0
-            {
-                return Self::Impossible;
-            }
-            if all == Self::SameMonth && day.end_of_named_month().is_some() {
-                all = Self::NextMonth;
-            }
-        }
-        all
-    }
-}
-
-const UTC: [&str; 6] = ["UTC", "GMT", "Z", "+00", "+0000", "+00:00"];
-
-fn is_utc(zone: &str) -> bool {
-    UTC.contains(&zone.trim_start_matches("Etc/"))
+/// Whether a zone keeps UTC in winter and in summer, under whatever name.
+pub(super) fn is_utc(zone: &str) -> bool {
+    let seasons = [1, 7].map(|month| Month::new(2026, month).start());
+    UTC.contains(&zone)
+        || Zone::named(zone).is_some_and(|zone| seasons.iter().all(|&it| zone.clock_at(it) == Some(it)))
 }
 
 /// A time without the offset that ends it, as `+01:00` or `-0500` does, if it has one.
-fn before_offset(text: &str) -> Option<&str> {
+pub(super) fn before_offset(text: &str) -> Option<&str> {
     let (clock, offset) = text.split_at(text.rfind(['+', '-'])?);
     let is_offset = offset.len() <= 6 && offset[1..].bytes().all(|it| it.is_ascii_digit() || it == b':');
     (is_offset && clock.len() > "2026-01-31".len()).then(|| clock.trim_end())

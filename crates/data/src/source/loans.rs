@@ -6,7 +6,10 @@ use charter::{CustomerKey, Row};
 use chrono::Datelike;
 use rayon::prelude::*;
 
-use super::{Batch, Description, Doubted, Source, dated::Loans, description::is_toml, find_columns};
+use super::{
+    Batch, Description, Doubted, Source, dated::Loans, description::is_toml, find_columns,
+    midnights::TimesOfDay,
+};
 use crate::{
     CustomerList, CustomerListBuilder, DataError, LABEL_COLUMN, LoanTerms, Moment, Month, Period, Problem,
     Roster,
@@ -154,12 +157,15 @@ fn every_loan(source: &Source, terms: &Loans) -> Result<(Vec<Loan>, CustomerList
     };
     source.refuse_log_keyed_by(find(&terms.id)?)?;
     let (mut loans, mut borrowers) = (Vec::new(), CustomerListBuilder::default());
-    let date = find(&terms.date)?;
+    let (date, mut times) = (find(&terms.date)?, TimesOfDay::default());
     source.scan(&[find(&terms.id)?, date, LABEL_COLUMN], |batch| {
         (0..batch.ids.keys.len()).for_each(|at| borrowers.push(&batch.ids.customer(at)));
-        let dates = source.moments(&batch.columns[1], date, batch.first_row);
-        dates.and_then(|dates| take_loans((&batch, &dates), terms, &mut loans)).map_err(|it| source.error(it))
+        let dates =
+            source.moments(&batch.columns[1], date, batch.first_row).map_err(|it| source.error(it))?;
+        times += &TimesOfDay::of(&batch.columns[1], &dates, 1);
+        take_loans((&batch, &dates), terms, &mut loans).map_err(|it| source.error(it))
     })?;
+    source.require_zone(date, &times).map_err(|it| source.error(it))?;
     loans.par_sort_unstable_by_key(|loan| (loan.id, loan.line));
     let repeats = loans.windows(2).filter(|pair| pair[0].id == pair[1].id);
     if let Some([row, first]) = repeats.map(|pair| [1, 0].map(|at| u64::from(pair[at].line) + 1)).min() {

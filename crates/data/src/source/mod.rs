@@ -30,6 +30,7 @@ mod loans;
 mod lone_id;
 mod lookup;
 mod lowest;
+mod midnights;
 mod named_tables;
 mod names;
 mod notation;

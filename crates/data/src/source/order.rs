@@ -1,10 +1,18 @@
 //! Which of a customer's rows in one submission counts: the latest by the feed's own order.
 //!
+//! One tool's feed may be of a table that another fills, so a file may show several. The outermost decides, and the
+//! others' stamps are mere cells. But a warehouse that has only inserted a customer's rows has merely appended the next
+//! tool's events, so that tool's order counts too, and the two must not disagree.
+//!
+//! **The rule for ties.** A tool of net changes writes a rewritten row as a deletion and an insertion, so a deletion *by
+//! that tool's own mark* loses a tie. Any other tie goes to the later line, if [the lines can tell](Order::lines_tell),
+//! and is otherwise refused.
+//!
 //! The columns of order are read only if a customer is repeated, so one that cannot be read harms no other file.
 
 use std::{
     cmp::Ordering,
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
 };
 
 use charter::{CustomerKey, column_key};
@@ -66,9 +74,7 @@ const ENVELOPES: Columns = &[
 ];
 /// These plain names count only beside GoldenGate's `op_type`.
 const GOLDENGATE: Columns = &[("pos", Position), ("op_ts", Clock), ("current_ts", Clock)];
-/// Each tool's columns. Only the first tool that a file shows counts, since a warehouse's feed may be of a table that
-/// a loader fills, and the loader's stamps are then mere cells. But if the warehouse has only inserted a customer's rows,
-/// its table is the second tool's log, whose order then counts too.
+/// Each tool's columns, the outermost first. Snowflake's streams come before them all, and have no order.
 const TOOLS: &[Columns] = &[
     ENVELOPES,
     &[("_commit_version", Number), ("_change_ordinal", Number), ("_commit_timestamp", Clock)],
@@ -118,26 +124,27 @@ const TOOLS: &[Columns] = &[
     &[("__hevo__source_modified_at", Clock), ("__hevo__ingested_at", Clock)],
     &[("_snowflake_updated_at", Clock)],
 ];
-/// Rows that tie in one of these are the net result of one commit or one load, and their lines are in no order. A
-/// customer who is deleted and inserted there has been rewritten.
-const OF_NET_CHANGES: [&str; 10] = [
-    "_commit_version",
-    "_change_ordinal",
-    "_commit_timestamp",
-    "_change_timestamp",
-    "sys_change_version",
-    "__$seqval",
-    "_fivetran_synced",
-    "_peerdb_synced_at",
-    "__hevo__ingested_at",
-    "_snowflake_updated_at",
+/// The columns of the tools of net changes, each with its tool's own mark. Rows that tie in one of these are the result of
+/// one commit or one load, and their lines are in no order.
+const OF_NET_CHANGES: [(&str, &str); 10] = [
+    ("_commit_version", WAREHOUSES_KIND),
+    ("_change_ordinal", WAREHOUSES_KIND),
+    ("_commit_timestamp", WAREHOUSES_KIND),
+    ("_change_timestamp", WAREHOUSES_KIND),
+    ("sys_change_version", "sys_change_operation"),
+    ("__$seqval", "__$operation"),
+    ("_fivetran_synced", "_fivetran_deleted"),
+    ("_peerdb_synced_at", "_peerdb_is_deleted"),
+    ("__hevo__ingested_at", "__hevo__marked_deleted"),
+    ("_snowflake_updated_at", "_snowflake_deleted"),
 ];
+/// The mark of Delta, Iceberg and BigQuery. With none of their commits, it may also be the member's own.
+const WAREHOUSES_KIND: &str = "_change_type";
+const SNOWFLAKES_KIND: &str = "metadata$action";
 
-/// The columns in which a warehouse's own feed says what kind of change a row is, the outermost first.
-const WAREHOUSES_KINDS: [&str; 2] = ["metadata$action", "_change_type"];
-
-fn is_of_net_changes(column: &str) -> bool {
-    OF_NET_CHANGES.iter().any(|ours| is_named(column, ours))
+/// Whether a mark may say only that a row was appended, whatever event that row holds.
+pub(super) fn may_mark_appended(mark: &str) -> bool {
+    OF_NET_CHANGES.iter().map(|it| it.1).chain([SNOWFLAKES_KIND]).any(|it| is_named(mark, it))
 }
 
 /// The paths of the fields that give an envelope's order, each after [`EVENT`].
@@ -145,16 +152,34 @@ pub(super) fn fields_of_envelopes() -> impl Iterator<Item = &'static str> {
     ENVELOPES.iter().map(|it| it.0)
 }
 
-/// A submission's columns of order.
-struct Order<'a> {
+/// A tool that a file shows.
+struct Tool {
+    /// Its columns of order, by their names in the file.
     columns: Vec<(String, Role)>,
-    is_net: bool,
-    /// Whether the lines are in the order of the changes, which a warehouse's never are.
-    is_a_stream: bool,
+    /// The name of its own mark, if it gives net changes.
+    net_mark: Option<&'static str>,
+}
+
+/// All that a submission says of its order.
+struct Evidence<'a> {
+    source: &'a Source,
+    stated: Vec<(String, Role)>,
+    tools: Vec<Tool>,
     /// Each row's kind of change.
     kinds: &'a [Change],
-    /// Each batch's first row, with the cells of those columns, and then of those that give the kind of change.
+    /// The columns of order, and the marks.
+    names: Vec<String>,
+    /// Each batch's first row, with the cells of those columns, and then any envelopes' kinds of change.
     batches: Vec<(u64, Vec<Cells>)>,
+}
+
+/// The order of one customer's rows.
+struct Order<'a> {
+    evidence: &'a Evidence<'a>,
+    /// By their places among the evidence's names.
+    columns: Vec<(usize, Role)>,
+    /// The tools that count, the outermost first.
+    tools: &'a [&'a Tool],
 }
 
 /// How a row stands to an earlier line of its customer.
@@ -164,31 +189,92 @@ struct Standing {
     doubted: Option<usize>,
 }
 
-impl Order<'_> {
+impl Evidence<'_> {
     fn cells(&self, row: u64) -> (&[Cells], usize) {
         let (first, columns) = &self.batches[self.batches.partition_point(|it| it.0 <= row) - 1];
         (columns, (row - first) as usize)
     }
 
+    fn place(&self, name: &str) -> usize {
+        self.names.iter().position(|it| it == name).expect("the columns of order and the marks were read")
+    }
+
     fn is_of_snapshot(&self, row: u64) -> bool {
         let (columns, at) = self.cells(row);
-        columns[self.columns.len()..].iter().any(|kinds| is_snapshot(kinds.value(at).trim()))
+        let marks = self.source.marks.iter().filter(|it| it.1 == Mark::Kind);
+        let mut kinds = marks.map(|it| &columns[self.place(&it.0)]).chain(&columns[self.names.len()..]);
+        kinds.any(|kinds| is_snapshot(kinds.value(at).trim()))
+    }
+
+    /// A row's cell of a mark, if the file has that mark.
+    fn marked(&self, name: &str, row: u64) -> Option<(Mark, &Cells, usize)> {
+        let (name, mark) = self.source.marks.iter().find(|it| is_named(&it.0, name))?;
+        let (columns, at) = self.cells(row);
+        Some((*mark, &columns[self.place(name)], at))
+    }
+
+    fn is_inserted_by(&self, mark: &str, row: u64) -> bool {
+        self.marked(mark, row).is_some_and(|(mark, cells, at)| mark.says_inserted(cells.value(at).trim()))
+    }
+
+    fn is_deleted_by(&self, mark: &str, row: u64) -> bool {
+        self.marked(mark, row)
+            .is_some_and(|(mark, cells, at)| mark.read(cells, at) == Some(Some(Change::Deleted)))
+    }
+
+    /// The tools that count for one customer's rows: the warehouses that have only appended them, and then one more.
+    fn tools_for(&self, rows: &[u64]) -> Vec<&Tool> {
+        let has_appended = |tool: &&Tool| {
+            tool.net_mark.is_some_and(|mark| rows.iter().all(|&row| self.is_inserted_by(mark, row)))
+        };
+        let outer = self.tools.iter().take_while(|it| it.net_mark.is_some());
+        let decider = self.tools.iter().find(|it| !has_appended(it));
+        outer.filter(has_appended).chain(decider).collect()
+    }
+
+    /// Which of one customer's rows counts.
+    fn latest_of(&self, rows: &[u64]) -> Result<u64, Problem> {
+        let tools = self.tools_for(rows);
+        let by = |ranked: &mut dyn Iterator<Item = &&Tool>| {
+            let columns = self.stated.iter().chain(ranked.flat_map(|it| &it.columns));
+            let columns = columns.map(|(name, role)| (self.place(name), *role)).collect();
+            Order { evidence: self, columns, tools: &tools }.latest_of(rows)
+        };
+        let row = by(&mut tools.iter())?;
+        // An event may have been appended late, or its log may have started afresh.
+        if let [_, .., innermost] = tools[..]
+            && let Some((column, _)) = innermost.columns.first()
+            && let Some(first) = by(&mut tools.iter().rev()).ok().filter(|&other| other != row)
+        {
+            return Err(Problem::AppendedLate { column: column.clone(), row, first });
+        }
+        Ok(row)
+    }
+}
+
+impl Order<'_> {
+    fn name(&self, column: usize) -> String {
+        self.evidence.names[self.columns[column].0].clone()
+    }
+
+    fn is_of_snapshot(&self, row: u64) -> bool {
+        self.evidence.is_of_snapshot(row)
     }
 
     fn unclear(&self, column: usize, row: u64, first: u64) -> Problem {
-        Problem::UnclearOrder { column: self.columns[column].0.clone(), row, first }
+        Problem::UnclearOrder { column: self.name(column), row, first }
     }
 
     fn stamp(&self, column: usize, row: u64) -> Stamp {
-        let ((cells, at), role) = (self.cells(row), self.columns[column].1);
-        let stamp = Stamp::read(&cells[column], at, role == Position);
+        let ((cells, at), (place, role)) = (self.evidence.cells(row), self.columns[column]);
+        let stamp = Stamp::read(&cells[place], at, role == Position);
         // A database may log only a deleted row's key, and its tool then puts zeros in the other columns.
         let is_filler = role == Stated && self.kind(row) == Change::Deleted && stamp.is_zero();
         if is_filler { Stamp::Absent } else { stamp }
     }
 
     fn kind(&self, row: u64) -> Change {
-        self.kinds[row as usize - 1]
+        self.evidence.kinds[row as usize - 1]
     }
 
     /// Takes a `column` by which `row` is older than the earlier line `first`. A log starts afresh after a failover, and a
@@ -203,7 +289,7 @@ impl Order<'_> {
             // A snapshot may have zero for its time, as for its place in the log.
             Some((at, ours.compare(&theirs).filter(|_| ours != Stamp::Absent && !ours.is_zero())?))
         };
-        let name = |at: usize| self.columns[at].0.clone();
+        let name = |at: usize| self.name(at);
         match (0..self.columns.len()).filter(|&at| self.columns[at].1 == Clock).find_map(by_clock) {
             Some((clock, Ordering::Greater)) => {
                 Err(Problem::OrdersDisagree { column: name(column), clock: name(clock), row, first })
@@ -248,6 +334,64 @@ impl Order<'_> {
         }
         Ok(Standing { ordering: unless_decided, doubted })
     }
+
+    /// Whether a row loses every tie, as the first half of a rewriting.
+    fn yields(&self, row: u64) -> bool {
+        self.tools
+            .last()
+            .and_then(|it| it.net_mark)
+            .is_some_and(|mark| self.evidence.is_deleted_by(mark, row))
+    }
+
+    /// Whether the later line of two rows that tie is the later change. It is in a stream and in NDJSON, but not among
+    /// events that a warehouse has appended. If just one row is a deletion, any sign of a warehouse is enough to doubt it.
+    fn lines_tell(&self, rows: [u64; 2]) -> bool {
+        let evidence = self.evidence;
+        let are_inserted_by = |mark| rows.iter().all(|&row| evidence.is_inserted_by(mark, row));
+        let net_marks = || self.tools.iter().filter_map(|it| it.net_mark);
+        let is_a_stream = !self.columns.is_empty() && net_marks().next().is_none();
+        let shows_warehouse = || {
+            let mut outermost = self.tools.iter().take(1).flat_map(|it| &it.columns);
+            let is_within_envelopes = outermost.any(|it| it.0.starts_with(EVENT));
+            !is_within_envelopes
+                && (evidence.tools.iter().any(|it| it.net_mark.is_some()) || are_inserted_by(WAREHOUSES_KIND))
+        };
+        (is_a_stream || evidence.source.feed().is_some())
+            && !net_marks().any(are_inserted_by)
+            && (self.kind(rows[0]) == self.kind(rows[1]) || !shows_warehouse())
+    }
+
+    /// Which of one customer's rows counts. An old image never does.
+    fn latest_of(&self, rows: &[u64]) -> Result<u64, Problem> {
+        let source = self.evidence.source;
+        let (old_images, changes): (Vec<u64>, Vec<u64>) =
+            rows.iter().partition(|&&it| self.kind(it) == Change::OldImage);
+        let (mut best, mut tie) = (*changes.first().ok_or(Problem::LoneOldImage { row: rows[0] })?, None);
+        for &row in &changes[1..] {
+            if let Some(lacking) = source.description.feed.order.first().filter(|_| self.columns.is_empty()) {
+                return Err(Problem::UnclearOrder { column: lacking.clone(), row, first: best });
+            }
+            let Standing { ordering, doubted } = self.compare(row, best)?;
+            doubted.map_or(Ok(()), |column| Err(self.unclear(column, row, best)))?;
+            match ordering.then_with(|| self.yields(best).cmp(&self.yields(row))) {
+                Ordering::Less => {}
+                Ordering::Equal if self.lines_tell([row, best]) => best = row,
+                Ordering::Equal => _ = tie.get_or_insert((row, best)),
+                Ordering::Greater => (best, tie) = (row, None),
+            }
+        }
+        if let Some((row, first)) = tie {
+            return Err(Problem::Unordered { column: source.id_column(), row, first });
+        }
+        // Refuse an old image that no new row follows. Most tools give both images the same place in the order.
+        for row in old_images {
+            let later_line = self.compare(row.max(best), row.min(best))?.ordering;
+            if later_line == if row > best { Ordering::Greater } else { Ordering::Less } {
+                return Err(Problem::LoneOldImage { row });
+            }
+        }
+        Ok(best)
+    }
 }
 
 impl Source {
@@ -259,19 +403,26 @@ impl Source {
         }
     }
 
+    /// The columns that the description names, and those of the outermost tool.
     fn columns_of_order(&self) -> Vec<(String, Role)> {
-        self.columns_of_tools(1)
+        let outermost = self.tools().into_iter().take(1).flat_map(|it| it.columns);
+        self.stated_order().into_iter().chain(outermost).collect()
     }
 
-    /// The columns that the description names, and then those of the first few tools that the file shows.
-    fn columns_of_tools(&self, count: usize) -> Vec<(String, Role)> {
+    fn stated_order(&self) -> Vec<(String, Role)> {
+        let names = self.names_with_envelopes();
+        let by_key = |key: String| names.iter().find(|name| column_key(name) == key);
+        let stated = self.description.feed.order.iter().filter_map(|stated| {
+            by_key(column_key(stated)).or_else(|| by_key(column_key(&format!("{EVENT}{stated}"))))
+        });
+        stated.map(|&name| (name.into(), Stated)).collect()
+    }
+
+    /// The tools that the file shows, the outermost first.
+    fn tools(&self) -> Vec<Tool> {
         let names = self.names_with_envelopes();
         let find =
             |is_it: &dyn Fn(&str) -> bool| names.iter().find(|name| is_it(name)).map(|&it| it.to_owned());
-        let stated = self.description.feed.order.iter().filter_map(|stated| {
-            let by_key = |key: String| find(&|name| column_key(name) == key);
-            by_key(column_key(stated)).or_else(|| by_key(column_key(&format!("{EVENT}{stated}"))))
-        });
         let tools_own = |&(ours, role): &(&str, Role)| {
             // Debezium's fields are flattened with or without the name of their block.
             let is_flattened = |name: &str| {
@@ -284,19 +435,13 @@ impl Source {
         let tools = TOOLS.iter().filter(|&&tool| is_goldengate || tool != GOLDENGATE);
         let shown =
             tools.map(|tool| Vec::from_iter(tool.iter().filter_map(tools_own))).filter(|it| !it.is_empty());
-        // Snowflake's streams are a tool with no order.
-        let own = shown.take(count - usize::from(self.is_snowflakes())).flatten();
-        stated.map(|name| (name, Stated)).chain(own).collect()
-    }
-
-    fn is_snowflakes(&self) -> bool {
-        self.marks.iter().any(|(_, mark)| *mark == Mark::Action)
-    }
-
-    /// A bare `_change_type` may be the member's own. A warehouse's comes with its commits.
-    pub(super) fn is_warehouses_kind(&self, mark: &str) -> bool {
-        let has_commits = || self.columns_of_order().iter().any(|it| is_of_net_changes(&it.0));
-        WAREHOUSES_KINDS.iter().any(|it| is_named(mark, it)) && (self.is_snowflakes() || has_commits())
+        let tool = |columns: Vec<(String, Role)>| {
+            let net = OF_NET_CHANGES.iter().find(|(ours, _)| columns.iter().any(|it| is_named(&it.0, ours)));
+            Tool { net_mark: net.map(|it| it.1), columns }
+        };
+        let is_snowflakes = self.marks.iter().any(|(_, mark)| *mark == Mark::Action);
+        let snowflake = is_snowflakes.then(|| Tool { columns: Vec::new(), net_mark: Some(SNOWFLAKES_KIND) });
+        snowflake.into_iter().chain(shown.map(tool)).collect()
     }
 
     pub(super) fn gives_order(&self, column: &str) -> bool {
@@ -304,51 +449,33 @@ impl Source {
     }
 
     /// Whether it may have several rows for a customer, of which [the latest](Self::latest_rows) counts. A table has a
-    /// loader's stamps too, so those count only in a file that may be a submission.
+    /// loader's stamps too, so those count only in what may be a submission: a small file, or a small folder that can
+    /// delete rows.
     pub(crate) fn may_repeat_customers(&self) -> bool {
+        let can_delete = || self.marks.iter().any(|it| it.1 == Mark::Deleted);
         self.feed().is_some()
             || self.has_kinds_of_change()
-            || self.may_be_submission() && !self.columns_of_order().is_empty()
+            || (self.may_be_submission() || self.is_small() && can_delete())
+                && !self.columns_of_order().is_empty()
     }
 
-    /// The order by the first few `tools`. The last of them says whether the changes are net.
-    fn order<'a>(&self, tools: usize, kinds: &'a [Change]) -> Result<Order<'a>, DataError> {
-        let columns = self.columns_of_tools(tools);
-        let of_last = &columns[if tools == 1 { 0 } else { self.columns_of_tools(tools - 1).len() }..];
-        let is_net = tools == 1 && self.is_snowflakes() || of_last.iter().any(|it| is_of_net_changes(&it.0));
-        let marks = self.marks.iter().filter(|it| it.1 == Mark::Kind).map(|it| it.0.as_str());
-        let (names, mut batches) =
-            (Vec::from_iter(columns.iter().map(|it| it.0.as_str()).chain(marks)), Vec::new());
-        let source = Self { description: self.description.of_order(), ..self.clone() };
+    fn evidence_of_order<'a>(&'a self, kinds: &'a [Change]) -> Result<Evidence<'a>, DataError> {
+        let (stated, tools) = (self.stated_order(), self.tools());
+        // No tool within a stream ever counts.
+        let counted = tools.iter().take(1 + tools.iter().take_while(|it| it.net_mark.is_some()).count());
+        let columns = stated.iter().chain(counted.flat_map(|it| &it.columns)).map(|it| it.0.as_str());
+        let marks = self.marks.iter().filter(|it| it.1 == Mark::Kind || may_mark_appended(&it.0));
+        let names = Vec::from_iter(BTreeSet::from_iter(columns.chain(marks.map(|it| it.0.as_str()))));
+        let (source, mut batches) =
+            (Self { description: self.description.of_order(), ..self.clone() }, Vec::new());
         if let Some(feed) = self.feed() {
             let cells = |&name: &&str| Some(source.description.interpret(name, feed.cells(name)?));
             batches.push((1, names.iter().chain(&[EVENTS_KIND]).filter_map(cells).collect()));
-        } else if !columns.is_empty() {
+        } else if !names.is_empty() {
             source.scan_unmarked(&names, |batch| batches.push((batch.first_row, batch.columns)))?;
         }
-        Ok(Order {
-            is_a_stream: tools == 1 && !is_net && !columns.is_empty(),
-            columns,
-            is_net,
-            kinds,
-            batches,
-        })
-    }
-
-    /// If this is a warehouse's feed of another tool's table, whether the warehouse has inserted each row.
-    fn insertions(&self) -> Result<Option<Vec<bool>>, DataError> {
-        let kind = WAREHOUSES_KINDS.iter().find_map(|it| self.change_marks().find(|name| is_named(name, it)));
-        let has_events = |&kind: &&str| {
-            self.columns_of_tools(2).len() > self.columns_of_tools(1).len()
-                || self.marks.iter().any(|(name, mark)| *mark == Mark::Kind && name != kind)
-        };
-        let Some(kind) = kind.filter(has_events) else { return Ok(None) };
-        let mut all = Vec::new();
-        self.scan_unmarked(&[kind], |batch| {
-            let cells = &batch.columns[0];
-            all.extend((0..cells.len()).map(|at| cells.value(at).trim().eq_ignore_ascii_case("insert")));
-        })?;
-        Ok(Some(all))
+        let names = names.into_iter().map(String::from).collect();
+        Ok(Evidence { source: self, stated, tools, kinds, names, batches })
     }
 
     /// How many customers it has, if a loader's stamps alone let a deleted row beat a live one. In a whole table that
@@ -393,49 +520,11 @@ impl Source {
             Ok(())
         })?;
         if !repeated.is_empty() {
-            let (outer, inserted) = (self.order(1, &kinds)?, self.insertions()?);
-            let inner = inserted.as_ref().map(|_| self.order(2, &kinds)).transpose()?;
+            let evidence = self.evidence_of_order(&kinds)?;
             for (customer, rows) in repeated.into_values() {
-                let are_inserted =
-                    inserted.as_ref().is_some_and(|all| rows.iter().all(|&row| all[row as usize - 1]));
-                let order = inner.as_ref().filter(|_| are_inserted).unwrap_or(&outer);
-                let row = self.latest_of(&rows, order).map_err(|problem| self.error(problem))?;
-                latest.insert(customer, row);
+                latest.insert(customer, evidence.latest_of(&rows).map_err(|problem| self.error(problem))?);
             }
         }
         Ok((latest, kinds.len() as u64))
-    }
-
-    /// Which of one customer's rows counts. An old image never does.
-    fn latest_of(&self, rows: &[u64], order: &Order) -> Result<u64, Problem> {
-        let kind = |row: u64| order.kind(row);
-        let (old_images, changes): (Vec<u64>, Vec<u64>) =
-            rows.iter().partition(|&&it| kind(it) == Change::OldImage);
-        let (mut best, mut tie) = (*changes.first().ok_or(Problem::LoneOldImage { row: rows[0] })?, None);
-        let lines_tell = self.feed().is_some() || order.is_a_stream;
-        for &row in &changes[1..] {
-            if let Some(lacking) = self.description.feed.order.first().filter(|_| order.columns.is_empty()) {
-                return Err(Problem::UnclearOrder { column: lacking.clone(), row, first: best });
-            }
-            let Standing { ordering, doubted } = order.compare(row, best)?;
-            doubted.map_or(Ok(()), |column| Err(order.unclear(column, row, best)))?;
-            let [ours, theirs] = [row, best].map(|row| order.is_net && kind(row) == Change::Live);
-            match ordering.then(ours.cmp(&theirs)) {
-                Ordering::Less => {}
-                Ordering::Equal if !lines_tell => _ = tie.get_or_insert(row),
-                Ordering::Equal | Ordering::Greater => (best, tie) = (row, None),
-            }
-        }
-        if let Some(row) = tie {
-            return Err(Problem::Unordered { column: self.id_column(), row, first: best });
-        }
-        // Refuse an old image that no new row follows. Most tools give both images the same place in the order.
-        for row in old_images {
-            let later_line = order.compare(row.max(best), row.min(best))?.ordering;
-            if later_line == if row > best { Ordering::Greater } else { Ordering::Less } {
-                return Err(Problem::LoneOldImage { row });
-            }
-        }
-        Ok(best)
     }
 }

@@ -56,7 +56,12 @@ impl Source {
     }
 
     pub(super) fn may_be_submission(&self) -> bool {
-        matches!(&self.files[..], [file] if file.len <= MAX_ROWS_BYTES)
+        self.files.len() == 1 && self.is_small()
+    }
+
+    /// Whether all its files together are no larger than a submission.
+    pub(super) fn is_small(&self) -> bool {
+        self.files.iter().map(|it| it.len).sum::<u64>() <= MAX_ROWS_BYTES
     }
 
     /// Whether the table has a `customer_id` that is not the column of its IDs, and so must never be taken for that.

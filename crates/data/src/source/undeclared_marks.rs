@@ -14,6 +14,7 @@ use super::{
     Cells, Notation, Source,
     changes::{Change, Mark, WORDS, is_first_mark},
     find_columns,
+    order::may_mark_appended,
 };
 use crate::{DataError, OTHER, Preprocessing, Problem};
 
@@ -157,7 +158,7 @@ impl Source {
     /// column of its own. `__deleted` is no sign of that, since a line of NDJSON may lack it. Nor is a warehouse's mark,
     /// which may say only that the event was appended.
     pub(super) fn refuse_nested_marks(&self, columns: &BTreeSet<String>) -> Result<(), DataError> {
-        let is_its_own = |name: &str| !is_first_mark(name) && !self.is_warehouses_kind(name);
+        let is_its_own = |name: &str| !is_first_mark(name) && !may_mark_appended(name);
         let is_repeated = self
             .marks
             .iter()

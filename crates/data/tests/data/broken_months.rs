@@ -117,10 +117,15 @@ fn amounts_of_two_sizes_that_leap_both_ways_are_no_change_of_unit() {
 
 /// The months that halt a run on 26 snapshots of three amounts that drift. `holder` says whose cell a customer has.
 fn halts_of_drifting(holder: impl Fn(u32, u64, u64) -> u64) -> Vec<String> {
+    halts_of_amounts(600, holder)
+}
+
+/// The same, for amounts under 3,000 to which each month adds something under `drift`.
+fn halts_of_amounts(drift: u64, holder: impl Fn(u32, u64, u64) -> u64) -> Vec<String> {
     let row = |number: u32, id: u64| {
         let [a, b, c] = [0, 1, 2].map(|at| {
             let id = holder(number, id, at);
-            random([id, at, 20], 3000) + random([id, number.into(), 21 + at], 600)
+            random([id, at, 20], 3000) + random([id, number.into(), 21 + at], drift)
         });
         format!("{id},{},{a},{b},{c}\n", month(number))
     };
@@ -142,6 +147,15 @@ fn a_month_with_one_column_out_of_order_halts_but_one_that_is_renewed_each_year_
         let renewed = |month: u32, id, at| id + if at == 1 { 10_000 * u64::from(month / every) } else { 0 };
         assert_eq!(halts_of_drifting(renewed), [""; 0], "every {every} months");
     }
+}
+
+#[test]
+fn a_column_that_is_renewed_for_a_few_each_month_may_be_renewed_for_all_in_one() {
+    let is_renewed = |month: u32, id| month == 20 || random([id, month.into(), 30], 10) == 0;
+    let renewals = |month, id| (1..=month).filter(|&it| is_renewed(it, id)).count() as u64;
+    let halts =
+        halts_of_amounts(100, |month, id, at| id + if at == 1 { 10_000 * renewals(month, id) } else { 0 });
+    assert_eq!(halts, [""; 0]);
 }
 
 #[test]

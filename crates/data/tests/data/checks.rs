@@ -454,7 +454,6 @@ fn a_profile_without_the_newer_fields_still_guards() {
 }
 
 #[test]
-#[should_panic(expected = "open bug UR6")]
 fn a_column_that_is_new_for_a_few_each_night_may_be_new_for_most_on_pay_day() {
     let after = |shares: &[f64]| {
         whole(|id| {
@@ -463,7 +462,25 @@ fn a_column_that_is_new_for_a_few_each_night_may_be_new_for_most_on_pay_day() {
             [3000.0 + 500.0 * normal(id, 200 + 10 * renewed.map_or(0, |it| it.0)), second, third]
         })
     };
-    let mut member = Member::trained_on(&after(&[]));
-    member.publish(&after(&[0.15]));
-    assert_eq!(member.halts_refresh(&after(&[0.15, 0.9])), [], "open bug UR6: an honest night halts");
+    for usual in [0.03, 0.15, 0.5] {
+        let mut member = Member::trained_on(&after(&[]));
+        member.publish(&after(&[usual]));
+        for pay_day in [0.9, 1.0] {
+            assert_eq!(member.halts_refresh(&after(&[usual, pay_day])), [], "{usual}, then {pay_day}");
+        }
+    }
+}
+
+#[test]
+fn a_column_in_which_a_few_move_a_little_each_night_halts_when_it_is_out_of_order() {
+    let after = |night: u64, holder: fn(u64) -> u64| {
+        whole(|id| {
+            let ([_, second, third], id) = (row(id, 0), holder(id));
+            let step = if chance(id, 100 + night) < 0.15 { 0.5 * normal(id, 200 + 10 * night) } else { 0.0 };
+            [3000.0 + 500.0 * (normal(id, 200) + step), second, third]
+        })
+    };
+    let mut member = Member::trained_on(&after(1, |id| id));
+    member.publish(&after(2, |id| id));
+    assert_eq!(member.halts_refresh(&after(3, |id| id + 1)), [Change::OutOfOrder("pay".into())]);
 }

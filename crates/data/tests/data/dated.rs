@@ -606,6 +606,8 @@ fn local_midnights_that_were_turned_to_utc_are_refused_until_their_zone_is_state
     };
     for (name, file) in
         [("a.csv", as_text.into()), ("a.parquet", as_parquet(None)), ("a.parquet", as_parquet(Some("UTC")))]
+            .into_iter()
+            .chain(["Etc/GMT+0", "Etc/Universal"].map(|it| ("a.parquet", as_parquet(Some(it)))))
     {
         let with = |line: &str| history(&format!("{SNAPSHOTS}\n{line}"), [(name.into(), file.clone())]);
         assert_refused(join(&with(""), &[(1, 2)]).map(drop), &["`month`", "zone = "]);
@@ -631,6 +633,37 @@ fn local_midnights_that_were_turned_to_utc_are_refused_until_their_zone_is_state
             &csv(SNAPSHOTS, &format!("customer_id,month,a\n1,2025-{sound},1\n2,2024-06-30,2\n")),
             &[(2, 1.0)],
         );
+    }
+}
+
+/// Whether a file is refused for its zone if it has so many periods that begin at Berlin's midnight, after some `others`.
+fn needs_zone(midnights: usize, others: impl Iterator<Item = String>) -> bool {
+    let starts = others.chain(std::iter::repeat_n("2025-01-31T23:00:00Z".into(), midnights));
+    let rows = String::from_iter(starts.enumerate().map(|(id, from)| format!("{id},{from},,1\n")));
+    let source = csv(PERIODS, &format!("customer_id,from,to,a\n{rows}"));
+    let checked = source.source().unwrap().check_dates(&CheckedDates::default(), &|| Ok(()));
+    checked.is_err_and(|error| error.to_string().contains("zone = ") || panic!("{error}"))
+}
+
+#[test]
+fn other_starts_never_hide_local_midnights_and_real_times_need_no_zone() {
+    // Each is on a month's last day, at a time that is a multiple of `step` seconds.
+    let spread = |count: u64, step: u64| {
+        (0..count).map(move |at| {
+            let second = random([at, step, 3], 86_400 / step) * step;
+            format!("2025-01-31T{:02}:{:02}:{:02}Z", second / 3600, second / 60 % 60, second % 60)
+        })
+    };
+    for odd in ["2025-01-12T14:37:12Z", "2025-01-12T06:00:00Z", "2025-01-12", "2025-01-12T14:37:12+01:00"] {
+        for (midnights, others) in [(1, 1), (100, 1), (100, 2000)] {
+            assert!(needs_zone(midnights, std::iter::repeat_n(odd.into(), others)), "{others} at {odd}");
+        }
+    }
+    for step in [1, 60, 900, 3600] {
+        assert!(needs_zone(1000, spread(2000, step)), "beside steps of {step} s");
+        for count in [50, 300, 5000] {
+            assert!(!needs_zone(1, spread(count, step)), "{count} in steps of {step} s");
+        }
     }
 }
 

@@ -193,11 +193,17 @@ fn a_mark_within_a_column_of_metadata_is_not_passed_over() {
     };
     let (table, declared) = (ignoring(""), ignoring("change_marks = { datastream_metadata = false }"));
     for rows in [line("").into_bytes(), parquet("CHANGE_TYPE")] {
-        assert_refused(served(&table, &rows), &["`datastream_metadata`", "`_change_type`"]);
+        assert_refused(served(&table, &rows), &["`datastream_metadata`", "`_metadata_change_type`"]);
         assert_eq!(served(&declared, &rows).unwrap(), plain(&table, "7,2,\n"));
     }
     assert_eq!(served(&table, parquet("uuid")).unwrap(), plain(&table, "7,2,\n"));
-    assert_eq!(served(&table, line(r#""_change_type":"DELETE","#)).unwrap(), plain(&table, "7,2,true\n"));
+    assert_eq!(
+        served(&table, line(r#""_metadata_change_type":"DELETE","#)).unwrap(),
+        plain(&table, "7,2,true\n")
+    );
+    for appended in [r#""_CHANGE_TYPE":"INSERT","#, r#""SYS_CHANGE_OPERATION":"I","#] {
+        assert_refused(served(&table, line(appended)), &["`datastream_metadata`"]);
+    }
     for rows in formats("customer_id,x,datastream_metadata.change_type\n7,2,DELETE\n") {
         assert_refused(served(&table, rows), &["row 1", "change_marks"]);
     }

@@ -164,11 +164,12 @@ fn sql_servers_bytes_are_in_order_as_they_are() {
 fn equal_stamps_go_by_the_line_in_a_stream_and_to_the_live_row_among_net_changes() {
     let table = table("");
     for (name, expected) in [
-        ("__source_ts_ms", "7,1,true\n"),
-        ("header__change_seq", "7,1,true\n"),
-        ("_commit_version", "7,2,\n"),
+        ("__op,__source_ts_ms", "7,1,true\n"),
+        ("__op,header__change_seq", "7,1,true\n"),
+        ("_change_type,_commit_version", "7,2,\n"),
+        ("SYS_CHANGE_OPERATION,SYS_CHANGE_VERSION", "7,2,\n"),
     ] {
-        for rows in formats(&format!("customer_id,x,__op,{name}\n7,2,c,5\n7,2,d,5\n")) {
+        for rows in formats(&format!("customer_id,x,{name}\n7,2,i,5\n7,2,d,5\n")) {
             assert_eq!(served(&table, rows).unwrap(), plain(&table, expected), "{name}");
         }
     }
@@ -296,4 +297,93 @@ fn a_warehouses_lines_break_no_tie_and_its_mark_hides_no_deletion() {
     assert_eq!(served(&table, of_delta).unwrap(), plain(&table, "7,1,true\n"));
     let nested = r#"{"customer_id":7,"x":1,"_change_type":"INSERT","_commit_version":5,"datastream_metadata":{"change_type":"DELETE"}}"#;
     assert_refused(served(&table, nested), &["datastream_metadata"]);
+}
+
+/// Each warehouse's columns, with their cells in a row that it has appended.
+const WAREHOUSES: [(&str, &str); 6] = [
+    ("METADATA$ACTION,METADATA$ISUPDATE", "INSERT,false"),
+    ("_change_type,_commit_version", "insert,5"),
+    ("_CHANGE_TYPE,_CHANGE_TIMESTAMP", "INSERT,2026-11-03 10:00:00 UTC"),
+    ("SYS_CHANGE_OPERATION,SYS_CHANGE_VERSION", "I,5"),
+    ("METADATA$ACTION,_change_type,_commit_version", "INSERT,insert,5"),
+    (
+        "METADATA$ACTION,_change_type,_commit_version,SYS_CHANGE_OPERATION,SYS_CHANGE_VERSION",
+        "INSERT,insert,5,I,5",
+    ),
+];
+
+/// Two rows of customer 7, in both orders of their lines and in every format.
+fn shuffled(names: &str, [one, other]: [&str; 2]) -> impl Iterator<Item = Vec<u8>> {
+    let file = |[one, other]: [&str; 2]| formats(&format!("customer_id,x,{names}\n7,{one}\n7,{other}\n"));
+    [file([one, other]), file([other, one])].into_iter().flatten()
+}
+
+#[test]
+fn an_appended_deletion_is_obeyed_or_refused_however_many_warehouses_it_has_passed() {
+    let table = table("");
+    for (outer, cells) in WAREHOUSES {
+        for (inner, live, deleted) in [
+            ("__deleted,__lsn", "false,99", "true,100"),
+            ("__op,__source_ts_ms", "u,99", "d,100"),
+            ("_fivetran_deleted,_fivetran_synced", "false,2026-11-03 09:00:00", "true,2026-11-03 10:00:00"),
+        ] {
+            let rows = [live, deleted].map(|it| format!("1,{cells},{it}"));
+            for file in shuffled(&format!("{outer},{inner}"), [&rows[0], &rows[1]]) {
+                assert_eq!(
+                    served(&table, file).expect(outer),
+                    plain(&table, "7,1,true\n"),
+                    "{outer},{inner}"
+                );
+            }
+        }
+    }
+    let signs =
+        [("_CHANGE_TYPE", "INSERT"), ("_fivetran_synced", "2026-11-03 10:00:00"), ("_commit_version", "5")];
+    for (outer, cells) in WAREHOUSES.into_iter().chain(signs) {
+        for (inner, live, deleted) in [
+            ("__deleted", "false", "true"),
+            ("__op", "u", "d"),
+            ("_ab_cdc_deleted_at", "", "2026-11-03T10:00:00Z"),
+            ("__deleted,__source_ts_ms", "false,99", "true,99"),
+        ] {
+            let rows = [live, deleted].map(|it| format!("1,{cells},{it}"));
+            for file in shuffled(&format!("{outer},{inner}"), [&rows[0], &rows[1]]) {
+                assert_refused(served(&table, file), &["row 2", "row 1", "feed = { order"]);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_warehouse_that_has_appended_snowflakes_stream_is_the_outer_tool() {
+    let table = table("");
+    for (deleted_in, expected) in [(4, "7,2,\n"), (5, "7,2,\n"), (6, "7,1,true\n")] {
+        let rows = ["2,INSERT,insert,5", &format!("1,DELETE,insert,{deleted_in}")];
+        for file in shuffled("METADATA$ACTION,_change_type,_commit_version", rows) {
+            assert_eq!(served(&table, file).unwrap(), plain(&table, expected), "{deleted_in}");
+        }
+    }
+}
+
+#[test]
+fn an_event_that_was_appended_late_is_refused_until_its_order_is_named() {
+    let (usual, named) = (table(""), table("feed.order = '__lsn'"));
+    let names = "_change_type,_commit_version,__op,__lsn";
+    for file in shuffled(names, ["1,insert,5,d,100", "2,insert,6,u,99"]) {
+        assert_refused(served(&usual, &file), &["`__lsn`, row", r#"order = "__lsn""#]);
+        assert_eq!(served(&named, &file).unwrap(), plain(&named, "7,1,true\n"));
+    }
+    // Events that are sent again end as they did.
+    let again = "7,2,insert,5,u,99\n7,1,insert,5,d,100\n7,2,insert,6,u,99\n7,1,insert,6,d,100\n";
+    assert_eq!(
+        served(&usual, format!("customer_id,x,{names}\n{again}")).unwrap(),
+        plain(&usual, "7,1,true\n")
+    );
+}
+
+#[test]
+fn a_loaders_stamp_within_an_envelope_leaves_a_tie_to_the_lines() {
+    let (table, row) = (table(""), r#"{"customer_id":7,"x":1,"_fivetran_synced":"2026-11-03 10:00:00"}"#);
+    let events = ["update", "delete"].map(|kind| format!(r#"{{"type":"{kind}","ts":5,"data":{row}}}"#));
+    assert_eq!(served(&table, events.join("\n")).unwrap(), plain(&table, "7,1,true\n"));
 }

@@ -179,8 +179,10 @@ fn a_few_days_of_lending_after_an_empty_month_are_taken_but_no_strays_and_no_sin
 }
 
 #[test]
-#[should_panic(expected = "open bug UR7")]
 fn loans_whose_local_midnights_were_turned_to_utc_are_refused_until_their_zone_is_stated() {
     let table = format!("{HEADER}a,1,2025-01-31T23:00:00Z,0,\nb,2,2025-02-28T23:00:00Z,0,\n");
-    assert!(read("", 0, &table).1.is_err(), "open bug UR7: they fall into the month before");
+    assert_refused(read("", 0, &table).1, &["loans.csv", "`day`", "zone = "]);
+    let first = |zone| read(&format!("zone = '{zone}'"), 0, &table).1.unwrap().matured().map(|it| it.1).min();
+    assert_eq!([first("Europe/Berlin"), first("UTC")], [2, 1].map(|it| Some(Month::new(2025, it))));
+    assert!(read("", 0, &table.replace(":00Z", ":07Z")).1.is_ok());
 }

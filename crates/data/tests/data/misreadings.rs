@@ -518,10 +518,21 @@ fn a_parquet_part_that_an_export_left_empty_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "open bug UR9")]
 fn a_count_of_days_is_refused_although_it_lies_between_two_of_the_tables_codes() {
     let table =
         Export::csv("customer_id,x\n0,1970-01-02\n1,1970-01-03\n2,0\n3,0\n4,0\n5,10000\n6,99991231\n");
-    let outcome = crate::exports::update(&table, "customer_id,x\n0,1200\n");
-    assert!(outcome.is_err(), "open bug UR9: it is read as a code");
+    assert_refused(crate::exports::update(&table, "customer_id,x\n0,1200\n"), &["`x`, row 1", "bare number"]);
+    let with = |codes: &[u64]| {
+        let cell = |id: usize| codes.get(id).map_or(format!("1980-01-{}", 10 + id % 20), u64::to_string);
+        let rows = format!(
+            "customer_id,x\n{}",
+            String::from_iter((0..400).map(|id| format!("{id},{}\n", cell(id))))
+        );
+        let table = Export::csv(&rows);
+        assert_eq!(updated(&table, rows).len(), 400, "a table's own rows are sound");
+        crate::exports::update(&table, "customer_id,x\n0,1200\n").is_ok()
+    };
+    assert!(!with(&[0, 7, 99, 9998, 9999]) && with(&[0, 1200, 9999]));
+    // So many numbers are counts themselves.
+    assert!(with(&Vec::from_iter((0..100).map(|it| 7 + 17 * it))));
 }
