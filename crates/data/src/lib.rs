@@ -41,7 +41,7 @@ pub use binned::Binned;
 pub use binning::{BinStretch, Binning, UncheckedFile};
 pub use calendar::{Calendar, Ending, Span};
 pub use census::Census;
-pub use checks::{Change, Fall, Far, Finding, MonthlyUnits, Snapshot, Succession, Tables, Tolerance};
+pub use checks::{Change, Fall, Far, Finding, RawMonths, Snapshot, Succession, Tables, Tolerance};
 pub use customer_list::{CustomerList, CustomerListBuilder};
 pub use doubt::Doubt;
 pub use error::{DataError, Problem};

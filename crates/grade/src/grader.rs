@@ -2,7 +2,7 @@ use std::io::{self, Write};
 
 use anyhow::{Context, Result, bail};
 use data::{
-    Census, CheckedDates, Doubt, Finding, MonthlyUnits, Preprocessing, Shape, Source, Succession, Tolerance,
+    Census, CheckedDates, Doubt, Finding, Preprocessing, RawMonths, Shape, Source, Succession, Tolerance,
     has_record,
 };
 use model::LoneTower;
@@ -178,18 +178,20 @@ impl Grader {
                  rows, add `--accept-data-change`"
             );
         }
-        let mut units = MonthlyUnits::default();
+        let mut months = RawMonths::default();
         let doubts = table.for_each_binned(bins, |binned| {
-            calendar.iter().for_each(|calendar| units.add(&binned, calendar, bins));
+            calendar.iter().for_each(|calendar| months.add(&binned, calendar, bins));
             census.add(&binned.cells, bins);
             census.note_far(&binned.far);
             graded.extend(binned.ids(), self.grades(&binned.cells), &binned.periods);
             Ok(())
         })?;
-        if let Some(Finding { change, .. }) = units.findings(bins).first().filter(|_| !self.accepts_change) {
+        let findings =
+            if self.accepts_change { Vec::new() } else { months.findings(bins, &self.tolerance_of(table)) };
+        if let Some(Finding { change, .. }) = findings.iter().find(|it| it.halts) {
             bail!(
-                "the history looks broken: {change}; export every month in the same unit and fit the grader again or, \
-                 if the change is real, add `--accept-data-change`"
+                "the history looks broken: {change}; export that month's rows again, with every month in the same unit, \
+                 and fit the grader again or, if the change is real, add `--accept-data-change`"
             );
         }
         let is_table = census.records() >= MIN_CHECKED_ROWS;
@@ -225,10 +227,15 @@ impl Grader {
         })
     }
 
+    fn tolerance_of(&self, table: &Source) -> Tolerance {
+        let mut tolerance = table.tolerance();
+        tolerance.extend(&self.tolerance);
+        tolerance
+    }
+
     /// What is broken in a table with these counts.
     fn changes(&self, table: &Source, census: &Census) -> Option<String> {
-        let (bins, mut tolerance) = (&self.preprocessing, table.tolerance());
-        tolerance.extend(&self.tolerance);
+        let (bins, tolerance) = (&self.preprocessing, self.tolerance_of(table));
         let history = self.history.as_ref().filter(|it| table.is_dated() || it.is_same_as(census));
         let fitted = history.unwrap_or(&self.census);
         // A grader from release 1.0.0 has counted nothing.

@@ -412,13 +412,14 @@ fn a_month_in_cents_is_refused_though_the_grader_was_fitted_to_it() {
 }
 
 #[test]
-#[should_panic(expected = "open bug O14")]
 fn a_month_that_has_lost_a_column_is_refused_before_it_is_graded() {
     let member = Member::new();
     let x = |id, habit, month| if month == 6 { String::new() } else { steady(id, habit, month) };
     let history = member.history(&x, Form::Monthly);
-    let applied = member.fit(history.clone(), None).0.apply(&history, io::sink());
-    assert!(applied.is_err(), "open bug O14: a grader compares only the units of its raw months");
+    let grader = member.fit(history.clone(), None).0;
+    let refusal = grader.apply(&history, io::sink()).unwrap_err().to_string();
+    assert!(refusal.contains("2025-06, column `x` has lost"), "{refusal}");
+    grader.accepting_change().apply(&history, io::sink()).unwrap();
 }
 
 #[test]

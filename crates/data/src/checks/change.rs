@@ -56,6 +56,14 @@ pub enum Change {
     DatedCopy,
     #[error("values in column `{0}` have changed a hundredfold or more, as between cents and whole units")]
     Hundredfold(String),
+    #[error(
+        "some values in column `{0}` are far beyond the next or the last month's, as when a unit changes in part"
+    )]
+    OutOfScale(String),
+    #[error(
+        "some customers' rows are like strangers' for that month alone, as when part of a file is shuffled"
+    )]
+    SwappedForAMonth,
     #[error("its history has under a tenth as many rows as today's table")]
     ShortHistory,
     #[error("by the end of {0}, {1}")]
@@ -131,7 +139,7 @@ impl Change {
             }
             Self::InMonth(_, change) if matches!(**change, Self::Hundredfold(_)) => Self::ONE_UNIT,
             Self::Hundredfold(_) => Self::ONE_UNIT,
-            Self::InMonth(..) => {
+            Self::InMonth(..) | Self::OutOfScale(_) | Self::SwappedForAMonth => {
                 "export that month's rows again; or accept the change, and that month then passes for good; if it will \
                  come again, set `volatile` or `max_loss` in the table's TOML file"
             }
@@ -152,6 +160,7 @@ impl Change {
             | Self::Drifted(column)
             | Self::OutOfOrder(column)
             | Self::Hundredfold(column)
+            | Self::OutOfScale(column)
             | Self::Apart(column) => Some(column),
             _ => None,
         }

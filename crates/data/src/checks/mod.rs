@@ -5,7 +5,7 @@
 //! - [identity]: rows do not resemble the same customers' last ones.
 //! - [shift]: a column's distribution has moved.
 //!
-//! [months] applies them within a dated history, and seeks a hundredfold change of [unit] there.
+//! [months] applies them within a dated history, and seeks a hundredfold change of [unit] and an [odd_month] there.
 //!
 //! A [`Change`] is told to the bank, so it names a column but gives no value of it, and no count either. A profile
 //! covers the member's whole file: if it covered the roster, the bank could ask about one customer's cells.
@@ -15,6 +15,7 @@ mod history;
 mod identity;
 mod loss;
 mod months;
+mod odd_month;
 mod range;
 mod shift;
 mod unit;
@@ -28,7 +29,7 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     change::{Change, Fall, Finding},
     history::Tables,
-    months::MonthlyUnits,
+    months::RawMonths,
     range::Far,
 };
 pub(crate) use self::{

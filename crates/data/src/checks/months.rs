@@ -13,9 +13,9 @@ use std::{
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::{Change, Finding, Succession, Tolerance, identity, unit};
+use super::{Change, Finding, Succession, Tolerance, identity, odd_month, unit};
 use crate::{
-    Binned, Calendar, Month, Preprocessing, Profile, Span, has_record,
+    Binned, Calendar, Month, Preprocessing, Profile, Span,
     profile::Counts,
     source::dated::{customers_part, period_in},
     spill::Entry,
@@ -83,7 +83,9 @@ impl Step {
         steps: &[Self],
         (bins, tolerance): (&Preprocessing, &Tolerance),
     ) -> bool {
+        let may_be_a_season = steps.iter().all(|it| it.month.since(self.month).abs() < 12);
         match (change, place_of(change, bins)) {
+            (Change::SwappedForAMonth, _) => may_be_a_season,
             // A customer who is absent from a snapshot has no record then, which misleads no tower.
             (Change::FewerCustomers, _) => true,
             (_, None) => {
@@ -97,7 +99,6 @@ impl Step {
             }
             (_, Some(at)) => {
                 let began = steps.iter().find(|it| it.varies[at]);
-                let may_be_a_season = steps.iter().all(|it| it.month.since(self.month).abs() < 12);
                 may_be_a_season || began.is_some_and(|it| self.month.since(it.month) < YOUNG)
             }
         }
@@ -194,7 +195,8 @@ impl Followed {
         };
         let (best, changed): (Vec<_>, Vec<_>) = pairs.par_iter().map(survey).unzip();
         let usual = usual_resemblances(changed.into_iter().flatten());
-        let step = |(pair, resemblance): (&[Month], f64)| {
+        let amounts = Vec::from_iter((0..bins.columns().len()).map(|at| bins.amounts(at)));
+        let step = |(pair, resemblance): (&&[Month], f64)| {
             let [mut earlier, now] = profiles(pair);
             for &(at, usual) in &usual {
                 let column = &mut earlier.columns[at];
@@ -202,6 +204,13 @@ impl Followed {
             }
             let mut findings = Succession::under(bins, &earlier, &now).findings();
             findings.retain(|it| can_break_a_month(&it.change, bins, [&earlier, &now]));
+            let next = pairs.iter().find(|it| it[0] == pair[1]).map(|it| it[1]);
+            for change in self.oddities(([pair[0], pair[1]], next), (bins, &amounts), &tolerance) {
+                if !findings.iter().any(|it| it.halts && subject(&it.change) == subject(&change)) {
+                    findings.retain(|it| subject(&it.change) != subject(&change));
+                    findings.push(change.halting());
+                }
+            }
             Step {
                 month: pair[1].plus(-1),
                 findings,
@@ -210,7 +219,7 @@ impl Followed {
                 varies: now.columns.iter().map(|it| it.varies).collect(),
             }
         };
-        let steps: Vec<_> = pairs.into_par_iter().zip(best).map(step).collect();
+        let steps: Vec<_> = pairs.par_iter().zip(best).map(step).collect();
         let mut by_column = BTreeMap::<_, Vec<_>>::new();
         for step in &steps {
             step.findings
@@ -247,13 +256,44 @@ impl Followed {
         breaks
     }
 
+    /// The rows of the customers who have one for a loan of each of these months.
+    fn rows_in<const N: usize>(&self, months: [Month; N]) -> Vec<[&[u8]; N]> {
+        let rows = self.0.values().map(|own| months.map(|month| row_of(own, month)));
+        rows.filter(|it| !it.contains(&None)).map(|it| it.map(Option::unwrap_or_default)).collect()
+    }
+
+    /// The [signs](odd_month) that the second of a `pair` of months is broken in part. `amounts` has each column's.
+    fn oddities(
+        &self,
+        (pair, next): ([Month; 2], Option<Month>),
+        (bins, amounts): (&Preprocessing, &[Option<[f64; 256]>]),
+        tolerance: &Tolerance,
+    ) -> Vec<Change> {
+        let pairs = self.rows_in(pair);
+        let triples = next.map(|next| self.rows_in([pair[0], pair[1], next])).unwrap_or_default();
+        let (mut changes, mut swapped) = (Vec::new(), 0);
+        for (at, name) in
+            bins.columns().enumerate().filter(|it| bins.has_a_unit(it.0) && !tolerance.is_volatile(it.1))
+        {
+            swapped += usize::from(odd_month::are_swapped_for_a_month(
+                triples.iter().map(|it| it.map(|row| row[at])),
+            ));
+            let cells = pairs.iter().map(|it| it.map(|row| row[at]));
+            if amounts[at].as_ref().is_some_and(|amounts| odd_month::is_out_of_scale(cells, amounts)) {
+                changes.push(Change::OutOfScale(name.into()));
+            }
+        }
+        // A shuffle moves whole rows. In one column, payments may just have slipped.
+        changes.extend((swapped > 1).then_some(Change::SwappedForAMonth));
+        changes
+    }
+
     /// The hundredfold changes between any two of these months that follow each other. Nothing excuses one.
     fn changes_of_unit(&self, months: &[Month], bins: &Preprocessing) -> Vec<Break> {
         let columns = bins.columns().enumerate().filter_map(|(at, name)| Some((at, name, bins.amounts(at)?)));
         let columns = Vec::from_iter(columns);
         let find = |pair: &[Month]| {
-            let both = |own| Some([row_of(own, pair[0])?, row_of(own, pair[1])?]);
-            let rows = Vec::from_iter(self.0.values().filter_map(both));
+            let rows = self.rows_in([pair[0], pair[1]]);
             let changed = columns.iter().filter(|(at, _, amounts)| {
                 unit::has_changed_hundredfold(rows.iter().map(|both| both.map(|row| row[*at])), amounts)
             });
@@ -284,21 +324,23 @@ impl Followed {
     }
 }
 
-/// Seeks a hundredfold change between the months of a raw history, which its grades would hide from the trainer.
+/// Compares the months of a raw history, since its grades would hide a broken column from the trainer.
 #[derive(Default)]
-pub struct MonthlyUnits(Followed);
+pub struct RawMonths(Followed);
 
-impl MonthlyUnits {
+impl RawMonths {
     pub fn add(&mut self, binned: &Binned, calendar: &Calendar, bins: &Preprocessing) {
         let highest = self.0.highest();
         let rows = binned.keys().iter().zip(binned.cells.chunks(bins.columns().len().max(1)));
-        let rows = rows.filter(|(key, cells)| customers_part(key) <= highest && has_record(cells));
+        let live =
+            rows.zip(&binned.periods).filter(|it| it.1.is_some_and(|it| !it.is_deletion())).map(|it| it.0);
+        let rows = live.filter(|(key, _)| customers_part(key) <= highest);
         self.0.add(rows.map(|(key, cells)| (customers_part(key), calendar.span(period_in(key)), cells)));
     }
 
-    pub fn findings(&self, bins: &Preprocessing) -> Vec<Finding> {
-        let breaks = self.0.changes_of_unit(&self.0.months(), bins).into_iter();
-        breaks.map(|it| Change::InMonth(it.month, it.finding.change.into()).halting()).collect()
+    /// What a trainer would find in them.
+    pub fn findings(&self, bins: &Preprocessing, tolerance: &Tolerance) -> Vec<Finding> {
+        self.0.breaks(bins, tolerance).iter().filter(|it| it.is_unusual).map(Break::in_its_month).collect()
     }
 }
 
@@ -325,6 +367,13 @@ fn can_break_a_month(change: &Change, bins: &Preprocessing, months: [&Profile; 2
 }
 
 impl Break {
+    fn in_its_month(&self) -> Finding {
+        Finding {
+            change: Change::InMonth(self.month, self.finding.change.clone().into()),
+            halts: !self.may_be_honest,
+        }
+    }
+
     fn subject(&self) -> (Option<&str>, bool) {
         subject(&self.finding.change)
     }
@@ -347,11 +396,7 @@ impl Profile {
     /// The unusual months of a dated history, but for those that the served version's had too, which have been accepted.
     pub(super) fn broken_months(&self, earlier: Option<&Self>) -> Vec<Finding> {
         let is_known = |new: &Break| earlier.is_some_and(|it| it.breaks.iter().any(|old| old.covers(new)));
-        let finding = |it: &Break| Finding {
-            change: Change::InMonth(it.month, it.finding.change.clone().into()),
-            halts: !it.may_be_honest,
-        };
-        self.breaks.iter().filter(|it| it.is_unusual && !is_known(it)).map(finding).collect()
+        self.breaks.iter().filter(|it| it.is_unusual && !is_known(it)).map(Break::in_its_month).collect()
     }
 
     /// Keeps the accepted months that this run has not found. Other bins or another sample may find them again.

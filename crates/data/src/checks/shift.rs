@@ -14,7 +14,7 @@ use crate::preprocessing::Spread;
 const BAND: i32 = Input::ONE.0 as i32 / 2;
 /// A number has stayed if it is within a quarter of a standard deviation of its last value, and has leapt if it is over one away.
 pub(super) const STAY: u8 = Input::ONE.0 as u8 / 4;
-const LEAP: u8 = Input::ONE.0 as u8;
+pub(super) const LEAP: u8 = Input::ONE.0 as u8;
 /// Numbers in this many different cells are measurements, and not a few codes or prices.
 const MIN_CELLS: usize = 8;
 
@@ -131,7 +131,7 @@ fn fall_between(spreads: &[Spread; 2], are_numbers: bool) -> Option<Fall> {
 }
 
 /// How many of the smaller spread's values would have to change bands, for it to have the other's shape.
-fn displaced(spreads: &[Spread; 2], are_numbers: bool) -> u64 {
+pub(super) fn displaced(spreads: &[Spread; 2], are_numbers: bool) -> u64 {
     let [all_before, all_now] = [0, 1].map(|at| i128::from(spreads[at].total()));
     let mut gains = BTreeMap::<i32, i128>::new();
     for (cell, (&before, &now)) in (0..=u8::MAX).zip(spreads[0].0.iter().zip(&spreads[1].0)) {

@@ -335,12 +335,11 @@ impl Order<'_> {
         Ok(Standing { ordering: unless_decided, doubted })
     }
 
-    /// Whether a row loses every tie, as the first half of a rewriting.
+    /// Whether a row loses every tie, as the first half of a rewriting. A tool with no stamps cannot show that, once another
+    /// may have appended several of its results together.
     fn yields(&self, row: u64) -> bool {
-        self.tools
-            .last()
-            .and_then(|it| it.net_mark)
-            .is_some_and(|mark| self.evidence.is_deleted_by(mark, row))
+        let innermost = self.tools.last().filter(|it| self.tools.len() == 1 || !it.columns.is_empty());
+        innermost.and_then(|it| it.net_mark).is_some_and(|mark| self.evidence.is_deleted_by(mark, row))
     }
 
     /// Whether the later line of two rows that tie is the later change. It is in a stream and in NDJSON, but not among

@@ -159,16 +159,31 @@ fn a_column_that_is_renewed_for_a_few_each_month_may_be_renewed_for_all_in_one()
 }
 
 #[test]
-#[should_panic(expected = "open bug O14")]
 fn a_month_with_a_fifth_of_its_rows_shuffled_halts() {
     let halts = halts_of_drifting(|month, id, _| if month == 20 && id % 5 == 0 { id + 5 } else { id });
-    assert!(!halts.is_empty(), "open bug O14: the month is trained on");
+    assert!(
+        matches!(&halts[..], [only] if only.starts_with("by the end of 2026-08, some customers' rows")),
+        "{halts:?}"
+    );
 }
 
 #[test]
-#[should_panic(expected = "open bug O14")]
+fn a_fifth_may_change_for_good_or_take_a_months_holiday() {
+    assert_eq!(
+        halts_of_drifting(|month, id, _| if month >= 20 && id % 5 == 0 { id + 10_000 } else { id }),
+        [""; 0]
+    );
+    // One in fifteen has the amounts of a customer who has little.
+    let is_low = |&id: &u64| (0..3).all(|at| random([id, at, 20], 3000) < 300);
+    let low = (0..100_000).find(is_low).unwrap();
+    assert_eq!(halts_of_drifting(|month, id, _| if month == 20 && id % 15 == 0 { low } else { id }), [""; 0]);
+}
+
+#[test]
 fn a_few_rows_in_cents_halt_in_a_column_that_is_new_each_month() {
     let spent = |month: u32, id| (10 + random([id, month.into(), 1], 90)).pow(2);
     let cell = |month, id| Some(spent(month, id) * if month == 20 && id % 20 == 0 { 100 } else { 1 });
-    assert!(!halts(26, &cell).is_empty(), "open bug O14: the month is trained on");
+    assert_eq!(halts(26, &cell), ["2025-08", "2025-09"]);
+    let yearly = |month, id| Some(spent(month, id) * if month % 12 == 8 && id % 20 == 0 { 100 } else { 1 });
+    assert_eq!([halts(26, &yearly), halts(26, &|month, id| Some(spent(month, id).pow(3)))], [[""; 0]; 2]);
 }

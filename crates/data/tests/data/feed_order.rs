@@ -357,10 +357,10 @@ fn an_appended_deletion_is_obeyed_or_refused_however_many_warehouses_it_has_pass
 #[test]
 fn a_warehouse_that_has_appended_snowflakes_stream_is_the_outer_tool() {
     let table = table("");
-    for (deleted_in, expected) in [(4, "7,2,\n"), (5, "7,2,\n"), (6, "7,1,true\n")] {
+    for (deleted_in, expected) in [(4, Some("7,2,\n")), (5, None), (6, Some("7,1,true\n"))] {
         let rows = ["2,INSERT,insert,5", &format!("1,DELETE,insert,{deleted_in}")];
         for file in shuffled("METADATA$ACTION,_change_type,_commit_version", rows) {
-            assert_eq!(served(&table, file).unwrap(), plain(&table, expected), "{deleted_in}");
+            assert_eq!(served(&table, file).ok(), expected.map(|it| plain(&table, it)), "{deleted_in}");
         }
     }
 }
