@@ -92,3 +92,19 @@ A dated history now takes each column's median resemblance for its usual one. On
 | 20% shuffled | 0 → 0 | 0 → 0 |
 
 **The price.** A column that is corrected on some nights, and is wholly new at the month's end, halts one run. Once that is accepted its usual resemblance is low, and it is not judged alone again.
+
+## A month that is broken in part
+
+| question | options | chosen, and why |
+|---|---|---|
+| How does a small shuffle show? | A fall in resemblance; a fall that the next month undoes; a count of the customers who leap and come back | The count, in `odd_month.rs`. Any shock gives a fall, and a payment holiday gives one that is undone. A shuffle's leaps also go both ways, where a holiday's go one way. Only the count was built. |
+| What is a month's range, if the bins were fitted to the broken one too? | The greatest amount of the month beside it; that without its top half percent | The second, times four. The very greatest varies by chance. |
+
+Both are excused as other changes are: if they come yearly or often, or may be a season. We ran `grade apply`, which makes the trainer's tests, on the bench's generator with 30 months, 400 or 1,500 customers, 2 to 12 columns and seeds 7000 to 7059. No rule was changed afterwards.
+
+| refused, of 20 each | steady | mixed | restless | of these, first by a new sign |
+|---|---|---|---|---|
+| honest | 0 | 0 | 0 | |
+| 20% shuffled | 20 | 15 | 0 | 35 |
+| 5% in cents | 17 | 14 | 18 | 29 |
+| one column out of order | 18 | 19 | 18 | 0 |

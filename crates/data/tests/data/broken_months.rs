@@ -168,6 +168,13 @@ fn a_month_with_a_fifth_of_its_rows_shuffled_halts() {
 }
 
 #[test]
+#[should_panic(expected = "open bug O14")]
+fn a_fifth_shuffled_in_the_first_month_halts() {
+    let halts = halts_of_drifting(|month, id, _| if month == 1 && id % 5 == 0 { id + 5 } else { id });
+    assert!(!halts.is_empty(), "open bug O14: no month before it shows that its customers came back");
+}
+
+#[test]
 fn a_fifth_may_change_for_good_or_take_a_months_holiday() {
     assert_eq!(
         halts_of_drifting(|month, id, _| if month >= 20 && id % 5 == 0 { id + 10_000 } else { id }),
