@@ -117,10 +117,15 @@ fn amounts_of_two_sizes_that_leap_both_ways_are_no_change_of_unit() {
 
 /// The months that halt a run on 26 snapshots of three amounts that drift. `holder` says whose cell a customer has.
 fn halts_of_drifting(holder: impl Fn(u32, u64, u64) -> u64) -> Vec<String> {
+    halts_of_amounts(600, holder)
+}
+
+/// The same, for amounts under 3,000 to which each month adds something under `drift`.
+fn halts_of_amounts(drift: u64, holder: impl Fn(u32, u64, u64) -> u64) -> Vec<String> {
     let row = |number: u32, id: u64| {
         let [a, b, c] = [0, 1, 2].map(|at| {
             let id = holder(number, id, at);
-            random([id, at, 20], 3000) + random([id, number.into(), 21 + at], 600)
+            random([id, at, 20], 3000) + random([id, number.into(), 21 + at], drift)
         });
         format!("{id},{},{a},{b},{c}\n", month(number))
     };
@@ -145,16 +150,47 @@ fn a_month_with_one_column_out_of_order_halts_but_one_that_is_renewed_each_year_
 }
 
 #[test]
-#[should_panic(expected = "open bug O14")]
+fn a_column_that_is_renewed_for_a_few_each_month_may_be_renewed_for_all_in_one() {
+    let is_renewed = |month: u32, id| month == 20 || random([id, month.into(), 30], 10) == 0;
+    let renewals = |month, id| (1..=month).filter(|&it| is_renewed(it, id)).count() as u64;
+    let halts =
+        halts_of_amounts(100, |month, id, at| id + if at == 1 { 10_000 * renewals(month, id) } else { 0 });
+    assert_eq!(halts, [""; 0]);
+}
+
+#[test]
 fn a_month_with_a_fifth_of_its_rows_shuffled_halts() {
     let halts = halts_of_drifting(|month, id, _| if month == 20 && id % 5 == 0 { id + 5 } else { id });
-    assert!(!halts.is_empty(), "open bug O14: the month is trained on");
+    assert!(
+        matches!(&halts[..], [only] if only.starts_with("by the end of 2026-08, some customers' rows")),
+        "{halts:?}"
+    );
 }
 
 #[test]
 #[should_panic(expected = "open bug O14")]
+fn a_fifth_shuffled_in_the_first_month_halts() {
+    let halts = halts_of_drifting(|month, id, _| if month == 1 && id % 5 == 0 { id + 5 } else { id });
+    assert!(!halts.is_empty(), "open bug O14: no month before it shows that its customers came back");
+}
+
+#[test]
+fn a_fifth_may_change_for_good_or_take_a_months_holiday() {
+    assert_eq!(
+        halts_of_drifting(|month, id, _| if month >= 20 && id % 5 == 0 { id + 10_000 } else { id }),
+        [""; 0]
+    );
+    // One in fifteen has the amounts of a customer who has little.
+    let is_low = |&id: &u64| (0..3).all(|at| random([id, at, 20], 3000) < 300);
+    let low = (0..100_000).find(is_low).unwrap();
+    assert_eq!(halts_of_drifting(|month, id, _| if month == 20 && id % 15 == 0 { low } else { id }), [""; 0]);
+}
+
+#[test]
 fn a_few_rows_in_cents_halt_in_a_column_that_is_new_each_month() {
     let spent = |month: u32, id| (10 + random([id, month.into(), 1], 90)).pow(2);
     let cell = |month, id| Some(spent(month, id) * if month == 20 && id % 20 == 0 { 100 } else { 1 });
-    assert!(!halts(26, &cell).is_empty(), "open bug O14: the month is trained on");
+    assert_eq!(halts(26, &cell), ["2025-08", "2025-09"]);
+    let yearly = |month, id| Some(spent(month, id) * if month % 12 == 8 && id % 20 == 0 { 100 } else { 1 });
+    assert_eq!([halts(26, &yearly), halts(26, &|month, id| Some(spent(month, id).pow(3)))], [[""; 0]; 2]);
 }
