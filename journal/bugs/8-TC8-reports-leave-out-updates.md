@@ -1,4 +1,4 @@
-# TC8. A report left out rows that were still updates
+# TC8. A report left out rows that were still updates (open for the risks after a training)
 
 **Found by.** A tester, a model, in this round.
 
@@ -6,9 +6,11 @@
 
 **Cause.** The assessment sampled the seals alone, without the updates that the tables did not contain.
 
-**Fix.** While the members seal, the coordinator follows its sample through the served version's entries (`runs/later_rows.rs`). A later row replaces the sealed one, with its record and its alerts. The figures, `min_auc` and `min_certified` are for those rows. Two versions are still compared on their seals, or new towers would differ from old ones by the updates alone.
+**Fix.** While the members seal, the coordinator follows its sample through the served version's entries (`runs/later_rows.rs`). A later row replaces the sealed one, and [the candidate's own watch](../reports-of-updated-rows.md) judges it. The figures, `min_auc` and `min_certified` are for those rows. Two versions are still compared on their seals, or new towers would differ from old ones by the updates alone.
 
-**What is left.** A member embeds updates only under towers that it has signed. So after a training, only their records and alerts count. The report gives that share as `unseen_updates`, and the next refresh has them in full. Customers whom the bank has added since its table are in no sample. The updates' `replay` and `anomaly` are the served version's, and the candidate may raise others once it is served.
+**What is left.** A member embeds updates only under towers that it has signed. So after a training an updated record keeps the table's risk, and the alerts that stand. The report gives that share as `unseen_updates`, and the next refresh has them in full. Withdrawals count in full at once. Customers whom the bank has added since its table are in no sample.
+
+**What to try.** Members would have to embed their later rows under the candidate. Asking for the sample's rows would tell a member whom the gates measure. Asking for all would embed every changed row once more before the signing, and needs a new call, with its quota and its count of disclosure. Neither was built. `figures::a_trainings_report_has_the_risks_of_updated_rows` is expected to fail.
 
 **Cost.** A run reads the served version's entries once more, if any table lacks some. That was not timed at full size.
 

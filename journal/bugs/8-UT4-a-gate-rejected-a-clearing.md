@@ -2,8 +2,10 @@
 
 **Found** by a tester, a model, in the fix for TC8, which caused both.
 
-**UT4.** With `gates.min_certified`, `clear-alerts` was rejected for the very alerts that it cleared, and 2,019 of 6,000 customers stayed referred. The assessment gave updated rows the served version's alerts. It no longer does for the member whose alerts the run clears or voids. So that run's report also leaves out the alerts on that member's updates which stay.
+**UT4.** With `gates.min_certified`, `clear-alerts` was rejected for the very alerts that it cleared, and 2,019 of 6,000 customers stayed referred. The assessment gave updated rows the served version's alerts.
 
-**UT5.** A report had 16% `no_record`, and gateways none. A withdrawal has no position, and was put at the last of its entry. It is now put at the first, so a report may leave out one that the table lacks, as 7.0.0 did.
+**UT5.** A report had 16% `no_record`, and gateways none. A withdrawal had no position, and was put at the last of its entry.
 
-**Tests.** None yet. The tester's scripts were run again on real processes.
+**Fix.** The first fixes left out the cleared member's alerts, and put a withdrawal at the first position of its entry. [UZ1 and UZ2](8-UZ1-reports-misjudge-updated-rows.md) replaced both: the candidate's own watch judges the rows, and withdrawals state their positions.
+
+**Tests.** `figures::a_report_lacks_the_alerts_on_updates_that_its_run_clears`, and `a_report_counts_just_the_withdrawals_that_the_tables_do_not_contain`.

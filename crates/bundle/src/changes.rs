@@ -53,6 +53,9 @@ pub struct Changes {
     pub records: Vec<bool>,
     /// For each row, the position of the update that it was made from, or [`TABLE`], or `None` if there is no row.
     pub positions: Vec<Option<u64>>,
+    /// For each row, the position of the update that withdrew it, or else 0. It is empty if all would be 0, as it always was
+    /// before 8.0.0. Only a report needs it, to tell whether a later table contains the withdrawal.
+    pub withdrawn_at: Vec<u64>,
     pub salt_key: Secret,
 }
 
@@ -176,6 +179,7 @@ impl Changes {
             Some(field) => hasher.update(field),
             None => hasher.update(&Vec::from_iter(self.sent_positions().flat_map(u64::to_le_bytes))),
         };
+        hasher.update(&Vec::from_iter(self.withdrawn_at.iter().flat_map(|it| it.to_le_bytes())));
         hasher.finalize().into()
     }
 
@@ -233,6 +237,7 @@ impl SignedChanges {
         }
         if (embeddings.len(), records.len()) != (rows.len() * author.embedding_bytes, rows.len())
             || positions.len() != rows.len()
+            || ![0, rows.len()].contains(&self.changes.withdrawn_at.len())
             || !rows.is_sorted_by(|a, b| a < b)
         {
             return Err(BadChanges::Malformed("the rows must rise, and each must have one embedding".into()));
@@ -334,6 +339,7 @@ impl From<&SignedChanges> for wire::Changes {
             positions_before: former.clone().unwrap_or_default(),
             positions: changes.sent_positions().collect(),
             has_positions: former.is_none(),
+            withdrawn_at: changes.withdrawn_at.clone(),
             rows: changes.rows.iter().map(|row| row.0).collect(),
             embeddings: changes.embeddings.clone(),
             records: changes.records.chunks(8).map(byte).collect(),
@@ -367,6 +373,7 @@ impl TryFrom<wire::Changes> for SignedChanges {
                 until: sent.until.unwrap_or_default().try_into()?,
                 roster_changes,
                 positions,
+                withdrawn_at: sent.withdrawn_at,
                 rows: sent.rows.into_iter().map(Row).collect(),
                 embeddings: sent.embeddings,
                 records: (0..rows).map(|at| sent.records[at / 8] >> (at % 8) & 1 == 1).collect(),
@@ -406,6 +413,7 @@ mod tests {
                 RosterChange::Erased(CustomerId::from(7).key()),
             ],
             positions: (0..50).map(Some).collect(),
+            withdrawn_at: vec![0; 50],
             rows: (50..100).map(Row).collect(),
             embeddings: (0..100).collect(),
             records: (0..50).map(|at| at % 3 == 0).collect(),
@@ -424,7 +432,9 @@ mod tests {
             Some(Change { row: Row(59), embedding: &[18, 19], has_record: true, position: Some(9) })
         );
 
-        let forgeries: [fn(&mut wire::Changes); 14] = [
+        let forgeries: [fn(&mut wire::Changes); 16] = [
+            |it| it.withdrawn_at[3] += 1,
+            |it| it.withdrawn_at.clear(),
             |it| it.positions[3] += 1,
             |it| it.positions.push(0),
             |it| it.has_positions = false,

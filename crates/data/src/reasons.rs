@@ -1,7 +1,8 @@
 //! Which of a row's columns raise its score, for a member's towers and for a grader alike.
 //!
 //! A column's effect is how far the score would fall if the customer had, in that column alone, what their
-//! peers have. It is worked out on cells, so a column is one thing however many inputs it becomes.
+//! peers have. It is worked out on cells, so a column is one thing however many inputs it becomes. Peers have a record:
+//! beside those who lack one, any column would take the credit for the record itself.
 //!
 //! Training gives every column some effect, even one that says nothing of risk. So an effect is a reason only if it
 //! stands clear of that noise. `journal/true-reasons.md` has the measurements behind the constants.
@@ -62,13 +63,12 @@ pub struct Precision {
 pub struct Peers {
     rows: Vec<Vec<u8>>,
     mean_score: f32,
-    /// That of those who have a record.
-    holders_mean: f32,
     /// By column, how far each peer's score moves with the next peer's cell.
     swings: Vec<Vec<f32>>,
     /// The most that noise explains in one column, in log-odds.
     noise: f32,
-    /// By column, how far its effects are believed when none stands clear. All are 0 if the whole model may be noise.
+    /// By column, how far its effects are believed when none stands clear. It is 1 for a column as strong as the noise. All are
+    /// 0 if the whole model may be noise.
     trust: Vec<f32>,
 }
 
@@ -90,12 +90,14 @@ fn with_cell_of(other: &[u8], at: usize, row: &[u8]) -> Vec<u8> {
 }
 
 impl Peers {
-    /// `scores` gives the log-odds of each of some rows.
+    /// Keeps the `rows` that are records. `scores` gives the log-odds of each of some rows.
     pub fn new(
-        rows: Vec<Vec<u8>>,
+        mut rows: Vec<Vec<u8>>,
         precision: Precision,
         scores: impl Fn(&[Vec<u8>]) -> Vec<f32>,
     ) -> Arc<Self> {
+        let width = rows.first().map_or(0, Vec::len);
+        rows.retain(|row| has_record(row));
         let own = scores(&rows);
         let swings = |at| {
             let pairs = rows.iter().zip(rows.iter().cycle().skip(1));
@@ -103,13 +105,12 @@ impl Peers {
             // Two cells differ by √2 times as much as one differs from the mean.
             own.iter().zip(swapped).map(|(own, swapped)| (own - swapped) / SQRT_2).collect()
         };
-        let swings = (0..rows.first().map_or(0, Vec::len)).map(swings).collect();
-        let holders = Vec::from_iter(rows.iter().zip(&own).filter(|it| has_record(it.0)).map(|it| *it.1));
-        Self::with_swings((rows, [mean(&own), mean(&holders)]), swings, precision)
+        let swings = (0..width).map(swings).collect();
+        Self::with_swings((rows, mean(&own)), swings, precision)
     }
 
     fn with_swings(
-        (rows, [mean_score, holders_mean]): (Vec<Vec<u8>>, [f32; 2]),
+        (rows, mean_score): (Vec<Vec<u8>>, f32),
         swings: Vec<Vec<f32>>,
         precision: Precision,
     ) -> Arc<Self> {
@@ -119,7 +120,7 @@ impl Peers {
             Some(error) => roughness * (STANDARD_ERRORS * error + SPILL * strongest),
             None => roughness.sqrt() * SPILL_ALONE * strongest,
         };
-        let peers = Self { rows, mean_score, holders_mean, swings, noise, trust: Vec::new() };
+        let peers = Self { rows, mean_score, swings, noise, trust: Vec::new() };
         let all = Vec::from_iter(0..peers.swings.len());
         let by_chance = noise * (USUAL_NOISE * (all.len() as f32).sqrt() + NOISE_SPREAD);
         // The largest of so many standard normals is a little above this, in half of all draws.
@@ -191,21 +192,23 @@ impl Effects {
     /// Goes by the row's real `push`, for a model whose scores are 0 for a typical customer, with a record or without.
     #[must_use]
     pub fn pushing(self, push: f32) -> Self {
-        Self { is_adverse: push > 0.0, is_like_any_record: push <= 2.0 * self.peers.holders_mean, ..self }
+        Self { is_adverse: push > 0.0, is_like_any_record: push <= 2.0 * self.peers.mean_score, ..self }
     }
 
     /// For when nothing stands clear: the group of columns that most probably counted against the customer. A large effect of
     /// a column that hardly moves the peers is mostly chance, so each effect is weighed by its column's strength.
-    /// `group_of` gives the group of the column at each place.
+    /// A push that any record would give is no sign that some column is real, so then only a column that is stronger than the
+    /// noise counts. `group_of` gives the group of the column at each place.
     pub fn likeliest(&self, group_of: impl Fn(usize) -> usize) -> Option<usize> {
         let mut weights = BTreeMap::<usize, f32>::new();
         for (at, (column, trust)) in self.columns.iter().zip(&self.peers.trust).enumerate() {
+            let trust = if self.is_like_any_record && *trust <= 1.0 { 0.0 } else { *trust };
             *weights.entry(group_of(at)).or_default() += trust * column.log_odds;
         }
         // A group that has every column says only that the row counted against the customer.
         let is_whole = weights.len() == 1;
         let (group, weight) = weights.into_iter().max_by(|a, b| a.1.total_cmp(&b.1))?;
-        (self.is_adverse && (is_whole || weight > 0.0 && !self.is_like_any_record)).then_some(group)
+        (self.is_adverse && (is_whole || weight > 0.0)).then_some(group)
     }
 
     /// What some columns add together. Those that are too faint alone count if they stand out as one, as a year of
@@ -253,7 +256,7 @@ mod tests {
         };
         let (columns, swings) = columns.iter().map(of_column).unzip();
         let peers = Peers::with_swings(
-            (vec![Vec::new(); 2], [0.0; 2]),
+            (vec![Vec::new(); 2], 0.0),
             swings,
             Precision { standard_error, roughness: 1.0, narrowness: 1.0 },
         );
@@ -299,13 +302,31 @@ mod tests {
     }
 
     #[test]
-    fn no_column_is_guessed_for_a_push_that_any_record_would_give() {
-        let named = |push| {
-            let mut effects = effects(Some(0.05), &[("a", 0.05, 0.06), ("b", 0.0, 0.01)]);
-            Arc::get_mut(&mut effects.peers).unwrap().holders_mean = 0.8;
+    fn no_faint_column_is_guessed_for_a_push_that_any_record_would_give() {
+        let named = |(push, swing)| {
+            let mut effects = effects(Some(0.05), &[("a", 0.05, swing), ("b", 0.0, 0.01)]);
+            Arc::get_mut(&mut effects.peers).unwrap().mean_score = 0.8;
             effects.pushing(push).likeliest(|at| at)
         };
-        assert_eq!([0.9, 2.0].map(named), [None, Some(0)]);
+        assert_eq!([(0.9, 0.06), (2.0, 0.06), (0.9, 0.5)].map(named), [None, Some(0), Some(0)]);
+    }
+
+    #[test]
+    fn no_column_takes_the_credit_for_the_record() {
+        let row =
+            |at: u32| if at.is_multiple_of(3) { [at % 7, at % 11].map(f64::from) } else { [f64::NAN; 2] };
+        let numbers = Vec::from_iter((0..900).flat_map(row).chain([6.0, 10.0]));
+        let (preprocessing, cells) = Preprocessing::of_numbers(&numbers, &["noise", "cause"]);
+        let rows = Vec::from_iter(cells.chunks(2).map(<[u8]>::to_vec));
+        let worst = rows[900].clone();
+        // Towers know a record by its cells, so each cell that is not null adds part of what the record does.
+        let score = |row: &Vec<u8>| {
+            0.6 * row.iter().filter(|&&it| it != MISSING).count() as f32 + f32::from(row[1] == worst[1])
+        };
+        let scores = |rows: &[Vec<u8>]| rows.iter().map(score).collect();
+        let precision = Precision { standard_error: Some(0.02), roughness: 1.0, narrowness: 1.0 };
+        let effects = preprocessing.effects((&worst, None), &Peers::new(rows, precision, scores), scores);
+        assert_eq!(Vec::from_iter(effects.reasons().into_iter().map(|it| it.column)), ["cause"]);
     }
 
     #[test]

@@ -6,7 +6,7 @@
 use anyhow::Result;
 use charter::CustomerId;
 use data::{
-    Record, Source, has_record,
+    Record, Source,
     reasons::{Effects, PEERS, Peers, Precision, Reason},
 };
 use serde::Serialize;
@@ -33,8 +33,7 @@ impl Grader {
         table.require_undated()?;
         let records = Record::find(table, &self.preprocessing, customers)?;
         let (peers, _) = sample::cells(table, &self.preprocessing, &table.sample(PEERS)?)?;
-        let peers: Vec<_> =
-            peers.chunks(self.width()).filter(|peer| has_record(peer)).map(<[u8]>::to_vec).collect();
+        let peers: Vec<_> = peers.chunks(self.width()).map(<[u8]>::to_vec).collect();
         // By the grader's own tower, which knows no other member's data.
         let decode = self.preprocessing.decoder();
         let scores = |rows: &[Vec<u8>]| self.tower.scores(rows.len(), |row, out| decode(&rows[row], out));

@@ -102,6 +102,7 @@ impl Forger {
             rows: (0..rows as u32).map(Row).collect(),
             embeddings: vec![byte; rows * width].into(),
             records: vec![true; rows],
+            withdrawn_at: Vec::new(),
             salt_key: self.secret.derive("forgeries"),
         };
         let signed =

@@ -170,6 +170,7 @@ impl Base {
                 until: Cursor::converted(revision.0, 0),
                 roster_changes: Vec::new(),
                 positions: vec![None; alerts.len()],
+                withdrawn_at: Vec::new(),
                 rows: alerts.iter().map(|&(row, ..)| row).collect(),
                 embeddings: alerts
                     .iter()

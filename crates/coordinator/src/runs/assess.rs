@@ -15,15 +15,18 @@ use cluster::{blocking, wire};
 use commit::{Job, Record, Reply};
 use control::clock;
 use data::{Month, Tensor};
-use model::{Heads, alerts::Alerts};
+use model::{
+    Heads,
+    alerts::{Alerts, Preview},
+};
 use report::{Answer, Comparison, Evidence, Gate, Holding, OutOfTime, Report, Standard};
 use safetensors::Dtype;
 
 use super::{
     attempt::Attempt,
-    held_out::{HoldOutHash, Sample},
+    held_out::{HoldOutHash, Sample, pick},
     labels::Pinned,
-    later_rows::LaterRows,
+    later_rows::{LaterRows, SampledRows},
 };
 use crate::{
     attachments,
@@ -43,14 +46,12 @@ const LEARNED_PRODUCTS: &str = "learned-products";
 
 /// What the assessment needs of all that was examined.
 #[derive(Default)]
-pub struct SampledEmbeddings {
+struct SampledEmbeddings {
     /// Each member's embeddings of the held-out customers.
-    pub held_out: Vec<Vec<u8>>,
-    pub alerts: Vec<Alerts>,
-    /// Who holds a record of each.
-    pub holders: Vec<MemberSet>,
-    /// The same two, for each of [`Assessment::measured`].
-    pub own: Vec<Option<(MemberSet, Alerts)>>,
+    held_out: Vec<Vec<u8>>,
+    alerts: Vec<Alerts>,
+    /// For each of [`Assessment::measured`]: who holds a record of them, and their alerts.
+    own: Vec<Option<(MemberSet, Alerts)>>,
 }
 
 impl SampledEmbeddings {
@@ -71,9 +72,9 @@ impl SampledEmbeddings {
 
 /// Whom a candidate is measured on, and against what.
 pub struct Assessment {
-    pub held_out: Sample,
+    held_out: Sample,
     /// Today's row of each customer whom the figures are for. Some of a history's have left.
-    pub measured: Vec<Option<Row>>,
+    measured: Vec<Option<Row>>,
     customers: Vec<CustomerKey>,
     /// Each row's [number](super::loans::Loans::number) in a dated history.
     loans: Option<Vec<u32>>,
@@ -121,14 +122,25 @@ impl LatestMonths {
 }
 
 impl Assessment {
-    /// The customers who are picked from the seals, and those who are [measured](Self::measured).
-    fn samples(&self) -> [&[CustomerKey]; 2] {
-        [&self.customers, self.history.as_ref().map_or(&self.customers, |past| &past.0.customers)]
+    /// Today's rows that are held out or [measured](Self::measured), in rising order, and their customers.
+    pub fn everyone(&self) -> (Vec<Row>, Vec<CustomerKey>) {
+        let of_figures = self.history.as_ref().map_or(&self.customers, |past| &past.0.customers);
+        let measured = self.measured.iter().zip(of_figures).filter_map(|(row, &key)| Some(((*row)?, key)));
+        let held_out = self.held_out.rows.iter().copied().zip(self.customers.iter().copied());
+        BTreeMap::from_iter(held_out.chain(measured)).into_iter().unzip()
     }
 
-    /// Some come more than once.
-    pub fn everyone(&self) -> Vec<CustomerKey> {
-        self.samples().concat()
+    /// `all` has the rows of [everyone](Self::everyone).
+    fn picked_from(&self, all: &SampledRows) -> SampledEmbeddings {
+        let place = |row: &Row| all.rows.partition_point(|it| it < row);
+        let held_out = Vec::from_iter(self.held_out.rows.iter().map(|row| Row(place(row) as u32)));
+        let own = |at: usize| (all.holders[at], all.alerts[at]);
+        let embeddings = all.embeddings.iter().zip(&all.blanks);
+        SampledEmbeddings {
+            held_out: embeddings.map(|(values, blank)| pick(&held_out, values, blank.len())).collect(),
+            alerts: held_out.iter().map(|at| all.alerts[at.0 as usize]).collect(),
+            own: self.measured.iter().map(|row| row.as_ref().map(place).map(own)).collect(),
+        }
     }
 
     fn evidence<'a>(
@@ -283,7 +295,7 @@ impl Attempt<'_> {
         &self,
         (candidate, heads): (&Candidate, Heads),
         mut assessment: Assessment,
-        mut sampled: SampledEmbeddings,
+        (mut rows, preview): (SampledRows, Preview),
         later: Option<LaterRows>,
     ) -> Result<Report, RunError> {
         let (hub, charter) = (&self.leader.hub, self.leader.hub.node.charter.clone());
@@ -317,10 +329,15 @@ impl Attempt<'_> {
             }
         }
         let (answers, figures, comparison, mut products, unseen_updates) = blocking(move || {
+            let sampled = assessment.picked_from(&rows);
             let answers = assessment.evidence(&charter, &heads, &sampled).answers();
             let comparison = assessment.compare(&answers);
             let sealed_alerts = sampled.alerts_of_history();
-            let unseen = later.map(|it| it.apply(&charter, assessment.samples(), &mut sampled));
+            let unseen = later.map(|it| it.apply(&heads, preview, &mut rows)).map(|unseen| {
+                let watched = &assessment.held_out.rows;
+                watched.iter().filter(|it| unseen.contains(it)).count() as f64 / watched.len().max(1) as f64
+            });
+            let sampled = assessment.picked_from(&rows);
             let holders = &sampled.holdings();
             let today = Evidence { holders, ..assessment.evidence(&charter, &heads, &sampled) };
             let Some((past, embeddings)) = assessment.history.as_deref() else {

@@ -96,6 +96,11 @@ impl Split {
     }
 }
 
+/// These rows of a table that has `width` bytes for each row.
+pub fn pick(rows: &[Row], table: &[u8], width: usize) -> Vec<u8> {
+    rows.iter().flat_map(|row| &table[row.0 as usize * width..][..width]).copied().collect()
+}
+
 impl Sample {
     /// A sample of today's customers on which to watch for drift, when the held-out customers come from a history.
     /// Members are told who is held out there, so this sample uses another key. It needs no labels.
@@ -116,11 +121,6 @@ impl Sample {
     pub fn filter(&self, keep: impl Fn(Row) -> bool) -> Self {
         let (rows, labels) = self.rows.iter().zip(&self.labels).filter(|&(&row, _)| keep(row)).unzip();
         Self { rows, labels }
-    }
-
-    /// These rows of a table that has `width` bytes for each row of the roster.
-    pub fn pick(&self, table: &[u8], width: usize) -> Vec<u8> {
-        self.rows.iter().flat_map(|row| &table[row.0 as usize * width..][..width]).copied().collect()
     }
 
     pub fn to_bytes(&self) -> Result<Bytes, DataError> {

@@ -1,42 +1,45 @@
 //! The updates that a candidate's tables do not contain, which gateways will serve in place of its seals.
 //!
 //! Members embed updates only for a version that they have signed, so these are taken from the served version's entries.
+//! Their alerts are not, since each version judges them anew. Those come from a [`Preview`].
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use bundle::{
-    Bundle,
     changes::is_withheld,
+    charters::bank_keys_since,
     entries::{Base, Entry, Reader},
 };
 use charter::{Charter, Contents, CustomerKey, MemberId, MemberSet, RosterChange, Row};
-use cluster::blocking;
+use cluster::{blocking, shards::Source};
 use control::ledger::keys;
+use data::Roster;
 use model::{
-    Layout,
-    alerts::{Alerts, RecordRule},
+    Heads, Layout,
+    alerts::{Alerts, Expected, Preview},
 };
 
-use super::{assess::SampledEmbeddings, attempt::Attempt};
+use super::attempt::Attempt;
 
-/// The later rows of some customers. Members go by their places in the candidate.
-#[derive(Default)]
-pub struct LaterRows(HashMap<CustomerKey, Updated>);
-
-#[derive(Default)]
-struct Updated {
-    rows: HashMap<MemberId, LaterRow>,
-    /// In the served version, and so by its places.
-    alerts: Alerts,
+/// What a candidate has for a sample of its roster.
+pub struct SampledRows {
+    /// In rising order.
+    pub rows: Vec<Row>,
+    /// By member.
+    pub embeddings: Vec<Vec<u8>>,
+    pub alerts: Vec<Alerts>,
+    /// Who holds a record of each.
+    pub holders: Vec<MemberSet>,
+    /// Each member's embedding of a customer of whom it has no record.
+    pub blanks: Vec<Vec<u8>>,
 }
 
-struct LaterRow {
-    has_record: bool,
-    /// `None` if the candidate's towers would give another.
-    embedding: Option<Vec<u8>>,
-    /// `None` if the served version's alerts do not go with it.
-    served_place: Option<MemberId>,
-}
+/// A customer's place in the sample.
+type Sampled = u32;
+
+/// For each of the candidate's members, the sample's rows that it will send.
+#[derive(Default)]
+pub struct LaterRows(Vec<BTreeMap<Sampled, Expected>>);
 
 /// How one of the served version's members stands in the candidate.
 #[derive(Clone, Copy)]
@@ -45,19 +48,21 @@ struct Seat {
     /// The last position that its table contains.
     contained: u64,
     embeds_alike: bool,
-    /// This run clears alerts of its, so those of the served version say nothing of the candidate's.
-    is_cleared: bool,
 }
 
-/// Follows some customers through the served version's entries.
+/// Follows the sample through the served version's entries.
 struct Follower {
     /// By the served version's places.
     seats: Vec<Option<Seat>>,
-    customers: HashMap<CustomerKey, Updated>,
-    rows: HashMap<Row, CustomerKey>,
+    customers: HashMap<CustomerKey, Sampled>,
+    /// By the served version's rows.
+    rows: HashMap<Row, Sampled>,
+    sealed_rows: u32,
     /// The row of the next customer whom the bank adds.
     next_row: u32,
-    alert_bytes: usize,
+    /// The added rows of which each member has sent a record.
+    once_held: BTreeSet<(Row, MemberId)>,
+    later: LaterRows,
 }
 
 impl Attempt<'_> {
@@ -84,21 +89,27 @@ impl Attempt<'_> {
         if !has_later || !head.summary.firsts.contains_key(&served.version) {
             return Ok(LaterRows::default());
         }
-        // The sequencer's cache has this bundle already.
-        let bundle = Bundle::load(&hub.overlay.facts.sources.cache, self.charter(), served).await?;
-        let cleared = self.pinned(|run| run.cleared.as_ref().map(|it| it.member));
-        let seat = |member| Seat::of((&bundle, member), (self.charter(), contents), cleared);
-        let (seats, base) = (bundle.charter.everyone().iter().map(seat).collect(), Base::of(&bundle));
-        let (roster, alert_bytes) = (bundle.roster.clone(), bundle.layout.alert_bytes());
-        drop(bundle);
+        // A whole bundle would bring the served embeddings too, which are gigabytes at full size.
+        let (cache, was) = (&hub.overlay.facts.sources.cache, &served.manifest.contents);
+        let folder = bundle::folder(was.run);
+        let charter = Charter::from_toml(&String::from_utf8_lossy(&cache.part(&folder, was.charter).await?))?;
+        let roster = cache.cut(&folder, was.roster).await?.file;
+        let roster = blocking(|| Roster::from_bytes(roster)).await?;
+        let seat = |member| Seat::of((&charter, was, member), (self.charter(), contents));
+        let seats = charter.everyone().iter().map(seat).collect();
+        let bank_keys = bank_keys_since(hub.store(), &charter, self.charter()).await?;
+        let base = Base::new(&served, charter, bank_keys, roster.clone());
+        let later = LaterRows(contents.members.iter().map(|_| BTreeMap::new()).collect());
         let mut follower = blocking(move || {
-            let rows = roster.rows_of_keys(&customers).into_iter().zip(&customers);
+            let rows = roster.rows_of_keys(&customers).into_iter().zip(0..);
             Follower {
                 seats,
-                rows: rows.filter_map(|(row, &key)| Some((row?, key))).collect(),
-                customers: customers.into_iter().map(|key| (key, Updated::default())).collect(),
+                rows: rows.filter_map(|(row, at)| Some((row?, at))).collect(),
+                customers: customers.into_iter().zip(0..).collect(),
+                sealed_rows: roster.len() as u32,
                 next_row: roster.len() as u32,
-                alert_bytes,
+                once_held: BTreeSet::new(),
+                later,
             }
         })
         .await;
@@ -110,123 +121,92 @@ impl Attempt<'_> {
             })
             .await;
         }
-        follower.customers.retain(|_, it| !it.rows.is_empty());
-        Ok(LaterRows(follower.customers))
+        Ok(follower.later)
     }
 }
 
 impl Seat {
     fn of(
-        (served, member): (&Bundle, MemberId),
+        served: (&Charter, &Contents, MemberId),
         (charter, contents): (&Charter, &Contents),
-        cleared: Option<MemberId>,
     ) -> Option<Self> {
-        let place = contents.place(served.charter.name(member))?;
-        let towers = |charter: &Charter, contents: &Contents, at: MemberId| {
+        let place = contents.place(served.0.name(served.2))?;
+        let towers = |(charter, contents, at): (&Charter, &Contents, MemberId)| {
             let digests = [&contents.towers, &contents.preprocessing].map(|it| it[at.index()]);
             (digests, charter.privacy.disclosure, charter.top_layer, Layout::of(charter).embedding_bytes(at))
         };
-        let embeds_alike = towers(charter, contents, place)
-            == towers(&served.charter, &served.publication.manifest.contents, member);
-        Some(Self {
-            place,
-            contained: contents.positions[place.index()],
-            embeds_alike,
-            is_cleared: cleared == Some(place),
-        })
+        let embeds_alike = towers((charter, contents, place)) == towers(served);
+        Some(Self { place, contained: contents.positions[place.index()], embeds_alike })
     }
 }
 
 impl Follower {
     fn follow(&mut self, entry: &Entry) {
         for (member, changes) in &entry.changes {
-            for change in &changes.roster_changes {
-                let followed = self.customers.get_mut(&change.key()).map(|it| *it = Updated::default());
-                if let RosterChange::Added(..) = change {
-                    self.rows.extend(followed.map(|()| (Row(self.next_row), change.key())));
-                    self.next_row += 1;
+            changes.roster_changes.iter().for_each(|change| self.change_roster(change));
+            let Some(Seat { place, contained, embeds_alike }) = self.seats[member.index()] else { continue };
+            for (nth, change) in changes.iter().enumerate() {
+                let Some(&at) = self.rows.get(&change.row) else { continue };
+                let is_added = change.row.0 >= self.sealed_rows;
+                if is_added && change.has_record {
+                    self.once_held.insert((change.row, place));
                 }
-            }
-            let Some(Seat { place, contained, embeds_alike, is_cleared }) = self.seats[member.index()] else {
-                continue;
-            };
-            for change in changes.iter() {
-                let Some(updated) = self.at(change.row) else { continue };
-                // A withdrawal has no position, so it replaces the seal only if the table cannot contain it.
-                let position = change.position.unwrap_or(changes.since.log.position() + 1);
-                if position <= contained || is_withheld(change.embedding) {
-                    updated.rows.remove(&place);
+                // A withdrawal that does not state its position came no earlier than this. But an added customer's empty
+                // row is no withdrawal unless it follows a record, and gives way to any table.
+                let earliest = (!is_added || self.once_held.contains(&(change.row, place)))
+                    .then(|| changes.since.log.position() + 1);
+                let withdrawn_at = changes.withdrawn_at.get(nth).copied().filter(|&it| it > 0);
+                let later = &mut self.later.0[place.index()];
+                if change.position.or(withdrawn_at).or(earliest) <= Some(contained)
+                    || is_withheld(change.embedding)
+                {
+                    later.remove(&at);
                 } else {
                     let embedding = embeds_alike.then(|| change.embedding.to_vec());
-                    updated.rows.insert(
-                        place,
-                        LaterRow {
-                            has_record: change.has_record,
-                            embedding,
-                            served_place: (!is_cleared).then_some(*member),
-                        },
-                    );
+                    later.insert(at, Expected { has_record: change.has_record, embedding });
                 }
             }
         }
-        for change in entry.alerts.iter().flat_map(|alerts| alerts.iter()) {
-            let alerts = &change.embedding[..self.alert_bytes];
-            if let Some(updated) = self.at(change.row) {
-                updated.alerts = Alerts::from_bytes(alerts);
-            }
-        }
     }
 
-    fn at(&mut self, row: Row) -> Option<&mut Updated> {
-        self.customers.get_mut(self.rows.get(&row)?)
-    }
-}
-
-impl Updated {
-    /// Brings up to date who holds a record of the customer, and their alerts.
-    fn restate(&self, rule: RecordRule, holders: &mut MemberSet, alerts: &mut Alerts) {
-        let put = |set: &mut MemberSet, member, is_in| {
-            *set = if is_in { set.with(member) } else { set.without(member) }
-        };
-        for (&member, row) in &self.rows {
-            put(holders, member, row.has_record);
-            let Some(served_place) = row.served_place else { continue };
-            put(&mut alerts.replay, member, self.alerts.replay.contains(served_place));
-            put(&mut alerts.anomaly, member, self.alerts.anomaly.contains(served_place));
-            put(&mut alerts.withdrawn, member, self.alerts.withdrawn.contains(served_place));
+    fn change_roster(&mut self, change: &RosterChange) {
+        let followed = self.customers.get(&change.key()).copied();
+        if let Some(at) = followed {
+            self.later.0.iter_mut().for_each(|rows| _ = rows.remove(&at));
         }
-        let Alerts { no_record, unknown_to, .. } =
-            rule.alerts(|member| holders.contains(MemberId(member as u8)));
-        let withdrawn = if no_record { alerts.withdrawn } else { MemberSet::EMPTY };
-        *alerts = Alerts { no_record, unknown_to, withdrawn, ..*alerts };
+        if let RosterChange::Added(..) = change {
+            self.rows.extend(followed.map(|at| (Row(self.next_row), at)));
+            self.next_row += 1;
+        }
     }
 }
 
 impl LaterRows {
-    /// Puts these rows in place of the sealed ones, for the customers who were `watched` and `measured`. Returns the share of
-    /// the former for whom some embedding has to stay as it was sealed.
-    pub fn apply(
-        &self,
-        charter: &Charter,
-        [watched, measured]: [&[CustomerKey]; 2],
-        to: &mut SampledEmbeddings,
-    ) -> f64 {
-        let (rule, mut unseen) = (RecordRule::of(charter), 0);
-        for (at, updated) in watched.iter().enumerate().filter_map(|(at, key)| Some((at, self.0.get(key)?))) {
-            updated.restate(rule, &mut to.holders[at], &mut to.alerts[at]);
-            unseen += usize::from(updated.rows.values().any(|row| row.embedding.is_none()));
-            for (member, row) in &updated.rows {
-                if let Some(embedding) = &row.embedding {
-                    to.held_out[member.index()][at * embedding.len()..][..embedding.len()]
-                        .copy_from_slice(embedding);
+    /// Puts these rows in place of the sealed ones. Returns the rows in which some embedding has to stay as it was sealed.
+    pub fn apply(self, heads: &Heads, preview: Preview, to: &mut SampledRows) -> BTreeSet<Row> {
+        let mut unseen = BTreeSet::new();
+        if self.0.iter().all(BTreeMap::is_empty) {
+            return unseen;
+        }
+        let of_member = |(rows, blank): (BTreeMap<Sampled, Expected>, &Vec<u8>)| {
+            let with_blank = |(at, Expected { has_record, embedding })| {
+                let embedding = embedding.or_else(|| (!has_record).then(|| blank.clone()));
+                (Row(at), Expected { has_record, embedding })
+            };
+            Vec::from_iter(rows.into_iter().map(with_blank))
+        };
+        let expected = Vec::from_iter(self.0.into_iter().zip(&to.blanks).map(of_member));
+        to.alerts = preview.alerts(heads, (&to.embeddings, &to.alerts), &expected);
+        for ((member, rows), embeddings) in (0..).map(MemberId).zip(expected).zip(&mut to.embeddings) {
+            for (Row(at), Expected { has_record, embedding }) in rows {
+                let (at, holders) = (at as usize, to.holders[at as usize]);
+                to.holders[at] = if has_record { holders.with(member) } else { holders.without(member) };
+                match embedding {
+                    Some(it) => embeddings[at * it.len()..][..it.len()].copy_from_slice(&it),
+                    None => _ = unseen.insert(to.rows[at]),
                 }
             }
         }
-        for (key, own) in measured.iter().zip(&mut to.own) {
-            if let (Some(updated), Some((holders, alerts))) = (self.0.get(key), own) {
-                updated.restate(rule, holders, alerts);
-            }
-        }
-        unseen as f64 / watched.len().max(1) as f64
+        unseen
     }
 }

@@ -452,13 +452,14 @@ impl Attempt<'_> {
             Some(()) => Ok(()),
             None => file.save(store, &folder).await.map(drop),
         };
-        let ((manifest, sampled), later, _) = tokio::try_join!(
-            self.examine(&contents, pinned, (&heads, blinded.digest), &assessment),
-            async { Ok(self.later_rows(&contents, assessment.everyone()).await) },
+        let (rows, customers) = assessment.everyone();
+        let ((manifest, sampled, preview), later, _) = tokio::try_join!(
+            self.examine(&contents, pinned, (&heads, blinded.digest), rows),
+            async { Ok(self.later_rows(&contents, customers).await) },
             try_join_all(pinned.for_bundle.each_ref().map(restore)).err_into(),
         )?;
         let candidate = Candidate { manifest, heads: blinded };
-        let report = self.assess((&candidate, heads), assessment, sampled, later).await?;
+        let report = self.assess((&candidate, heads), assessment, (sampled, preview), later).await?;
         if let Some(warning) = report.warning() {
             self.warn(self.charter().bank(), warning).await;
         }

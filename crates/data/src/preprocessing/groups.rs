@@ -9,6 +9,8 @@ use super::{
 
 /// Plain spellings that leave a column of yes and no a flag, though each is a group of its own.
 const UNKNOWNS: [&str; 7] = ["unknown", "unk", "?", "declined", "refused", "missing", "none"];
+/// The pairs of spellings for no and yes that may also be groups of their own.
+const SIGNS: [[&str; 2]; 2] = [["f", "t"], ["0", "1"]];
 
 /// A value for each category of one column, under the spelling that came first.
 #[derive(Clone, Default)]
@@ -30,15 +32,24 @@ impl<T: Default> ByCategory<T> {
     }
 
     /// Each value with its category's name, or `None` for the nulls. `Y`, `yes` and `true` get one name, and so do `N`, `no` and
-    /// `false`. A letter or digit such as `F` or `0` may well be a group of its own, so it joins them only if the column is a flag.
+    /// `false`. A letter or digit such as `F` or `0` may well be a group of its own, so it joins them only if the column is a flag:
+    /// one that has nothing else, or that has both no and yes in two spellings.
     pub fn named(self) -> Vec<(Option<String>, T)> {
         let truth = |key: &[u8]| TRUTHS.iter().position(|words| is_among(key, words));
-        let is_flag =
+        let has_only_truths =
             self.found.keys().all(|key| key.is_empty() || is_among(key, &UNKNOWNS) || truth(key).is_some());
-        let is_word = |key: &[u8]| !is_among(key, &["f", "t", "0", "1"]);
+        let is_word = |key: &[u8]| !is_among(key, SIGNS.as_flattened());
+        let has_both_words =
+            (0..2).all(|of| self.found.keys().any(|key| is_word(key) && truth(key) == Some(of)));
+        let has = |key: &&str| self.found.contains_key(key.as_bytes());
+        // Beside `2`, the digits are a scale's.
+        let is_a_pair = |pair: &[&str; 2]| pair.iter().all(has) && !(pair[0] == "0" && has(&"2"));
+        let pairs = Vec::from_iter(SIGNS.into_iter().filter(is_a_pair));
+        let is_paired =
+            |key: &[u8]| pairs.len() + usize::from(has_both_words) > 1 && is_among(key, pairs.as_flattened());
         let mut names = [None, None];
         let name = |(key, (name, value)): (Vec<u8>, (String, T))| match truth(&key)
-            .filter(|_| is_flag || is_word(&key))
+            .filter(|_| has_only_truths || is_word(&key) || is_paired(&key))
         {
             Some(truth) => (Some(names[truth].get_or_insert(name).clone()), value),
             None => ((!key.is_empty()).then_some(name), value),
@@ -63,5 +74,9 @@ fn the_spellings_of_a_category_are_one_group_and_only_a_flag_has_words_for_yes()
     assert_eq!(groups(&["Y", "yes", "TRUE", "N", "no", ""]), [" 1", "N 2", "TRUE 3"]);
     assert_eq!(groups(&["Y", "yes", "N", "no", "F", "other"]), ["F 1", "N 2", "Y 2", "other 1"]);
     assert_eq!(groups(&["1", "T", "yes", "0", "no", "Unknown"]), ["0 2", "1 3", "Unknown 1"]);
+    assert_eq!(groups(&["Y", "N", "T", "F", "U"]), ["F 2", "T 2", "U 1"]);
+    assert_eq!(groups(&["Y", "N", "0", "1", "F", "M"]), ["0 2", "1 2", "F 1", "M 1"]);
+    assert_eq!(groups(&["0", "1", "F", "M"]).len(), 4);
+    assert_eq!(groups(&["0", "1", "2", "yes", "no"]).len(), 5);
     assert_eq!(groups(&["Métis", "METIS", "07", "7"]), ["07 2", "Métis 2"]);
 }

@@ -284,10 +284,9 @@ fn a_third_value_does_not_split_the_words_for_yes_into_groups() {
 }
 
 #[test]
-#[should_panic(expected = "open bug UT2")]
 fn no_other_answer_splits_a_flag_into_groups() {
     let mut column = data::ByCategory::<u32>::default();
     ["Y", "N", "1", "0", "Prefer not to say"].into_iter().for_each(|cell| *column.entry(cell.into()) += 1);
     let groups = std::collections::BTreeSet::from_iter(column.named().into_iter().map(|(name, _)| name));
-    assert_eq!(groups.len(), 3, "open bug UT2: `Y` and `1` are two groups");
+    assert_eq!(groups.len(), 3, "`Y` and `1` are two groups");
 }

@@ -76,7 +76,7 @@ impl Patch {
         let (mut earlier, mut later) = (Whole::open(store, table).await?, Whole::open(store, next).await?);
         let source = |column| later.preprocessing.columns().position(|it| it == column).map(|at| at + 1);
         let sources = [Some(0)].into_iter().chain(earlier.preprocessing.columns().map(source)).collect();
-        let (peers, twins) = (earlier.peers(), earlier.twins().await?);
+        let (peers, twins) = (earlier.peers().await?, earlier.twins().await?);
         let salt = Some(earlier.roster.salt());
         let mut patch = Self { next, peers, twins, salt, sources, pieces: BTreeMap::new() };
         let has_same_columns = earlier.preprocessing.columns().eq(later.preprocessing.columns());

@@ -101,7 +101,7 @@ impl Snapshot {
         let mut whole = Whole::open(&self.store, table).await?;
         let (peers, twins) = match patches.first() {
             Some((_, patch)) => (patch.peers.clone(), patch.twins.clone()),
-            None => (whole.peers(), whole.twins().await?),
+            None => (whole.peers().await?, whole.twins().await?),
         };
         let mut entries = whole.entries(&[keys, &peers].concat()).await?;
         let mut owners = BTreeMap::new();

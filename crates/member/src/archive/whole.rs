@@ -108,9 +108,16 @@ impl<'a> Whole<'a> {
         })
     }
 
-    /// The *peers* are a sample of customers to compare with. A roster is in hash order, so its first rows are fair.
-    pub fn peers(&self) -> Vec<u64> {
-        self.roster.fingerprints().iter().take(PEERS).map(|customer| customer.stable()).collect()
+    /// The *peers* are a sample of the customers with a record, to compare with. A roster is in hash order, so its first
+    /// shard is fair.
+    pub async fn peers(&mut self) -> Result<Vec<u64>> {
+        let (roster, mut peers) = (self.roster.clone(), Vec::new());
+        for (row, customer) in roster.fingerprints().iter().take(SHARD_ROWS).enumerate() {
+            if peers.len() < PEERS && data::has_record(self.cells(row).await?) {
+                peers.push(customer.stable());
+            }
+        }
+        Ok(peers)
     }
 
     pub async fn entries(&mut self, keys: &[u64]) -> Result<BTreeMap<u64, Vec<u8>>> {

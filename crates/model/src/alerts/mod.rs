@@ -15,7 +15,7 @@
 //! `own_head` turns a member's embeddings into its *view* of a customer. The bank remembers views and alerts as
 //! `facts`, which belong to no version, and `judge` is the one rule that makes them. A run folds them into a
 //! *checkpoint* (`history`, `carry`). Between runs a [`Watch`] judges each changed row, and the `journal` holds the new
-//! facts.
+//! facts. A [`Preview`] is a watch over a sample of a candidate, for its report.
 
 mod bitmap;
 mod carry;
@@ -28,6 +28,7 @@ mod journal;
 mod judge;
 mod leaps;
 mod own_head;
+mod preview;
 mod records;
 mod row_set;
 mod rules;
@@ -40,7 +41,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::own_head::OwnHead;
 use self::own_head::Scale;
-pub use self::records::RecordRule;
+pub(crate) use self::records::RecordRule;
 pub use self::{
     bitmap::Records,
     carry::{Absent, Carried, absent_to_bytes},
@@ -48,6 +49,7 @@ pub use self::{
     history::History,
     journal::{Batch, BatchId, BrokenBoundary, Coverage, Hole, Journal, LogStep, Reading},
     own_head::Steps,
+    preview::{Excerpt, Expected, Preview},
     rules::{Rules, Survey, Tally, raise},
     sharded_map::ShardedMap,
     spread::Boundary,

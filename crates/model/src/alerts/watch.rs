@@ -255,6 +255,12 @@ impl WatchBuilder {
         Self { rows: rows.end, ..self }
     }
 
+    /// Ranks updated rows among these sealed `views`, for a watch that has only a sample of the roster.
+    #[must_use]
+    pub(super) fn ranking_among(self, views: Vec<Counts<Steps>>) -> Self {
+        Self { views, ..self }
+    }
+
     /// Makes the watch. `table` is every part's table, end to end. `absent` has all whom the version's roster lacks.
     pub fn finish(
         self,

@@ -101,9 +101,13 @@ async fn send(consortium: &Consortium, folder: &Path) {
         for file in [&folder.join(format!("{member}.parquet")), &withdrawals] {
             success(consortium.command(&["update", "--member", member, text(file)]).await);
         }
-        let description = format!("source = '{member}.parquet'\ncontains_updates = 0\n");
-        fs::write(consortium.settings.data.join(format!("{member}.toml")), description).unwrap();
+        state_contained(consortium, member, 0);
     }
+}
+
+fn state_contained(consortium: &Consortium, member: &str, position: u64) {
+    let description = format!("source = '{member}.parquet'\ncontains_updates = {position}\n");
+    fs::write(consortium.settings.data.join(format!("{member}.toml")), description).unwrap();
 }
 
 /// Every customer applies for the product of their past loan, and every fifth through a broker.
@@ -365,7 +369,7 @@ async fn every_figure_follows_from_the_answers_with_products_tokens_updates_and_
     // Each application is sent again below, and counts by its last answer.
     let before = apply(&consortium).await;
     send(&consortium, sent.path()).await;
-    // A version judges the updates again once it is served, and only the next report can know of any alerts that this adds.
+    // The first refresh's alerts on these rows depend on the order in which the members catch up.
     for _ in 0..2 {
         success(consortium.command(&["refresh"]).await);
     }
@@ -431,4 +435,124 @@ async fn a_report_refers_as_many_for_no_record_as_gateways_do() {
     let served = referred.count() as f64 / answers.len() as f64;
     let told = consortium.json::<Report>(&["report"]).await.figures.unwrap().no_record.unwrap();
     assert!(told < served + 0.1, "a report leaves out the rows that are still updates: {told}, not {served}");
+}
+
+/// A trained consortium whose reports are for about 1,800 customers.
+async fn trained() -> Consortium {
+    let terms = ["privacy.label_epsilon = 5", "serving.presence_ms = 10000", "held_out = 0.3"];
+    let consortium = Consortium::under(synth::Settings { unlabelled: 0.0, ..small_world() }, &terms).await;
+    consortium.train().await;
+    consortium
+}
+
+/// The served version's figures, and what gateways answer for the same customers.
+async fn told_and_served(consortium: &Consortium) -> (Figures, Vec<Loan>) {
+    let loan = |(customer, answer): (CustomerId, Answer)| {
+        assert!(answer.status.is_full(), "{answer:?}");
+        Loan { id: String::new(), customer, product: String::new(), token: "", defaults: false, answer }
+    };
+    let loans = Vec::from_iter(consortium.customers().into_iter().zip(consortium.answers().await).map(loan));
+    (consortium.json::<Report>(&["report"]).await.figures.unwrap(), held_out(consortium, &loans).await)
+}
+
+/// Sends a file of updates, and returns its position.
+async fn update(consortium: &Consortium, member: &str, file: &Path) -> u64 {
+    let sent: Value = consortium.json(&["update", "--member", member, text(file)]).await;
+    sent["position"].as_u64().unwrap()
+}
+
+/// Payroll sends every customer the next one's row, and then their own again. Its table contains neither.
+async fn with_replays_among_updates() -> Consortium {
+    let (consortium, folder) = (trained().await, tempfile::tempdir().unwrap());
+    let (table, wrong) =
+        (Records::read(&consortium.file("payroll")).unwrap(), folder.path().join("wrong.parquet"));
+    let customers = table.customers().unwrap();
+    table.borrowed(customers.windows(2).map(|it| (it[0], it[1]))).unwrap().write(&wrong).unwrap();
+    for file in [wrong, consortium.file("payroll")] {
+        update(&consortium, "payroll", &file).await;
+    }
+    state_contained(&consortium, "payroll", 0);
+    consortium
+}
+
+/// The share of the held-out customers with an alert on payroll, in the report and at the gateways.
+async fn alerted_on_payroll(consortium: &Consortium) -> (f64, f64) {
+    let (told, served) = told_and_served(consortium).await;
+    let told = told.members.into_iter().find(|it| it.name == "payroll").unwrap().alerted;
+    (told, share(&served, |it| it.is_alerted_on("payroll")))
+}
+
+#[tokio::test]
+async fn a_report_has_the_alerts_that_its_own_version_raises_on_updates() {
+    let consortium = with_replays_among_updates().await;
+    success(consortium.command(&["refresh"]).await);
+    let (told, served) = alerted_on_payroll(&consortium).await;
+    assert!(served > 0.05, "{served}");
+    assert_near(told, served);
+}
+
+#[tokio::test]
+async fn a_report_lacks_the_alerts_on_updates_that_its_run_clears() {
+    let consortium = with_replays_among_updates().await;
+    // This raises all that a new version would, so that the clearing leaves none.
+    success(consortium.command(&["refresh"]).await);
+    success(consortium.command(&["repair", "clear-alerts", "--member", "payroll", "--all"]).await);
+    let (told, served) = alerted_on_payroll(&consortium).await;
+    assert!(served < 0.02, "{served}");
+    assert_near(told, served);
+}
+
+/// Three members withdraw the records of two groups in turn, and a refresh has their embedders send both withdrawals at once.
+/// Their next tables contain the first withdrawals alone, and have a record of everyone. Returns the two groups.
+async fn withdraw_twice(consortium: &Consortium) -> [Vec<CustomerId>; 2] {
+    let (folder, customers) = (tempfile::tempdir().unwrap(), consortium.customers());
+    let (groups, mut firsts) = ([customers[..900].to_vec(), customers[900..1500].to_vec()], Vec::new());
+    for member in SENDERS {
+        for (nth, group) in groups.iter().enumerate() {
+            let file = folder.path().join("withdrawals.ndjson");
+            let withdrawal = |it| format!("{{\"customer_id\": \"{it}\", \"__deleted\": true}}\n");
+            fs::write(&file, String::from_iter(group.iter().map(withdrawal))).unwrap();
+            firsts.extend(Some(update(consortium, member, &file).await).filter(|_| nth == 0));
+        }
+        state_contained(consortium, member, 0);
+    }
+    success(consortium.command(&["refresh"]).await);
+    for (member, first) in SENDERS.into_iter().zip(firsts) {
+        // The first group's new rows are each other's.
+        let table = Records::read(&consortium.file(member)).unwrap();
+        let next = BTreeMap::from_iter(groups[0].windows(2).map(|it| (it[0], it[1])));
+        let pairs = table.customers().unwrap().into_iter().map(|it| (it, *next.get(&it).unwrap_or(&it)));
+        table.borrowed(pairs).unwrap().write(&consortium.file(member)).unwrap();
+        state_contained(consortium, member, first);
+    }
+    groups
+}
+
+#[tokio::test]
+async fn a_report_counts_just_the_withdrawals_that_the_tables_do_not_contain() {
+    let consortium = trained().await;
+    let groups = withdraw_twice(&consortium).await;
+    // Even new towers' embedding of no record is known, so their report has the risks too.
+    let accepted = SENDERS.map(|member| ["--accept-data-change", member]);
+    for command in [[&["refresh"], accepted.as_flattened()].concat(), vec!["train", "--epochs", "1"]] {
+        success(consortium.command(&command).await);
+        let (told, served) = told_and_served(&consortium).await;
+        let referred = |group: &[CustomerId]| {
+            share(&those(&served, |it| group.contains(&it.customer)), Loan::has_no_record)
+        };
+        assert!(referred(&groups[0]) < 0.1 && referred(&groups[1]) > 0.9);
+        assert_near(told.no_record, share(&served, Loan::has_no_record));
+        assert_near(told.calibration.unwrap().mean_risk, mean(&served, Loan::risk));
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "open bug TC8")]
+async fn a_trainings_report_has_the_risks_of_updated_rows() {
+    let consortium = with_replays_among_updates().await;
+    success(consortium.command(&["train", "--epochs", "1"]).await);
+    let unseen = consortium.json::<Report>(&["report"]).await.unseen_updates.unwrap();
+    assert_eq!(unseen, 0.0, "open bug TC8: new towers have not embedded the updates");
+    let (told, served) = told_and_served(&consortium).await;
+    assert_near(told.calibration.unwrap().mean_risk, mean(&served, Loan::risk));
 }

@@ -19,15 +19,16 @@ use control::blanks::{Blanks, Lookalikes};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use model::{
     Heads,
-    alerts::{Alerts, Boundary, Records, Rules, Survey, Tally, Terms},
+    alerts::{Alerts, Boundary, Preview, Records, Rules, Survey, Tally, Terms},
 };
 
 pub use self::tasks::tasks;
 use self::tasks::{Bundling, Evidence, Raising, Surveying};
 use super::{
-    assess::{Assessment, SampledEmbeddings},
     attempt::{Attempt, collect},
+    held_out::pick,
     labels::Pinned,
+    later_rows::SampledRows,
     member_checks,
     trainers::Client,
 };
@@ -61,15 +62,15 @@ impl Sent {
 }
 
 impl Attempt<'_> {
-    /// Stores every member's sealed embeddings, the alerts and their history. Returns the manifest of it all, and what was
-    /// picked out on the way. The bundle's folder must have the charter and the heads.
+    /// Stores every member's sealed embeddings, the alerts and their history. Returns the manifest of it all, and what it
+    /// has for the `sampled` rows, which must rise. The bundle's folder must have the charter and the heads.
     pub async fn examine(
         &self,
         contents: &Contents,
         pinned: &Pinned,
         (heads, heads_digest): (&Heads, Digest),
-        assessment: &Assessment,
-    ) -> Result<(Manifest, SampledEmbeddings), RunError> {
+        sampled: Vec<Row>,
+    ) -> Result<(Manifest, SampledRows, Preview), RunError> {
         let (roster, store, folder) = (&pinned.roster, self.store(), bundle::folder(self.run));
         let (shards, customers) = (roster.shards(), |rows| Blob(roster.fingerprint_bytes(rows)));
         let bundle = async {
@@ -119,7 +120,13 @@ impl Attempt<'_> {
         let sealer = Sealer::new(contents, Subject::Alerts, &salt_key, self.layout.alert_bytes());
         let broken = contents.members.iter().zip(towers_tags(contents));
         let broken = Vec::from_iter(broken.map(|(name, towers)| header.coverage.boundaries_of(name, towers)));
+        let sampled_among = |rows: &Range<usize>| {
+            let [start, end] =
+                [rows.start, rows.end].map(|at| sampled.partition_point(|it| (it.0 as usize) < at));
+            sampled[start..end].iter().map(|it| Row(it.0 - rows.start as u32)).collect()
+        };
         let raising = |evidence: Evidence| Raising {
+            sampled: sampled_among(&evidence.rows),
             broken: broken.clone(),
             customers: customers(evidence.rows.clone()),
             evidence,
@@ -130,7 +137,15 @@ impl Attempt<'_> {
         let (mut alerts, mut sealed) = (Spool::new(&self.leader.hub.cache), Vec::new());
         let (mut history, mut tally) =
             (Index { header: wire::json(&header), shards: Vec::new() }, Tally::default());
+        let mut preview = Preview::new(
+            sampled.len(),
+            header.coverage.clone(),
+            contents.members.clone(),
+            towers_tags(contents),
+            sent.iter().map(|it| it.boundary.clone()).collect(),
+        );
         while let Some(shard) = raised.try_next().await? {
+            preview = blocking(move || preview.add(shard.excerpt).map(|()| preview)).await?;
             alerts.push(&shard.alerts.0).await;
             sealed.push(shard.sealed);
             history.shards.push(shard.history);
@@ -153,21 +168,21 @@ impl Attempt<'_> {
             attachments::save(store, BLANKS, &manifest, wire::json(&blanks)),
         )?;
         let (alerts, width) = (alerts.finish().await?, self.layout.alert_bytes());
-        let (held_out, measured) = (assessment.held_out.clone(), assessment.measured.clone());
         let sample = move || {
             let of = |Row(row): Row| Alerts::from_bytes(&alerts[row as usize * width..][..width]);
             let holders = |Row(row): Row| {
                 let members = (0..).map(MemberId).zip(&sent);
                 members.filter(|(_, it)| it.records.holds(row as usize)).map(|(member, _)| member).collect()
             };
-            SampledEmbeddings {
-                held_out: sent.iter().map(|it| held_out.pick(&it.embeddings, it.width)).collect(),
-                alerts: held_out.rows.iter().copied().map(of).collect(),
-                holders: held_out.rows.iter().copied().map(holders).collect(),
-                own: measured.iter().map(|row| row.map(|row| (holders(row), of(row)))).collect(),
+            SampledRows {
+                embeddings: sent.iter().map(|it| pick(&sampled, &it.embeddings, it.width)).collect(),
+                alerts: sampled.iter().copied().map(of).collect(),
+                holders: sampled.iter().copied().map(holders).collect(),
+                blanks: sent.iter().map(|it| it.blank.to_vec()).collect(),
+                rows: sampled,
             }
         };
-        Ok((manifest, blocking(sample).await))
+        Ok((manifest, blocking(sample).await, preview))
     }
 
     /// The outer error is the member's. The inner one is the bank's own trouble, which must not be put down to it.

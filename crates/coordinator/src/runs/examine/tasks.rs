@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use bundle::{BundleError, SealedShard, Sealer};
 use bytes::Bytes;
-use charter::{Charter, Digest, MemberId, RunId};
+use charter::{Charter, Digest, MemberId, Row, RunId};
 use cluster::{
     blocking,
     shards::{AT_ONCE, Shard, Source},
@@ -13,7 +13,7 @@ use cluster::{
 use futures::{TryFutureExt, future::try_join_all};
 use model::{
     Heads, Layout,
-    alerts::{Boundary, Examined, History, Records, Rules, Survey, Tally},
+    alerts::{Boundary, Examined, Excerpt, History, Records, Rules, Survey, Tally},
 };
 use serde::{Deserialize, Serialize};
 
@@ -160,6 +160,8 @@ pub struct Raising {
     pub broken: BrokenBoundaries,
     pub sealer: Sealer,
     pub customers: Blob,
+    /// The shard's rows that the candidate is measured on, which count from its first.
+    pub sampled: Vec<Row>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -168,6 +170,7 @@ pub struct Raised {
     pub sealed: SealedShard,
     pub history: Shard,
     pub tally: Tally,
+    pub excerpt: Excerpt,
 }
 
 impl Task for Raising {
@@ -180,20 +183,22 @@ impl Task for Raising {
     }
 
     async fn run(self, shop: Arc<Workshop>) -> Result<Raised, RunError> {
-        let Self { evidence, rules, broken, sealer, customers: Blob(customers) } = self;
+        let Self { evidence, rules, broken, sealer, customers: Blob(customers), sampled } = self;
         let (run, rows) = (evidence.run, evidence.rows.clone());
         let raise = move |layout: &Layout, members: &[Examined], mut history: History| {
             let (alerts, tally) = rules.raise(members, &mut history);
             let alerts = Blob(alerts.into_iter().flat_map(|it| it.to_bytes(layout)).collect());
             let sealed = sealer.shard(rows.start, bytemuck::cast_slice(&customers), &alerts.0);
-            (alerts, sealed, history.into_bytes(), tally)
+            let excerpt = Excerpt::of(members, &history, &sampled);
+            (alerts, sealed, history.into_bytes(), tally, excerpt)
         };
-        let (alerts, (file, sealed), history, tally) = evidence.examine(&shop, Some(broken), raise).await?;
+        let (alerts, (file, sealed), history, tally, excerpt) =
+            evidence.examine(&shop, Some(broken), raise).await?;
         let (store, folders) = (shop.cache.store(), [bundle::folder(run), checkpoint::shards(run)]);
         let (_, history) = tokio::try_join!(
             store.save(&folders[0], file),
             store.save_shard(&folders[1], history.into(), sealed.shard.rows as usize)
         )?;
-        Ok(Raised { alerts, sealed, history, tally })
+        Ok(Raised { alerts, sealed, history, tally, excerpt })
     }
 }

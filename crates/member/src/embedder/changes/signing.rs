@@ -37,6 +37,7 @@ struct Found {
 struct Line<'a> {
     cells: Option<&'a [u8]>,
     position: Option<u64>,
+    withdrawn_at: Option<u64>,
 }
 
 /// A reply's changed rows, sorted by row.
@@ -54,13 +55,14 @@ impl Decision {
 impl<'a> Line<'a> {
     /// The line for a contribution. `fetched` has the cells of a logged row, if the version can read them.
     fn of(contribution: &'a Contribution, fetched: Option<&'a [u8]>, nulls: &'a [u8]) -> Self {
-        match contribution {
-            Contribution::Logged(row) => Self { cells: fetched, position: fetched.map(|_| row.position) },
-            Contribution::Kept(cells) => Self { cells: Some(cells), position: TABLE },
-            Contribution::Sealed => Self { cells: None, position: TABLE },
-            Contribution::NoRecord => Self { cells: Some(nulls), position: None },
-            Contribution::Withheld | Contribution::Stranger(_) => Self { cells: None, position: None },
-        }
+        let (cells, position, withdrawn_at) = match contribution {
+            Contribution::Logged(row) => (fetched, fetched.map(|_| row.position), None),
+            Contribution::Kept(cells) => (Some(&cells[..]), TABLE, None),
+            Contribution::Sealed => (None, TABLE, None),
+            Contribution::NoRecord(withdrawn_at) => (Some(nulls), None, *withdrawn_at),
+            Contribution::Withheld | Contribution::Stranger(_) => (None, None, None),
+        };
+        Self { cells, position, withdrawn_at }
     }
 }
 
@@ -69,7 +71,7 @@ impl<'a> Line<'a> {
 fn withhold_values(lines: &mut Lines) -> bool {
     let mut withheld = 0;
     for (_, line) in lines.iter_mut().filter(|(_, line)| line.cells.is_some_and(data::has_record)) {
-        *line = Line { cells: None, position: None };
+        *line = Line { cells: None, position: None, withdrawn_at: None };
         withheld += 1;
     }
     if withheld > 0 {
@@ -120,8 +122,11 @@ impl Draft<'_> {
         for decision in &mut decisions {
             let Some((row, customer)) = stranger(decision) else { continue };
             let Some(cells) = found.remove(&customer) else { continue };
-            let said =
-                if data::has_record(&cells) { Contribution::Kept(cells) } else { Contribution::NoRecord };
+            let said = if data::has_record(&cells) {
+                Contribution::Kept(cells)
+            } else {
+                Contribution::NoRecord(None)
+            };
             *decision = Decision::Give(row, said);
         }
         Ok(decisions)
@@ -224,6 +229,11 @@ impl Draft<'_> {
         each.filter(|(_, (_, line))| line.cells.is_none())
             .for_each(|(embedding, _)| embedding.fill(WITHHELD));
         let span = Digest::of_json(&(&since, &until));
+        // The bank is not told that this member once had a record of someone whom it has only just added.
+        let withdrawn_at = |(row, line): &(Row, Line)| {
+            line.withdrawn_at.filter(|_| (row.0 as usize) < self.table.roster.len()).unwrap_or(0)
+        };
+        let has_withdrawals = lines.iter().any(|it| withdrawn_at(it) > 0);
         let changes = Changes {
             version,
             since,
@@ -233,6 +243,7 @@ impl Draft<'_> {
             embeddings: embeddings.into(),
             records: cells.iter().map(|cells| data::has_record(cells)).collect(),
             positions: lines.iter().map(|it| it.1.position).collect(),
+            withdrawn_at: lines.iter().take_while(|_| has_withdrawals).map(withdrawn_at).collect(),
             salt_key: self.home.secret.derive(&format!("salts for changes to {version} over {span}")),
         };
         self.home.metrics.rows_sent.inc_by(cells.len() as u64);

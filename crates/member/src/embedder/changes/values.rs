@@ -25,7 +25,8 @@ pub enum Contribution {
     Stranger(CustomerKey),
     /// The embedding that the version sealed.
     Sealed,
-    NoRecord,
+    /// It has the position of the update that withdrew the record, if one did.
+    NoRecord(Option<u64>),
     /// The member counts as missing.
     Withheld,
 }
@@ -82,7 +83,10 @@ impl Home {
             Given::Row(row) => Contribution::Logged(*row),
             Given::Kept(cells) => Contribution::Kept(cells.to_vec()),
             Given::Sealed(_) => Contribution::Sealed,
-            Given::NoRecord if !may_be_lost() => Contribution::NoRecord,
+            Given::NoRecord if !may_be_lost() => {
+                let withdrawal = history.winner(&table.contains).filter(|it| it.is_withdrawal());
+                Contribution::NoRecord(withdrawal.map(|it| it.position))
+            }
             Given::Stranger if !may_be_outdated() => Contribution::Stranger(*customer),
             Given::NoRecord | Given::Stranger | Given::Withheld => Contribution::Withheld,
         }

@@ -109,7 +109,7 @@ impl Intake {
                     || !history.has_a_good_row() || history.winner(&table.contains).is_some_and(is_dropped);
                 let unless_in_table = match home.contribution(index, &table, &addition.key, &rows) {
                     Contribution::Stranger(key) => Some(key),
-                    Contribution::NoRecord if is_unexplained() => None,
+                    Contribution::NoRecord(_) if is_unexplained() => None,
                     Contribution::Withheld => None,
                     Contribution::Logged(row) if row.is_thinned => None,
                     _ => return None,

@@ -351,6 +351,7 @@ async fn plant_entry(scene: &Scene, bank: &str, payroll: Option<&str>) {
             until: cursor.clone(),
             roster_changes: Vec::new(),
             positions: vec![Some(1)],
+            withdrawn_at: Vec::new(),
             rows: vec![Row(0)],
             embeddings: vec![0; 7].into(),
             records: vec![true],
