@@ -8,8 +8,6 @@
 
 **What failed.** The mean of all peers changed nothing, since those with no record bring it to 0.
 
-**What is left.** Codes that stand clear of noise do not ask this. So [false ones remain](8-UZ3-noise-is-named-without-label-privacy.md) with label privacy off. X94's book of 600,000 was not run again.
+**What was left.** False codes remained with label privacy off, and the rule raised vague notices from 6% to 42% where the member also had a real cause. [UZ3](8-UZ3-noise-is-named-without-label-privacy.md) has changed it.
 
-**Cost.** Such a notice names the member without a code, and so is vague. Where that member also had a real cause, vague notices rose from 6% to 42% on one seed.
-
-**Test.** `reasons::tests::no_column_is_guessed_for_a_push_that_any_record_would_give`.
+**Test.** `reasons::tests::no_faint_column_is_guessed_for_a_push_that_any_record_would_give`.

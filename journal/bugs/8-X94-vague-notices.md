@@ -8,6 +8,8 @@
 
 **Fix.** A vague notice never counts as complete. [Slight drivers are left out](8-X93-noise-is-cited.md), and the test now asks fewer labels of a member with few columns. None of the tutorial's 357 is vague, nor any of 1,089 in such a book of 600,000. On new seeds of planted data, 94% to 100% of first codes were true. Members are sent nothing new.
 
+After [UZ3](8-UZ3-noise-is-named-without-label-privacy.md) both books were measured again. The tutorial's has 0 vague notices of 357, and 96.0% of 1,313 first codes are true. That of 600,000 has 0 of 1,024 and 100% with 40 features, and 0 of 1,001 and 99.9% with 200. With planted causes it has 0 of 150, and 99.7%.
+
 **What is left.** A book with many columns and few labels stays vague, since no rule was 90% true there. Two of the 32 planted worlds that we chose the rule on were at 82% and 88%. A grader's limit moved with the same formula, and was not measured again. [All the measurements](../notices-with-a-reason.md#small-books-and-idle-members).
 
 **Cost.** Some small books that got no codes now get a few false ones among the true.

@@ -369,7 +369,7 @@ async fn every_figure_follows_from_the_answers_with_products_tokens_updates_and_
     // Each application is sent again below, and counts by its last answer.
     let before = apply(&consortium).await;
     send(&consortium, sent.path()).await;
-    // The first refresh's alerts on these rows depend on the order in which the members catch up.
+    // The first of these raises new alerts on the updates, and the second keeps them.
     for _ in 0..2 {
         success(consortium.command(&["refresh"]).await);
     }

@@ -172,6 +172,9 @@ async fn upgrade_from(
     if release == "5.0.0" {
         upgraded.expect_the_alert_that_a_rollback_ended();
     }
+    if release == "4.0.0" {
+        upgraded.expect_peers_to_have_a_record();
+    }
     upgraded.expect_rollbacks_to_go_by_the_latest_run(release);
     let mut differences = upgraded.repeat_steps().await;
     let lost = Vec::from_iter(differences.extract_if(.., |it| it.ends_with(LOST_CODE)));
@@ -305,6 +308,25 @@ impl Upgraded {
         let both = Value::from(["bank", "payroll"].map(replay));
         assert_eq!(swap("the served version", both.clone()), both);
         assert_eq!(swap("kept version 5", both), Value::from([replay("payroll")]));
+    }
+
+    /// Release 4.0.0 also compared a customer with those who had no record. Leaving them out moves these effects a little.
+    fn expect_peers_to_have_a_record(&mut self) {
+        for (what, level, trend) in [
+            ("payroll's reasons for late-returned-once-updated", 0.431964, 0.254948),
+            ("payroll's reasons for late-updated-at-last", 0.458117, 0.313335),
+            ("payroll's reasons for middle-returned-once-updated", 0.216749, 0.771371),
+            ("payroll's reasons for middle-updated-once-updated", 0.345884, 0.496385),
+            ("telecom's reasons for late-returned-once-updated", 0.328090, 0.536049),
+            ("telecom's reasons for middle-returned-twice-once-returned", 0.589497, 0.265874),
+        ] {
+            let prints = self.steps.iter_mut().filter(|it| it.what == what).find_map(|it| it.prints.as_mut());
+            for reason in prints.unwrap()[0]["notices"][0]["reasons"].as_array_mut().unwrap() {
+                let now: f64 = if reason["column"] == "level" { level } else { trend };
+                assert!((reason["log_odds"].as_f64().unwrap() - now).abs() < 0.005, "{what}: {reason}");
+                reason["log_odds"] = now.into();
+            }
+        }
     }
 
     /// Former releases took the alerts' history back in a rollback. Today its updates are judged by the latest run's peaks and
