@@ -322,7 +322,11 @@ impl Upgraded {
         ] {
             let prints = self.steps.iter_mut().filter(|it| it.what == what).find_map(|it| it.prints.as_mut());
             for reason in prints.unwrap()[0]["notices"][0]["reasons"].as_array_mut().unwrap() {
-                let now: f64 = if reason["column"] == "level" { level } else { trend };
+                let now: f64 = match reason["column"].as_str() {
+                    Some("level") => level,
+                    Some("trend") => trend,
+                    _ => continue,
+                };
                 assert!((reason["log_odds"].as_f64().unwrap() - now).abs() < 0.005, "{what}: {reason}");
                 reason["log_odds"] = now.into();
             }
