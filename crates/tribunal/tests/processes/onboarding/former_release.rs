@@ -312,21 +312,31 @@ impl Upgraded {
 
     /// Release 4.0.0 also compared a customer with those who had no record. Leaving them out moves these effects a little.
     fn expect_peers_to_have_a_record(&mut self) {
-        for (what, level, trend) in [
-            ("payroll's reasons for late-returned-once-updated", 0.431964, 0.254948),
-            ("payroll's reasons for late-updated-at-last", 0.458117, 0.313335),
-            ("payroll's reasons for middle-returned-once-updated", 0.216749, 0.771371),
-            ("payroll's reasons for middle-updated-once-updated", 0.345884, 0.496385),
-            ("telecom's reasons for late-returned-once-updated", 0.328090, 0.536049),
-            ("telecom's reasons for middle-returned-twice-once-returned", 0.589497, 0.265874),
-        ] {
+        let effects: [(&str, &[(&str, f64)]); 9] = [
+            ("payroll's reasons for late-returned-once-updated", &[("level", 0.431964), ("trend", 0.254948)]),
+            ("payroll's reasons for late-updated-at-last", &[("level", 0.458117), ("trend", 0.313335)]),
+            (
+                "payroll's reasons for middle-returned-once-updated",
+                &[("level", 0.216749), ("trend", 0.771371)],
+            ),
+            (
+                "payroll's reasons for middle-updated-once-updated",
+                &[("level", 0.345884), ("trend", 0.496385)],
+            ),
+            ("payroll's reasons for middle-added-at-last", &[("trend", 0.254509)]),
+            ("payroll's reasons for 1-before-the-crash", &[("level", 0.988093)]),
+            ("telecom's reasons for late-returned-once-updated", &[("level", 0.328090), ("trend", 0.536049)]),
+            ("telecom's reasons for middle-returned-once-returned", &[("trend", 0.204875)]),
+            (
+                "telecom's reasons for middle-returned-twice-once-returned",
+                &[("level", 0.589497), ("trend", 0.265874)],
+            ),
+        ];
+        for (what, effects) in effects {
             let prints = self.steps.iter_mut().filter(|it| it.what == what).find_map(|it| it.prints.as_mut());
-            for reason in prints.unwrap()[0]["notices"][0]["reasons"].as_array_mut().unwrap() {
-                let now: f64 = match reason["column"].as_str() {
-                    Some("level") => level,
-                    Some("trend") => trend,
-                    _ => continue,
-                };
+            let reasons = prints.unwrap()[0]["notices"][0]["reasons"].as_array_mut().unwrap();
+            for &(column, now) in effects {
+                let reason = reasons.iter_mut().find(|it| it["column"] == column).unwrap();
                 assert!((reason["log_odds"].as_f64().unwrap() - now).abs() < 0.005, "{what}: {reason}");
                 reason["log_odds"] = now.into();
             }
@@ -547,7 +557,8 @@ fn differences(place: &str, former: &Value, now: &Value) -> Vec<String> {
                     it["code"].is_string() && of_member(now, it) == 1 && of_member(former, it) > 0;
                 if is_likeliest {
                     format!("{} of {} {GAINED_CODE}", it["code"], it["member"])
-                } else if it["member"].is_null() && it["code"].is_null() && now.len() == 1 {
+                } else if ["member", "code", "column"].iter().all(|name| it[name].is_null()) && now.len() == 1
+                {
                     SLIGHT.into()
                 } else {
                     format!("{place} now has {it}")
