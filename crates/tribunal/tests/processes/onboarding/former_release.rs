@@ -172,6 +172,9 @@ async fn upgrade_from(
     if release == "5.0.0" {
         upgraded.expect_the_alert_that_a_rollback_ended();
     }
+    if release == "4.0.0" {
+        upgraded.expect_peers_to_have_a_record();
+    }
     upgraded.expect_rollbacks_to_go_by_the_latest_run(release);
     let mut differences = upgraded.repeat_steps().await;
     let lost = Vec::from_iter(differences.extract_if(.., |it| it.ends_with(LOST_CODE)));
@@ -305,6 +308,39 @@ impl Upgraded {
         let both = Value::from(["bank", "payroll"].map(replay));
         assert_eq!(swap("the served version", both.clone()), both);
         assert_eq!(swap("kept version 5", both), Value::from([replay("payroll")]));
+    }
+
+    /// Release 4.0.0 also compared a customer with those who had no record. Leaving them out moves these effects a little.
+    fn expect_peers_to_have_a_record(&mut self) {
+        let effects: [(&str, &[(&str, f64)]); 9] = [
+            ("payroll's reasons for late-returned-once-updated", &[("level", 0.431964), ("trend", 0.254948)]),
+            ("payroll's reasons for late-updated-at-last", &[("level", 0.458117), ("trend", 0.313335)]),
+            (
+                "payroll's reasons for middle-returned-once-updated",
+                &[("level", 0.216749), ("trend", 0.771371)],
+            ),
+            (
+                "payroll's reasons for middle-updated-once-updated",
+                &[("level", 0.345884), ("trend", 0.496385)],
+            ),
+            ("payroll's reasons for middle-added-at-last", &[("trend", 0.254509)]),
+            ("payroll's reasons for 1-before-the-crash", &[("level", 0.988093)]),
+            ("telecom's reasons for late-returned-once-updated", &[("level", 0.328090), ("trend", 0.536049)]),
+            ("telecom's reasons for middle-returned-once-returned", &[("trend", 0.204875)]),
+            (
+                "telecom's reasons for middle-returned-twice-once-returned",
+                &[("level", 0.589497), ("trend", 0.265874)],
+            ),
+        ];
+        for (what, effects) in effects {
+            let prints = self.steps.iter_mut().filter(|it| it.what == what).find_map(|it| it.prints.as_mut());
+            let reasons = prints.unwrap()[0]["notices"][0]["reasons"].as_array_mut().unwrap();
+            for &(column, now) in effects {
+                let reason = reasons.iter_mut().find(|it| it["column"] == column).unwrap();
+                assert!((reason["log_odds"].as_f64().unwrap() - now).abs() < 0.005, "{what}: {reason}");
+                reason["log_odds"] = now.into();
+            }
+        }
     }
 
     /// Former releases took the alerts' history back in a rollback. Today its updates are judged by the latest run's peaks and
@@ -521,7 +557,8 @@ fn differences(place: &str, former: &Value, now: &Value) -> Vec<String> {
                     it["code"].is_string() && of_member(now, it) == 1 && of_member(former, it) > 0;
                 if is_likeliest {
                     format!("{} of {} {GAINED_CODE}", it["code"], it["member"])
-                } else if it["member"].is_null() && it["code"].is_null() && now.len() == 1 {
+                } else if ["member", "code", "column"].iter().all(|name| it[name].is_null()) && now.len() == 1
+                {
                     SLIGHT.into()
                 } else {
                     format!("{place} now has {it}")
