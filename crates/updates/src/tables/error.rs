@@ -19,11 +19,20 @@ pub enum TableError {
     )]
     NoSuchPosition { stated: u64, head: u64 },
     #[error(
-        "its table was not exported again. Check the export and run it again, or else state `contains_updates = {had}`, \
-         or less if the file is from before that update. The very same bytes were there before. They now state `contains_updates = {stated}`, which may discard rows, \
-         since {why}. If the export is right all the same, write its rows in another order"
+        "its table was not exported again. Check the export and run it again, or else state {}. The very same bytes were \
+         there before. They now state `contains_updates = {stated}`, which may discard rows, since {why}. If the export is \
+         right all the same, write its rows in another order",
+        had.map_or(
+            "the `contains_updates` that you noted when that file was exported".into(),
+            |had| format!("`contains_updates = {had}`, as before")
+        )
     )]
-    NotExportedAgain { had: u64, stated: u64, why: String },
+    NotExportedAgain {
+        /// What those bytes have stated, or been found to contain.
+        had: Option<u64>,
+        stated: u64,
+        why: String,
+    },
     #[error(
         "its table contains the updates up to position {position}, but its log no longer keeps those up to {dropped}, \
          which later tables had; export a table that has them, and state `contains_updates = {dropped}` or more"

@@ -34,7 +34,6 @@ use std::sync::Arc;
 use charter::Digest;
 use data::{Preprocessing, Source};
 
-use self::readings::Reading;
 pub use self::{
     dropped::{require_later_updates, will_drop},
     error::TableError,
@@ -43,6 +42,7 @@ pub use self::{
     roster::Erased,
     sightings::{SIGHTINGS, sight_files},
 };
+use self::{readings::Reading, sightings::Sighting};
 use crate::rule::Contains;
 
 /// A member's table, as a run has opened it.
@@ -72,19 +72,22 @@ pub async fn find(
     let known = readings.iter().find(|it| it.digest == table.digest);
     let last = readings.iter().rfind(|it| it.has_bytes_of(&table));
     // Releases before 8.0.0 kept only readings.
-    let read_at = last.map(|it| it.contains().highest_position());
+    let read_at = last.map(|it| Sighting::at(it.contains().highest_position()));
     let vouched = log.sighted_at(&table.source).await?.into_iter().chain(read_at).min();
     let plainly = |contains| Found { contains, warning: None };
     let stated = table.source.stated_position()?;
     let found = match (stated, known.and_then(|it| Some((it, it.claim()?)))) {
         (Some(stated), _) => {
-            let believed = vouched.map(|it| it.max(last.map_or(0, |last| last.borne_out_for(&table))));
+            let borne_out = last.map_or(0, |last| last.borne_out_for(&table));
+            let believed =
+                vouched.map(|it| if borne_out < it.position { it } else { Sighting::at(borne_out) });
             check_statement(log, &table, stated, believed, &readings, signed).await
         }
         (None, Some((known, claim))) => confirm(log, &table, known, claim).await.map(plainly),
         (None, None) => compare(log, &table).await.map(plainly),
     };
-    log.sight_at(&table.source, vouched.into_iter().chain(stated.filter(|_| found.is_ok())).min()).await?;
+    let accepted = stated.filter(|_| found.is_ok()).map(Sighting::at);
+    log.sight_at(&table.source, vouched.into_iter().chain(accepted).min()).await?;
     let found = found?;
     // Remember even the last one again, or a put that failed in an earlier run could still land and replace it.
     Reading::of(&table, &found, last)?.remember(store).await?;
@@ -108,7 +111,7 @@ async fn check_statement(
     log: &MembersLog,
     table: &Arc<Table>,
     stated: u64,
-    believed: Option<u64>,
+    believed: Option<Sighting>,
     readings: &[Reading],
     signed: Option<&Contains>,
 ) -> Result<Found, TableError> {

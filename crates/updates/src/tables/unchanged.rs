@@ -13,7 +13,7 @@ use std::{
 use charter::CustomerKey;
 use cluster::blocking;
 
-use super::{MembersLog, Table, TableError, dropped};
+use super::{MembersLog, Table, TableError, dropped, sightings::Sighting};
 use crate::{
     LoggedRow, Loss,
     rule::{Contains, History, Verdict},
@@ -32,13 +32,15 @@ impl MembersLog {
     pub(super) async fn require_borne_out(
         &self,
         table: &Arc<Table>,
-        had: u64,
+        Sighting { position: had, is_a_bound }: Sighting,
         stated: u64,
     ) -> Result<(), TableError> {
         if stated <= had {
             return Ok(());
         }
-        let halt = |why: String| Err(TableError::NotExportedAgain { had, stated, why });
+        let halt = |why: String| {
+            Err(TableError::NotExportedAgain { had: (!is_a_bound).then_some(had), stated, why })
+        };
         let is_claimed = |it: &Loss| it.last > had && it.first <= stated;
         let lost = self.view.index().losses_of_rows().into_iter().find(is_claimed);
         if let Some(Loss { first, last }) = lost {

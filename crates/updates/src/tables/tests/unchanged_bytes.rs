@@ -197,13 +197,14 @@ async fn files_that_no_run_has_read_may_state_only_the_updates_that_had_come_whe
             find(&member.log().await, table.into(), None).await
         };
         let halt = find_at(tuesday).await;
-        assert!(matches!(halt, Err(TableError::NotExportedAgain { had, .. }) if had == monday), "{halt:?}");
+        let advised = is_position_written.then_some(monday);
+        assert!(matches!(halt, Err(TableError::NotExportedAgain { had, .. }) if had == advised), "{halt:?}");
         find_at(monday).await.unwrap();
     }
 }
 
+/// UL2.
 #[tokio::test]
-#[should_panic(expected = "open bug UL2")]
 async fn a_halt_advises_no_position_beyond_the_export_of_files_that_stated_none_of_their_own() {
     let member = Member::new();
     member.state("1,1", 0).await.unwrap();
@@ -214,14 +215,34 @@ async fn a_halt_advises_no_position_beyond_the_export_of_files_that_stated_none_
     };
     let exported = append(&log, member.rows("1,7")).await;
     fs::write(member.folder.path().join("table.csv"), csv("1,7 2,2 3,3")).unwrap();
-    append(&log, member.rows("2,7")).await;
+    let sighted = append(&log, member.rows("2,7")).await;
     sight_files(&member.store, &stating(0)).await.unwrap();
     let source = stating(append(&log, member.rows("3,7")).await);
     let (digest, preprocessing) = (source.digest().unwrap(), member.binner.preprocessing.clone());
     let table = Table { digest, source, preprocessing, is_label_holder: false };
-    let halt = find(&member.log().await, table.into(), None).await;
-    let Err(TableError::NotExportedAgain { had, .. }) = halt else { panic!("{halt:?}") };
-    assert!(had <= exported, "open bug UL2: obeying the halt discards the second update");
+    let table = Arc::new(table);
+    // The first halt leaves a sighting of its own.
+    for _ in 0..2 {
+        let halt = find(&member.log().await, table.clone(), None).await.unwrap_err();
+        assert!(matches!(halt, TableError::NotExportedAgain { had: None, .. }), "{halt:?}");
+        assert!(!halt.to_string().contains(&format!("contains_updates = {sighted}`")), "{halt}");
+    }
+    member.sign_again("1,7 2,2 3,3", exported).await;
+    let halt = member.state("1,7 2,2 3,3", sighted).await;
+    assert!(
+        matches!(halt, Err(TableError::NotExportedAgain { had, .. }) if had == Some(exported)),
+        "{halt:?}"
+    );
+}
+
+#[tokio::test]
+async fn a_halt_advises_no_position_for_a_table_that_had_halted_its_own_run() {
+    let member = Member::new();
+    let log = member.embedder("disk").await;
+    append(&log, member.rows("1,7")).await;
+    assert_eq!(member.position("1,1 2,2").await, None);
+    let halt = member.state("1,1 2,2", append(&log, member.rows("2,7")).await).await;
+    assert!(matches!(halt, Err(TableError::NotExportedAgain { had: None, .. })), "{halt:?}");
 }
 
 /// UL1.
