@@ -10,8 +10,10 @@ A tester, a model, found it while checking the fix for X5. 7.0.0 has it too.
 
 **Two leads, fixed with it.** `restore` now writes the decision log's pointer even if the log needed no put. `--since` no longer excuses `approvals/`, and excuses a version's `models/` and `baselines/` only if a later version had been published by that day.
 
-**Open.** A first backup still passes without one of `overlay/entries/`. Revisions leap, and a loss that was collected again leaves a hole for good, so a hole proves nothing. The coordinator collects the updates again, and only receipts are lost. `a_first_backup_misses_an_entry_of_the_served_updates` is expected to fail. Nor can a store show by itself that the very last batch of its log is gone.
+**The bank's entries.** A first backup also passed without one of `overlay/entries/`, which costs receipts. Revisions leap, so a hole proves nothing, but each entry names the digest of the one before. `backup` now checks that across every hole among the entries that a kept version needs. It holds the newest to the ledger's head, and to the floors on the disks of the bank's nodes on its machine.
 
-**Cost.** One small read for each pack, and after a repair the memory of a run's reading. Backups fail, with their snapshots saved, until a loss is repaired.
+**What still passes.** A leader that collects the updates anew writes off the holes before that, as a repair does in a member's log. Otherwise every backup after a restore would fail. Nor can a store show by itself that the very last batch of its log is gone, or its newest entry if neither the ledger nor a disk is at hand.
 
-**Tests.** `a_first_backup_misses_a_batch_from_the_middle_of_the_log_until_that_is_repaired`, `a_first_backup_misses_what_every_kept_version_has`, `a_restore_puts_back_the_pointer_to_a_decision_log_that_has_survived` and `the_first_day_that_is_kept_excuses_only_the_versions_that_had_been_replaced_by_then`.
+**Cost.** One small read for each pack of updates, one call to the ledger, and after a repair the memory of a run's reading. Backups fail, with their snapshots saved, until a loss is repaired.
+
+**Tests.** `a_first_backup_misses_each_entry_of_the_served_updates_until_they_are_collected_anew`, `a_first_backup_misses_a_batch_from_the_middle_of_the_log_until_that_is_repaired`, `a_first_backup_misses_what_every_kept_version_has`, `a_restore_puts_back_the_pointer_to_a_decision_log_that_has_survived` and `the_first_day_that_is_kept_excuses_only_the_versions_that_had_been_replaced_by_then`.

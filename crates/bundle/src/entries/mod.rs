@@ -36,7 +36,7 @@ use rayon::prelude::*;
 pub use self::basis::{Bases, Basis};
 pub(crate) use self::shelf::SignedHead;
 use self::shelf::{ALWAYS_LOOSE, Span};
-pub use self::shelf::{Shelf, Stored, first_needed, is_unreadable};
+pub use self::shelf::{Shelf, Stored, is_unreadable, links};
 pub(crate) use self::stretches::Stretches;
 use crate::{
     Bundle,

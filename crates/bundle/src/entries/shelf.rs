@@ -10,7 +10,7 @@ use charter::{Digest, MemberId, PublicKey, Revision, Secret, Signature, Version}
 use cluster::{
     blocking,
     folders::delete_where,
-    store::{HeldClaim, Seat, Sequence, SequenceFolders, Store, StoreError, Vote},
+    store::{HeldClaim, Seat, Sequence, SequenceFolders, Store, StoreError, Vote, backup::EntryLink},
     wire,
 };
 use commit::{
@@ -485,10 +485,25 @@ fn needed_by(head: &Head) -> Revision {
     head.summary.firsts.keys().filter_map(|&it| head.summary.earliest(it)).min().unwrap_or(head.revision)
 }
 
-/// The oldest entry that no tidying deletes while the loose entry of this name is the newest.
-pub fn first_needed(name: &str, bytes: &Bytes) -> Option<Revision> {
-    let number = name.rsplit('/').next()?.split('.').next()?.parse().ok()?;
-    Some(needed_by(&parse_loose(bytes.clone(), number)?.head))
+/// What a backup needs of the entries in the loose entry or the pack of this name.
+pub fn links(name: &str, bytes: &Bytes) -> Option<Vec<EntryLink>> {
+    let entries = match name.rsplit_once('/')? {
+        (LOOSE, leaf) => vec![parse_loose(bytes.clone(), leaf.split('.').next()?.parse().ok()?)?],
+        _ => parse_pack(bytes.clone(), span_of(name)?)?,
+    };
+    let link = |Stored { head, previous, .. }| EntryLink {
+        previous,
+        digest: head.digest,
+        first_needed: needed_by(&head),
+        restarted_at: head
+            .summary
+            .restarted
+            .keys()
+            .filter_map(|it| head.summary.firsts.get(it))
+            .max()
+            .copied(),
+    };
+    Some(entries.into_iter().map(link).collect())
 }
 
 /// Whether this is an entry or a pack that no node could read. One that can be read may still have a wrong byte.

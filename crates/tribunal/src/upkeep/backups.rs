@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::Context;
-use charter::Charter;
+use charter::{Charter, Revision};
 use clap::Args;
 use cluster::{
     config::{self, NodeConfig, OperatorConfig},
@@ -80,14 +80,17 @@ pub struct Restore {
 impl Backup {
     pub async fn run(self) -> anyhow::Result<()> {
         let (folder, dir) = (absolute(&self.out)?, absolute(&self.of.dir)?);
-        super::mounted::require(&self.of.member, node_files(&dir)?).await?;
+        let remembered = super::mounted::require(&self.of.member, node_files(&dir)?).await?;
         let (store, charter, identity) = self.of.open()?;
         // The wait below may write to the log, which would move the store's pointer to it.
         store.require_its_log().await?;
-        let mut heard = None;
+        let (mut heard, mut served) = (None, Revision(0));
         if self.of.member == charter.label_holder {
             let answered = answered::wait(&store, operator(&dir, &store), self.accept_gaps);
-            heard = Some(spinning("waiting for the latest decisions", answered).await?);
+            let answered = spinning("waiting for the latest decisions", answered);
+            let (answered, announced) = tokio::join!(answered, announced_revision(&dir));
+            // A backup goes on without the ledger.
+            (heard, served) = (Some(answered?), announced.map_or(remembered, |it| it.max(remembered)));
         }
         let (gaps, witnessed) = heard.unzip();
         // This comes first, since a journal may put the batches back after the backup has chosen its objects.
@@ -106,7 +109,8 @@ impl Backup {
         let retention = Retention {
             since: self.since.map(|day| day.to_string()),
             past_versions: charter.keep_versions,
-            first_needed: bundle::entries::first_needed,
+            read_entries: bundle::entries::links,
+            served,
         };
         let copied = backup
             .keeping(retention)
@@ -229,6 +233,12 @@ impl MembersStore {
 fn operator(dir: &Path, store: &Store) -> anyhow::Result<Operator> {
     let (ledger, charter, identity) = ledgers_client(dir)?;
     Ok(Operator::over(charter, Ledger::connect(&ledger, &identity)?.patient(LEDGER_PATIENCE), store.clone()))
+}
+
+async fn announced_revision(dir: &Path) -> anyhow::Result<Revision> {
+    let (ledger, _, identity) = ledgers_client(dir)?;
+    let ledger = Ledger::connect(&ledger, &identity)?.patient(LEDGER_PATIENCE);
+    Ok(control::ledger::keys::overlay(&ledger).await?.0.revision)
 }
 
 /// A gateway or a coordinator in this folder, or else the operator.

@@ -1,14 +1,19 @@
-//! Refusing a bare mount point, for a backup that has no earlier snapshot to hold it to.
+//! What the nodes' disks say of a store, for a backup that has no earlier snapshot to hold it to.
 
 use std::{env, path::PathBuf};
 
-use cluster::store::{Store, backup::IS_IT_MOUNTED};
+use charter::Revision;
+use cluster::{
+    FloorFile,
+    store::{Store, backup::IS_IT_MOUNTED},
+};
 
 use crate::common::enter_node;
 
-/// Holds the member's store to the disks of those of its nodes that are on this machine.
-pub async fn require(member: &str, node_files: Vec<PathBuf>) -> anyhow::Result<()> {
-    let here = env::current_dir()?;
+/// Refuses a bare mount point, by the disks of those of the member's nodes that are on this machine. Returns the highest
+/// revision that they know to have been served.
+pub async fn require(member: &str, node_files: Vec<PathBuf>) -> anyhow::Result<Revision> {
+    let (here, mut served) = (env::current_dir()?, Revision(0));
     for file in node_files {
         let config = enter_node(&file)?;
         // Another node's key may be for other eyes, and the command needs only one node.
@@ -22,7 +27,9 @@ pub async fn require(member: &str, node_files: Vec<PathBuf>) -> anyhow::Result<(
                 store.url,
                 config.name
             );
+            served = served.max(FloorFile::new(&config.data_dir, identity.charter()).read().revision);
         }
     }
-    Ok(env::set_current_dir(here)?)
+    env::set_current_dir(here)?;
+    Ok(served)
 }

@@ -118,7 +118,8 @@ fn altered(bytes: &Bytes) -> Bytes {
 }
 
 async fn back_up(store: &Store, member: &str, out: &Path) -> anyhow::Result<u64> {
-    let retention = Retention { since: None, past_versions: 3, first_needed: bundle::entries::first_needed };
+    let retention =
+        Retention { past_versions: 3, read_entries: bundle::entries::links, ..Retention::default() };
     let backup = Backup::begin(store, Owner { member: member.into(), consortium: None }, out).await?;
     let backup = backup.checking(OWN_CHECK).reading_packs(updates::batches_in_pack).keeping(retention);
     Ok(backup.finish(|_| ()).await?.snapshot)
@@ -236,13 +237,46 @@ async fn a_first_backup_misses_what_every_kept_version_has() {
     }
 }
 
+/// TS4.
 #[tokio::test]
-#[should_panic(expected = "open bug: a first backup passes without an entry")]
-async fn a_first_backup_misses_an_entry_of_the_served_updates() {
-    let [bank, _] = used_stores().await;
-    let newest = bank.1.keys().rfind(|name| name.starts_with("overlay/entries/")).unwrap();
-    let outcome = first_backup_without(&bank, newest).await;
-    assert!(outcome.is_err(), "open bug: a first backup passes without an entry");
+async fn a_first_backup_misses_each_entry_of_the_served_updates_until_they_are_collected_anew() {
+    let mut it = three_members(&[]).await;
+    it.train().await;
+    for changed in 1..=3 {
+        update(&it, "telecom", changed, 0).await;
+    }
+    let (store, out) =
+        (Store::open(&StoreConfig::folder(&it.cluster.store("bank"))).unwrap(), tempfile::tempdir().unwrap());
+    let back_up = async |it: &Consortium, folder: &str, flags: &[&str]| {
+        let folder = out.path().join(folder.replace('/', "-"));
+        it.command(&[&["backup", "--member", "bank", "--out", text(&folder)], flags].concat()).await
+    };
+    let revision = |name: &str| name.split('.').next().unwrap().to_owned();
+    it.stop("coordinator").await;
+    let entries = store.list("overlay/entries").await.unwrap();
+    let (newest, middle) = (&entries[entries.len() - 1], &entries[entries.len() - 2]);
+    let misses = async |it: &Consortium, name: &str, folder: &str| {
+        let bytes = store.get(name).await.unwrap().unwrap();
+        store.delete(name).await.unwrap();
+        assert_fails_naming(back_up(it, folder, &[]).await, &["snapshot 1 is saved", &revision(name)]);
+        store.put(name, bytes).await.unwrap();
+    };
+    for name in [&entries[0], middle, newest] {
+        misses(&it, name, name).await;
+    }
+    success(back_up(&it, "whole", &[]).await);
+
+    it.stop("gateway").await;
+    it.stop("").await;
+    misses(&it, newest, "stopped").await;
+    store.delete(middle).await.unwrap();
+    success(back_up(&it, "accepted", &["--accept-losses"]).await);
+    success(back_up(&it, "accepted", &[]).await);
+
+    it.start("");
+    it.ready("").await;
+    update(&it, "telecom", 4, 0).await;
+    success(back_up(&it, "collected", &[]).await);
 }
 
 /// TS4.

@@ -6,18 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use bytes::Bytes;
 use charter::{Digest, KEPT_TRAININGS, Manifest, Publication, Revision, RunId, Version, latest_trainings};
 
 use super::{
     Soundness,
+    entries::{self, ENTRIES, ReadEntries, entries_in},
     records::{Objects, kept, leading_number},
     regress::{BatchRun, Batches, decision_day, decisions_in},
 };
 use crate::folders::{self, ARCHIVED_KINDS, JOINED, SIGNATURES, SIGNED};
-
-/// The oldest entry that some kept version needs, by the loose entry of this name. This crate does not know that format.
-pub type FirstNeeded = fn(&str, &Bytes) -> Option<Revision>;
 
 /// What a backup must be told of how much the store keeps.
 #[derive(Clone)]
@@ -26,12 +23,14 @@ pub struct Retention {
     pub since: Option<String>,
     /// The charter's `keep_versions`.
     pub past_versions: usize,
-    pub first_needed: FirstNeeded,
+    pub read_entries: ReadEntries,
+    /// A revision that had been served before the backup began, by the word of the ledger or of a disk.
+    pub served: Revision,
 }
 
 impl Default for Retention {
     fn default() -> Self {
-        Self { since: None, past_versions: 0, first_needed: |_, _| None }
+        Self { since: None, past_versions: 0, read_entries: |_, _| None, served: Revision(0) }
     }
 }
 
@@ -54,8 +53,6 @@ impl Retention {
 }
 
 const VERSIONS: &str = "models/versions";
-const ENTRIES: &str = "overlay/entries";
-const ENTRY_PACKS: &str = "overlay/packs";
 
 /// The objects that `last` has and `now` should have too, other than the batches of updates, and what the bank's records
 /// of past versions name. `disowned` are the streams of decisions that were not the bank's own.
@@ -75,7 +72,7 @@ pub async fn lost(
     let decisions = Batches::of(now.under("decisions").filter_map(|name| decisions_in(name)));
     let entries = Batches::of(now.under("overlay").filter_map(|name| entries_in(name)));
     let first_needed = match now.numbered(ENTRIES).last() {
-        Some((_, name)) => now.bytes(name).await?.and_then(|it| (retention.first_needed)(name, &it)),
+        Some((_, name)) => entries::read(now, name, retention).await?.pop().map(|it| it.first_needed),
         // The newest entry is never deleted.
         None => Some(Revision(0)),
     };
@@ -179,6 +176,8 @@ pub async fn lost(
     }
     if lost.is_empty() {
         lost = lacked_by_kept_versions(now, &manifests, first_version, retention).await?;
+        let missed = entries::missed(now, retention).await?;
+        lost.extend(missed.into_iter().map(|revision| format!("{ENTRIES}/{revision:012}.{ANY}")));
     }
     Ok(lost)
 }
@@ -270,15 +269,4 @@ fn has_sealed(now: Objects, run: RunId) -> bool {
 fn training_in(name: &str) -> Option<(Version, Digest)> {
     let (version, training) = name.split('/').nth(2)?.split_once('-')?;
     Some((Version(version.parse().ok()?), training.parse().ok()?))
-}
-
-/// The revisions in an entry or a pack of them.
-fn entries_in(name: &str) -> Option<BatchRun> {
-    let ((folder, leaf), first) = (name.rsplit_once('/')?, leading_number(name)?);
-    let last = match folder {
-        ENTRIES => first,
-        ENTRY_PACKS => leaf.split_once('-')?.1.parse().ok()?,
-        _ => return None,
-    };
-    Some(BatchRun { stream: String::new(), first, last })
 }

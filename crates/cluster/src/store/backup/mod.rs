@@ -13,6 +13,7 @@
 //! for any other [`losses`]. Whatever the store has lost or damaged, the snapshot has from the folder, and the backup fails.
 
 mod copier;
+mod entries;
 mod losses;
 mod records;
 mod regress;
@@ -38,6 +39,7 @@ use self::{
     soundness::{Judge, Soundness},
 };
 pub use self::{
+    entries::EntryLink,
     losses::Retention,
     regress::{BatchRun, ReadPack},
     restore::Restore,
