@@ -20,7 +20,7 @@ Testers, who are models, found seven ways to a false `replay` through `void-run`
 
 Where that is lost, the row counts, which may refer a customer and hides no lie.
 
-The other design was to store each run's input beside its checkpoint, so that `void-run` need infer nothing. It doubles the history, and would mend only TR2, TR3 and TR8.
+The other design was to store each run's input beside its checkpoint, so that `void-run` need infer nothing. It doubles the history, and would mend only TR2, TR3 and TR8. Only a run that clears alerts does so, since nothing else says what it has cleared.
 
 ## The schedules
 

@@ -1,4 +1,4 @@
-# TR3. `void-run` brought back a replay that was cleared (one case is open)
+# TR3. `void-run` brought back a replay that was cleared
 
 A tester, a model, found it before 8.0.0 was released. The fix of X56 caused it.
 
@@ -10,6 +10,10 @@ A tester, a model, found it before 8.0.0 was released. The fix of X56 caused it.
 
 **A second way.** The schedules then found that a second `void-run` started from before the first, and so forgot the clearings in between. It now starts from the latest checkpoint in which no voided table counts.
 
-**Tests.** `alerts::old_rows::voiding_a_run_brings_back_no_cleared_replay`. In `intake::alert_repairs`: `voiding_a_run_brings_back_no_replay_that_was_cleared_on_an_update` and `voiding_a_second_run_undoes_no_clearing_since_the_first`.
+**A third way.** If the clearing's own run had read the broken table, voiding that run voided the clearing too, since no checkpoint had the state between the two. A run that clears anything now keeps its history from before its seals, and `void-run` starts from that. The schedules then showed that the broken row had also ended the acceptance of the cleared view, so that a rollback's old update became a peak again. `void-run` now gives that back.
 
-**Open.** If the clearing's own refresh read the broken table, voiding that run voids the clearing too, for the customers whom that table made risky. No checkpoint has the state between the two. A second `clear-alerts` ends those alerts. A fix must store each run's clearings as facts, and replay the runs in order. `alerts::open_bugs::voiding_the_run_that_carried_a_clearing_brings_back_no_replay` is expected to panic, and the schedules' oracle leaves this case out.
+**What is left.** With two broken runs in a row, of which the second carried the clearing, void the second first. In the other order the history starts again from before both, and the clearing must be given again.
+
+**Cost.** A clearing's run stores the history twice, for as long as its version is kept.
+
+**Tests.** `alerts::old_rows::voiding_a_run_brings_back_no_cleared_replay`. In `intake::alert_repairs`: `voiding_a_run_brings_back_no_replay_that_was_cleared_on_an_update`, `voiding_a_second_run_undoes_no_clearing_since_the_first` and `voiding_the_run_that_carried_a_clearing_brings_back_no_replay_and_ends_no_other`. The schedules have the third way as the planted flaw `VoidDropsAClearing`.

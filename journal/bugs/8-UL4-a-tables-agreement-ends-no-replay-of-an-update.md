@@ -1,11 +1,15 @@
-# UL4. A table's agreement ends no `replay` of an updated row (open)
+# UL4. A table's agreement ended no `replay` of an updated row
 
-A tester, a model, found it before 8.0.0 was released. 7.0.0 refers more. It hides no lie.
+A tester, a model, found it before 8.0.0 was released. 7.0.0 refers more. It hid no lie.
 
-**Trigger.** Two members make ten risky customers safe by update, and each gets a `replay`. A third does the same by its next table. (a) The two alerts stand, though they are borne out. (b) A rollback to a version with the very same rows shows the third's too.
+**Trigger.** Two members make ten risky customers safe by update, and each gets a `replay`. A third does the same by its next table. (a) The two alerts stood, though they were borne out. (b) A rollback to a version with the very same rows showed the third's too.
 
-**Cause, from reading.** (a) `Watch::judged` takes only rows that were sent for news, and a run records no ending for an updated row. (b) `Watch::is_an_old_leap` leaves a sealed `replay` to the facts only outside a rollback.
+**Cause.** A run cannot tell whether a member's update or its seal will be served, so it leaves such rows to the watch. (a) The watch took only updates for news. (b) A rollback held a sealed `replay` to the peak alone, and never asked what the others had seen.
 
-**What to try.** For (a), have the run mark the updated memories of a customer whose sealed view has fallen at another member, so that the watch takes that for news once. Every new seal will not do, since new towers alone would then end alerts. No fix has been tried. Until then, `clear-alerts` ends these alerts.
+**Fix.** (a) A served seal is news for the other members' alerts if it has fallen by more than its member's threshold. New towers alone seldom move a view so far. (b) A rollback holds a sealed `replay` to the rule for any leap, with the others' latest views, unless a riskier row has followed it.
 
-**Test.** `alerts::open_bugs::a_table_that_agrees_ends_the_replays_of_updated_rows` is expected to panic.
+**What is left.** A table whose fall is under its own threshold is no news, so a small leap that it bears out stands until the customer's next update.
+
+**Cost.** None that we could measure.
+
+**Tests.** In `alerts::lagging_tables`: `a_table_that_agrees_ends_the_replays_of_updated_rows`, `a_rollback_shows_no_sealed_replay_that_updates_bear_out_unless_a_riskier_row_has_followed` and `one_table_that_agrees_ends_no_replay`.

@@ -51,6 +51,10 @@ pub struct Header {
     /// By member, the seed of the sample that its outliers were measured against.
     #[serde(default)]
     pub seeds: Vec<u64>,
+    /// If the run cleared anything: each shard's history after that, and before the run's seals. It takes the
+    /// checkpoint's place if the run's table is voided, so that the clearing is not voided with it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub before_seals: Vec<Digest>,
 }
 
 /// The runs whose checkpoints and seals may be read.
@@ -105,10 +109,12 @@ impl Sources {
         Ok(file.map(|file| header(file).unwrap_or_default()))
     }
 
-    /// The runs that had been voided for this member when this version's checkpoint was made.
-    pub async fn voided(&self, manifest: &Manifest, member: &str) -> Result<Vec<RunId>, StoreError> {
-        let voided = self.header(manifest).await?.into_iter().flat_map(|it| it.voided);
-        Ok(voided.filter(|it| it.1 == member).map(|it| it.0).collect())
+    /// The runs whose tables of this member need not count in this version's checkpoint: those that had been voided when
+    /// it was made, and its own if it has kept the history [before its seals](Header::before_seals).
+    pub async fn free_of(&self, manifest: &Manifest, member: &str) -> Result<Vec<RunId>, StoreError> {
+        let Header { voided, before_seals, .. } = self.header(manifest).await?.unwrap_or_default();
+        let own = (!before_seals.is_empty()).then_some(manifest.contents.run);
+        Ok(voided.into_iter().filter(|it| it.1 == member).map(|it| it.0).chain(own).collect())
     }
 
     /// Which facts this version's checkpoint has, or `None` if that is lost.
@@ -117,6 +123,7 @@ impl Sources {
     }
 }
 
+#[derive(Clone)]
 struct Checkpoint {
     contents: Contents,
     customers: Arc<RosterCustomers>,
@@ -125,6 +132,7 @@ struct Checkpoint {
     absent: Absent,
 }
 
+#[derive(Clone)]
 enum Files {
     /// The whole history in one file, as releases before 5.0.0 stored it.
     Whole(bytes::Bytes),
@@ -166,6 +174,15 @@ impl Checkpoint {
         let (files, customers) =
             (index.map_or(Files::Whole(file), Files::Sharded), sources.customers(&contents, roster).await?);
         Ok(absent.map(|absent| Self { contents, customers, files, header, absent }))
+    }
+
+    /// This checkpoint without its own run's seals, if that run has kept it so.
+    fn before_its_seals(&self) -> Self {
+        let mut earlier = self.clone();
+        if let Files::Sharded(index) = &mut earlier.files {
+            index.shards.iter_mut().zip(&self.header.before_seals).for_each(|(shard, &it)| shard.digest = it);
+        }
+        earlier
     }
 
     /// Copies into `carried` what this checkpoint has for its range of keys. `None` if a needed shard is lost.
@@ -328,7 +345,9 @@ impl Recollection {
                 .await?
                 .map(Arc::new);
         }
-        if !is_chosen(checkpoint.contents.run) {
+        if is_chosen(checkpoint.contents.run) {
+            self.checkpoint = Some(checkpoint.before_its_seals().into());
+        } else {
             let customers = checkpoint.customers.clone();
             self.passed.push(Seals { bundle, customers, own: Some(checkpoint), has_facts: false });
         }

@@ -79,18 +79,19 @@ impl Replica {
             self.facts
                 .read((alerts::first_uncovered(&track.checkpoint), head), &track.base.bank_keys, |_| ())
                 .await?;
-            if !following.is_copied && track.has_the_latest && Some(version) != self.next {
+            if !following.is_copied && Some(version) != self.next {
                 let publication = serving.wanted().find(|it| it.version == version).cloned();
                 let facts = self.facts.clone();
                 let copy = blocking(move || {
                     // A rollback cannot read the latest run's seals, so it only adds its number to that run's own copy.
                     let own =
-                        facts.journal().copy().filter(|it| it.copy_of == Some(track.checkpoint.run)).cloned();
-                    let copy = own.unwrap_or_else(|| track.watch.lock().copy_of_checkpoint(publication));
-                    alerts::encode(&Batch { version, ..copy })
+                        facts.journal().copy().filter(|it| it.copy_of == Some(track.latest_run)).cloned();
+                    let new =
+                        || track.has_the_latest.then(|| track.watch.lock().copy_of_checkpoint(publication));
+                    own.or_else(new).map(|copy| alerts::encode(&Batch { version, ..copy }))
                 })
                 .await;
-                self.facts.insert(vec![copy], false).await;
+                self.facts.insert(Vec::from_iter(copy), false).await;
                 following.is_copied = true;
             }
             let caught_up = following.catch_up(head).await;

@@ -13,7 +13,7 @@ use bundle::{
 use bytes::Bytes;
 use charter::{
     Cursor, CursorSet, Digest, Fingerprint, MemberId, MemberSet, Publication, Revision, RosterChange,
-    RosterChecksums, Row, Secret, SignedVersion,
+    RosterChecksums, Row, RunId, Secret, SignedVersion,
 };
 use cluster::wire;
 use commit::{
@@ -46,6 +46,8 @@ pub struct Track {
     pub signed: Vec<Option<SignedVersion>>,
     /// Which facts its checkpoint has.
     pub(super) checkpoint: Coverage,
+    /// The latest run that is known to have been served, even if a restored record lacks it.
+    pub(super) latest_run: RunId,
     /// Whether the checkpoint in use is the latest run's, and not an older one that replaces a lost one.
     pub(super) has_the_latest: bool,
     /// See [`Recollection::is_blind`].
@@ -87,9 +89,9 @@ impl Track {
         let (base, customers) =
             (Base::of(&bundle), sources.customers(contents, bundle.roster.clone()).await?);
         let target = Target { roster: contents.roster, customers, members: contents.members.clone() };
-        let mut past =
-            Recollection::open(sources.clone(), target, facts.line(serving, Some(publication)).await?, 0)
-                .await?;
+        let line = facts.line(serving, Some(publication)).await?;
+        let latest_run = line.runs[0].manifest.contents.run;
+        let mut past = Recollection::open(sources.clone(), target, line, 0).await?;
         let (mut watch, journal) = loop {
             let journal = facts.since(&past.coverage(), (serving, head), &base.bank_keys).await?;
             match past.watch(bundle.clone(), past.is_blind(&journal)).await? {
@@ -130,6 +132,7 @@ impl Track {
             customers: publication.manifest.customers.into(),
             signed: signed.map(|(place, signed)| place.map(|_| signed)).collect(),
             checkpoint: past.coverage(),
+            latest_run,
             has_the_latest: past.is_latest(),
             is_blind,
             alert_bytes: bundle.layout.alert_bytes(),

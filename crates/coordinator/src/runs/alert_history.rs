@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
+use bytes::Bytes;
 use charter::{Contents, CustomerId, Digest, MemberId, MemberSet, Publication, Revision, RunId};
 use cluster::{blocking, folders, shards::AT_ONCE};
 use commit::{Clearance, Record, overlay::Head};
@@ -57,6 +58,8 @@ struct Orders {
 
 struct FoldedShard {
     history: Digest,
+    /// See [`Header::before_seals`].
+    kept: Option<Digest>,
     absent: Option<Digest>,
     /// The stable keys of the customers for whom something was cleared.
     cleared: Vec<u64>,
@@ -156,7 +159,8 @@ impl Attempt<'_> {
         });
         let absent = shards.iter().filter_map(|it| it.absent).collect();
         let follows = line.runs.first().map(|it| it.manifest.contents.run);
-        let header = Header { coverage, absent, voided, follows, seeds: Vec::new() };
+        let before_seals = shards.iter().filter_map(|it| it.kept).collect();
+        let header = Header { coverage, absent, voided, follows, seeds: Vec::new(), before_seals };
         Ok((shards.iter().map(|it| it.history).collect(), header))
     }
 
@@ -225,7 +229,7 @@ impl Attempt<'_> {
         let tables = Vec::from_iter(tables.filter(|&it| is_voided(it)));
         let mut skipped = if tables.is_empty() { runs.len() } else { 0 };
         while let Some(Publication { manifest, .. }) = runs.get(skipped) {
-            let forgotten = sources.voided(manifest, self.charter().name(member)).await?;
+            let forgotten = sources.free_of(manifest, self.charter().name(member)).await?;
             if tables.iter().all(|run| *run > manifest.contents.run || forgotten.contains(run)) {
                 break;
             }
@@ -284,6 +288,7 @@ impl Attempt<'_> {
         };
         let Some(mut carried) = with_facts(past).await? else { return Ok(None) };
         let (mut compared, orders) = (None, orders.clone());
+        let is_a_clearing = orders.clearance.as_ref().is_some_and(|it| it.voided_run.is_none());
         if let Some((reference, clearance)) = reference.zip(orders.clearance.as_ref()) {
             compared = with_facts(&reference.past).await?.map(|it| (it, reference.later.clone()));
             if compared.is_none() {
@@ -315,15 +320,20 @@ impl Attempt<'_> {
             }
             let is_erased = |it: Customer| orders.lives.get(&it.stable).is_some_and(|&life| life != it.life);
             carried.age_the_absent(orders.lifetime, is_erased);
-            (cleared, carried.absent(), carried.history.into_bytes())
+            (cleared, carried.absent(), Bytes::from(carried.history.into_bytes()))
         })
         .await;
         let absent = match absent.is_empty() {
             true => None,
             false => Some(self.store().save(&checkpoint::shards(self.run), absent.into()).await?),
         };
+        let kept = match is_a_clearing {
+            true => Some(self.store().save(&checkpoint::shards(self.run), history.clone()).await?),
+            false => None,
+        };
         Ok(Some(FoldedShard {
-            history: self.store().save(&self::carried(self.run), history.into()).await?,
+            history: self.store().save(&self::carried(self.run), history).await?,
+            kept,
             absent,
             cleared,
         }))

@@ -3,7 +3,10 @@
 //! A checkpoint has a [`History`] of its own roster, and a list of the [`Absent`]. A customer moves between the two as the
 //! bank's tables come and go, and their memory is the same in either.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use bytes::{Buf, Bytes};
 use charter::{MemberId, Row};
@@ -239,22 +242,30 @@ impl Carried {
         (past.troughs, past.threshold, past.fade) = (theirs.troughs.clone(), theirs.threshold, theirs.fade);
         // A peak that is unknown was set by no table.
         let lowered = |own: Steps, other: Steps| if own == UNKNOWN_PEAK { own } else { own.min(other) };
-        let void = |memory: &mut Memory, other: Steps| {
-            let (peak, view) = (lowered(memory.peak, other), memory.view);
+        let void = |memory: &mut Memory, other: Memory| {
+            let (peak, view) = (lowered(memory.peak, other.peak), memory.view);
             let is_explained = |it: Standing| {
                 peak.saturating_sub(if view == UNSEEN { it.name } else { view })
                     <= it.held_to(theirs.threshold)
             };
             if std::mem::replace(&mut memory.peak, peak) != peak {
                 memory.end(Reason::Voided, |it| it.kind == super::Kind::Replay && is_explained(it));
+                // Only a voided row has moved away from the accepted view, so that view counts again.
+                if !memory.is_alerted() && other.accepts(peak, theirs.threshold) {
+                    (memory.accepted, memory.has_aged) = (other.accepted, other.has_aged);
+                }
             }
         };
         for (own, other) in [(&mut past.all, &theirs.all), (&mut past.of_seals, &theirs.of_seals)] {
-            own.change_notes(|row, memory| void(memory, other.peaks[row.0 as usize]));
+            for row in BTreeSet::from_iter(own.notes.keys().chain(other.notes.keys()).copied()) {
+                let mut memory = own.get(row);
+                void(&mut memory, other.get(row));
+                own.put(row, memory);
+            }
             own.peaks.iter_mut().zip(&other.peaks).for_each(|(own, &other)| *own = lowered(*own, other));
         }
         for (key, memory) in self.absent.iter_mut().filter(|it| it.0.1 == member) {
-            void(memory, without.absent.get(key).map_or(UNSEEN, |it| it.peak));
+            void(memory, without.absent.get(key).copied().unwrap_or(Memory::NONE));
         }
     }
 

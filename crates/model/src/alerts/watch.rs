@@ -17,8 +17,8 @@ use super::{
     facts::{Customer, Event, Fact, Kind, Memory, Seen, UNKNOWN_PEAK, UNSEEN},
     favourites::Safest,
     journal::{Batch, BatchId, BrokenBoundary, Coverage, Journal, LogStep, Reading},
-    judge::{Evidence, Thresholds, judge},
-    leaps::{Threshold, known_fall},
+    judge::{Evidence, Thresholds, is_news, judge},
+    leaps::{Threshold, is_leap, known_fall},
     own_head::Steps,
     row_set::RowSet,
     sharded_map::ShardedMap,
@@ -87,6 +87,8 @@ struct Member {
     arrivals: Vec<(Row, Fact)>,
     has_recorded_its_boundary: bool,
     threshold: Threshold,
+    /// See [`Thresholds::carried`].
+    carried: Threshold,
     safest: Safest,
 }
 
@@ -169,6 +171,8 @@ pub struct WatchBuilder {
     members: Vec<Base>,
     views: Vec<Counts<Steps>>,
     thresholds: Vec<Steps>,
+    /// By member, the rises that earlier versions' updates have brought.
+    rises: Vec<Vec<Steps>>,
     rows: usize,
 }
 
@@ -231,6 +235,7 @@ impl WatchBuilder {
             members: vec![member; members],
             views: vec![Counts::default(); members],
             thresholds: vec![0; members],
+            rises: vec![Vec::new(); members],
             rows: 0,
         }
     }
@@ -250,6 +255,7 @@ impl WatchBuilder {
             settled.place(rows.clone(), &part.settled[at].0);
             notes.extend(past.all.notes.iter().map(|(row, &note)| (Row(rows.start as u32 + row.0), note)));
             self.thresholds[at] = self.thresholds[at].max(past.threshold);
+            self.rises[at].extend(past.rises_by_update());
             self.views[at].add(views);
         }
         Self { rows: rows.end, ..self }
@@ -264,6 +270,9 @@ impl WatchBuilder {
         (absent, checkpoint): (Absent, Coverage),
     ) -> Watch {
         let (count, everyone) = (self.views.len(), heads.layout().members());
+        let threshold = |id: MemberId| {
+            Threshold::new(self.thresholds[id.index()], heads.own_head(id).scale, self.rows, count)
+        };
         let member = |(id, base): (MemberId, Base)| Member {
             has_a_flood: false,
             noted: base.notes.iter().fold(Records::none(self.rows), |mut noted, (row, _)| {
@@ -277,12 +286,11 @@ impl WatchBuilder {
             deferred: RowSet::default(),
             arrivals: Vec::new(),
             has_recorded_its_boundary: false,
-            threshold: Threshold::new(
-                self.thresholds[id.index()],
-                heads.own_head(id).scale,
-                self.rows,
-                count,
-            ),
+            threshold: threshold(id),
+            carried: self.rises[id.index()].iter().fold(threshold(id), |mut carried, &rise| {
+                carried.note_rise(rise);
+                carried
+            }),
             safest: Safest::among(&self.views[id.index()], count),
         };
         let members = Vec::from_iter(everyone.iter().zip(self.members).map(member));
@@ -516,7 +524,10 @@ impl Watch {
                 Change::Withheld => member.withheld.insert(row),
                 _ => member.withheld.remove(&row),
             };
-            rise.iter().for_each(|&rise| member.threshold.note_rise(rise));
+            if let Some(rise) = *rise {
+                member.threshold.note_rise(rise);
+                member.carried.note_rise(rise);
+            }
             member.arrivals.extend(fact.filter(|_| will_judge).map(|fact| (row, fact)));
         }
         member.sent.set_each(weighed().filter_map(|(arrival, it)| Some((arrival.row, Some(it.sent?)))));
@@ -795,6 +806,28 @@ impl Watch {
         }
     }
 
+    fn is_served(&self, id: MemberId, row: Row) -> bool {
+        !self.behind.contains(id) && !self.members[id.index()].withheld.contains(&row)
+    }
+
+    /// How far the member's latest view has fallen, given the row that is `seen`. One that may be older than its peak has
+    /// seen no improvement, so it excuses nobody.
+    fn fall(&self, id: MemberId, row: Row, memory: &Memory, seen: Option<Seen>) -> Steps {
+        let view =
+            seen.filter(|it| it.is_latest && self.is_served(id, row)).map_or(memory.view, |it| it.view);
+        if view == UNSEEN { 0 } else { known_fall(memory.peak, view).max(0) }
+    }
+
+    /// See [`Evidence::borne_out`].
+    fn borne_out(&self, member: MemberId, row: Row) -> Steps {
+        let fall = |id| {
+            let memory = self.remembered(id, self.customer(row), Some(row));
+            self.fall(id, row, &memory, self.seen(id, row, &memory))
+        };
+        ByMember::from_fn(self.members.len(), |at| fall(MemberId(at as u8))).middle_of_others(member.index())
+            [1]
+    }
+
     /// Judges one row for every member, and returns the facts that change what is remembered.
     fn judged(&self, row: Row) -> Vec<Fact> {
         let (customer, count) = (self.customer(row), self.members.len());
@@ -805,8 +838,7 @@ impl Watch {
         let ids = || (0..count as u8).map(MemberId);
         let memories: ArrayVec<_, MAX_MEMBERS> =
             ids().map(|id| self.remembered(id, customer, Some(row))).collect();
-        let is_served =
-            |id: MemberId| !self.behind.contains(id) && !self.members[id.index()].withheld.contains(&row);
+        let is_served = |id: MemberId| self.is_served(id, row);
         // A run has judged every seal, except those that an update might have replaced.
         let is_judged = |id: MemberId| {
             is_served(id)
@@ -820,13 +852,14 @@ impl Watch {
         let is_new = |id: MemberId| {
             is_served(id) && self.members[id.index()].sent.get(&row).is_some_and(|it| it.is_new)
         };
-        // A row that may be older than its peak has seen no improvement, so it excuses nobody.
-        let falls = ByMember::from_fn(count, |at| {
-            let latest =
-                rows[at].filter(|it| it.is_latest && is_served(MemberId(at as u8))).map(|it| it.view);
-            let view = latest.unwrap_or(memories[at].view);
-            if view == UNSEEN { 0 } else { known_fall(memories[at].peak, view).max(0) }
-        });
+        let falls =
+            ByMember::from_fn(count, |at| self.fall(MemberId(at as u8), row, &memories[at], rows[at]));
+        let has_a_new_seal = |id: &MemberId| {
+            let (memory, threshold) = (&memories[id.index()], self.members[id.index()].threshold.sealed);
+            rows[id.index()].is_some_and(|it| is_news(it, memory.peak, threshold))
+                && (is_served(*id) || !memory.is_updated)
+        };
+        let new_seals = MemberSet::from_iter(ids().filter(has_a_new_seal));
         let views = ByMember::of_views(count, |at| rows[at].filter(|it| it.has_record).map(|it| it.view));
         let (has_news, mut facts) = (ids().any(is_new), Vec::new());
         for (id, (&memory, seen)) in ids().zip(memories.iter().zip(&rows)).filter(|it| is_judged(it.0)) {
@@ -851,7 +884,7 @@ impl Watch {
             let evidence = Evidence {
                 seen,
                 is_new,
-                has_news: is_new || has_news,
+                has_news: is_new || has_news || !new_seals.without(id).is_empty(),
                 borne_out: falls.middle_of_others(at)[1],
                 others,
                 is_excused: self.is_as_examined(id, row, &memory) && !sealed_alerts.replay.contains(id),
@@ -862,7 +895,8 @@ impl Watch {
             let Threshold { sealed, now, .. } = member.threshold;
             let lifted = if sealed_alerts.replay.contains(id) { sealed } else { now };
             let mut after = memory;
-            for event in judge(memory, &evidence, Thresholds { sealed, lifted }) {
+            for event in judge(memory, &evidence, Thresholds { sealed, lifted, carried: member.carried.now })
+            {
                 let before = after;
                 after.apply(event);
                 // A second leap may leave the memory as it was, and a clearing that was ordered before must still hear of it.
@@ -881,14 +915,17 @@ impl Watch {
         let (member, Some(seen)) = (&self.members[id.index()], self.seen(id, row, memory)) else {
             return false;
         };
-        let is_a_leap = memory.peak.saturating_sub(seen.view) > member.threshold.sealed;
+        let (fall, threshold) = (memory.peak.saturating_sub(seen.view), member.threshold.sealed);
+        let is_a_leap = fall > threshold;
         if !seen.is_update && self.sealed(id, row).is_some_and(|it| it.2.replay.contains(id)) {
             // The run has left its verdict to this watch, which has made a fact of it if it holds.
             if memory.is_updated && !self.of.is_rollback && self.has_facts() && !self.behind.contains(id) {
                 return false;
             }
             let has_aged = memory.has_aged && memory.accepted != UNSEEN;
-            return is_a_leap
+            // The run could not count on the others' updates. They bear out no row that a riskier one has followed.
+            let borne_out = if self.is_as_examined(id, row, memory) { self.borne_out(id, row) } else { 0 };
+            return is_leap(fall, borne_out, threshold)
                 || has_aged
                 || !(self.of.is_rollback && self.has_facts() && memory.peak != UNSEEN);
         }

@@ -62,6 +62,8 @@ enum Flaw {
     UnservedSealsCount,
     /// TR5. A rollback's old updates count as new.
     OldUpdatesCount,
+    /// TR3. `void-run` voids a run's clearing with its table.
+    VoidDropsAClearing,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -83,6 +85,8 @@ struct Run {
     /// `None` if it is lost.
     checkpoint: Option<(Vec<u8>, Absent, Coverage)>,
     order: Option<Order>,
+    /// If it cleared anything, the history after that and before its seals.
+    before_seals: Option<History>,
     /// The versions that have served it.
     versions: Vec<Version>,
 }
@@ -321,12 +325,14 @@ impl Bank {
         };
         let examined = Vec::from_iter(self.heads.layout().members().iter().zip(&embeddings).map(examine));
         let (absent, mut history) = (Absent(carried.absent().into()), carried.history);
+        let before_seals = matches!(order, Some(Order::Clear { .. })).then(|| history.clone());
         let alerts = raise(&examined, TERMS, &mut history).alerts;
         let (sealed, checkpoint) = (
             Sealed { customers, embeddings, alerts, own: Some(history.clone()), towers: 1, run },
             Some((history.into_bytes(), absent, coverage)),
         );
-        self.waiting = Some(Run { sealed, table, contains, checkpoint, order, versions: Vec::new() });
+        self.waiting =
+            Some(Run { sealed, table, contains, checkpoint, order, before_seals, versions: Vec::new() });
     }
 
     fn publish(&mut self) {
@@ -623,7 +629,8 @@ fn the_schedules_find_each_planted_flaw() {
         OldRowsPass,
     ];
     let accusing =
-        [VoidedPeaksReturn, EmptyRowsCount, UnservedSealsCount, OldUpdatesCount].map(|it| (it, "a false"));
+        [VoidedPeaksReturn, EmptyRowsCount, UnservedSealsCount, OldUpdatesCount, VoidDropsAClearing]
+            .map(|it| (it, "a false"));
     let is_missed = |&(flaw, symptom): &(Flaw, &str)| {
         let is_found =
             |seed| run(seed, Some(flaw)).is_err_and(|it| it.contains(symptom)) && run(seed, None).is_ok();

@@ -1,6 +1,7 @@
 //! The alerts, on made-up embeddings. Every member sees one hidden risk, through noise of its own.
 
 mod edges;
+mod lagging_tables;
 mod old_rows;
 mod open_bugs;
 mod trainings;

@@ -49,11 +49,20 @@ impl Bank {
             Order::Void(run) => {
                 let is_voided = |it: usize| it == run || self.voided.contains(&it);
                 let first = self.first_to_redo(run);
+                let first = if self.flaw == Some(Flaw::VoidDropsAClearing) { first.min(run) } else { first };
                 let start = (first - usize::from(self.flaw == Some(Flaw::VoidSkipsARun))).max(1);
                 if self.runs[start - 1].checkpoint.is_none() {
                     return false;
                 }
                 let (mut without, coverage) = self.recall_before(start, customers);
+                if let Run { sealed, checkpoint: Some((_, absent, _)), before_seals: Some(history), .. } =
+                    &self.runs[start - 1]
+                    && is_voided(start - 1)
+                {
+                    without = Carried::new(MEMBERS, 0, customers.into(), 0..=u64::MAX);
+                    without.take_over(history, &sealed.customers, &[1; MEMBERS]);
+                    without.take_over_absent(absent, Some);
+                }
                 let is_flawed = matches!(self.flaw, Some(Flaw::VoidSkipsARun | Flaw::VoidDropsSeals));
                 let sealed = self.runs.iter().enumerate().skip(if is_flawed { first } else { first - 1 });
                 for (at, Run { sealed, checkpoint, versions, .. }) in sealed.filter(|it| !is_voided(it.0)) {
@@ -90,9 +99,12 @@ impl Bank {
     fn first_to_redo(&self, run: usize) -> usize {
         let voids = |it: &Run, table| matches!(it.order, Some(Order::Void(voided)) if voided == table);
         let is_free = |&first: &usize| {
-            self.voided.range(..first).all(|&table| self.runs[..first].iter().any(|it| voids(it, table)))
+            self.voided.iter().chain([&run]).filter(|&&it| it < first).all(|&table| {
+                self.runs[..first].iter().any(|it| voids(it, table))
+                    || table + 1 == first && self.runs[table].before_seals.is_some()
+            })
         };
-        (1..=run).rev().find(is_free).expect("the first run is never voided")
+        (1..=run + 1).rev().find(is_free).expect("the first run is never voided")
     }
 
     /// The oracle: a run with this order is published.
@@ -117,7 +129,7 @@ impl Bank {
                 self.suspect.values_mut().for_each(|it| *it &= !(2 << run));
                 for owed in self.owed.values_mut() {
                     owed.risky &= !(2 << run);
-                    // Open bug TR3: a run that is done again loses its clearing.
+                    // The history starts again from before such a clearing, so a later table may undo it.
                     owed.cleared_in.take_if(|it| *it >= first);
                     owed.replay *= u32::from(owed.risky != 0);
                 }
@@ -146,8 +158,19 @@ impl Bank {
             if ways[0] == 1 {
                 self.update(customer, Said::Safe);
             }
-            self.examine(false, Some(customer));
+            // The clearing's own table may be broken.
+            let is_broken = ways == [0, 1] && customer.stable.is_multiple_of(2);
+            if is_broken {
+                self.source.insert(customer, Said::Risky);
+            }
+            self.examine(is_broken, Some(customer));
             self.publish();
+            if is_broken {
+                self.source.insert(customer, Said::Safe);
+                self.order = Some(Order::Void(self.runs.len() - 1));
+                self.examine(true, None);
+                self.publish();
+            }
             if ways[1] == 0 {
                 self.serve(before, Version(served::next_number()));
             }

@@ -18,31 +18,6 @@ fn new_weights_that_bring_a_band_to_where_the_others_see_it_raise_few_alerts() {
 }
 
 #[test]
-#[should_panic(expected = "open bug TR3")]
-fn voiding_the_run_that_carried_a_clearing_brings_back_no_replay() {
-    let replays = |is_cleared_by_the_broken_run: bool| {
-        let (mut world, rows) = (World::new(&HEADS[0]), victims(10));
-        for opinion in [2.5, GOOD] {
-            world.set(LIAR, &rows, |_| opinion);
-            world.publish();
-        }
-        let mut without = carried(&world.history);
-        clear(&mut world.history, |_| true);
-        if !is_cleared_by_the_broken_run {
-            world.publish();
-            without = carried(&world.history);
-        }
-        world.set(LIAR, &rows, |_| 3.0);
-        world.publish();
-        world.void(&without);
-        world.set(LIAR, &rows, |_| GOOD);
-        replayed(&world.publish(), &rows)
-    };
-    assert_eq!(replays(false), 0.0);
-    assert_eq!(replays(true), 0.0, "open bug TR3: the clearing is voided with the table");
-}
-
-#[test]
 #[should_panic(expected = "open bug O11")]
 fn a_replay_in_a_first_version_is_alerted() {
     let caught = |mut world: World| {
@@ -116,51 +91,4 @@ fn a_corrected_row_ends_its_anomaly_under_new_towers() {
     };
     assert!(!has_an_anomaly(false));
     assert!(!has_an_anomaly(true), "open bug O49: the alert stands until it ages or is cleared");
-}
-
-#[test]
-#[should_panic(expected = "open bug UL4")]
-fn a_table_that_agrees_ends_the_replays_of_updated_rows() {
-    let replays = |is_by_table: bool| {
-        let (mut world, rows) = (first_night(), victims(10));
-        let (mut served, mut improved) = (world.watch(), world.clone());
-        for member in [LIAR, HONEST, MemberId(3)] {
-            improved.set(member, &rows, |row| world.opinions[member.index()][row] - 2.0);
-        }
-        [LIAR, HONEST].into_iter().for_each(|member| improved.send(&mut served, member, &rows, true));
-        assert_eq!(replayed(&watched(&served), &rows), 1.0);
-        if is_by_table {
-            world.opinions[3] = improved.opinions[3].clone();
-            served = world.night(&served);
-            for member in [LIAR, HONEST] {
-                served.receive(member, &rows, &improved.embeddings_of(member, &rows), [true, false]);
-            }
-        } else {
-            improved.send(&mut served, MemberId(3), &rows, true);
-        }
-        replayed(&watched(&served), &rows)
-    };
-    assert_eq!(replays(false), 0.0);
-    assert_eq!(replays(true), 0.0, "open bug UL4: a new table is no news for another member's alert");
-}
-
-#[test]
-#[should_panic(expected = "open bug TR11")]
-fn a_refresh_raises_nothing_on_updates_that_a_lifted_threshold_has_passed() {
-    let replays = |is_refreshed: bool| {
-        let (mut world, fallen) = (first_night(), victims(100));
-        let (mut served, mut updated) = (world.watch(), world.clone());
-        let rows = [&everyone_but(&fallen)[..500], &fallen].concat();
-        updated.set(LIAR, &rows, |_| 3.0);
-        updated.set(LIAR, &fallen, |row| world.opinions[LIAR.index()][row] - 0.9);
-        updated.send(&mut served, LIAR, &rows, true);
-        if is_refreshed {
-            let mut next = world.night(&served);
-            updated.switch(&served, &mut next, &rows);
-            served = next;
-        }
-        replayed(&watched(&served), &fallen)
-    };
-    assert!(replays(false) < 0.05);
-    assert!(replays(true) < 0.05, "open bug TR11: the new version has lost the lift");
 }

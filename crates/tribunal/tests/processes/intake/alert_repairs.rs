@@ -184,6 +184,22 @@ async fn voiding_a_run_brings_back_no_replay_that_was_cleared_on_an_update() {
 }
 
 #[tokio::test]
+async fn voiding_the_run_that_carried_a_clearing_brings_back_no_replay_and_ends_no_other() {
+    let consortium = Consortium::under(world(), &[EXACT]).await;
+    consortium.train().await;
+    let ([cleared, leaper, honest], risky) = consortium.safe_and_risky().await;
+    consortium.refresh_with_risky_rows(&[cleared, leaper], risky).await;
+    success(consortium.command(&["refresh"]).await);
+    assert_eq!(consortium.replays_of([cleared, leaper, honest]).await, [true, true, false]);
+    let clear = ["repair", "clear-alerts", "--member", "payroll", cleared.as_str()];
+    let clear = async { success(consortium.command(&clear).await) };
+    consortium.with_risky_rows(&[cleared, leaper, honest], risky, clear).await;
+    success(consortium.command(&["rollback"]).await);
+    let warning = consortium.void("4").await;
+    assert_eq!(consortium.replays_of([cleared, leaper, honest]).await, [false, true, false], "{warning}");
+}
+
+#[tokio::test]
 async fn voiding_a_second_run_undoes_no_clearing_since_the_first() {
     let consortium = Consortium::under(world(), &[EXACT, "keep_versions = 8"]).await;
     consortium.train().await;
@@ -368,6 +384,13 @@ async fn after_a_restore(kept: u64, later: &[&str], keeps_the_disk: bool) -> (Ve
         consortium.until_the_disk_has(version).await;
     }
     consortium.restore_the_bank(keeps_the_disk).await;
+    replays_after_a_training(&consortium, [leaper, honest]).await
+}
+
+async fn replays_after_a_training(
+    consortium: &Consortium,
+    customers: [CustomerId; 2],
+) -> (Vec<bool>, String) {
     let train = ["train", "--accept-data-change", "bank", "--json"];
     let mut trained = consortium.command(&train).await;
     // As the manual says, the first may only find out which numbers are spent.
@@ -375,7 +398,7 @@ async fn after_a_restore(kept: u64, later: &[&str], keeps_the_disk: bool) -> (Ve
         trained = consortium.command(&train).await;
     }
     let published: Published = serde_json::from_str(&success(trained)).unwrap();
-    (consortium.replays_of([leaper, honest]).await, published.warning.unwrap_or_default())
+    (consortium.replays_of(customers).await, published.warning.unwrap_or_default())
 }
 
 #[tokio::test]
@@ -407,6 +430,22 @@ async fn nobody_is_doubted_if_the_record_has_lost_only_a_rollback() {
 #[tokio::test]
 async fn a_lost_run_is_given_back_although_a_rollback_has_followed_it() {
     assert_eq!(after_a_restore(1, &["rollback"], true).await.0, [true, false]);
+}
+
+#[tokio::test]
+async fn a_lost_run_is_given_back_after_a_second_loss_with_only_a_rollback_between() {
+    let mut consortium = Consortium::with_one_coordinator(&[]).await;
+    consortium.train().await;
+    let ([leaper, honest, _], risky) = consortium.safe_and_risky().await;
+    success(consortium.command(&["refresh"]).await);
+    consortium.back_up_the_bank().await;
+    consortium.refresh_with_risky_rows(&[leaper], risky).await;
+    consortium.until_the_disk_has(3).await;
+    consortium.restore_the_bank(true).await;
+    let published: Published = consortium.json(&["rollback", "--to", "1"]).await;
+    consortium.until_the_disk_has(published.version.0).await;
+    consortium.restore_the_bank(true).await;
+    assert_eq!(replays_after_a_training(&consortium, [leaper, honest]).await.0, [true, false]);
 }
 
 #[tokio::test]
