@@ -2,9 +2,10 @@
 
 use std::path::Path;
 
+use charter::{Digest, Revision};
 use cluster::store::{
     Store, StoreConfig,
-    backup::{Backup, Owner, Retention},
+    backup::{Backup, EntryLink, Owner, Retention},
 };
 use tempfile::TempDir;
 
@@ -328,4 +329,44 @@ async fn a_store_that_has_forgotten_its_versions_and_lost_its_log_is_not_taken_f
         store.delete(name).await.unwrap();
     }
     fails(back_up(&store, out.path()).await, &batch);
+}
+
+/// What a first backup says of these objects in `overlay/`. Each comes with the revision that it follows on from.
+async fn first_backup_of(
+    objects: &[(&str, u64)],
+    [needed, restarted, served]: [u64; 3],
+) -> anyhow::Result<()> {
+    let [dir, out] = [(); 2].map(|()| TempDir::new().unwrap());
+    let store = folder(dir.path());
+    for (name, previous) in objects {
+        let last: u64 = name.rsplit(['/', '-']).next().unwrap().parse().unwrap();
+        let json = serde_json::to_vec(&[*previous, last, needed, restarted]).unwrap();
+        store.put(&format!("overlay/{name}"), json.into()).await.unwrap();
+    }
+    let read_entries = |_: &str, json: &bytes::Bytes| {
+        let [previous, last, needed, restarted]: [u64; 4] = serde_json::from_slice(json).ok()?;
+        let [previous, digest] = [previous, last].map(|it| Digest::of_json(&it));
+        let restarted_at = (restarted > 0).then_some(Revision(restarted));
+        Some(vec![EntryLink { previous, digest, first_needed: Revision(needed), restarted_at }])
+    };
+    let retention = Retention { read_entries, served: Revision(served), ..Retention::default() };
+    let backup = Backup::begin(&store, Owner { member: "bank".into(), consortium: None }, out.path()).await?;
+    backup.keeping(retention).finish(|_| ()).await.map(drop)
+}
+
+/// TS4.
+#[tokio::test]
+async fn a_first_backup_tells_lost_entries_from_leaps_and_from_those_that_nobody_needs() {
+    let whole =
+        [("packs/1-5", 0), ("packs/4-9", 3), ("entries/9", 8), ("entries/10", 9), ("entries/5000", 10)];
+    first_backup_of(&whole, [1, 0, 5000]).await.unwrap();
+    fails(first_backup_of(&whole, [1, 0, 5001]).await, "entries/000000005001");
+
+    let without = |name: &str| Vec::from_iter(whole.into_iter().filter(|it| it.0 != name));
+    fails(first_backup_of(&without("packs/1-5"), [1, 0, 0]).await, "entries/000000000003");
+    first_backup_of(&without("packs/1-5"), [4, 0, 0]).await.unwrap();
+    fails(first_backup_of(&without("packs/4-9"), [1, 0, 0]).await, "entries/000000000008");
+    first_backup_of(&without("packs/4-9"), [1, 10, 0]).await.unwrap();
+    first_backup_of(&without("entries/9"), [1, 0, 0]).await.unwrap();
+    fails(first_backup_of(&without("entries/10"), [1, 9, 0]).await, "entries/000000004999");
 }
