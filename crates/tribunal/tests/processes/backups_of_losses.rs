@@ -7,9 +7,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use cluster::store::{
-    Store, StoreConfig,
-    backup::{Backup, OwnCheck, Owner, Restore, Retention},
+use cluster::{
+    FloorFile,
+    store::{
+        Store, StoreConfig,
+        backup::{Backup, OwnCheck, Owner, Restore, Retention},
+    },
 };
 use data::synth;
 use futures::future::join_all;
@@ -254,14 +257,17 @@ async fn a_first_backup_misses_each_entry_of_the_served_updates_until_they_are_c
     let revision = |name: &str| name.split('.').next().unwrap().to_owned();
     it.stop("coordinator").await;
     let entries = store.list("overlay/entries").await.unwrap();
-    let (newest, middle) = (&entries[entries.len() - 1], &entries[entries.len() - 2]);
+    let [first, middle, newest] = entries.last_chunk().unwrap();
+    let floor = FloorFile::new(&it.nodes("gateway")[0].data_dir, &it.operator().charter);
+    let is_noted = async || revision(newest).ends_with(&format!("{:012}", floor.read().revision.0));
+    eventually("the gateway's disk has the newest revision", is_noted).await;
     let misses = async |it: &Consortium, name: &str, folder: &str| {
         let bytes = store.get(name).await.unwrap().unwrap();
         store.delete(name).await.unwrap();
         assert_fails_naming(back_up(it, folder, &[]).await, &["snapshot 1 is saved", &revision(name)]);
         store.put(name, bytes).await.unwrap();
     };
-    for name in [&entries[0], middle, newest] {
+    for name in [first, middle, newest] {
         misses(&it, name, name).await;
     }
     success(back_up(&it, "whole", &[]).await);

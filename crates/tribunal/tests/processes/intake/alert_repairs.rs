@@ -392,13 +392,17 @@ async fn replays_after_a_training(
     customers: [CustomerId; 2],
 ) -> (Vec<bool>, String) {
     let train = ["train", "--accept-data-change", "bank", "--json"];
-    let mut trained = consortium.command(&train).await;
-    // As the manual says, the first may only find out which numbers are spent.
-    if !trained.status.success() {
-        trained = consortium.command(&train).await;
-    }
-    let published: Published = serde_json::from_str(&success(trained)).unwrap();
+    let published = published_after_a_restore(consortium, &train).await;
     (consortium.replays_of(customers).await, published.warning.unwrap_or_default())
+}
+
+async fn published_after_a_restore(consortium: &Consortium, order: &[&str]) -> Published {
+    let mut outcome = consortium.command(order).await;
+    // As the manual says, the first may only find out which numbers are spent.
+    if !outcome.status.success() {
+        outcome = consortium.command(order).await;
+    }
+    serde_json::from_str(&success(outcome)).unwrap()
 }
 
 #[tokio::test]
@@ -442,7 +446,7 @@ async fn a_lost_run_is_given_back_after_a_second_loss_with_only_a_rollback_betwe
     consortium.refresh_with_risky_rows(&[leaper], risky).await;
     consortium.until_the_disk_has(3).await;
     consortium.restore_the_bank(true).await;
-    let published: Published = consortium.json(&["rollback", "--to", "1"]).await;
+    let published = published_after_a_restore(&consortium, &["rollback", "--to", "1", "--json"]).await;
     consortium.until_the_disk_has(published.version.0).await;
     consortium.restore_the_bank(true).await;
     assert_eq!(replays_after_a_training(&consortium, [leaper, honest]).await.0, [true, false]);
