@@ -239,7 +239,9 @@ impl Carried {
     pub fn void(&mut self, member: MemberId, without: &Self) {
         let (past, theirs) =
             (&mut self.history.members[member.index()], &without.history.members[member.index()]);
-        (past.troughs, past.threshold, past.fade) = (theirs.troughs.clone(), theirs.threshold, theirs.fade);
+        // A threshold of 0 would pass for an overhaul's, after which the absent customers' peaks are forgotten.
+        (past.troughs, past.threshold, past.fade) =
+            (theirs.troughs.clone(), theirs.threshold.max(1), theirs.fade);
         // A peak that is unknown was set by no table.
         let lowered = |own: Steps, other: Steps| if own == UNKNOWN_PEAK { own } else { own.min(other) };
         let void = |memory: &mut Memory, other: Memory| {

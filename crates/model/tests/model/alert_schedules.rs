@@ -613,6 +613,29 @@ fn no_schedule_ends_an_alert_or_raises_a_false_one() {
     assert!(failures.is_empty(), "{} failed, such as {shortest:?}", failures.len());
 }
 
+/// Every earlier checkpoint is lost, and a clearing's run is voided while a customer is off the roster.
+#[test]
+fn voiding_a_run_that_had_no_threshold_to_go_by_keeps_an_absent_customers_peak() {
+    on_one_thread(|| run((331, Faults::Both), None)).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "open bug AS1")]
+fn no_schedule_beyond_the_usual_seeds_ends_an_alert_or_raises_a_false_one() {
+    use Faults::*;
+    let seeds = [
+        (243, Losses),
+        (308, Both),
+        (357, Losses),
+        (429, Clearings),
+        (440, Losses),
+        (530, Both),
+        (539, Both),
+    ];
+    let failures = on_one_thread(|| Vec::from_iter(seeds.into_iter().filter_map(|it| run(it, None).err())));
+    assert!(failures.is_empty(), "open bug AS1: {failures:#?}");
+}
+
 #[test]
 fn the_schedules_find_each_planted_flaw() {
     use Flaw::*;
