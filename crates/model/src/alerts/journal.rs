@@ -327,6 +327,8 @@ impl Reading {
         (member, floor): (MemberId, &CursorSet),
         voided: &[Version],
     ) -> Option<Vec<Fact>> {
+        // The copy of a later checkpoint has none of the rows that it accounts for, so it would hide their loss.
+        self.coverage.run = RunId(u64::MAX);
         let facts = self.chosen_through(journal, revision, |batch, fact| match fact.event {
             _ if fact.member != member => None,
             Event::Seen(seen)

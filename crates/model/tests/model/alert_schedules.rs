@@ -619,19 +619,17 @@ fn voiding_a_run_that_had_no_threshold_to_go_by_keeps_an_absent_customers_peak()
     on_one_thread(|| run((331, Faults::Both), None)).unwrap();
 }
 
+/// The facts of some updates are lost, and the copy of the checkpoint that has taken them in is not.
+#[test]
+fn a_run_is_not_voided_if_only_its_checkpoint_has_the_peaks_of_earlier_updates() {
+    [530, 539].into_iter().for_each(|seed| on_one_thread(|| run((seed, Faults::Both), None)).unwrap());
+}
+
 #[test]
 #[should_panic(expected = "open bug AS1")]
 fn no_schedule_beyond_the_usual_seeds_ends_an_alert_or_raises_a_false_one() {
     use Faults::*;
-    let seeds = [
-        (243, Losses),
-        (308, Both),
-        (357, Losses),
-        (429, Clearings),
-        (440, Losses),
-        (530, Both),
-        (539, Both),
-    ];
+    let seeds = [(243, Losses), (308, Both), (357, Losses), (429, Clearings), (440, Losses)];
     let failures = on_one_thread(|| Vec::from_iter(seeds.into_iter().filter_map(|it| run(it, None).err())));
     assert!(failures.is_empty(), "open bug AS1: {failures:#?}");
 }
