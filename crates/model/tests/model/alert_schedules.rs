@@ -62,6 +62,8 @@ enum Flaw {
     UnservedSealsCount,
     /// TR5. A rollback's old updates count as new.
     OldUpdatesCount,
+    /// TR3. `void-run` voids a run's clearing with its table.
+    VoidDropsAClearing,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -83,6 +85,8 @@ struct Run {
     /// `None` if it is lost.
     checkpoint: Option<(Vec<u8>, Absent, Coverage)>,
     order: Option<Order>,
+    /// If it cleared anything, the history after that and before its seals.
+    before_seals: Option<History>,
     /// The versions that have served it.
     versions: Vec<Version>,
 }
@@ -321,12 +325,14 @@ impl Bank {
         };
         let examined = Vec::from_iter(self.heads.layout().members().iter().zip(&embeddings).map(examine));
         let (absent, mut history) = (Absent(carried.absent().into()), carried.history);
+        let before_seals = matches!(order, Some(Order::Clear { .. })).then(|| history.clone());
         let alerts = raise(&examined, TERMS, &mut history).alerts;
         let (sealed, checkpoint) = (
             Sealed { customers, embeddings, alerts, own: Some(history.clone()), towers: 1, run },
             Some((history.into_bytes(), absent, coverage)),
         );
-        self.waiting = Some(Run { sealed, table, contains, checkpoint, order, versions: Vec::new() });
+        self.waiting =
+            Some(Run { sealed, table, contains, checkpoint, order, before_seals, versions: Vec::new() });
     }
 
     fn publish(&mut self) {
@@ -607,6 +613,27 @@ fn no_schedule_ends_an_alert_or_raises_a_false_one() {
     assert!(failures.is_empty(), "{} failed, such as {shortest:?}", failures.len());
 }
 
+/// Every earlier checkpoint is lost, and a clearing's run is voided while a customer is off the roster.
+#[test]
+fn voiding_a_run_that_had_no_threshold_to_go_by_keeps_an_absent_customers_peak() {
+    on_one_thread(|| run((331, Faults::Both), None)).unwrap();
+}
+
+/// The facts of some updates are lost, and the copy of the checkpoint that has taken them in is not.
+#[test]
+fn a_run_is_not_voided_if_only_its_checkpoint_has_the_peaks_of_earlier_updates() {
+    [530, 539].into_iter().for_each(|seed| on_one_thread(|| run((seed, Faults::Both), None)).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "open bug AS1")]
+fn no_schedule_beyond_the_usual_seeds_ends_an_alert_or_raises_a_false_one() {
+    use Faults::*;
+    let seeds = [(243, Losses), (308, Both), (357, Losses), (429, Clearings), (440, Losses)];
+    let failures = on_one_thread(|| Vec::from_iter(seeds.into_iter().filter_map(|it| run(it, None).err())));
+    assert!(failures.is_empty(), "open bug AS1: {failures:#?}");
+}
+
 #[test]
 fn the_schedules_find_each_planted_flaw() {
     use Flaw::*;
@@ -623,7 +650,8 @@ fn the_schedules_find_each_planted_flaw() {
         OldRowsPass,
     ];
     let accusing =
-        [VoidedPeaksReturn, EmptyRowsCount, UnservedSealsCount, OldUpdatesCount].map(|it| (it, "a false"));
+        [VoidedPeaksReturn, EmptyRowsCount, UnservedSealsCount, OldUpdatesCount, VoidDropsAClearing]
+            .map(|it| (it, "a false"));
     let is_missed = |&(flaw, symptom): &(Flaw, &str)| {
         let is_found =
             |seed| run(seed, Some(flaw)).is_err_and(|it| it.contains(symptom)) && run(seed, None).is_ok();
