@@ -27,6 +27,20 @@ It can still differ from gateways in two ways. It judges with every member caugh
 
 `positions` could not carry it, since there a withdrawal is known by having none, and decisions record that.
 
+## What a report cannot know
+
+A third round of holes (VT1 to VT4) had one cause: silence in the entries was read as "no update". The rule is now that each line has a range of positions, which is a single one if it is stated.
+
+| a member's row, if its log runs past its table | the report takes |
+|---|---|
+| The table contains the whole range. | the table's |
+| It contains none of it. | the line's |
+| It contains part, or no line could exist: the customer has no place in the served version, or the served table contained more. | the table's, and counts the customer as unseen |
+
+An unseen customer who would be referred for `no_record` just because of such a row is left out. Keeping them failed `min_certified` on sound nights. Leaving out all the unseen would leave nobody after a table has gone back, or after a training on a fully updated book.
+
+Exact figures would need each member to say, as it seals, which rows its log replaces, and to embed them. That is TC8's new call.
+
 ## Cost
 
 The watch has only the sample, which is at most 524,288 rows however large the roster. The served version's entries are still read once, but its embeddings no longer are, which were 2.5 GB at full size.

@@ -8,7 +8,7 @@
 
 **Fix.** While the members seal, the coordinator follows its sample through the served version's entries (`runs/later_rows.rs`). A later row replaces the sealed one, and [the candidate's own watch](../reports-of-updated-rows.md) judges it. The figures, `min_auc` and `min_certified` are for those rows. Two versions are still compared on their seals, or new towers would differ from old ones by the updates alone.
 
-**What is left.** A member embeds updates only under towers that it has signed. So after a training an updated record keeps the table's risk, and the alerts that stand. The report gives that share as `unseen_updates`, and the next refresh has them in full. Withdrawals count in full at once. Customers whom the bank has added since its table are in no sample.
+**What is left.** A member embeds updates only under towers that it has signed. So after a training an updated record keeps the table's risk, and the alerts that stand. The report gives that share as `unseen_updates`, and the next refresh has them in full. Withdrawals count in full at once. The same share has the updates [of which no entry tells](8-VT1-reports-guessed-at-rows-they-could-not-see.md). Customers whom the bank has added since its table are in no sample.
 
 **What to try.** Members would have to embed their later rows under the candidate. Asking for the sample's rows would tell a member whom the gates measure. Asking for all would embed every changed row once more before the signing, and needs a new call, with its quota and its count of disclosure. Neither was built. `figures::a_trainings_report_has_the_risks_of_updated_rows` is expected to fail.
 

@@ -4,7 +4,7 @@
 
 **UZ1.** A report had no `no_record`, and gateways 15%, as in 7.0.0. A withdrawal had no position, so the report could not tell whether the table contained it. Either guess was wrong for someone, and UT5 was the other.
 
-A member's signed changes now state each withdrawal's position (`withdrawn_at`). They state none for a customer whom the bank has added since the version was sealed, since that would show that the member once knew them. For those, and in entries of earlier releases, a withdrawal still counts at the first position that it could have. An added customer's empty row that follows no record is no withdrawal, and no longer hides the next table's record.
+A member's signed changes now state each withdrawal's position (`withdrawn_at`). They state none for a customer whom the bank has added since the version was sealed, since that would show that the member once knew them. For those, and in entries of earlier releases, a withdrawal has [a range of positions](../reports-of-updated-rows.md#what-a-report-cannot-know).
 
 **UZ2.** A refresh's report had 35% alerted, and gateways 46%. 7.0.0 said 48%. The report copied the served version's alerts, but every version judges its updates anew.
 

@@ -1,8 +1,8 @@
 //! Which of a row's columns raise its score, for a member's towers and for a grader alike.
 //!
 //! A column's effect is how far the score would fall if the customer had, in that column alone, what their
-//! peers have. It is worked out on cells, so a column is one thing however many inputs it becomes. Peers have a record:
-//! beside those who lack one, any column would take the credit for the record itself.
+//! peers have. It is worked out on cells, so a column is one thing however many inputs it becomes. Peers have a record, and
+//! no swap takes one away: beside a row that has none, any column would take the credit for the record itself.
 //!
 //! Training gives every column some effect, even one that says nothing of risk. So an effect is a reason only if it
 //! stands clear of that noise. `journal/true-reasons.md` has the measurements behind the constants.
@@ -85,8 +85,9 @@ pub struct Effects {
     is_like_any_record: bool,
 }
 
-fn with_cell_of(other: &[u8], at: usize, row: &[u8]) -> Vec<u8> {
-    [&row[..at], &other[at..=at], &row[at + 1..]].concat()
+/// `None` if that would leave the row with no record.
+fn with_cell_of(other: &[u8], at: usize, row: &[u8]) -> Option<Vec<u8>> {
+    Some([&row[..at], &other[at..=at], &row[at + 1..]].concat()).filter(|it| has_record(it))
 }
 
 impl Peers {
@@ -101,7 +102,8 @@ impl Peers {
         let own = scores(&rows);
         let swings = |at| {
             let pairs = rows.iter().zip(rows.iter().cycle().skip(1));
-            let swapped = scores(&Vec::from_iter(pairs.map(|(row, next)| with_cell_of(next, at, row))));
+            let swapped = pairs.map(|(row, next)| with_cell_of(next, at, row).unwrap_or_else(|| row.clone()));
+            let swapped = scores(&Vec::from_iter(swapped));
             // Two cells differ by √2 times as much as one differs from the mean.
             own.iter().zip(swapped).map(|(own, swapped)| (own - swapped) / SQRT_2).collect()
         };
@@ -154,7 +156,7 @@ impl Preprocessing {
         let own = scores(&[cells.to_vec()])[0];
         let effect = |(at, column): (usize, &str)| {
             let swapped =
-                scores(&Vec::from_iter(peers.rows.iter().map(|peer| with_cell_of(peer, at, cells))));
+                scores(&Vec::from_iter(peers.rows.iter().filter_map(|peer| with_cell_of(peer, at, cells))));
             let falls = Vec::from_iter(swapped.into_iter().map(|score| own - score));
             let record = record.filter(|record| record.cells[at] == cells[at] && cells[at] != MISSING);
             let value =
@@ -327,6 +329,19 @@ mod tests {
         let precision = Precision { standard_error: Some(0.02), roughness: 1.0, narrowness: 1.0 };
         let effects = preprocessing.effects((&worst, None), &Peers::new(rows, precision, scores), scores);
         assert_eq!(Vec::from_iter(effects.reasons().into_iter().map(|it| it.column)), ["cause"]);
+    }
+
+    #[test]
+    fn a_rows_only_value_takes_no_credit_for_the_record_beside_peers_with_nulls() {
+        let cell = |value: u32, is_null| if is_null { f64::NAN } else { f64::from(value) };
+        let row = |at: u32| [cell(at % 7, at % 5 < 2), cell(at % 11, at % 3 == 1)];
+        let numbers = Vec::from_iter((0..900).flat_map(row).chain([6.0, f64::NAN]));
+        let (preprocessing, cells) = Preprocessing::of_numbers(&numbers, &["noise", "more noise"]);
+        let rows = Vec::from_iter(cells.chunks(2).map(<[u8]>::to_vec));
+        let scores = |rows: &[Vec<u8>]| rows.iter().map(|row| f32::from(has_record(row))).collect();
+        let precision = Precision { standard_error: Some(0.02), roughness: 1.0, narrowness: 1.0 };
+        let peers = Peers::new(rows.clone(), precision, scores);
+        assert_eq!(preprocessing.effects((&rows[900], None), &peers, scores).reasons(), []);
     }
 
     #[test]

@@ -70,8 +70,8 @@ pub struct Report {
     /// The figures on the held-out months. `None` unless the weights were learned with `held_out_months`.
     #[serde(default)]
     pub out_of_time: Option<OutOfTime>,
-    /// The share of the held-out customers whose risks come from a table's row, though an update has replaced it. New towers
-    /// embed no update until they are signed. `None` if the updates could not be read, and before release 8.0.0.
+    /// The share of the held-out customers for whom a table's row stands in, though an update has replaced it or may
+    /// have. `None` if the updates could not be read, and before release 8.0.0.
     #[serde(default)]
     pub unseen_updates: Option<f64>,
     /// There are none if nobody was held out.

@@ -26,7 +26,7 @@ use super::{
     attempt::Attempt,
     held_out::{HoldOutHash, Sample, pick},
     labels::Pinned,
-    later_rows::{LaterRows, SampledRows},
+    later_rows::{Gaps, LaterRows, SampledRows},
 };
 use crate::{
     attachments,
@@ -170,6 +170,25 @@ impl Assessment {
                     self.held_out.rows.iter().filter_map(|row| bank_alone.get(row).copied()).collect()
             }
         }
+    }
+
+    /// Drops the customers whom the figures [leave out](Gaps::is_left_out), and returns the `answers` of the rest. A history's
+    /// customers stay, as if they had left the roster.
+    fn leave_out(&mut self, gaps: &Gaps, answers: &[Answer]) -> Vec<Answer> {
+        fn kept<T: Copy>(values: &[T], stays: &[bool]) -> Vec<T> {
+            let rows = values.chunks((values.len() / stays.len().max(1)).max(1)).zip(stays);
+            rows.filter(|it| *it.1).flat_map(|it| it.0).copied().collect()
+        }
+        let stays = Vec::from_iter(self.held_out.rows.iter().map(|row| !gaps.is_left_out(row)));
+        self.held_out = self.held_out.filter(|row| !gaps.is_left_out(&row));
+        self.customers = kept(&self.customers, &stays);
+        self.applications = kept(&self.applications, &stays);
+        self.bank_alone = kept(&self.bank_alone, &stays);
+        self.measured = match self.history {
+            Some(_) => self.measured.iter().map(|row| row.filter(|it| !gaps.is_left_out(it))).collect(),
+            None => kept(&self.measured, &stays),
+        };
+        kept(answers, &stays)
     }
 
     fn compare(&self, answers: &[Answer]) -> Option<Comparison> {
@@ -333,15 +352,14 @@ impl Attempt<'_> {
             let answers = assessment.evidence(&charter, &heads, &sampled).answers();
             let comparison = assessment.compare(&answers);
             let sealed_alerts = sampled.alerts_of_history();
-            let unseen = later.map(|it| it.apply(&heads, preview, &mut rows)).map(|unseen| {
-                let watched = &assessment.held_out.rows;
-                watched.iter().filter(|it| unseen.contains(it)).count() as f64 / watched.len().max(1) as f64
-            });
+            let gaps = later.map(|it| it.apply((&charter, &heads), preview, &mut rows));
+            let unseen = gaps.as_ref().map(|it| it.share_among(&assessment.held_out.rows, history));
+            let measured = assessment.leave_out(&gaps.unwrap_or_default(), &answers);
             let sampled = assessment.picked_from(&rows);
             let holders = &sampled.holdings();
             let today = Evidence { holders, ..assessment.evidence(&charter, &heads, &sampled) };
             let Some((past, embeddings)) = assessment.history.as_deref() else {
-                let products = today.products(&answers, assessment.served.as_ref());
+                let products = today.products(&measured, assessment.served.as_ref());
                 return (vec![(ANSWERS.name, answers)], today.figures(), comparison, products, unseen);
             };
             let under = |alerts| Evidence { alerts, holders, ..past.evidence(&charter, &heads, embeddings) };
@@ -412,7 +430,7 @@ impl Attempt<'_> {
             history,
             dated,
             out_of_time,
-            unseen_updates: unseen_updates.map(|share| if history { 0.0 } else { share }),
+            unseen_updates,
             figures,
             comparison,
             swap_set,
@@ -429,7 +447,7 @@ pub async fn highest_held_out_lot(hub: &Hub, manifest: &Manifest) -> Result<Opti
             return Ok(highest_lot(&HoldOutHash::new(&hub.secret), &read(&file)?));
         }
     }
-    // Its answers are lost, so today's held-out customers must do.
+    // Its answers are lost, so today's held-out customers must do. A restore knows this value, and prefers any other.
     Ok(Some(u64::MAX))
 }
 

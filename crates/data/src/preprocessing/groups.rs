@@ -38,12 +38,16 @@ impl<T: Default> ByCategory<T> {
         let truth = |key: &[u8]| TRUTHS.iter().position(|words| is_among(key, words));
         let has_only_truths =
             self.found.keys().all(|key| key.is_empty() || is_among(key, &UNKNOWNS) || truth(key).is_some());
-        let is_word = |key: &[u8]| !is_among(key, SIGNS.as_flattened());
+        let is_a_code = |key: &[u8]| matches!(key, [b'a'..=b'z']) && truth(key).is_none() && key != b"u";
+        let codes = self.found.keys().filter(|key| is_a_code(key)).count();
+        // Among several other letters, `Y` and `N` are codes too.
+        let is_word = |key: &[u8]| !is_among(key, SIGNS.as_flattened()) && (key.len() > 1 || codes < 2);
         let has_both_words =
             (0..2).all(|of| self.found.keys().any(|key| is_word(key) && truth(key) == Some(of)));
         let has = |key: &&str| self.found.contains_key(key.as_bytes());
-        // Beside `2`, the digits are a scale's.
-        let is_a_pair = |pair: &[&str; 2]| pair.iter().all(has) && !(pair[0] == "0" && has(&"2"));
+        // Beside `2`, the digits are a scale's. Beside any other letter but `U` for unknown, `F` and `T` are codes.
+        let is_of_a_series = |no: &str| if no == "0" { has(&"2") } else { codes > 0 };
+        let is_a_pair = |pair: &[&str; 2]| pair.iter().all(has) && !is_of_a_series(pair[0]);
         let pairs = Vec::from_iter(SIGNS.into_iter().filter(is_a_pair));
         let is_paired =
             |key: &[u8]| pairs.len() + usize::from(has_both_words) > 1 && is_among(key, pairs.as_flattened());
@@ -78,5 +82,9 @@ fn the_spellings_of_a_category_are_one_group_and_only_a_flag_has_words_for_yes()
     assert_eq!(groups(&["Y", "N", "0", "1", "F", "M"]), ["0 2", "1 2", "F 1", "M 1"]);
     assert_eq!(groups(&["0", "1", "F", "M"]).len(), 4);
     assert_eq!(groups(&["0", "1", "2", "yes", "no"]).len(), 5);
+    for codes in ["A B C D E F N T U Y", "M F T N Y", "F M T 0 1", "A B N Y 0 1", "A B N NO"] {
+        let codes = Vec::from_iter(codes.split(' '));
+        assert_eq!(groups(&codes).len(), codes.len(), "{codes:?}");
+    }
     assert_eq!(groups(&["Métis", "METIS", "07", "7"]), ["07 2", "Métis 2"]);
 }

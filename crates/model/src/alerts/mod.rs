@@ -41,7 +41,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::own_head::OwnHead;
 use self::own_head::Scale;
-pub(crate) use self::records::RecordRule;
+pub use self::records::RecordRule;
 pub use self::{
     bitmap::Records,
     carry::{Absent, Carried, absent_to_bytes},

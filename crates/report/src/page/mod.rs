@@ -117,9 +117,9 @@ impl Report {
                 None => p.note { "These figures leave out any updates that the members' tables did not contain." },
                 Some(0.0) => {},
                 Some(share) => p.warning {
-                    (format!("{:.1}%", 100.0 * share)) " of the held-out customers have updates that the members' tables did not "
-                    "contain, and that new towers could not embed yet. Their records and alerts count here, but their risks are from "
-                    "the tables. The next refresh's report has them in full."
+                    (format!("{:.1}%", 100.0 * share)) " of the held-out customers may have updates that the members' tables did "
+                    "not contain, and that this report could not see. The tables' rows stand in for those, and whoever would have too "
+                    "few records for that reason is left out. The next refresh's report has them in full."
                 },
             }
             @if self.history {

@@ -413,3 +413,24 @@ async fn each_restore_of_everything_from_one_backup_gives_out_other_revisions_an
     // Two leaps of the runs are as long once in 19,000 times, so those two are not compared.
     assert!(runs.iter().skip(1).all(|run| run.0 > 1000) && runs.len() > 1, "{runs:?}");
 }
+
+#[tokio::test]
+async fn a_restore_replaces_what_nodes_have_filed_in_an_emptied_store() {
+    let mut it = three_members(&[]).await;
+    it.train().await;
+    let (folder, backup) = (it.cluster.store("bank"), tempfile::tempdir().unwrap());
+    let store = Store::open(&StoreConfig::folder(&folder)).unwrap();
+    let origin = async || store.get(store.list("models/weights").await.ok()?.first()?).await.ok()?;
+    eventually("the weights' origin is filed", async || origin().await.is_some()).await;
+    let sound = origin().await;
+    success(it.command(&["backup", "--member", "bank", "--out", text(backup.path())]).await);
+
+    it.kill("").await;
+    fs::remove_dir_all(&folder).unwrap();
+    fs::create_dir(&folder).unwrap();
+    it.start("");
+    eventually("the origin is filed again", async || origin().await.is_some()).await;
+    assert_ne!(origin().await, sound);
+    success(it.command(&["restore", "--member", "bank", text(backup.path())]).await);
+    assert_eq!(origin().await, sound);
+}

@@ -546,6 +546,92 @@ async fn a_report_counts_just_the_withdrawals_that_the_tables_do_not_contain() {
     }
 }
 
+/// Writes the rows of a `table` for which `is_chosen` holds.
+fn write_part(table: &Records, file: &Path, is_chosen: impl Fn(&CustomerId) -> bool) {
+    let part = table.customers().unwrap().into_iter().filter(is_chosen);
+    table.borrowed(part.map(|it| (it, it))).unwrap().write(file).unwrap();
+}
+
+async fn withdraw(consortium: &Consortium, member: &str, customers: &[CustomerId]) {
+    let file = consortium.cluster.dir.join("withdrawals.ndjson");
+    let withdrawal = |it| format!("{{\"customer_id\": \"{it}\", \"__deleted\": true}}\n");
+    fs::write(&file, String::from_iter(customers.iter().map(withdrawal))).unwrap();
+    update(consortium, member, &file).await;
+}
+
+/// Refreshes, and returns the report with the answers for those of the held-out customers whom gateways know.
+async fn refreshed(consortium: &Consortium) -> (Report, Vec<Loan>) {
+    let accepted = ["bank", "insurer", "payroll", "telecom"].map(|member| ["--accept-data-change", member]);
+    success(consortium.command(&[&["refresh"], accepted.as_flattened()].concat()).await);
+    let loan = |(customer, answer): (CustomerId, Answer)| Loan {
+        id: String::new(),
+        customer,
+        product: String::new(),
+        token: "",
+        defaults: false,
+        answer,
+    };
+    let loans = Vec::from_iter(consortium.customers().into_iter().zip(consortium.answers().await).map(loan));
+    let known = those(&loans, |it| it.answer.risk.is_some());
+    (consortium.json(&["report"]).await, held_out(consortium, &known).await)
+}
+
+#[track_caller]
+fn assert_is_for(report: &Report, loans: &[Loan]) {
+    let figures = report.figures.as_ref().unwrap();
+    assert_eq!(figures.customers, loans.len());
+    assert_near(figures.no_record, share(loans, Loan::has_no_record));
+    assert_near(figures.calibration.as_ref().unwrap().mean_risk, mean(loans, Loan::risk));
+}
+
+#[tokio::test]
+async fn a_report_agrees_with_gateways_on_every_customer_that_it_does_not_call_unseen() {
+    let terms = ["privacy.label_epsilon = 5", "serving.presence_ms = 10000", "held_out = 0.3"];
+    let consortium = Consortium::under(synth::Settings { unlabelled: 0.0, ..small_world() }, &terms).await;
+    let (customers, sent) = (consortium.customers(), consortium.cluster.dir.join("sent.parquet"));
+    let [by_table, by_update, gone] = [0, 300, 600].map(|from| &customers[from..from + 300]);
+    let table = |member| Records::read(&consortium.file(member)).unwrap();
+    let (banks, tables) = (table("bank"), SENDERS.map(|member| (member, table(member))));
+    for member in SENDERS.into_iter().chain(["bank"]) {
+        write_part(&table(member), &consortium.file(member), |it| !customers[..600].contains(it));
+    }
+    consortium.train().await;
+
+    // One group comes by the bank's table, and the members' rows for it wait in their logs. Another comes by the bank's update and
+    // the members' tables, and the members then withdraw it. The bank withdraws a third.
+    write_part(&banks, &sent, |it| by_update.contains(it));
+    state_contained(&consortium, "bank", update(&consortium, "bank", &sent).await);
+    banks.write(&consortium.file("bank")).unwrap();
+    let is_answered = async || consortium.answers().await[300..600].iter().all(|it| it.status.is_full());
+    eventually("every member has answered the additions", is_answered).await;
+    withdraw(&consortium, "bank", gone).await;
+    let mut positions = Vec::new();
+    for (member, table) in &tables {
+        write_part(table, &consortium.file(member), |it| !by_table.contains(it));
+        state_contained(&consortium, member, 0);
+        write_part(table, &sent, |it| by_table.contains(it));
+        positions.push(update(&consortium, member, &sent).await);
+        withdraw(&consortium, member, by_update).await;
+    }
+    let (report, served) = refreshed(&consortium).await;
+    assert!(served.iter().all(|it| !gone.contains(&it.customer)));
+    assert!(share(&those(&served, |it| by_update.contains(&it.customer)), Loan::has_no_record) > 0.9);
+    assert_is_for(&report, &those(&served, |it| !by_table.contains(&it.customer)));
+    assert_near(report.unseen_updates, share(&served, |it| by_table.contains(&it.customer)));
+
+    // A table contains the rows that waited, and then the one before it is put back. No entry has those rows any more.
+    let (member, table) = &tables[0];
+    for (contained, unseen) in [(positions[0], 0.0), (0, 1.0), (0, 0.0)] {
+        write_part(table, &consortium.file(member), |it| contained > 0 || !by_table.contains(it));
+        state_contained(&consortium, member, contained);
+        let (report, served) = refreshed(&consortium).await;
+        assert_eq!(report.unseen_updates, Some(unseen));
+        if unseen == 0.0 {
+            assert_is_for(&report, &served);
+        }
+    }
+}
+
 #[tokio::test]
 #[should_panic(expected = "open bug TC8")]
 async fn a_trainings_report_has_the_risks_of_updated_rows() {

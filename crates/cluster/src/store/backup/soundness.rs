@@ -89,6 +89,7 @@ impl Judge {
             match proof.or_else(|| own_check(&name, &bytes)) {
                 Some(true) => Soundness::Proven,
                 Some(false) => Soundness::Damaged,
+                None if is_a_stand_in(&name, &bytes) => Soundness::Unknown,
                 None if serde_json::from_slice::<IgnoredAny>(&bytes).is_ok() => Soundness::Note,
                 None => Soundness::Unknown,
             }
@@ -133,6 +134,17 @@ fn proves_itself(name: &str, bytes: &Bytes) -> Option<bool> {
         }
         _ => None,
     }
+}
+
+/// Whether this is a note of what some weights have learned from, filed after their run's answers were lost. A coordinator that
+/// starts on an emptied store files those at once, and the note that the run itself left is the better one.
+fn is_a_stand_in(name: &str, bytes: &Bytes) -> bool {
+    #[derive(Deserialize)]
+    struct Origin {
+        held_out_through: u64,
+    }
+    matches!(parts(name)[..], ["models", "weights", _] | ["sealed", _, folders::WAITING_WEIGHTS, "origin"])
+        && serde_json::from_slice::<Origin>(bytes).is_ok_and(|it| it.held_out_through == u64::MAX)
 }
 
 fn parts(name: &str) -> Vec<&str> {
