@@ -5,6 +5,7 @@
     where.py functions FOLDER BEGIN END ROLE    which functions had the processors of a role, or of one host
     where.py calls     FOLDER BEGIN END         the calls to the stores, by caller and kind
     where.py answers   FOLDER BEGIN END         what an application waited for
+    where.py rows      FOLDER BEGIN END         how long changed rows took to be durable, and to be served
     where.py entries   FOLDER BEGIN END         what the leader's entries of changed rows waited for
 
 FOLDER has the `layout.toml` of `machines.py`, and a folder for each host. That has whichever of these the host made:
@@ -13,6 +14,7 @@ FOLDER has the `layout.toml` of `machines.py`, and a folder for each host. That 
     stalls.jsonl                                 from `stalls.py`
     calls.log, and the nodes' own logs           from `machines.py`. Coordinators need RUST_LOG=info,coordinator::sequencer=debug
     counts*.parquet                              from `histories.py digest`
+    churn.jsonl                                  from `tribunal-lab churn --each`
     status.jsonl                                 `tribunal status --json` about once a second, with the time added as `unix`
     address.txt                                  the address by which the stores know the host
 
@@ -72,7 +74,7 @@ class Span:
             for text in file.read_text(errors="replace").splitlines():
                 with suppress(ValueError):
                     line = json.loads(text)
-                    if self.begin <= (line.get("unix") or datetime.fromisoformat(line["time"]).timestamp()) <= self.end:
+                    if self.begin <= (line.get("unix") or datetime.fromisoformat(line.get("time", "")).timestamp()) <= self.end:
                         yield line
 
     def calls(self) -> Iterator[Call]:
@@ -231,6 +233,19 @@ def waits(span: Span) -> Iterator[dict[str, Any]]:
                 yield {"at": f"{host} {span.roles[host]}", "ms of": name, "a second": its.total() / seconds} | spread(list(its), list(its.values()))
 
 
+def rows(span: Span) -> None:
+    lines = [it for host in span.hosts() for it in span.lines(host, "churn.jsonl")]
+    timed = [it for it in lines if "error" not in it]
+    print(f"{len(lines)} submissions, of which {len(lines) - len(timed)} failed")
+    waits = {
+        "served": [it["served"] for it in timed],
+        "durable at the bank": [it["durable"] for it in timed if it["member"] == 0],
+        "durable at the others": [it["durable"] for it in timed if it["member"] > 0],
+        "served, once durable": [it["served"] - it["durable"] for it in timed],
+    }
+    table({"seconds until": name} | spread(its) for name, its in waits.items() if its)
+
+
 def entries(span: Span) -> None:
     samples = defaultdict[str, list[float]](list)
     for line in (it for host in span.hosts("coordinator") for it in span.lines(host, "*coordinator*.log") if it["level"] == "DEBUG"):
@@ -243,7 +258,7 @@ def entries(span: Span) -> None:
 
 
 if __name__ == "__main__":
-    commands: dict[str, Any] = {it.__name__: it for it in (phases, machines, functions, calls, answers, entries)}
+    commands: dict[str, Any] = {it.__name__: it for it in (phases, machines, functions, calls, answers, rows, entries)}
     if len(sys.argv) < 5 or sys.argv[1] not in commands:
         sys.exit(__doc__)
     commands[sys.argv[1]](Span(Path(sys.argv[2]), float(sys.argv[3]), float(sys.argv[4])), *sys.argv[5:])

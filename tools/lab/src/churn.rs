@@ -1,7 +1,11 @@
 //! Hands in changed rows for every member of a synthetic world at a steady rate, and times each submission
 //! until every live gateway serves it. It is open-loop: the time counts from when the submission was due.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{
+    path::Path,
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use anyhow::Result;
 use client::Intake;
@@ -9,6 +13,7 @@ use data::synth::World;
 use rand::{Rng, SeedableRng, seq::index};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
+use serde_json::json;
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep_until, timeout},
@@ -33,6 +38,9 @@ pub struct Pace {
     /// Take the customers in turn, as a pay run does, and not at random
     #[arg(long)]
     pub in_turn: bool,
+    /// Also print each submission's times as it ends, as a line of JSON
+    #[arg(long)]
+    pub each: bool,
 }
 
 #[derive(Debug, Serialize)]
@@ -86,13 +94,19 @@ pub async fn run(dir: &Path, world: World, pace: Pace, only: Option<&str>) -> Re
         if !indices.is_empty() {
             sleep_until(due).await;
             let submission = submit(intake, world.clone(), member, indices, rng.next_u64(), due);
-            tasks.spawn(timeout(PATIENCE, submission));
+            tasks.spawn(async move {
+                let outcome = timeout(PATIENCE, submission).await.unwrap_or_else(|late| Err(late.into()));
+                if pace.each {
+                    println!("{}", line(member, due, &outcome));
+                }
+                outcome
+            });
         }
     }
     let outcomes = tasks.join_all().await;
     let (submissions, mut timed) = (outcomes.len(), Vec::new());
     for outcome in outcomes {
-        match outcome.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+        match outcome {
             Ok(times) => timed.push(times),
             Err(error) => eprintln!("a submission failed: {error:#}"),
         }
@@ -125,6 +139,17 @@ async fn submit(
     let durable = due.elapsed();
     intake.served(accepted.position).await?;
     Ok(Timed { due, rows: accepted.rows, durable, served: due.elapsed() })
+}
+
+/// `unix` is when the submission was due, and `member` counts from the bank's 0.
+fn line(member: usize, due: Instant, outcome: &Result<Timed>) -> serde_json::Value {
+    let unix = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(due.elapsed()).as_secs_f64();
+    match outcome {
+        Ok(Timed { durable, served, .. }) => {
+            json!({"unix": unix, "member": member, "durable": durable.as_secs_f64(), "served": served.as_secs_f64()})
+        }
+        Err(error) => json!({"unix": unix, "member": member, "error": format!("{error:#}")}),
+    }
 }
 
 impl Times {
