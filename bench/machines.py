@@ -6,8 +6,8 @@
     machines.py watch FOLDER HOST                                  runs `sample.py counters` for its nodes
 
 LAYOUT has the `[[machines]]` of `up --machines`, with two more roles, `etcd` and `store`. A store whose servers name sites
-keeps a copy at each, behind `tribunal relay`, and any other keeps one copy. DISK holds what must outlast a loss of power. BULK
-holds the nodes' caches, and four fifths of a store's blocks. A store's server lists its calls in FOLDER/HOST/calls.log.
+keeps a copy at each, and any other keeps one copy. Servers reach each other through `tribunal relay`. DISK holds what must outlast
+a loss of power. BULK holds the nodes' caches, and four fifths of a store's blocks. A server lists its calls in FOLDER/HOST/calls.log.
 Needs tribunal, etcd, garage, nginx and openssl on the PATH.
 """
 
@@ -96,7 +96,7 @@ def plan_store(folder: Path, member: str) -> dict[str, Any]:
             "replication_factor": len({it["zone"] for it in roles}),
             "block_size": "8M",
             "rpc_secret_file": f"{keys}/rpc-secret",
-            "rpc_bind_addr": f"127.0.0.1:{port + 3}" if "site" in server else f"0.0.0.0:{port + 1}",
+            "rpc_bind_addr": f"127.0.0.1:{port + 3}",
             "rpc_public_addr": f"{server['host']}:{port + 1}",
             "bootstrap_peers": peers,
         }
@@ -150,8 +150,7 @@ def start(folder: Path, host: str, disk: str, bulk: str) -> None:
             shutil.copy(own / key, own / "disk/meta")
         config = tomllib.loads((own / "garage.toml").read_text())
         front = config["rpc_public_addr"].replace(host, "0.0.0.0", 1)
-        if front != config["rpc_bind_addr"]:
-            detach(own / "relay.log", "tribunal", "relay", "--listen", front, "--to", config["rpc_bind_addr"])
+        detach(own / "relay.log", "tribunal", "relay", "--listen", front, "--to", config["rpc_bind_addr"])
         quietly = ["env", "RUST_LOG=warn"]
         detach(own / "garage.log", *quietly, "garage", "--config", own / "garage.toml", "server")
         detach(own / "nginx.log", "nginx", "-e", "stderr", "-c", own / "nginx.conf")

@@ -79,6 +79,10 @@ async fn copy(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, heard: impl Fn()) -
     let mut buffer = Vec::with_capacity(BUFFER_BYTES);
     while from.read_buf(&mut buffer).await? > 0 {
         heard();
+        // Garage sends a message in pieces, and holds each back until the one before is acknowledged (Nagle's algorithm).
+        // Linux would put that off for 40 ms. See `journal/quick-acknowledgements.md`.
+        #[cfg(target_os = "linux")]
+        from.as_ref().set_quickack(true).ok();
         to.write_all(&buffer).await?;
         buffer.clear();
     }
