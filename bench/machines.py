@@ -8,7 +8,7 @@
 LAYOUT has the `[[machines]]` of `up --machines`, with two more roles, `etcd` and `store`. A store whose servers name sites
 keeps a copy at each, and any other keeps one copy. Servers reach each other through `tribunal relay`. DISK holds what must outlast
 a loss of power. BULK holds the nodes' caches, and four fifths of a store's blocks. A server lists its calls in FOLDER/HOST/calls.log.
-Needs tribunal, etcd, garage, nginx and openssl on the PATH.
+Needs tribunal, etcd, garage, nginx and openssl on the PATH. Before you cut a site off, set the `sysctl` that deploy/garage.toml names.
 """
 
 import json
