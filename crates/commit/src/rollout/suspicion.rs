@@ -8,11 +8,17 @@
 //! | a process that was already trusted, and knows of no dismissal | it would have been told |
 //! | a ledger that has not been restored, and has taken the registration again | it has all that was served without the gateway |
 //! | all members but one | they have the floor |
+//!
+//! A *near* mirror is one at the gateway's own site. It need not be told, so it settles nothing, and the bank's store
+//! speaks in its place. Nothing shows that a store has been put back, so that is a stranger during and after every silence.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Reading, dismissal::is_silent};
 use crate::Moment;
+
+/// Further mirrors of the gateway's own site must be told of a dismissal like any other.
+const MAX_NEAR: usize = 1024;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Suspicion {
@@ -22,6 +28,9 @@ pub struct Suspicion {
     denied: Moment,
     /// By address.
     mirrors: BTreeMap<String, Process>,
+    /// The addresses of the near mirrors. An old write of the registration may land at any time and name one again, so
+    /// none leaves this set while the gateway keeps its key.
+    near: BTreeSet<String>,
     doubt: Option<Doubt>,
 }
 
@@ -45,7 +54,35 @@ impl Suspicion {
     pub fn on_registered(&mut self, written: Option<Moment>, now: Moment) {
         if is_silent(written, now) {
             self.returned = now;
+            if !self.near.is_empty() {
+                let vouched = self.denied.max(written.unwrap_or_default());
+                self.doubt = Some(Doubt { met: now, vouched: self.doubt.map_or(vouched, |it| it.vouched) });
+            }
         }
+    }
+
+    /// Notes whether the mirror at this address is at the gateway's own site, before any of its acknowledgements counts.
+    /// Returns true if a near one has moved away. It may not have been told, so the gateway must then give up its key.
+    #[must_use]
+    pub fn on_site(&mut self, address: &str, is_own: bool) -> bool {
+        if is_own && self.near.len() < MAX_NEAR {
+            self.near.insert(address.to_owned());
+        }
+        !is_own && self.near.remove(address)
+    }
+
+    pub fn is_near(&self, address: &str) -> bool {
+        self.near.contains(address)
+    }
+
+    pub fn has_near_mirrors(&self) -> bool {
+        !self.near.is_empty()
+    }
+
+    /// Whether the gateway may have been dismissed, with only the store to say so. It takes a store longer to be put back
+    /// than it takes for this to hold.
+    pub fn rests_on_the_store(&self, written: Option<Moment>, now: Moment) -> bool {
+        self.has_near_mirrors() && is_silent(written, now) && is_silent(Some(self.denied), now)
     }
 
     /// Notes any reply from a mirror. `written` is when the last successful write of the registration began.
@@ -62,7 +99,9 @@ impl Suspicion {
     /// The mirror that was just [noted](Self::on_mirror) knew of no dismissal, in reply to a ping `sent` then. Its address
     /// must have been registered by then.
     pub fn on_denial(&mut self, address: &str, sent: Moment) {
-        let Some(mirror) = self.mirrors.get_mut(address) else { return };
+        let Some(mirror) = self.mirrors.get_mut(address).filter(|_| !self.near.contains(address)) else {
+            return;
+        };
         self.doubt.take_if(|it| mirror.is_trusted && sent > it.met);
         mirror.is_trusted |= self.doubt.is_none();
         self.denied = self.denied.max(sent);

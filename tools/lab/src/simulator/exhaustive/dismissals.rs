@@ -1,8 +1,8 @@
 //! The order of the steps in [`commit::rollout::dismissal`], for one gateway whose clock has stopped.
 //!
-//! One mirror's acknowledgement is taken to release an answer, as it does beside the gateway's own disk while the store
-//! stands in for a site. Any step may come at any time or never, so any node may be cut off, and any site lost. The third
-//! mirror is new to the gateway, and any mirror may leave the directory and go on running.
+//! One mirror's acknowledgement is taken to release an answer, as it does beside the gateway's own disk. Any step may come
+//! at any time or never, so any node may be cut off. The third mirror is new to the gateway, and any mirror may leave the
+//! directory and go on running. [`super::lost_site`] has the mirrors that need not be told.
 
 use stateright::{Model, Property};
 

@@ -2,6 +2,7 @@
 
 mod claims;
 mod dismissals;
+mod lost_site;
 mod orderly_restart;
 mod rollout;
 mod suspicion;

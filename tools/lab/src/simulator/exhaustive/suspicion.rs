@@ -2,6 +2,8 @@
 //!
 //! That is the loss of their disks and of the bank's store together, which [`super::dismissals`] leaves out. The ledger may
 //! be restored too, and no other member answers. A dismissal is one step here, since a restore does not fall within one.
+//!
+//! On two sites the first mirror is near, and is never told. Its answers wait for the store, which may be put back too.
 
 use std::time::Duration;
 
@@ -29,9 +31,18 @@ enum Flaw {
     AnyLedger,
     /// The ledger's word counts before it has taken the registration again.
     Unregistered,
+    /// The store's word is enough while the gateway is silent in the ledger.
+    StoreInASilence,
+    /// The store's word is enough once a silence has ended.
+    StoreAfterASilence,
+    /// A near mirror's word counts as another's does.
+    NearWitness,
 }
 
-struct Restarts(Option<Flaw>);
+struct Restarts {
+    has_two_sites: bool,
+    flaw: Option<Flaw>,
+}
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 struct World {
@@ -45,6 +56,7 @@ struct World {
     /// A reply that is long on its way.
     delayed: Option<Reply>,
     is_listed: bool,
+    store_knows: bool,
     /// An erasure has been reported as served, and the gateway would answer without it.
     is_behind: bool,
     ledger_has_the_erasure: bool,
@@ -91,6 +103,7 @@ enum Move {
     Register,
     Read,
     RestoreLedger,
+    RestoreStore,
     Restart(usize),
     Ping(usize),
     Delay(usize),
@@ -113,7 +126,8 @@ impl World {
         let life = if flaw == Some(Flaw::AddressAlone) { 0 } else { from.life };
         self.suspicion.on_mirror(ADDRESSES[at], life, Some(self.written), self.now);
         let was_in_doubt = self.suspicion.met_a_stranger().is_some();
-        self.suspicion.on_denial(ADDRESSES[at], if flaw == Some(Flaw::LateReply) { self.now } else { sent });
+        let witness = ADDRESSES[if flaw == Some(Flaw::NearWitness) { 1 } else { at }];
+        self.suspicion.on_denial(witness, if flaw == Some(Flaw::LateReply) { self.now } else { sent });
         if flaw == Some(Flaw::AnyMirror) {
             self.suspicion.on_settled();
         }
@@ -136,9 +150,15 @@ impl World {
         })
     }
 
-    fn would_answer(&self) -> bool {
-        let acknowledges = |(mirror, met): (&Mirror, u64)| mirror.life == met && !mirror.knows;
-        self.suspicion.met_a_stranger().is_none() && self.mirrors.iter().zip(self.met).any(acknowledges)
+    fn would_answer(&self, flaw: Option<Flaw>) -> bool {
+        let releases = |at: usize| {
+            let Mirror { life, knows } = self.mirrors[at];
+            life == self.met[at] && !knows && !(self.store_knows && self.suspicion.is_near(ADDRESSES[at]))
+        };
+        let rests_on_the_store = self.suspicion.rests_on_the_store(Some(self.written), self.now);
+        self.suspicion.met_a_stranger().is_none()
+            && (!rests_on_the_store || flaw == Some(Flaw::StoreInASilence))
+            && (0..2).any(releases)
     }
 }
 
@@ -157,12 +177,14 @@ impl Model for Restarts {
             met: [0; 2],
             delayed: None,
             is_listed: true,
+            store_knows: false,
             is_behind: false,
             ledger_has_the_erasure: false,
             restored: Moment::default(),
             settled_by: None,
             left: Budget { restarts: 2, silences: 1, writes: 2, restores: 1, delays: 1 },
         };
+        assert!(!world.suspicion.on_site(ADDRESSES[0], self.has_two_sites));
         (0..2).for_each(|at| _ = world.hear(Reply { at, from: world.mirrors[at], sent: now }, None));
         vec![world]
     }
@@ -170,6 +192,7 @@ impl Model for Restarts {
     fn actions(&self, _: &World, moves: &mut Vec<Move>) {
         use Move::*;
         moves.extend([FallSilent, Dismiss, Erase, Register, Read, RestoreLedger, Deliver]);
+        moves.extend(self.has_two_sites.then_some(RestoreStore));
         moves.extend((0..2).flat_map(|at| [Restart(at), Ping(at), Delay(at)]));
     }
 
@@ -183,8 +206,8 @@ impl Model for Restarts {
             }
             Move::Dismiss => {
                 (world.is_silent && world.is_listed).then_some(())?;
-                world.mirrors.iter_mut().for_each(|it| it.knows = true);
-                world.is_listed = false;
+                world.mirrors[usize::from(self.has_two_sites)..].iter_mut().for_each(|it| it.knows = true);
+                (world.is_listed, world.store_knows) = (false, self.has_two_sites);
                 world.tick();
             }
             Move::Erase => {
@@ -194,36 +217,44 @@ impl Model for Restarts {
             Move::Register => {
                 spend(&mut world.left.writes)?;
                 let now = world.tick();
-                world.suspicion.on_registered(Some(std::mem::replace(&mut world.written, now)), now);
+                let before = Some(std::mem::replace(&mut world.written, now));
+                world.suspicion.on_registered(before, now);
+                if self.flaw == Some(Flaw::StoreAfterASilence) && world.met == [0; 2] {
+                    world.suspicion.on_settled();
+                }
                 (world.is_silent, world.is_listed) = (false, true);
             }
-            Move::Read => world.read(self.0)?,
+            Move::Read => world.read(self.flaw)?,
             Move::RestoreLedger => {
                 spend(&mut world.left.restores)?;
                 (world.restored, world.ledger_has_the_erasure) = (world.tick(), false);
+            }
+            Move::RestoreStore => {
+                std::mem::take(&mut world.store_knows).then_some(())?;
+                world.now = world.now + SILENCE;
             }
             Move::Restart(at) => {
                 spend(&mut world.left.restarts)?;
                 world.mirrors[at] = Mirror { life: world.mirrors[at].life + 1, knows: false };
             }
-            Move::Ping(at) => world.hear(reply(&world, at), self.0)?,
+            Move::Ping(at) => world.hear(reply(&world, at), self.flaw)?,
             Move::Delay(at) => {
                 spend(&mut world.left.delays)?;
                 world.delayed = Some(reply(&world, at));
             }
-            Move::Deliver => world.delayed.take().and_then(|reply| world.hear(reply, self.0))?,
+            Move::Deliver => world.delayed.take().and_then(|reply| world.hear(reply, self.flaw))?,
         }
         Some(world)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::<Self>::always(PROMISES, |_, world| !(world.is_behind && world.would_answer())),
+            Property::<Self>::always(PROMISES, |it, world| !(world.is_behind && world.would_answer(it.flaw))),
             Property::<Self>::sometimes("an old mirror ends a doubt with no ledger", |_, world| {
-                world.settled_by == Some(Witness::Mirror) && world.is_silent && world.would_answer()
+                world.settled_by == Some(Witness::Mirror) && world.is_silent && world.would_answer(None)
             }),
             Property::<Self>::sometimes("the ledger ends a doubt once both have restarted", |_, world| {
-                world.settled_by == Some(Witness::Ledger) && world.met == [1, 1] && world.would_answer()
+                world.settled_by == Some(Witness::Ledger) && world.met == [1, 1] && world.would_answer(None)
             }),
         ]
     }
@@ -231,13 +262,17 @@ impl Model for Restarts {
 
 #[test]
 fn a_doubt_about_new_mirrors_ends_only_once_no_forgotten_dismissal_can_matter() {
-    assert_eq!(check(Restarts(None)), [""; 0]);
+    for has_two_sites in [false, true] {
+        assert_eq!(check(Restarts { has_two_sites, flaw: None }), [""; 0]);
+    }
 }
 
 #[test]
 fn the_search_of_a_doubt_finds_planted_flaws() {
     use Flaw::*;
-    for flaw in [AnyMirror, LateReply, AddressAlone, AnyLedger, Unregistered] {
-        assert!(check(Restarts(Some(flaw))).contains(&PROMISES), "{flaw:?}");
+    let on_one = [AnyMirror, LateReply, AddressAlone, AnyLedger, Unregistered].map(|flaw| (false, flaw));
+    let on_two = [StoreInASilence, StoreAfterASilence, NearWitness].map(|flaw| (true, flaw));
+    for (has_two_sites, flaw) in on_one.into_iter().chain(on_two) {
+        assert!(check(Restarts { has_two_sites, flaw: Some(flaw) }).contains(&PROMISES), "{flaw:?}");
     }
 }
