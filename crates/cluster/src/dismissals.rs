@@ -5,6 +5,8 @@ use charter::Digest;
 use crate::store::{Store, StoreError};
 
 const FOLDER: &str = "dismissed";
+/// Each key again, under its tag, so that a gateway can look for its own in one small read.
+const BY_TAG: &str = "dismissed-keys";
 /// How many keys are listed. A leader dismisses at most one a second, so any older key's lease has run out.
 pub const KEPT: usize = 1000;
 
@@ -18,7 +20,18 @@ pub async fn read(store: &Store) -> Result<Vec<u64>, StoreError> {
     Ok(store.series(FOLDER).list().await?.into_iter().map(|(_, digest)| tag_of(digest)).collect())
 }
 
+/// Whether the key with this tag is dismissed. It is true of any whose [`note`] had returned before this call.
+pub async fn has(store: &Store, tag: u64) -> Result<bool, StoreError> {
+    Ok(store.get(&name_of(tag)).await?.is_some())
+}
+
 pub async fn note(store: &Store, key: &str) -> Result<(), StoreError> {
+    // It is put even if it is there, since an earlier put may have reached only one of the store's servers.
+    let name = name_of(tag(key));
+    tokio::try_join!(store.put(&name, key.to_owned().into()), add_to_list(store, key)).map(drop)
+}
+
+async fn add_to_list(store: &Store, key: &str) -> Result<(), StoreError> {
     let series = store.series(FOLDER);
     let listed = series.list().await?;
     if listed.iter().all(|&(_, digest)| tag_of(digest) != tag(key)) {
@@ -26,9 +39,15 @@ pub async fn note(store: &Store, key: &str) -> Result<(), StoreError> {
         series.save(number, key.to_owned().into()).await?;
     }
     for &(number, digest) in listed.iter().rev().skip(KEPT) {
-        series.delete(number, digest).await.ok();
+        if store.delete(&name_of(tag_of(digest))).await.is_ok() {
+            series.delete(number, digest).await.ok();
+        }
     }
     Ok(())
+}
+
+fn name_of(tag: u64) -> String {
+    format!("{BY_TAG}/{tag:016x}")
 }
 
 fn tag_of(digest: Digest) -> u64 {
@@ -48,5 +67,6 @@ mod tests {
             note(&store, key).await.unwrap();
         }
         assert_eq!(read(&store).await.unwrap(), ["b", "a", "c"].map(tag));
+        assert!(has(&store, tag("a")).await.unwrap() && !has(&store, tag("d")).await.unwrap());
     }
 }

@@ -21,7 +21,7 @@ use commit::{
 };
 use futures::{
     StreamExt,
-    future::{select_all, try_join_all},
+    future::{join, join_all, select_all, try_join_all},
     stream::FuturesUnordered,
 };
 use tokio::{sync::Mutex, time::timeout};
@@ -29,6 +29,8 @@ use tokio::{sync::Mutex, time::timeout};
 use crate::ledger::keys;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a dismissal waits for a mirror that it can do without.
+const NEAR_TIMEOUT: Duration = Duration::from_millis(300);
 
 pub type Connection = EmbedderClient<Channel>;
 
@@ -36,6 +38,25 @@ pub type Connection = EmbedderClient<Channel>;
 pub struct Voters {
     node: Arc<Node>,
     connections: Mutex<BTreeMap<String, Connection>>,
+}
+
+/// The addresses of the mirrors that one gateway could call.
+pub struct Mirrors {
+    /// Those at its own site, which may have been lost with it.
+    pub near: Vec<String>,
+    pub others: Vec<String>,
+}
+
+impl Mirrors {
+    /// Makes a call to each. It fails unless all the others answer, and a near one that does not gives `None`.
+    async fn call<'a, T, F>(&'a self, call: impl Fn(&'a str) -> F) -> Result<Vec<Option<T>>>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let near = join_all(self.near.iter().map(|it| timeout(NEAR_TIMEOUT, call(it))));
+        let (near, others) = join(near, try_join_all(self.others.iter().map(|it| call(it)))).await;
+        Ok(others?.into_iter().map(Some).chain(near.into_iter().map(|it| it.ok()?.ok())).collect())
+    }
 }
 
 /// Asks a mirror about the vote under this token, and closes that vote if given `begun`.
@@ -87,9 +108,15 @@ impl Voters {
         Ok(())
     }
 
-    /// The best that these mirrors have lately heard from the gateway with this key. It fails unless all of them answer.
-    pub async fn ask_after(&self, addresses: &[String], key: u64) -> Result<Option<Condition>> {
-        let ask = async |address: &String| {
+    /// The best that these mirrors have lately heard from the gateway with this key. It fails unless all but the near
+    /// ones answer. The gateway may be answering through a near one that does not, as fully as it last `registered`.
+    pub async fn ask_after(
+        &self,
+        mirrors: &Mirrors,
+        key: u64,
+        registered: Fullness,
+    ) -> Result<Option<Condition>> {
+        let ask = async |address: &str| {
             let mut connection = self.connect(address).await?;
             let request = wire::VoteRequest { key, ..wire::VoteRequest::default() };
             // A task of its own, for the reason in `poll`.
@@ -99,17 +126,20 @@ impl Voters {
                 patience: Duration::from_millis(it.patience_ms.into()),
             }))
         };
-        Ok(try_join_all(addresses.iter().map(ask)).await?.into_iter().flatten().max())
+        let replies = mirrors.call(|it| ask(it)).await?;
+        let presumed = Condition { fullness: registered, ..Condition::default() };
+        let heard = replies.iter().filter_map(|&it| it?).max();
+        Ok(heard.or(replies.contains(&None).then_some(presumed)))
     }
 
-    /// Succeeds once none of these mirrors will acknowledge a decision without saying that this key is dismissed.
-    pub async fn dismiss(&self, addresses: &[String], key: u64) -> Result<()> {
-        let tell = async |address: &String| {
-            let mut connection = self.connect(address).await?;
-            timeout(CALL_TIMEOUT, connection.dismiss(wire::DismissRequest { key })).await??;
+    /// Succeeds once none but the near mirrors can acknowledge a decision without saying that this key is dismissed.
+    pub async fn dismiss(&self, mirrors: &Mirrors, key: u64) -> Result<()> {
+        let tell = async |address: &str| {
+            let (mut connection, request) = (self.connect(address).await?, wire::DismissRequest { key });
+            tokio::spawn(async move { timeout(CALL_TIMEOUT, connection.dismiss(request)).await }).await???;
             Ok(())
         };
-        try_join_all(addresses.iter().map(tell)).await.map(drop)
+        mirrors.call(|it| tell(it)).await.map(drop)
     }
 
     async fn poll(&self, address: &str) -> Result<Voter> {

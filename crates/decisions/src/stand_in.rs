@@ -2,6 +2,9 @@
 //!
 //! Each spare has all that is waiting, even what an earlier one is still on its way with. So whichever arrives first
 //! releases the answers, and one slow server of the store holds up none.
+//!
+//! The store also stands in for what the other site's mirror would have said of the gateway's lease. So beside each put the
+//! gateway [looks](Lines::look_beside_each_spare) for that, and the answers wait for both.
 
 use std::{collections::VecDeque, convert::Infallible, sync::Arc, time::Duration};
 
@@ -10,7 +13,7 @@ use bytes::Bytes;
 use cluster::{blocking, retry, store::Store};
 use futures::{
     FutureExt,
-    future::{BoxFuture, select_all},
+    future::{BoxFuture, OptionFuture, join, select_all},
 };
 use tokio::{
     sync::Notify,
@@ -38,7 +41,10 @@ pub struct Unreleased {
     /// The store should get those up to this step.
     wanted: u64,
     has_grown: Arc<Notify>,
+    look: Option<Look>,
 }
+
+type Look = Arc<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>;
 
 #[derive(Clone)]
 pub struct Retained {
@@ -50,6 +56,13 @@ pub struct Retained {
     pub unix_us: i64,
     pub rows: u32,
     pub decisions: Bytes,
+}
+
+impl Lines {
+    /// From now on a spare releases its answers only once a call of `look` has ended that began after they were appended.
+    pub fn look_beside_each_spare(&self, look: impl Fn() -> BoxFuture<'static, ()> + Send + Sync + 'static) {
+        self.run(|_, world| world.unreleased.look = Some(Arc::new(look)));
+    }
 }
 
 impl Unreleased {
@@ -106,7 +119,9 @@ pub async fn keep(lines: Lines, store: Store) -> Infallible {
             groups = more, if count < MAX_PUTS => {
                 let number = groups[groups.len() - 1].number;
                 (taken, began) = (number, Instant::now());
-                puts.push(put(&store, &origin, groups.into()).map(move |()| number).boxed());
+                let look = lines.run(|_, world| world.unreleased.look.clone());
+                let both = join(put(&store, &origin, groups.into()), OptionFuture::from(look.map(|it| it())));
+                puts.push(both.map(move |_| number).boxed());
             }
         }
     }

@@ -121,6 +121,8 @@ const _: () = assert!(
 );
 /// How long a reply that names the version, and is not logged, waits for word from a mirror or the ledger.
 pub const CONFIRMATION_AWAITED_FOR: Duration = Duration::from_secs(1);
+/// How often a gateway looks for its dismissal in the store, while it hears neither the ledger nor another site's mirror.
+pub const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A decided switch that has stood for this long is finished by a gateway. A standby coordinator takes over sooner.
 pub const SWITCH_STRANDED_AFTER: Duration = Duration::from_secs(5);
 /// Between reads of the leader's pulse, while requests are refused for want of a new one.

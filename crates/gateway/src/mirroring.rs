@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration}
 use charter::Role;
 use cluster::{Node, net, wire::mirror::Synced};
 use decisions::Lines;
-use futures::{TryFutureExt, TryStreamExt};
+use futures::{FutureExt, TryFutureExt, TryStreamExt};
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
@@ -22,6 +22,8 @@ pub async fn keep(node: Arc<Node>, views: Arc<Views>, lines: Lines) -> Infallibl
     let own_copy = node.register("decision_own_copy", help, Gauge::<i64>::default());
     let help = "1 while this gateway has a `site`, and the store stands in for a mirror on another";
     let one_site = node.register("decision_one_site", help, Gauge::<i64>::default());
+    let looker = views.clone();
+    lines.look_beside_each_spare(move || looker.clone().look_for_a_dismissal().boxed());
     let mut calls = BTreeMap::<String, AbortOnDropHandle<()>>::new();
     loop {
         let addresses = views.mirrors();
@@ -51,9 +53,17 @@ async fn keep_calling(node: Arc<Node>, views: Arc<Views>, address: String, lines
     let mut pause = limits::MIRROR_RETRY;
     loop {
         let began = Instant::now();
+        let mut own_site = node.site.as_ref();
+        let heed = |it: &Synced| {
+            // A mirror that names no site releases no answer without the store, wherever it is.
+            if let Some(own) = own_site.take().filter(|_| !it.site.is_empty()) {
+                views.note_site(&address, it.site == *own);
+            }
+            views.heed_dismissals(&it.dismissed);
+        };
         let call = |entries| {
             net::dial(&node.identity, &address, node.bank(Role::Embedder), entries)
-                .map_ok(|replies| replies.inspect_ok(|it: &Synced| views.heed_dismissals(&it.dismissed)))
+                .map_ok(|replies| replies.inspect_ok(heed))
         };
         let ended = lines.feed(call).await;
         if began.elapsed() > limits::MIRROR_TRUSTED_AFTER {

@@ -1,18 +1,19 @@
 //! Ending a silent gateway's lease early, with no help from it or from any clock.
 //!
-//! Every answer waits for a mirror to acknowledge its decision, even while the store stands in for a site. So the leader
-//! tells every mirror that the gateway could call that its key is *dismissed*, and only then deletes its registration. A
-//! mirror's acknowledgements pass that on, and a gateway that hears it drops every answer made under that key.
+//! Every answer waits for a mirror to acknowledge its decision. So the leader tells the mirrors that the gateway could call
+//! that its key is *dismissed*, and only then deletes its registration. A mirror's acknowledgements pass that on, and a
+//! gateway that hears it drops every answer made under that key.
 //!
-//! | a mirror that | knows, or is not used, because |
+//! | a mirror that | knows, or is not relied on, because |
 //! |---|---|
-//! | cannot be told | the leader then dismisses nobody, and the lease runs out as usual |
+//! | is *near*, which is at the gateway's own site | it releases answers only together with another site's mirror or with the bank's store, where the gateway then looks for its dismissal |
+//! | is not near, and cannot be told | the leader then dismisses nobody, and the lease runs out as usual |
 //! | starts later, on any disk | the leader first notes the key in the bank's store, which a mirror reads before it serves |
 //! | the gateway finds later | the gateway first registers its address, and then reads the store too |
 //! | starts later, with its disk and the store both put back | the gateway first has it vouched for, by the rule in [`super::suspicion`] |
 //!
-//! A reply that names the version and logs nothing gets no acknowledgement. It waits instead for a mirror's answer to a
-//! ping, or for a read of the ledger.
+//! A reply that names the version and logs nothing gets no acknowledgement. It waits instead for an answer to a ping
+//! from a mirror that is not near, for a read of the ledger, or for a look in the store.
 //!
 //! A dismissal may never cost service. The ledger cannot show whether a silent gateway is dead or is answering, but the
 //! mirrors can, since it pings them. So the leader first asks them for its [`Condition`].

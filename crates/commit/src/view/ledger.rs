@@ -7,7 +7,7 @@ use crate::{
     Declaration, Floor, LeaderWait, Moment, Record,
     overlay::Head,
     rollout::{
-        Attendance, Disbelief, Lease, Reading, StoredCopy,
+        Attendance, Disbelief, Lease, RENEWAL, Reading, StoredCopy,
         dismissal::{Dismissal, is_silent},
         votes::{Vote, Voter},
     },
@@ -175,14 +175,36 @@ impl<S: Loaded> Viewer<S> {
         }
     }
 
+    /// Notes whether a mirror is at the gateway's own site, before any of its acknowledgements counts.
+    pub fn on_site(&mut self, address: &str, is_own: bool, now: Moment) {
+        if self.suspicion.on_site(address, is_own) {
+            self.on_dismissed(now);
+        }
+    }
+
+    /// Whether the gateway should look for its dismissal in the bank's store, since nobody else would tell it.
+    pub fn should_look(&self, now: Moment) -> bool {
+        self.suspicion.has_near_mirrors()
+            && self.last_confirmed().is_some_and(|at| now.since(at) > 2 * RENEWAL)
+    }
+
+    /// A look that `began` then has found no dismissal in the bank's store.
+    pub fn on_looked(&mut self, began: Moment) {
+        self.looked = self.looked.max(Some(began));
+    }
+
     /// Whether a reply that is not logged may name the version, to a request that `arrived` then.
     pub fn is_confirmed_since(&self, arrived: Moment, now: Moment) -> bool {
-        self.last_confirmed() > Some(arrived) && !self.doubts_its_mirrors(now)
+        // The store may have been put back, and the members would then know better.
+        let hears_the_members =
+            || self.active().is_some_and(|(it, _)| it.absence(&self.presence, now).missing.len() <= 1);
+        (self.last_confirmed() > Some(arrived) || self.looked > Some(arrived) && hears_the_members())
+            && !self.doubts_its_mirrors(now)
     }
 
     /// Whether the gateway may have been dismissed without hearing of it, as when it wakes from a pause.
     pub fn is_out_of_touch(&self, now: Moment) -> bool {
-        is_silent(self.last_confirmed(), now)
+        is_silent(self.last_confirmed().max(self.looked), now)
     }
 
     fn last_confirmed(&self) -> Option<Moment> {

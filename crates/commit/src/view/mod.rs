@@ -77,6 +77,8 @@ pub struct Viewer<S> {
     can_log: bool,
     /// See [`GatewayStatus::mirrors`].
     mirrors: Vec<String>,
+    /// When the latest look began that found no dismissal in the bank's store.
+    looked: Option<Moment>,
 }
 
 /// What rests on one history of the ledger, and is forgotten with it.
@@ -129,6 +131,9 @@ pub struct GatewayStatus {
     pub fullness: Fullness,
     /// The addresses of all the mirrors that it may call. A gateway that does not say cannot be dismissed.
     pub mirrors: Option<Vec<String>>,
+    /// Those at its own site, which need not be told of its [dismissal](crate::rollout::dismissal).
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub near_mirrors: Vec<String>,
 }
 
 /// Whether a gateway could take over the clients of one that is stopping.
@@ -202,6 +207,7 @@ impl<S: Loaded> Viewer<S> {
             pace: Pace::default(),
             can_log: true,
             mirrors: Vec::new(),
+            looked: None,
             charter,
         }
     }
@@ -269,6 +275,7 @@ impl<S: Loaded> Viewer<S> {
         GatewayStatus {
             lock: None,
             mirrors: Some(self.mirrors.clone()),
+            near_mirrors: self.mirrors.iter().filter(|it| self.suspicion.is_near(it)).cloned().collect(),
             prepared: prepared.map(|snapshot| snapshot.progress().revision),
             registration: lease.registration(*ready),
             floor: self.floors.own().clone(),

@@ -199,7 +199,10 @@ impl<S: Loaded> Viewer<S> {
         }
         // The bank may have been restored. One liar must stop nothing, so this takes two members that are missing.
         let may_be_outdated = absent.len() > 1
-            && (!self.has_heard(now) || self.doubts_its_mirrors(now) || absence.disowning.len() > 1);
+            && (!self.has_heard(now)
+                || self.doubts_its_mirrors(now)
+                || self.suspicion.rests_on_the_store(self.tenure.written, now)
+                || absence.disowning.len() > 1);
         let is_withheld = may_be_outdated
             || self.has_the_bank(version, behind)
             || [absence.unheard, absence.overdue].iter().any(|it| it.contains(self.charter.bank()));

@@ -9,6 +9,7 @@ use commit::{Record, rollout::dismissal::Condition, view::Service};
 use control::{
     clock,
     ledger::keys::{self, GATEWAYS, GatewayStatus},
+    voters::Mirrors,
 };
 use futures::future::join_all;
 
@@ -62,7 +63,7 @@ impl Gateways {
         outcome
     }
 
-    /// It fails unless all the mirrors answer, so no dismissal is begun that could not be finished.
+    /// It fails unless all the mirrors that must be told answer, so no dismissal is begun that could not be finished.
     async fn ask_after(
         &self,
         leader: &Leader,
@@ -70,7 +71,10 @@ impl Gateways {
         status: &GatewayStatus,
     ) -> Result<Option<Condition>> {
         let mirrors = mirrors(leader, status).await?;
-        self.voters.ask_after(&mirrors, dismissals::tag(key)).await.with_context(|| unreached(key))
+        self.voters
+            .ask_after(&mirrors, dismissals::tag(key), status.fullness)
+            .await
+            .with_context(|| unreached(key))
     }
 
     async fn dismiss(&self, leader: &Leader, entry: &Entry) -> Result<()> {
@@ -86,13 +90,14 @@ impl Gateways {
 
 /// The mirrors that a gateway has named, and every listed one. An old write of its registration may have landed over one
 /// that named more.
-async fn mirrors(leader: &Leader, status: &GatewayStatus) -> Result<Vec<String>> {
+async fn mirrors(leader: &Leader, status: &GatewayStatus) -> Result<Mirrors> {
     let hub = &leader.hub;
     let mut all = status.mirrors.clone().context("a silent gateway has not named its mirrors")?;
     all.extend(hub.directory.addresses(Role::Embedder).await?.swap_remove(hub.charter().bank().index()));
     all.sort();
     all.dedup();
-    Ok(all)
+    let (near, others) = all.into_iter().partition(|it| status.near_mirrors.contains(it));
+    Ok(Mirrors { near, others })
 }
 
 fn unreached(key: &str) -> String {

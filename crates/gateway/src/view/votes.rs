@@ -1,7 +1,10 @@
 //! What the mirrors say of this gateway's lease: their [`votes`](commit::rollout::votes) in a switch, and its
 //! [`dismissal`](commit::rollout::dismissal).
 
-use std::{convert::Infallible, sync::atomic::Ordering::SeqCst};
+use std::{
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering::SeqCst},
+};
 
 use cluster::{dismissals, retry};
 use commit::rollout::votes::{Begun, Voter};
@@ -13,8 +16,8 @@ use super::Views;
 use crate::limits;
 
 impl Views {
-    pub(super) async fn follow_the_votes(&self) -> Infallible {
-        tokio::join!(self.keep_asking(0), self.keep_asking(1)).0
+    pub(super) async fn follow_the_votes(self: &Arc<Self>) -> Infallible {
+        tokio::join!(self.keep_asking(0), self.keep_asking(1), self.keep_looking()).0
     }
 
     pub(super) fn want_votes(&self) {
@@ -66,6 +69,32 @@ impl Views {
             tracing::warn!("this gateway was taken for dead, and answers nothing until it has a new lease");
             self.read_wanted.notify_one();
         }
+    }
+
+    /// Returns once the gateway has heard of any dismissal that the bank's store had before this call.
+    pub async fn look_for_a_dismissal(self: Arc<Self>) {
+        let (began, key) = (clock::now(), self.key_tag.load(SeqCst));
+        let warning = "cannot ask the bank's store whether this gateway still has its lease";
+        match retry::until_ok_warning(warning, limits::LOOK_EVERY, || dismissals::has(&self.store, key)).await
+        {
+            true => self.heed_dismissals(&[key]),
+            false => self.viewer.lock().on_looked(began),
+        }
+    }
+
+    /// A gateway that is left with its own site's mirrors and the store stays ready, even with no answers to log.
+    async fn keep_looking(self: &Arc<Self>) -> Infallible {
+        loop {
+            sleep(limits::LOOK_EVERY).await;
+            if self.viewer.lock().should_look(clock::now()) {
+                self.clone().look_for_a_dismissal().await;
+            }
+        }
+    }
+
+    /// Notes whether this mirror is at the gateway's own site. Call it before passing on any of its acknowledgements.
+    pub fn note_site(&self, address: &str, is_own: bool) {
+        self.tell(|viewer, now| viewer.on_site(address, is_own, now));
     }
 
     /// Notes whether the decision log has enough copies to take an answer. The next tick registers any change.

@@ -14,16 +14,16 @@ use tokio::{
 };
 
 use super::scene::{BOTH, Scene};
-use crate::support::{edit_config, eventually, success};
+use crate::support::{eventually, success};
 
 impl Scene {
-    async fn that_waits_for_no_timer() -> Self {
+    pub(super) async fn that_waits_for_no_timer() -> Self {
         let terms = ["serving.lease_seconds = 600", "serving.presence_ms = 10000"];
         Self::up_with(|settings| settings.amendments.extend(terms.map(String::from))).await
     }
 
     /// Freezes the first gateway once it has scored this customer, and gives the client whose connection is open to it.
-    async fn freeze_a_gateway(&self, customer: CustomerId) -> Client {
+    pub(super) async fn freeze_a_gateway(&self, customer: CustomerId) -> Client {
         let client = Client::new(self.only(&[0])).unwrap();
         eventually("it scores", async || {
             client.score(customer, false).await.is_ok_and(|it| it.risk.is_some())
@@ -34,7 +34,7 @@ impl Scene {
     }
 
     /// Wakes it to a waiting request, with no ledger to tell it what it has missed.
-    async fn assert_it_wakes_without_scoring(&self, client: &Client, erased: CustomerId) {
+    pub(super) async fn assert_it_wakes_without_scoring(&self, client: &Client, erased: CustomerId) {
         let gateway = self.nodes("gateway-0").remove(0);
         let earlier = gateway.log().len();
         self.signal("ledger", Signal::STOP);
@@ -59,7 +59,7 @@ impl Scene {
     }
 
     /// The first gateway's whole reply.
-    async fn get(&self, path: &str) -> String {
+    pub(super) async fn get(&self, path: &str) -> String {
         let (token, mut reply) = (&self.cluster.token, String::new());
         let request = format!("GET {path} HTTP/1.0\r\nauthorization: Bearer {token}\r\n\r\n");
         let mut socket = TcpStream::connect(&self.nodes("gateway-0")[0].address).await.unwrap();
@@ -68,7 +68,7 @@ impl Scene {
         reply
     }
 
-    async fn erase(&self, customer: CustomerId) {
+    pub(super) async fn erase(&self, customer: CustomerId) {
         let erasing = tokio::spawn(self.command(&["erase", customer.as_str()]));
         eventually("the erasure is served", async || erasing.is_finished()).await;
         success(erasing.await.unwrap());
@@ -93,36 +93,6 @@ async fn a_frozen_gateway_holds_up_no_erasure_and_wakes_without_scoring_whatever
         }
         scene.assert_it_wakes_without_scoring(&client, customer).await;
     }
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_site_that_falls_silent_is_waited_for_until_its_mirror_has_been_told() {
-    let mut scene = Scene::that_waits_for_no_timer().await;
-    for (at, site) in ["north", "south"].into_iter().enumerate() {
-        for name in [format!("bank-embedder-{at}"), format!("gateway-{at}")] {
-            scene.stop(&name).await;
-            edit_config(&scene.nodes(&name)[0], |config| config.site = Some(site.into()));
-            scene.start(&name);
-            scene.ready(&name).await;
-        }
-    }
-    scene.settle(BOTH).await;
-    let customer = scene.world.customer(1);
-    let client = scene.freeze_a_gateway(customer).await;
-    scene.signal("bank-embedder-0", Signal::STOP);
-    let erasing = tokio::spawn(scene.command(&["erase", customer.as_str()]));
-    let coordinators = scene.nodes("coordinator");
-    eventually("the leader finds that it must wait", async || {
-        coordinators.iter().any(|it| it.log().contains("one of its mirrors cannot be told"))
-    })
-    .await;
-    assert!(!erasing.is_finished(), "north could have answered with the store standing in for south");
-
-    scene.signal("bank-embedder-0", Signal::CONT);
-    eventually("the erasure is served", async || erasing.is_finished()).await;
-    success(erasing.await.unwrap());
-    scene.signal("bank-embedder-1", Signal::STOP);
-    scene.assert_it_wakes_without_scoring(&client, customer).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -10,6 +10,7 @@ mod heard;
 mod hung_stores;
 mod leaves;
 mod lost_entries;
+mod lost_sites;
 mod members;
 mod open_bugs;
 mod outages;

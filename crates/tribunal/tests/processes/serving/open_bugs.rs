@@ -7,10 +7,7 @@ use cluster::{config::RoleConfig, store::StoreConfig};
 use local::Lifetime;
 use tokio::time::timeout;
 
-use super::{
-    scene::{BOTH, Scene},
-    stalls::LONG_LEASE,
-};
+use super::{scene::Scene, stalls::LONG_LEASE};
 use crate::{
     open_bugs::{SOON, lasts, three_members},
     support::{edit_config, eventually},
@@ -52,30 +49,6 @@ async fn an_erasure_waits_for_no_lease_after_an_orderly_stop_and_start() {
     let position = scene.hand_in_an_erasure(customer).await;
     scene.until_unknown(0, customer).await;
     assert!(scene.is_soon_reported_served(position).await, "open bug X89: it is served, and not reported so");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "open bug X90")]
-async fn an_erasure_waits_for_no_lease_after_a_site_is_lost() {
-    let mut scene = Scene::under_terms(three_members(), 2, &[LONG_LEASE]).await;
-    let nodes_on = |site: usize| [format!("bank-embedder-{site}"), format!("gateway-{site}")];
-    for (at, site) in ["north", "south"].into_iter().enumerate() {
-        for name in nodes_on(at) {
-            scene.stop(&name).await;
-            edit_config(&scene.nodes(&name)[0], |config| config.site = Some(site.into()));
-            scene.start(&name);
-            scene.ready(&name).await;
-        }
-    }
-    scene.settle(BOTH).await;
-
-    for name in nodes_on(1) {
-        scene.kill(&name).await;
-    }
-    let customer = scene.world.customer(1);
-    let position = scene.hand_in_an_erasure(customer).await;
-    scene.until_unknown(0, customer).await;
-    assert!(scene.is_soon_reported_served(position).await, "open bug X90: it is served, and not reported so");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

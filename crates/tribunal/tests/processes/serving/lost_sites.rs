@@ -1,0 +1,164 @@
+//! A gateway that is lost together with its site's mirror holds nothing up, and is told so by the store if it comes back.
+//! The first gateway and the first mirror are in the north. A lease is longer than any test waits.
+
+use std::{fs, os::unix::fs::symlink};
+
+use control::ledger::keys::{GATEWAYS, gateway_status};
+use rustix::process::Signal;
+
+use super::scene::{BOTH, Scene};
+use crate::support::{edit_config, eventually, success};
+
+impl Scene {
+    async fn on_two_sites(mut self) -> Self {
+        for (at, site) in ["north", "south"].into_iter().enumerate() {
+            self.move_to(&format!("bank-embedder-{at}"), site).await;
+            self.move_to(&format!("gateway-{at}"), site).await;
+        }
+        self.until_gateways_have_near_mirrors([1, 1]).await;
+        for gateway in self.nodes("gateway") {
+            let has_both = async || gateway.metric("tribunal_decision_mirrors").await == Some(2.0);
+            eventually("it has both mirrors", has_both).await;
+        }
+        self.settle(BOTH).await;
+        self
+    }
+
+    async fn move_to(&mut self, name: &str, site: &str) {
+        self.stop(name).await;
+        edit_config(&self.nodes(name)[0], |config| config.site = Some(site.into()));
+        self.start(name);
+        self.ready(name).await;
+    }
+
+    async fn until_gateways_have_near_mirrors(&self, counts: [usize; 2]) {
+        let ledger = self.ledger();
+        eventually("the gateways have registered their own sites' mirrors", async || {
+            let listed = ledger.list(GATEWAYS).await.into_iter().flatten();
+            listed.map(|it| gateway_status(&it).near_mirrors.len()).eq(counts)
+        })
+        .await;
+    }
+
+    /// Leaves the first gateway with its own site's mirror and the store, for longer than a dismissal would take.
+    async fn leave_the_north_to_the_store(&self) {
+        let gateway = self.nodes("gateway-0").remove(0);
+        self.signal("ledger", Signal::STOP);
+        self.signal("bank-embedder-1", Signal::STOP);
+        eventually("it has been alone for a while", async || {
+            gateway.metric("tribunal_lease_remaining_seconds").await.is_some_and(|it| it < 596.0)
+                && gateway.metric("tribunal_decision_one_site").await == Some(1.0)
+        })
+        .await;
+    }
+
+    async fn scores_in_the_north(&self) -> bool {
+        self.ask(0, self.world.customer(0)).await.is_some_and(|it| it.risk.is_some())
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rollback_and_an_erasure_wait_for_no_lease_after_a_site_is_lost() {
+    let mut scene = Scene::that_waits_for_no_timer().await.on_two_sites().await;
+    scene.publish(&["refresh"]).await;
+    scene.settle(BOTH).await;
+    scene.kill("gateway-0").await;
+    scene.kill("bank-embedder-0").await;
+
+    let rolling_back = tokio::spawn(scene.command(&["rollback"]));
+    eventually("the rollback is served", async || rolling_back.is_finished()).await;
+    success(rolling_back.await.unwrap());
+    scene.erase(scene.world.customer(1)).await;
+    scene.settle(&[1]).await;
+    assert_eq!(scene.sample(&[1]).await.versions(), [3]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_frozen_site_holds_up_no_erasure_and_wakes_without_scoring_although_it_hears_only_the_store() {
+    let scene = Scene::that_waits_for_no_timer().await.on_two_sites().await;
+    let customer = scene.world.customer(1);
+    let client = scene.freeze_a_gateway(customer).await;
+    scene.signal("bank-embedder-0", Signal::STOP);
+    scene.erase(customer).await;
+
+    for away in ["bank-embedder-1", "gateway-1"] {
+        scene.signal(away, Signal::STOP);
+    }
+    scene.signal("bank-embedder-0", Signal::CONT);
+    scene.assert_it_wakes_without_scoring(&client, customer).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_silent_gateway_is_waited_for_until_the_other_sites_mirror_has_been_told() {
+    let scene = Scene::that_waits_for_no_timer().await.on_two_sites().await;
+    let customer = scene.world.customer(1);
+    let client = scene.freeze_a_gateway(customer).await;
+    scene.signal("bank-embedder-1", Signal::STOP);
+    let erasing = tokio::spawn(scene.command(&["erase", customer.as_str()]));
+    let coordinators = scene.nodes("coordinator");
+    eventually("the leader finds that it must wait", async || {
+        coordinators.iter().any(|it| it.log().contains("one of its mirrors cannot be told"))
+    })
+    .await;
+    assert!(!erasing.is_finished(), "the gateway could have answered through that mirror alone");
+
+    scene.signal("bank-embedder-1", Signal::CONT);
+    eventually("the erasure is served", async || erasing.is_finished()).await;
+    success(erasing.await.unwrap());
+    scene.signal("bank-embedder-0", Signal::STOP);
+    scene.assert_it_wakes_without_scoring(&client, customer).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_site_that_has_only_the_store_answers_for_as_long_as_it_can_look_there_for_its_dismissal() {
+    let scene = Scene::that_waits_for_no_timer().await.on_two_sites().await;
+    scene.leave_the_north_to_the_store().await;
+    let gateway = scene.nodes("gateway-0").remove(0);
+    eventually("it is ready", async || gateway.is_ready().await).await;
+    eventually("it scores", async || scene.scores_in_the_north().await).await;
+    let names_a_version = async || scene.get("/v2/models/tribunal").await.contains(r#""versions":["1"]"#);
+    eventually("it names its version", names_a_version).await;
+
+    // A link to itself fails every read below it, and no put of a spare.
+    let notes = scene.cluster.store("bank").join("dismissed-keys");
+    fs::remove_dir_all(&notes).ok();
+    symlink(&notes, &notes).unwrap();
+    assert!(!scene.scores_in_the_north().await);
+    assert!(!names_a_version().await);
+    fs::remove_file(&notes).unwrap();
+    eventually("it scores again", async || scene.scores_in_the_north().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_stores_word_is_not_enough_without_two_members_since_it_may_have_been_put_back() {
+    let terms = ["serving.lease_seconds = 600", crate::anchored::ANCHORED];
+    let scene = Scene::up_with(|settings| settings.amendments.extend(terms.map(String::from))).await;
+    let scene = scene.on_two_sites().await;
+    for member in ["retailer", "telecom"] {
+        scene.kill(member).await;
+    }
+    let lacks_both = async || {
+        let answer = scene.ask(0, scene.world.customer(0)).await;
+        answer.is_some_and(|it| it.risk.is_some() && it.missing.len() == 2)
+    };
+    eventually("it answers without them", lacks_both).await;
+
+    scene.leave_the_north_to_the_store().await;
+    let answer = scene.ask(0, scene.world.customer(0)).await;
+    assert!(answer.as_ref().is_none_or(|it| it.version.is_none()), "{answer:?}");
+    assert!(!scene.get("/v2/models/tribunal").await.contains("200 OK"));
+    scene.signal("bank-embedder-1", Signal::CONT);
+    eventually("the other site's word is enough, with no ledger", lacks_both).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_takes_a_new_key_when_its_own_sites_mirror_moves_to_the_other() {
+    let mut scene = Scene::that_waits_for_no_timer().await.on_two_sites().await;
+    let ledger = scene.ledger();
+    let first_key = async || Some(ledger.list(GATEWAYS).await.ok()?.first()?.key.clone());
+    let before = first_key().await.unwrap();
+    scene.move_to("bank-embedder-0", "south").await;
+    scene.until_gateways_have_near_mirrors([0, 2]).await;
+    eventually("it has another key", async || first_key().await.is_some_and(|it| it != before)).await;
+    scene.settle(BOTH).await;
+}
