@@ -77,7 +77,7 @@ pub struct Rollout {
 struct Watched {
     revision: UnchangedTimer<i64>,
     quiet: Duration,
-    holds_up: UnchangedTimer<bool>,
+    is_relieved: UnchangedTimer<bool>,
     /// What it has asked for through the mirrors, if they hear it.
     patience: Duration,
     registration: Registration,
@@ -141,12 +141,12 @@ impl Rollout {
         }
     }
 
-    /// The gateways whose [`super::dismissal`] is due, after a listing that began after `began`. Each is silent, and has
-    /// for a while been one that `holds_up` an update or a version.
+    /// The gateways whose [`super::dismissal`] is due as soon as they hold up an update or a version, after a listing that
+    /// began after `began`. Each is silent, and has for a while been one that `is_relieved` by another.
     pub fn overdue(
         &mut self,
         record: &Record,
-        holds_up: impl Fn(&str) -> bool,
+        is_relieved: impl Fn(&str) -> bool,
         began: Moment,
         now: Moment,
     ) -> Vec<String> {
@@ -155,10 +155,9 @@ impl Rollout {
         let is_current = self.lists_every_lease(record, began);
         let patience = DISMISSED_AFTER.max(2 * self.longest_silence());
         let is_overdue = |(name, watched): (&String, &mut Watched)| {
-            let does = is_current && holds_up(name);
-            let has_for = watched.holds_up.observe(does, now);
-            (does && has_for > patience && watched.quiet > patience.max(watched.patience))
-                .then(|| name.clone())
+            let is = is_current && is_relieved(name);
+            let has_for = watched.is_relieved.observe(is, now);
+            (is && has_for > patience && watched.quiet > patience.max(watched.patience)).then(|| name.clone())
         };
         self.gateways.iter_mut().filter_map(is_overdue).collect()
     }

@@ -24,26 +24,28 @@ impl Gateways {
         let (silent, speaking): (Vec<_>, Vec<_>) =
             gateways.iter().partition(|(key, _)| rollout.is_silent(key));
         drop(rollout);
-        let waiting_for = |status: &GatewayStatus| {
-            let serving = speaking.iter().map(|(_, it)| it).filter(|it| it.service == Service::Serving);
-            serving.filter(|it| waits_for(it, status, &record)).map(|it| it.fullness).max()
-        };
-        let in_the_way = silent.into_iter().filter(|(_, status)| waiting_for(status).is_some());
+        let serving = || speaking.iter().map(|(_, it)| it).filter(|it| it.service == Service::Serving);
+        let doubtful = silent.into_iter().filter(|_| serving().next().is_some());
         let asking =
-            in_the_way.map(|(key, it)| async move { (&key[..], self.ask_after(leader, key, it).await) });
+            doubtful.map(|(key, it)| async move { (&key[..], self.ask_after(leader, key, it).await) });
         let mut conditions = BTreeMap::from_iter(join_all(asking).await);
 
         let heard = |key: &str| *conditions.get(key)?.as_ref().ok()?;
         let status = |key: &str| gateways.iter().find(|(it, _)| it == key).map(|(_, status)| status);
         // A gateway that is only cut off from the ledger goes on scoring, unless another can take its clients.
-        let holds_up = |key: &str| {
-            status(key)
-                .is_some_and(|it| waiting_for(it).is_some_and(|best| best.relieves(it.fullness, heard(key))))
+        let relieves = |one: &GatewayStatus, key: &str| {
+            conditions.contains_key(key)
+                && status(key).is_some_and(|it| one.fullness.relieves(it.fullness, heard(key)))
         };
         let mut rollout = self.rollout.lock().await;
         conditions.keys().for_each(|key| rollout.on_condition(key, heard(key)));
-        let overdue = rollout.overdue(&record, holds_up, began, clock::now());
+        let mut overdue =
+            rollout.overdue(&record, |key| serving().any(|it| relieves(it, key)), began, clock::now());
         drop(rollout);
+        overdue.retain(|key| {
+            status(key)
+                .is_some_and(|it| serving().any(|one| relieves(one, key) && waits_for(one, it, &record)))
+        });
 
         let mut outcome = Ok(false);
         for key in overdue {
