@@ -4,7 +4,8 @@
     python bench/sites.py target/release/tribunal [--rate 30000] [--hold 300] [FAULT...]
 
 The faults follow each other on one cluster. A lost site falls silent, and closes no connection. Its nodes and servers
-return with old or empty disks. The members and the clients are outside the sites, and reach both.
+return with old or empty disks. A frozen one wakes as it was. One that is alone may still reach the store, and so answer
+until it is dismissed. The members and the clients are outside the sites, and reach both.
 
 `tribunal load` sends the traffic, and a request is missed unless a full answer comes within 150 ms of when it was due.
 Meanwhile this script asks each gateway by itself, erases customers, publishes a version, and keeps its own record.
@@ -45,7 +46,13 @@ CUTS = {
     "cut-north-to-south": [("north", "south")],
     "cut-south-to-north": [("south", "north")],
     "north-alone": [("north", "south"), ("south", "north"), ("north", "third"), ("third", "north")],
+    "south-unheard": [("south", "north"), ("south", "third")],
+    "south-deaf": [("north", "south"), ("third", "south")],
 }
+CUTS["south-alone-with-the-store"] = CUTS["south-unheard"] + CUTS["south-deaf"]
+CUTS["north-alone-with-the-store"] = CUTS["north-alone"]
+FREEZES = {"north-frozen": "north", "south-frozen": "south"}
+FAULTS = [*LOSSES, *CUTS, *FREEZES]
 DEADLINE_S, CONTROL_S, AFTER_S = 0.150, 10, 30
 
 
@@ -94,7 +101,7 @@ class Trial:
             shell(f"ip route add {host} dev {site} src 127.0.0.1")
             setup = f"ip link set lo up; {routing}; ip link set line {link}; ip address add {host}/32 dev line"
             # As deploy/garage.toml advises.
-            setup += "; echo 5 > /proc/sys/net/ipv4/tcp_retries2"
+            setup += "; echo 3 > /proc/sys/net/ipv4/tcp_retries2"
             shell(f"{setup}; ip route add default dev line src {host}", *self.inside(site))
         for node in self.of(None):
             with Path(node["config"]).with_suffix(".log").open("a") as log:
@@ -230,9 +237,15 @@ def strike(trial: Trial, record: Record, fault: str, rate: int, hold_s: int) -> 
     loading = background(trial.must, *load)
     time.sleep(CONTROL_S)
     began, began_unix = time.monotonic(), time.time()
-    rules = [f"from {HOSTS[one]} to {HOSTS[other]} blackhole" for one, other in CUTS.get(fault, [])]
+    rules = [f"pref 2 from {HOSTS[one]} to {HOSTS[other]} blackhole" for one, other in CUTS.get(fault, [])]
+    if fault.endswith("-with-the-store"):
+        # Its peers' port comes after its clients'.
+        port = next(int(it["address"].split(":")[1]) for it in trial.cluster["servers"] if it["kind"] == "s3")
+        rules[:0] = [f"pref 1 ipproto tcp {end} {port}-{port + 1} lookup main" for end in ("sport", "dport")]
     if rules:
         shell("; ".join(f"ip rule add {rule}" for rule in rules))
+    elif fault in FREEZES:
+        trial.signal(FREEZES[fault], signal.SIGSTOP)
     else:
         trial.lose(LOSSES[fault])
     time.sleep(hold_s / 2)
@@ -241,6 +254,8 @@ def strike(trial: Trial, record: Record, fault: str, rate: int, hold_s: int) -> 
     lifted = time.monotonic()
     if rules:
         shell("; ".join(f"ip rule del {rule}" for rule in rules))
+    elif fault in FREEZES:
+        trial.signal(FREEZES[fault], signal.SIGCONT)
     else:
         trial.bring_back(LOSSES[fault])
     back_s = time.monotonic() - lifted
@@ -275,11 +290,11 @@ def strike(trial: Trial, record: Record, fault: str, rate: int, hold_s: int) -> 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("program", type=os.path.abspath)
-    parser.add_argument("faults", nargs="*", default=[*LOSSES, *CUTS], help=", ".join([*LOSSES, *CUTS]))
+    parser.add_argument("faults", nargs="*", default=FAULTS, help=", ".join(FAULTS))
     parser.add_argument("--rate", type=int, default=30000)
     parser.add_argument("--hold", type=int, default=300, help="how long each fault lasts, in seconds")
     options = parser.parse_intermixed_args()
-    if unknown := set(options.faults) - {*LOSSES, *CUTS}:
+    if unknown := set(options.faults) - set(FAULTS):
         parser.error(f"there is no fault {unknown.pop()}")
 
     folder = Path(tempfile.mkdtemp(prefix="tribunal-sites-"))

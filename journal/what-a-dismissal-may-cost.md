@@ -18,4 +18,4 @@ The rule only ever withholds a dismissal. The search of the dismissal's steps le
 
 ## What it does not give
 
-A lost site still costs a lease ([X90](bugs/8-X90-nothing-is-reported-served-after-a-sites-loss.md)). The surviving mirror can say that it does not hear the lost gateway, but that one may be answering through its own mirror, with the store standing in.
+A lost site still costs a lease ([X90](bugs/8-X90-nothing-is-reported-served-after-a-sites-loss.md)). The surviving mirror can say that it does not hear the lost gateway, but that one may be answering through its own mirror, with the store standing in. [That was mended later](dismissing-through-the-store.md).

@@ -15,8 +15,8 @@ impl Scene {
             self.move_to(&format!("bank-embedder-{at}"), site).await;
             self.move_to(&format!("gateway-{at}"), site).await;
         }
-        self.until_gateways_have_near_mirrors([1, 1]).await;
         for gateway in self.nodes("gateway") {
+            self.key_with_near_mirrors(&gateway.name, 1).await;
             let has_both = async || gateway.metric("tribunal_decision_mirrors").await == Some(2.0);
             eventually("it has both mirrors", has_both).await;
         }
@@ -31,13 +31,16 @@ impl Scene {
         self.ready(name).await;
     }
 
-    async fn until_gateways_have_near_mirrors(&self, counts: [usize; 2]) {
-        let ledger = self.ledger();
-        eventually("the gateways have registered their own sites' mirrors", async || {
-            let listed = ledger.list(GATEWAYS).await.into_iter().flatten();
-            listed.map(|it| gateway_status(&it).near_mirrors.len()).eq(counts)
+    /// The key under which this gateway comes to register so many mirrors of its own site.
+    async fn key_with_near_mirrors(&self, gateway: &str, count: usize) -> String {
+        let (ledger, mut found) = (self.ledger(), None);
+        eventually("the gateway has registered its own site's mirrors", async || {
+            let mut listed = ledger.list(&format!("{GATEWAYS}{gateway}/")).await.into_iter().flatten();
+            found = listed.find(|it| gateway_status(it).near_mirrors.len() == count);
+            found.is_some()
         })
         .await;
+        found.unwrap().key
     }
 
     /// Leaves the first gateway with its own site's mirror and the store, for longer than a dismissal would take.
@@ -45,8 +48,10 @@ impl Scene {
         let gateway = self.nodes("gateway-0").remove(0);
         self.signal("ledger", Signal::STOP);
         self.signal("bank-embedder-1", Signal::STOP);
+        let mut at_first = None;
         eventually("it has been alone for a while", async || {
-            gateway.metric("tribunal_lease_remaining_seconds").await.is_some_and(|it| it < 596.0)
+            let remaining = gateway.metric("tribunal_lease_remaining_seconds").await;
+            remaining.is_some_and(|it| it < *at_first.get_or_insert(it) - 4.0)
                 && gateway.metric("tribunal_decision_one_site").await == Some(1.0)
         })
         .await;
@@ -154,11 +159,11 @@ async fn the_stores_word_is_not_enough_without_two_members_since_it_may_have_bee
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_gateway_takes_a_new_key_when_its_own_sites_mirror_moves_to_the_other() {
     let mut scene = Scene::that_waits_for_no_timer().await.on_two_sites().await;
-    let ledger = scene.ledger();
-    let first_key = async || Some(ledger.list(GATEWAYS).await.ok()?.first()?.key.clone());
-    let before = first_key().await.unwrap();
+    let before = scene.key_with_near_mirrors("bank-gateway-0", 1).await;
     scene.move_to("bank-embedder-0", "south").await;
-    scene.until_gateways_have_near_mirrors([0, 2]).await;
-    eventually("it has another key", async || first_key().await.is_some_and(|it| it != before)).await;
+    eventually("it has another key", async || {
+        scene.key_with_near_mirrors("bank-gateway-0", 0).await != before
+    })
+    .await;
     scene.settle(BOTH).await;
 }

@@ -52,6 +52,25 @@ async fn an_erasure_waits_for_no_lease_after_an_orderly_stop_and_start() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "open bug O32")]
+async fn a_receipt_for_a_changed_row_outlasts_a_stall_of_the_store_as_its_score_does() {
+    let scene = Scene::under_terms(three_members(), 1, &[LONG_LEASE]).await;
+    let (client, customer) = (scene.client(), scene.world.customer(1));
+    super::revisions::update(&scene, "telecom", &[(customer, scene.world.customer(2))]).await;
+    let application = client::Application::new(customer, false);
+    let gives_a_receipt =
+        async || client.receipt(&application).await.is_ok_and(|it| it["receipt"].is_object());
+    eventually("it gives a receipt", gives_a_receipt).await;
+
+    scene.kill("coordinator").await;
+    let entries = scene.cluster.store("bank").join("overlay");
+    fs::rename(&entries, entries.with_extension("away")).unwrap();
+    symlink(&entries, &entries).unwrap();
+    eventually("it scores", async || scene.ask(0, customer).await.is_some_and(|it| it.risk.is_some())).await;
+    assert!(gives_a_receipt().await, "open bug O32: it scores, and gives no receipt");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "open bug TN1")]
 async fn scoring_outlasts_a_folder_that_fails_between_an_entrys_put_and_the_gateways_read() {
     let mut scene = Scene::under_terms(three_members(), 1, &["serving.lease_seconds = 8"]).await;

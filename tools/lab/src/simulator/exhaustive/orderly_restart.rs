@@ -21,6 +21,8 @@ enum Rule {
     Fence,
     /// No gateway answers in a new life until a mirror of the last one has noted it.
     Introduction,
+    /// The bank's store, too, notes that life first, and the leader asks the store as well.
+    Store,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -30,6 +32,8 @@ struct Restart {
     restores_disks: bool,
     /// Another mirror may join in the second life, and survive with the gateway.
     has_a_new_mirror: bool,
+    /// The bank's store is put back too, as when a trial's whole folder is.
+    restores_the_store: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
@@ -39,6 +43,7 @@ struct World {
     /// By mirror, whether its disk names the second life.
     has_noted: [bool; 2],
     is_introduced: bool,
+    is_in_store: bool,
     is_fenced: bool,
     /// The gateway has answered after the leader had gone on without it.
     is_stale: bool,
@@ -82,12 +87,15 @@ impl Model for Restart {
             (Move::Live, Stage::Stopped) => (world.stage, world.has_a_lease) = (Stage::SecondLife, true),
             (Move::Start, Stage::Stopped | Stage::SecondLife) => {
                 world.has_noted[LISTED] &= !self.restores_disks;
+                world.is_in_store &= !self.restores_the_store;
                 world.stage = Stage::Started;
             }
+            (Move::Skip, _) if self.rule == Rule::Store && world.is_in_store => return None,
             (Move::Skip, Stage::Started) if self.rule < Rule::Disks || !world.has_noted[LISTED] => {
                 (world.stage, world.is_fenced) = (Stage::Skipped, self.rule >= Rule::Fence);
             }
             (Move::Answer(at), _) if world.has_a_lease && !(at == LISTED && world.is_fenced) => {
+                world.is_in_store |= at == LISTED && !world.is_introduced;
                 world.is_introduced |= at == LISTED;
                 (world.is_introduced || self.rule < Rule::Introduction).then_some(())?;
                 world.has_noted[at] = true;
@@ -111,15 +119,22 @@ impl Model for Restart {
 /// In the last column, all that the leader can reach is just as after a true restart. So no other rule could do better.
 #[test]
 fn no_rule_that_skips_the_wait_after_an_orderly_stop_is_safe_under_every_restore() {
-    let restores = [(false, false), (true, false), (false, true), (true, true)];
+    let restores = [
+        (false, false, false),
+        (true, false, false),
+        (false, true, false),
+        (true, true, false),
+        (true, true, true),
+    ];
     for (rule, is_safe) in [
-        (Rule::LedgerAlone, [false, false, false, false]),
-        (Rule::Disks, [false, false, false, false]),
-        (Rule::Fence, [true, true, false, false]),
-        (Rule::Introduction, [true, true, true, false]),
+        (Rule::LedgerAlone, [false, false, false, false, false]),
+        (Rule::Disks, [false, false, false, false, false]),
+        (Rule::Fence, [true, true, false, false, false]),
+        (Rule::Introduction, [true, true, true, false, false]),
+        (Rule::Store, [true, true, true, true, false]),
     ] {
-        let holds = |(restores_disks, has_a_new_mirror)| {
-            !check(Restart { rule, restores_disks, has_a_new_mirror }).contains(&PROMISES)
+        let holds = |(restores_disks, has_a_new_mirror, restores_the_store)| {
+            !check(Restart { rule, restores_disks, has_a_new_mirror, restores_the_store }).contains(&PROMISES)
         };
         assert_eq!(restores.map(holds), is_safe, "{rule:?}");
     }
