@@ -1,11 +1,16 @@
 #!/usr/bin/env bash
-# Changed rows in bulk. Needs Linux and jq. TRIBUNAL and LAB name binaries to use instead of building them.
+# Changed rows in bulk. Needs Linux, curl and jq. TRIBUNAL and LAB name binaries to use instead of building them.
 #
 #     bench/backlog.sh rollback
 #
 # Payroll changes ROWS (1400000) rows of CUSTOMERS (1500000), or for as long only those of HOT customers, ten times a second.
 # Then each of TURNS (3) rollbacks is timed, while the bank hands in FRESH (0) rows a second. A refresh keeps the weights, so without
 # those a sample's risks must be the same after each. FEATURES (40) is over all five members.
+#
+#     bench/backlog.sh beside
+#
+# All members together change ROWS rows. Then they hand in 5,000 a second for RUN_SECONDS (30), which are timed through a
+# rollback, and as long again through the leader's death. Last, a gateway is killed, and timed until it is ready again.
 #
 #     bench/backlog.sh pay-run
 #
@@ -17,10 +22,10 @@
 # as "1 500 2000", gives that percentage of the calls those times instead.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-part=${1:?say rollback or pay-run}
-[ "$part" = rollback ] && customers=1500000 || customers=40000000
+part=${1:?say rollback, beside or pay-run}
+[ "$part" = pay-run ] && customers=40000000 seconds=600 || customers=1500000 seconds=30
 : "${CUSTOMERS:=$customers}" "${FEATURES:=40}" "${ROWS:=1400000}" "${HOT:=}" "${TURNS:=3}" "${FRESH:=0}" "${RATE:=60000}"
-: "${RUN_SECONDS:=600}" "${STORE_MS:=}" "${TAIL:=}" "${TRIBUNAL:=}" "${LAB:=}"
+: "${RUN_SECONDS:=$seconds}" "${STORE_MS:=}" "${TAIL:=}" "${TRIBUNAL:=}" "${LAB:=}"
 
 [ -n "$TRIBUNAL" ] && [ -n "$LAB" ] || cargo build --release --quiet --workspace --bin tribunal --bin tribunal-lab
 tribunal=${TRIBUNAL:-target/release/tribunal} lab=${LAB:-target/release/tribunal-lab}
@@ -34,7 +39,7 @@ if [ -n "$STORE_MS" ]; then
   store=(--store "$work/store.toml")
 fi
 
-churn() { "$lab" churn --dir "$dir" "${world[@]}" --every-ms 100 "$@"; }
+churn() { "$lab" churn --dir "$dir" "${world[@]}" --every-ms "${EVERY_MS:-100}" "$@"; }
 slow_down() { echo "$STORE_MS" >"$work/delay" && echo "$TAIL" >"$work/tail"; }
 # For each node that has work here: its name, its processor time in seconds, and its most memory in megabytes.
 usage() {
@@ -45,6 +50,15 @@ usage() {
     done
 }
 used_since() { paste -d' ' "$1" <(usage) | awk '{ printf "%s %.1f s %d MB; ", $1, $5 - $2, $6 } END { print "" }'; }
+since() { jq -n "($EPOCHREALTIME - $1) * 10 | round / 10"; }
+# Kills the first node of this role. Of the coordinators, that is the leader.
+kill_a() {
+  jq -r ".nodes[] | select(.name | test(\"$1\")) | \"\\(.pid) \\(.metrics)\"" "$dir/cluster.json" |
+    while read -r pid metrics; do
+      [ "$1" != coordinator ] || curl -s --noproxy '*' "$metrics" | grep '^tribunal_coordinator_leading 1$' >/dev/null || continue
+      kill -KILL "$pid" && tail --pid "$pid" -s 0.1 -f /dev/null && break
+    done
+}
 # The same customers each time, with their risks and whoever is missing.
 sample() {
   "$tribunal" load --dir "$dir" --rate 2000 --seconds 1 --keys uniform --history "$work/history" &>/dev/null
@@ -66,7 +80,7 @@ if [ "$part" = rollback ]; then
   for _ in $(seq "$TURNS"); do
     sleep 2 && usage >"$work/before" && began=$EPOCHREALTIME
     "$tribunal" rollback --dir "$dir" >&2
-    took=$(jq -n "($EPOCHREALTIME - $began) * 10 | round / 10")
+    took=$(since "$began")
     used_since "$work/before"
     sample >"$work/found"
     echo "rollback $took s; of $(wc -l <"$work/expected") answers $(grep -c payroll "$work/found") lack payroll," \
@@ -74,6 +88,26 @@ if [ "$part" = rollback ]; then
     while sample | grep payroll >/dev/null; do :; done
   done
   [ "$FRESH" = 0 ] || { wait $! && jq -c '{fresh: .until_served, failed}' "$work/fresh"; }
+elif [ "$part" = beside ]; then
+  "$tribunal" refresh --dir "$dir" >&2
+  churn --rate 200000 --seconds $((ROWS / 200000)) >&2
+  slow_down
+  for event in rollback "a new leader"; do
+    EVERY_MS=200 churn --rate 5000 --seconds "$RUN_SECONDS" >"$work/fresh" &
+    sleep 2 && began=$EPOCHREALTIME
+    if [ "$event" = rollback ]; then
+      "$tribunal" rollback --dir "$dir" >&2 && echo "rollback $(since "$began") s"
+    else
+      kill_a coordinator
+    fi
+    wait $! && jq -c "{through: \"$event\", until_served, failed}" "$work/fresh"
+  done
+  kill_a gateway
+  sample >"$work/expected" && began=$EPOCHREALTIME
+  "$tribunal" start --dir "$dir" >&2
+  echo "a gateway returns in $(since "$began") s"
+  sample >"$work/found"
+  echo "of $(wc -l <"$work/expected") answers, $(comm -23 "$work/expected" "$work/found" | wc -l) then differ"
 else
   # The journal must hold the whole pay run, or a restore of the store would lose some of it.
   jq '.nodes[] | select(.name | test("payroll-embedder")) | .pid' "$dir/cluster.json" |

@@ -7,11 +7,13 @@
 # Each run lasts RUN_SECONDS (15). FEATURES (2000) is over all five members. TRIBUNAL and LAB name binaries to use
 # instead of building them. Each line ends with the cores that the member's embedders and the bank's hub used.
 # With STORE_MS, such as "20 300", the stores are on bench/slow_s3.py, and each call takes between those times. TAIL, such
-# as "1 500 2000", gives that percentage of the calls those times instead.
+# as "1 500 2000", gives that percentage of the calls those times instead. With GARAGE_CORES, such as "0-1", the bank has two
+# sites, and its store is three Garage servers that share those cores.
 #
 # EVENTS lists what else to time. In each, all members hand in 5,000 rows a second, and after a third of the run:
 #   calm      nothing happens
 #   switch    the version is rolled back
+#   refresh   the tables are sealed again, and that is timed too
 #   pay-run   payroll hands in PAY_RUN (60000) rows a second besides, and is timed apart from the bank
 #   freeze    the stores stand still for 3 s
 #   embedder, gateway, coordinator    one is killed, and started again after the run. The coordinator is the leader.
@@ -31,6 +33,8 @@ if [ -n "${STORE_MS:=}" ]; then
   python3 bench/slow_s3.py "$work" &
   until [ -s "$work/store.toml" ]; do sleep 0.1; done
   store=(--store "$work/store.toml")
+elif [ -n "${GARAGE_CORES:=}" ]; then
+  store=(--sites 2)
 fi
 
 {
@@ -41,6 +45,9 @@ fi
 } >&2
 echo "$STORE_MS" >"$work/delay"
 echo "$TAIL" >"$work/tail"
+if [ -n "${GARAGE_CORES:=}" ]; then
+  jq '.servers[] | select(.name | test("garage|s3")) | .pid' "$dir/cluster.json" | xargs -n1 taskset -acp "$GARAGE_CORES" >/dev/null
+fi
 
 ticks() {
   jq -r ".nodes[] | select(.name | test(\"$1\")) | .pid" "$dir/cluster.json" |
@@ -82,6 +89,7 @@ for event in $EVENTS; do
   case $event in
     calm) ;;
     switch) "$tribunal" rollback --dir "$dir" >&2 ;;
+    refresh) "$tribunal" refresh --dir "$dir" 2>&1 | grep '^Serving' ;;
     pay-run) churn "the pay run itself" --rate "$PAY_RUN" --every-ms 100 --seconds $((RUN_SECONDS * 2 / 3)) --member payroll ;;
     freeze) touch "$work/frozen" && sleep 3 && rm "$work/frozen" ;;
     embedder | gateway | coordinator)
