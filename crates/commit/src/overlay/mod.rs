@@ -111,6 +111,10 @@ pub struct Summary {
     /// By member, but for the bank, which has no quota for a version. Summaries from before 8.0.0 were signed without it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub rows: BTreeMap<String, RowCounts>,
+    /// The members that have sent a version their whole backlog, of which the leader has yet to judge some. They count as
+    /// behind, so that can take any number of entries, and no answer lacks an alert meanwhile. No set is empty.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub unjudged: BTreeMap<Version, MemberSet>,
 }
 
 impl Summary {
@@ -137,13 +141,24 @@ impl Summary {
         self.cursors(origin)[origin.bank.index()].roster_changes
     }
 
-    /// The members that have acknowledged updates which this version lacks.
+    /// The members that have acknowledged updates which this version lacks, or has yet to judge.
     pub fn behind(&self, origin: &Origin) -> MemberSet {
         self.below_floors(origin, self.cursors(origin))
     }
 
     /// The members that would be [behind](Self::behind) in this version, if they stood at these cursors.
     pub fn below_floors(&self, origin: &Origin, cursors: &[Cursor]) -> MemberSet {
+        self.with_more_to_send(origin, cursors)
+            .iter()
+            .chain(self.unjudged_in(origin.version).iter())
+            .collect()
+    }
+
+    pub fn unjudged_in(&self, version: Version) -> MemberSet {
+        self.unjudged.get(&version).copied().unwrap_or_default()
+    }
+
+    fn with_more_to_send(&self, origin: &Origin, cursors: &[Cursor]) -> MemberSet {
         let members = (0..).map(MemberId).zip(origin.members.iter().zip(cursors));
         let below = members.filter(|(_, (name, cursor))| !self.floor(name).is_covered_by(&cursor.log));
         below.map(|(member, _)| member).chain(self.awaits_erasures(origin).then_some(origin.bank)).collect()
@@ -172,7 +187,9 @@ impl Summary {
     /// Raises the floors to this version's cursors, except for a member that is behind. That one counts as missing, so
     /// nothing of its log is served.
     fn raise_floors_to(&mut self, origin: &Origin, keys: &PresentKeys) {
-        for (member, Cursor { log, .. }) in origin.members.iter().zip(self.cursors(origin).to_vec()) {
+        let unjudged = self.unjudged_in(origin.version);
+        let members = (0..).map(MemberId).zip(origin.members.iter().zip(self.cursors(origin).to_vec()));
+        for (_, (member, Cursor { log, .. })) in members.filter(|(place, _)| !unjudged.contains(*place)) {
             if !log.is_empty() && keys.counts(member, &log) && self.floor(member).is_covered_by(&log) {
                 self.floors.insert(member.clone(), log.into());
             }

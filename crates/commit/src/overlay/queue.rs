@@ -21,6 +21,10 @@ pub const BACKLOG_ROWS_A_SECOND: f32 = 200_000.0;
 pub const LARGEST_SHARE: usize = 4 * SHARE;
 /// How many rows an entry takes from the backlogs while there are no fresh rows.
 pub const IDLE_SHARE: usize = 8 * SHARE;
+/// How many rows an entry judges that had to wait for their members to catch up, with fresh rows and without. Such a row
+/// costs the leader about a third of what it did when it came, and a gateway nothing.
+pub const DEFERRED_SHARE: usize = 8 * SHARE;
+pub const IDLE_DEFERRED_SHARE: usize = 32 * SHARE;
 /// A member may have this many more rows waiting for the next version than for the active one, and have no backlog.
 pub const NO_BACKLOG: usize = 4096;
 

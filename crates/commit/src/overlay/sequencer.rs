@@ -122,6 +122,8 @@ pub struct Judging {
     pub due: Vec<Version>,
     /// The leader has yet to load the next version, and so cannot give it an alert.
     pub lacks_the_next: bool,
+    /// For each version that is loaded, how many of each member's rows are to be judged once that member has caught up.
+    pub deferred: BTreeMap<Version, Vec<usize>>,
 }
 
 /// An entry that is to be written. A member's offers for one version come in the order of their cursors.
@@ -131,6 +133,8 @@ pub struct Draft<C> {
     pub previous: Digest,
     pub summary: Summary,
     pub offers: Vec<Offer<C>>,
+    /// How many deferred rows to judge of the summary's `unjudged` members. Any other that has caught up has all judged.
+    pub deferred_share: usize,
 }
 
 /// One leader's side of the protocol. `C` is a member's changes, which it never looks into.
@@ -213,6 +217,11 @@ impl<C> Sequencer<C> {
         &self.head
     }
 
+    /// The summary of the entry that is being written, or else the head's.
+    pub fn newest(&self) -> &Summary {
+        self.writing.as_ref().unwrap_or(&self.head.summary)
+    }
+
     pub fn announced(&self) -> &Head {
         &self.announced
     }
@@ -264,7 +273,7 @@ impl<C> Sequencer<C> {
 
     /// Where the member will stand in this version once all that it has sent is stored.
     fn end<'a>(&'a self, member: &str, origin: &'a Origin, place: MemberId) -> &'a Cursor {
-        let drafted = &self.writing.as_ref().unwrap_or(&self.head.summary).cursors(origin)[place.index()];
+        let drafted = &self.newest().cursors(origin)[place.index()];
         self.queue(member, origin.version).and_then(Queue::end).unwrap_or(drafted)
     }
 
@@ -356,6 +365,7 @@ impl<C> Sequencer<C> {
                 summary.cursors.insert(origin.version, origin.cursors.clone());
                 summary.rows.values_mut().for_each(|counts| counts.restart(origin.version));
                 summary.vetted.retain(|&it| it != origin.version);
+                summary.unjudged.remove(&origin.version);
             }
         }
         // A new leader's first entry has no rows, and only claims the sequence. If an earlier leader took the revision
@@ -363,7 +373,17 @@ impl<C> Sequencer<C> {
         self.queues.retain(|(_, version), _| self.wanted.origin(*version).is_some());
         let is_claim = !self.has_written && self.head.revision > Revision(0) && self.has_replies();
         let offers = if is_claim { Vec::new() } else { self.take_offers(&mut summary, revision, now) };
-        self.raise_floors(&mut summary);
+        let mut deferred_share =
+            if self.has_fresh_rows(now) { queue::DEFERRED_SHARE } else { queue::IDLE_DEFERRED_SHARE };
+        // An entry with neither changes nor work is not judged, so it leaves unjudged whoever was.
+        let is_examined = !judging.due.is_empty() || !offers.is_empty();
+        for origin in self.wanted.origins() {
+            if let Some(deferred) = judging.deferred.get(&origin.version).filter(|_| is_examined) {
+                self.put_off_judging(origin, deferred, &mut summary, &mut deferred_share);
+            }
+            // The active version comes first, and its floors decide who has caught up in the next.
+            self.raise_floors(&mut summary);
+        }
         let is_judged = !judging.due.is_empty() || offers.iter().any(|offer| offer.changes.is_some());
         let next = self.wanted.next.as_ref().filter(|_| is_judged && !judging.lacks_the_next);
         for origin in self.wanted.origins().filter(|it| judging.due.contains(&it.version)).chain(next) {
@@ -375,7 +395,34 @@ impl<C> Sequencer<C> {
         }
         summary.record = self.wanted.record;
         self.writing = Some(summary.clone());
-        Some(Draft { revision, previous: self.head.digest, summary, offers })
+        Some(Draft { revision, previous: self.head.digest, summary, offers, deferred_share })
+    }
+
+    /// Marks as [unjudged](Summary::unjudged) the members that have caught up with more `deferred` rows than there is
+    /// `room` for. Every fresh row waits while an entry is judged, and a day's backlog would take a minute.
+    ///
+    /// The floors of such a member rise only afterwards, which must not put it behind in a later version. So only the
+    /// latest version's judging is put off. Nor is the bank's in the active one, since nothing is answered without it.
+    fn put_off_judging(&self, origin: &Origin, deferred: &[usize], summary: &mut Summary, room: &mut usize) {
+        let is_next = self.next_version() == Some(origin.version);
+        let may_wait = |member| is_next || self.wanted.next.is_none() && member != origin.bank;
+        let sending = summary.with_more_to_send(origin, summary.cursors(origin));
+        let mut unjudged = MemberSet::EMPTY;
+        for member in self.head.summary.behind(origin).iter().filter(|&it| !sending.contains(it)) {
+            let rows = deferred[member.index()];
+            match rows > *room && may_wait(member) {
+                true => unjudged = unjudged.with(member),
+                false => *room = room.saturating_sub(rows),
+            }
+        }
+        match unjudged.is_empty() {
+            true => summary.unjudged.remove(&origin.version),
+            false => summary.unjudged.insert(origin.version, unjudged),
+        };
+    }
+
+    fn has_fresh_rows(&self, now: Moment) -> bool {
+        self.fresh_at.is_some_and(|at| now.since(at) < FRESH_FOR)
     }
 
     /// Applies to `summary` the offers that go into the entry, and returns them.
@@ -389,7 +436,7 @@ impl<C> Sequencer<C> {
         if self.queues.iter().any(|((_, version), queue)| Some(*version) == active && queue.rows() > 0) {
             self.fresh_at = Some(now);
         }
-        let is_fresh = self.fresh_at.is_some_and(|at| now.since(at) < FRESH_FOR);
+        let is_fresh = self.has_fresh_rows(now);
         let waited = self.left_a_backlog_at.map_or(Duration::ZERO, |at| now.since(at));
         let share = (waited.as_secs_f32() * queue::BACKLOG_ROWS_A_SECOND) as usize;
         let share = share.clamp(queue::SHARE, queue::LARGEST_SHARE);
@@ -480,6 +527,7 @@ impl<C> Sequencer<C> {
         summary.restarted.retain(|version, _| kept.contains(version));
         summary.cursors.retain(|version, _| kept.contains(version) && Some(version) >= replaced);
         summary.vetted.retain(|version| summary.cursors.contains_key(version));
+        summary.unjudged.retain(|version, _| summary.cursors.contains_key(version));
         summary.rows.values_mut().for_each(|counts| counts.retain(|it| summary.cursors.contains_key(it)));
         // A member that is expelled may come back with a new log, and no rollback crosses either change.
         if let Some(active) = active {
@@ -572,7 +620,9 @@ impl<C> Sequencer<C> {
         }
 
         // One timer serves all members. Busy ones are briefly late with each entry, and must not restart it.
+        let is_being_judged = !newest.unjudged_in(version).is_empty() && self.in_step != Some(version);
         let can_do_without = self.wanted.is_rollback
+            && !is_being_judged
             && late.len() == 1
             && !late.contains(next.bank)
             && self.unloaded != Some(version);
@@ -803,6 +853,62 @@ mod tests {
         assert_eq!(outwaited_at(0, u32::MAX, 0), Some(6));
         assert_eq!(outwaited_at(1000, u32::MAX, 0), Some(7));
         assert_eq!([0, 2_000_000, u32::MAX].map(|it| outwaited_at(30_000, it, 0)), [12, 22, 60].map(Some));
+    }
+
+    /// The busy member has just sent its backlog to version 2, and so many rows wait to be judged.
+    fn caught_up_with(deferred: usize, is_rollback: bool) -> (Sequencer<()>, Judging) {
+        let summary = Summary { floors: [("busy".into(), CursorSet::converted(1))].into(), ..<_>::default() };
+        let head = Head { summary, ..Head::default() };
+        let mut sequencer = Sequencer::new(head.clone(), head, false);
+        let (active, next, kept) = (Some(origin(1)), Some(origin(2)), vec![Version(1), Version(2)]);
+        sequencer.on_record(Wanted { active, next, kept, is_rollback, ..Wanted::default() });
+        send(&mut sequencer, "busy", 2, 1);
+        let deferred = [(Version(2), vec![0, deferred, 0])].into();
+        (sequencer, Judging { due: vec![Version(2)], deferred, ..Judging::default() })
+    }
+
+    fn write_and_announce(sequencer: &mut Sequencer<()>, judging: &Judging) -> Draft<()> {
+        let draft = sequencer.draft_for(judging, Moment::default()).unwrap();
+        sequencer.on_written(Digest::default());
+        sequencer.on_announced(sequencer.head().clone());
+        draft
+    }
+
+    /// K17.
+    #[test]
+    fn a_long_backlog_is_judged_in_shares_beside_fresh_rows_and_its_member_is_behind_until_the_last() {
+        for is_rollback in [false, true] {
+            let (mut sequencer, mut judging) = caught_up_with(3 * queue::DEFERRED_SHARE + 1, is_rollback);
+            for entry in 0..4 {
+                [1, 2].into_iter().for_each(|version| assert!(send(&mut sequencer, "dead", version, 1)));
+                let draft = write_and_announce(&mut sequencer, &judging);
+                assert!(draft.offers.iter().any(|it| it.question.version == Version(1)));
+                let is_behind = draft.summary.behind(&origin(2)).contains(MemberId(1));
+                let allowed = sequencer.allow_switch(Version(2), Moment(LONGEST_PATIENCE * entry));
+                assert_eq!((is_behind, allowed.is_err()), (entry < 3, entry < 3));
+                if is_behind {
+                    judging.deferred.get_mut(&Version(2)).unwrap()[1] -= draft.deferred_share;
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn only_an_entry_that_judges_a_members_last_rows_lets_it_be_served() {
+        let (mut sequencer, mut judging) = caught_up_with(usize::MAX, false);
+        write_and_announce(&mut sequencer, &judging);
+        // The version has become the active one, and a new leader has yet to load it.
+        let head = sequencer.head().clone();
+        let mut sequencer = Sequencer::new(head.clone(), head, false);
+        sequencer.on_record(Wanted { active: Some(origin(2)), kept: vec![Version(2)], ..Wanted::default() });
+        send(&mut sequencer, "busy", 2, 1);
+        let stands = |Draft { summary, .. }: Draft<()>| {
+            (summary.behind(&origin(2)).contains(MemberId(1)), summary.floor("busy").position())
+        };
+        assert_eq!(stands(write_and_announce(&mut sequencer, &Judging::default())), (true, 1));
+        assert_eq!(stands(write_and_announce(&mut sequencer, &judging)), (true, 1));
+        judging.deferred.insert(Version(2), vec![0, 1, 0]);
+        assert_eq!(stands(write_and_announce(&mut sequencer, &judging)), (false, 2));
     }
 
     #[test]

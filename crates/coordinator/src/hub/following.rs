@@ -70,7 +70,10 @@ pub async fn updates(hub: &Hub) -> Infallible {
         // Do not wait for the lock. The leader holds it, and the head just read would be stale by its release.
         let Ok(mut replica) = hub.overlay.replica.try_lock() else { continue };
         match replica.follow(&record, &head).await {
-            Ok(()) => _ = hub.metrics.revision.set(head.revision.0 as i64),
+            Ok(()) => {
+                hub.metrics.revision.set(head.revision.0 as i64);
+                replica.keep_up().await;
+            }
             Err(ReadError::Lost(_)) => keys::report_lost_entries(&hub.ledger).await,
             Err(ReadError::Outdated(_)) => {}
             Err(error) => tracing::warn!(%error, "cannot follow the updates"),

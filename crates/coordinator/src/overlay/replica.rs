@@ -17,7 +17,7 @@ use futures::{FutureExt, TryFutureExt};
 use model::alerts::Batch;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::track::{Reply, Track};
+use super::track::{Reply, Track, Work};
 use crate::{
     alerts::{self, Facts},
     timers,
@@ -30,6 +30,8 @@ pub struct Replica {
     /// The manifest of each loaded or loading version. After a restore, the same number may mean another version.
     manifests: BTreeMap<Version, Manifest>,
     next: Option<Version>,
+    /// The tracks that are no longer wanted, until nobody else holds them. Freeing one takes seconds at full size.
+    retired: Vec<Arc<Track>>,
 }
 
 struct Following {
@@ -39,14 +41,12 @@ struct Following {
     applied: Revision,
     /// Whether the track may hold changes that are half applied or in no entry. If so, it must be loaded again.
     in_doubt: bool,
-    /// Whether the checkpoint's standing alerts have been copied to the journal. That is done once it is served.
-    is_copied: bool,
 }
 
 impl Replica {
     pub fn new(facts: Arc<Facts>) -> Self {
         let (loading, loaded, manifests) = Default::default();
-        Self { facts, loading, loaded, manifests, next: None }
+        Self { facts, loading, loaded, manifests, next: None, retired: Vec::new() }
     }
 
     /// The tracks that are loaded, the oldest version first.
@@ -66,7 +66,11 @@ impl Replica {
             serving.wanted().any(|it| it.version == version && it.manifest == *manifest)
         });
         let is_wanted = |version: &Version| self.manifests.contains_key(version);
-        self.loaded.retain(|version, following| is_wanted(version) && !following.in_doubt);
+        let unwanted = self.loaded.extract_if(.., |version, it| !is_wanted(version) || it.in_doubt);
+        self.retired.extend(unwanted.map(|(_, following)| following.track));
+        for track in self.retired.extract_if(.., |it| Arc::strong_count(it) == 1) {
+            tokio::task::spawn_blocking(|| drop(track));
+        }
         self.loading.retain(|version, _| is_wanted(version));
         for publication in serving.wanted() {
             self.load(publication, record, head);
@@ -79,19 +83,18 @@ impl Replica {
             self.facts
                 .read((alerts::first_uncovered(&track.checkpoint), head), &track.base.bank_keys, |_| ())
                 .await?;
-            if !following.is_copied && track.has_the_latest && Some(version) != self.next {
-                let publication = serving.wanted().find(|it| it.version == version).cloned();
+            if Some(version) != self.next && track.copy.lock().is_some() {
                 let facts = self.facts.clone();
                 let copy = blocking(move || {
                     // A rollback cannot read the latest run's seals, so it only adds its number to that run's own copy.
                     let own =
                         facts.journal().copy().filter(|it| it.copy_of == Some(track.checkpoint.run)).cloned();
-                    let copy = own.unwrap_or_else(|| track.watch.lock().copy_of_checkpoint(publication));
-                    alerts::encode(&Batch { version, ..copy })
+                    let copy = own.or_else(|| track.copy.lock().clone());
+                    Vec::from_iter(copy.map(|copy| alerts::encode(&Batch { version, ..copy })))
                 })
                 .await;
-                self.facts.insert(vec![copy], false).await;
-                following.is_copied = true;
+                self.facts.insert(copy, false).await;
+                *following.track.copy.lock() = None;
             }
             let caught_up = following.catch_up(head).await;
             following.in_doubt |= matches!(caught_up, Err(ReadError::Restarted(_)));
@@ -144,18 +147,22 @@ impl Replica {
         if let Ok(track) = loaded {
             tracing::info!(version = version.0, "taking updates to a version");
             let (reader, track) = (Reader::new(cache.store(), track.base.clone()), track.into());
-            self.loaded.insert(
-                version,
-                Following { track, reader, applied: Revision(0), in_doubt: false, is_copied: false },
-            );
+            self.loaded.insert(version, Following { track, reader, applied: Revision(0), in_doubt: false });
         }
     }
 
-    /// For each loaded version, whether its alerts call for an entry even if no member has sent anything.
-    pub async fn find_work(&self, head: &Head) -> BTreeMap<Version, bool> {
+    /// Judges the rows that the entries have changed, as their writer has. A standby would otherwise have all the
+    /// day's rows to judge before its first entry.
+    pub async fn keep_up(&self) {
+        let tracks = self.tracks();
+        blocking(move || tracks.iter().for_each(|track| track.learn(|watch| _ = watch.has_work()))).await;
+    }
+
+    /// What each loaded version's alerts call for.
+    pub async fn find_work(&self, head: &Head) -> BTreeMap<Version, Work> {
         let (tracks, summary) = (self.tracks(), head.summary.clone());
-        let has_work = move |track: Arc<Track>| (track.base.origin.version, track.has_work(&summary));
-        blocking(move || tracks.into_iter().map(has_work).collect()).await
+        let work = move |track: Arc<Track>| (track.base.origin.version, track.work(&summary));
+        blocking(move || tracks.into_iter().map(work).collect()).await
     }
 
     /// Judges the draft's changes, and returns the signed entry and its encoded facts. The tracks then hold changes
@@ -166,7 +173,7 @@ impl Replica {
         has_work: bool,
         secret: Secret,
     ) -> (Stored, Vec<Bytes>) {
-        let Draft { revision, previous, summary, mut offers } = draft;
+        let Draft { revision, previous, summary, mut offers, deferred_share } = draft;
         let mut shares = Vec::new();
         // An empty entry that only claims the sequence skips the tracks, so that its failure forces no reload.
         for (version, following) in
@@ -186,7 +193,8 @@ impl Replica {
             let (mut parts, mut batches, mut stored) = (Vec::new(), Vec::new(), Vec::new());
             for (track, replies) in shares {
                 track.learn(|watch| batches.iter().for_each(|(id, batch)| watch.read(*id, batch)));
-                if let Some(examined) = track.examine((revision, &summary), &replies, &secret) {
+                if let Some(examined) = track.examine((revision, &summary), &replies, deferred_share, &secret)
+                {
                     parts.extend(examined.parts);
                     batches.push(examined.batch);
                     stored.push(examined.stored_batch);

@@ -46,14 +46,15 @@ pub struct Track {
     pub signed: Vec<Option<SignedVersion>>,
     /// Which facts its checkpoint has.
     pub(super) checkpoint: Coverage,
-    /// Whether the checkpoint in use is the latest run's, and not an older one that replaces a lost one.
-    pub(super) has_the_latest: bool,
     /// See [`Recollection::is_blind`].
     pub is_blind: bool,
     alert_bytes: usize,
     tally: RwLock<Tally>,
     bases: Mutex<Bases>,
     pub watch: Mutex<Watch>,
+    /// The [copy of its checkpoint](Watch::copy_of_checkpoint), until the journal takes that once the version is served.
+    /// Making it reads the whole roster, for which no entry should wait.
+    pub(super) copy: Mutex<Option<Batch>>,
 }
 
 #[derive(Default)]
@@ -67,6 +68,13 @@ pub struct Tally {
 
 /// One member's changes in an entry that is being made, and how much of its log had been served when it was asked.
 pub(super) type Reply = (MemberId, VerifiedChanges, CursorSet);
+
+pub struct Work {
+    /// An entry is needed, even if no member has sent anything.
+    pub is_due: bool,
+    /// See [`Watch::deferred_rows`].
+    pub deferred: Vec<usize>,
+}
 
 /// One version's share of an entry.
 pub(super) struct Examined {
@@ -114,13 +122,19 @@ impl Track {
         let behind = Some(&head.summary).filter(|it| !it.firsts.contains_key(&publication.version));
         let behind = behind.map(|it| it.behind(&base.origin));
         // This takes as long as there have been updates since the last run. Once the track is loaded, entries would wait for it.
-        let watch = cluster::blocking(move || {
-            watch.follow(&journal, next);
-            if let Some(behind) = behind {
-                watch.set_behind(behind);
-                watch.has_work();
+        // An older checkpoint, which replaces a lost one, is not copied.
+        let (copied, newer) = (past.is_latest().then(|| publication.clone()), facts.clone());
+        let (watch, copy) = cluster::blocking(move || {
+            let copy = copied.map(|it| watch.copy_of_checkpoint(Some(it)));
+            // The second round takes in what has come during the first.
+            for journal in [Some(journal), None] {
+                watch.follow(&journal.unwrap_or_else(|| newer.journal().clone()), next);
+                if let Some(behind) = behind {
+                    watch.set_behind(behind);
+                    watch.has_work();
+                }
             }
-            watch
+            (watch, copy)
         })
         .await;
         tracing::debug!(?bundle_in, ?checkpoint_in, facts_in = ?began.elapsed() - bundle_in - checkpoint_in, "loaded");
@@ -130,12 +144,12 @@ impl Track {
             customers: publication.manifest.customers.into(),
             signed: signed.map(|(place, signed)| place.map(|_| signed)).collect(),
             checkpoint: past.coverage(),
-            has_the_latest: past.is_latest(),
             is_blind,
             alert_bytes: bundle.layout.alert_bytes(),
             tally: RwLock::default(),
             bases: Mutex::default(),
             watch: watch.into(),
+            copy: copy.into(),
         })
     }
 
@@ -143,11 +157,11 @@ impl Track {
         self.tally.read()
     }
 
-    /// Whether this version's alerts call for a new entry, given the last entry's `summary`. This blocks.
-    pub(super) fn has_work(&self, summary: &Summary) -> bool {
+    /// What this version's alerts call for, given the last entry's `summary`. This blocks.
+    pub(super) fn work(&self, summary: &Summary) -> Work {
         let watch = &mut *self.watch.lock();
         watch.set_behind(summary.behind(&self.base.origin));
-        EXAMINERS.install(|| watch.has_work())
+        Work { is_due: EXAMINERS.install(|| watch.has_work()), deferred: watch.deferred_rows() }
     }
 
     /// Checks a member's changes. This blocks.
@@ -232,6 +246,7 @@ impl Track {
         &self,
         (revision, summary): (Revision, &Summary),
         replies: &[Reply],
+        deferred_share: usize,
         secret: &Secret,
     ) -> Option<Examined> {
         let (mut watch, origin) = (self.watch.lock(), &self.base.origin);
@@ -241,6 +256,7 @@ impl Track {
             .for_each(|(member, changes, floor)| self.receive(&mut watch, *member, changes, Some(floor)));
         let (behind, cursors) = (summary.behind(origin), summary.cursors(origin));
         let caught_up = watch.note_progress(behind, self.owing(behind, cursors));
+        watch.judge_some_of(summary.unjudged_in(origin.version), deferred_share);
         let watch = &mut *watch;
         if replies.is_empty() && caught_up.is_empty() && !EXAMINERS.install(|| watch.has_work()) {
             return None;

@@ -6,7 +6,7 @@ use bundle::{
     changes::{MAX_ROWS, VerifiedChanges},
     entries::{ReadError, Reader, Shelf, Stored, bank_keys},
 };
-use charter::{Charter, Contents, PublicKey, Revision, Version};
+use charter::{Charter, Contents, PublicKey, Revision};
 use cluster::{
     ledger::LedgerRevision,
     quota::{Rate, TokenBucket},
@@ -213,15 +213,15 @@ impl<'a> Session<'a> {
             hub.last_revision.raise_to(hub.overlay.facts.last_revision());
             return Err(Setback::Overtaken);
         }
-        let due = self.find_work(replica).await;
+        let judging = self.find_work(replica).await;
         if !self.state.borrow().may_write {
             return Ok(());
         }
-        let is_loaded = |version| replica.tracks().iter().any(|it| it.base.origin.version == version);
-        let has_work = !due.is_empty();
+        let has_work = !judging.due.is_empty();
         let draft = self.consult(|sequencer| {
-            let lacks_the_next = sequencer.next_version().is_some_and(|it| !is_loaded(it));
-            sequencer.draft_for(&Judging { due, lacks_the_next }, clock::now())
+            let lacks_the_next =
+                sequencer.next_version().is_some_and(|it| !judging.deferred.contains_key(&it));
+            sequencer.draft_for(&Judging { lacks_the_next, ..judging }, clock::now())
         });
         let Some(draft) = draft else {
             return Ok(());
@@ -250,16 +250,26 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    /// The versions whose alerts call for an entry, whatever the members send.
-    async fn find_work(&self, replica: &Replica) -> Vec<Version> {
+    /// What the loaded versions' alerts call for, whatever the members send.
+    async fn find_work(&self, replica: &Replica) -> Judging {
         let head = self.head();
         let work = replica.find_work(&head).await;
         self.state.send_if_modified(|State { judged, .. }| {
             let since = |version| judged.get(version).copied().unwrap_or(head.revision);
-            *judged = work.iter().filter(|it| !it.1).map(|(version, _)| (*version, since(version))).collect();
+            *judged = work
+                .iter()
+                .filter(|it| !it.1.is_due)
+                .map(|(version, _)| (*version, since(version)))
+                .collect();
             false
         });
-        work.into_iter().filter(|it| it.1).map(|it| it.0).collect()
+        let mut judging = Judging::default();
+        for (version, work) in work {
+            let is_due = work.is_due || !head.summary.unjudged_in(version).is_empty();
+            judging.due.extend(is_due.then_some(version));
+            judging.deferred.insert(version, work.deferred);
+        }
+        judging
     }
 
     /// While rows are being sent again, takes in the facts that other coordinators have put back, to judge them with.

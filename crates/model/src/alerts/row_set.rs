@@ -32,6 +32,18 @@ impl RowSet {
         mem::take(self).rows
     }
 
+    /// Takes at most so many rows, which are neighbours, and so cheaper to judge than as many scattered ones.
+    pub fn take_some(&mut self, most: usize) -> Vec<Row> {
+        self.tidy();
+        self.distinct = self.distinct.saturating_sub(most);
+        self.rows.split_off(self.distinct)
+    }
+
+    /// How many rows it has, of which some may be counted twice.
+    pub fn most(&self) -> usize {
+        self.rows.len()
+    }
+
     fn tidy(&mut self) {
         // This sort merges the runs that are in order already.
         self.rows.sort();

@@ -651,6 +651,22 @@ impl Watch {
         }
     }
 
+    /// At most how many of each member's rows are to be judged once it has caught up.
+    pub fn deferred_rows(&self) -> Vec<usize> {
+        self.members.iter().map(|it| it.deferred.most()).collect()
+    }
+
+    /// Has the next batch judge at `most` so many deferred rows of these `members`. They have sent all their rows, and count
+    /// as behind only until the last is judged. Call it after [`Self::note_progress`].
+    pub fn judge_some_of(&mut self, members: MemberSet, mut most: usize) {
+        self.behind = self.behind.iter().filter(|&it| !members.contains(it)).collect();
+        for id in members.iter() {
+            let rows = self.members[id.index()].deferred.take_some(most);
+            most -= rows.len();
+            self.due.extend(rows);
+        }
+    }
+
     /// Takes in the alerts that another coordinator has written.
     pub fn show(&mut self, alerts: &[(Row, Alerts)]) {
         self.shown.set_each(alerts.iter().map(|&(row, alerts)| (row, Some(alerts))));

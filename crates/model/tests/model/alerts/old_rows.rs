@@ -258,6 +258,49 @@ fn updates_that_their_tables_lack_bear_out_a_sealed_leap_for_as_long_as_they_are
     assert_eq!(replayed(&world.publish(), &rows), 1.0);
 }
 
+/// K17. The updates bear out a sealed leap, which shows only once their rows are judged.
+#[test]
+fn a_backlog_that_is_judged_in_shares_gives_the_facts_and_alerts_of_one_that_is_judged_at_once() {
+    let (mut world, rows, others) = (first_night(), victims(10), [0, 1].map(MemberId));
+    let (first, mut improved) = (world.watch(), world.clone());
+    world.set(LIAR, &rows, |row| improved.opinions[LIAR.index()][row] - 2.0);
+    for member in others {
+        improved.set(member, &rows, |row| world.opinions[member.index()][row] - 2.0);
+    }
+    let catch_up = |share: Option<usize>| {
+        let (mut served, behind) = (world.clone().night(&first), MemberSet::from_iter(others));
+        for member in others {
+            let embeddings = improved.embeddings_of(member, &rows);
+            let arrival = |(&row, embedding)| {
+                let sent = Change::Row { embedding, has_record: true };
+                Arrival { row: Row(row as u32), sent, is_new: false, is_logged: true }
+            };
+            let arrivals = rows.iter().zip(embeddings.chunks(embeddings.len() / rows.len())).map(arrival);
+            let to = (&mut served.watch, &mut served.journal);
+            served::write(to, (member, &Vec::from_iter(arrivals)), behind, |_| Vec::new());
+        }
+        let Served { watch, .. } = &mut served;
+        let (mut facts, mut entries) = (Vec::new(), 0);
+        let mut write = |watch: &mut Watch| {
+            facts.extend(watch.write(Revision(u64::MAX), Vec::new(), |it| it.id(<_>::default())).0.facts);
+        };
+        while let Some(share) = share.filter(|_| watch.deferred_rows().iter().any(|&it| it > 0)) {
+            assert!(watch.note_progress(behind, MemberSet::EMPTY).is_empty());
+            watch.judge_some_of(behind, share);
+            write(watch);
+            watch.set_behind(behind);
+            entries += 1;
+        }
+        let caught_up = watch.note_progress(MemberSet::EMPTY, MemberSet::EMPTY);
+        write(watch);
+        facts.sort_by_key(|it| (it.customer, it.member));
+        (entries, (caught_up, facts, Vec::from_iter(rows.iter().map(|&row| watch.alerts(Row(row as u32))))))
+    };
+    let ((_, at_once), (entries, in_shares)) = (catch_up(None), catch_up(Some(3)));
+    assert_eq!((entries, at_once.1.is_empty()), (7, false));
+    assert!(at_once == in_shares);
+}
+
 /// The members' floors were restored too, so no gap shows.
 #[test]
 fn facts_that_come_back_after_later_runs_count_at_once_and_only_once() {
