@@ -158,6 +158,7 @@ impl From<&commit::Floor> for Floor {
             version: it.version.0,
             revision: it.revision.0,
             cursors: by_member(&it.cursors),
+            register: it.register.map(bytes).unwrap_or_default(),
             signature: Bytes::copy_from_slice(&it.signature.0),
         });
         Self { version: floor.version.0, revision: floor.revision.0, cursors, proof, declaration }
@@ -172,6 +173,7 @@ impl Declaration {
             version: Version(self.version),
             revision: charter::Revision(self.revision),
             signature: signature(&self.signature).ok()?,
+            register: digest(&self.register).ok(),
             cursors: parse_by_member(self.cursors),
         })
     }

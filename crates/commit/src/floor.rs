@@ -81,15 +81,25 @@ pub struct Declaration {
     pub revision: Revision,
     #[serde(rename = "positions")]
     pub cursors: BTreeMap<String, CursorSet>,
+    /// The digest of a register with every erasure that was acknowledged before these cursors' rows were sent. An
+    /// embedder that has this very register need not ask its store whether a peer has stored another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub register: Option<Digest>,
     pub signature: Signature,
 }
 
 impl Declaration {
-    pub fn sign(head: &Head, active: &Publication, charter: &Charter, secret: &Secret) -> Self {
+    pub fn sign(
+        head: &Head,
+        register: Option<Digest>,
+        active: &Publication,
+        charter: &Charter,
+        secret: &Secret,
+    ) -> Self {
         let members = active.manifest.contents.members.iter();
         let cursors = members.map(|it| (it.clone(), head.summary.floor(it).clone())).collect();
         let (version, revision) = (active.version, head.revision);
-        let unsigned = Self { version, revision, cursors, signature: Signature([0; 64]) };
+        let unsigned = Self { version, revision, cursors, register, signature: Signature([0; 64]) };
         Self { signature: Signature::on_declaration(unsigned.digest(charter), secret), ..unsigned }
     }
 
@@ -120,7 +130,8 @@ impl Declaration {
     }
 
     fn digest(&self, charter: &Charter) -> Digest {
-        Digest::of_json(&(charter.consortium(), self.version, self.revision, &self.cursors))
+        let digest = Digest::of_json(&(charter.consortium(), self.version, self.revision, &self.cursors));
+        self.register.into_iter().fold(digest, Digest::then)
     }
 }
 

@@ -82,10 +82,12 @@ fn one_member_raises_the_positions_in_a_floor_if_it_has_the_banks_declaration() 
         authority: name.into(),
     };
     let founded = |seed| Charter::new(["bank", "payroll", "telecom"].map(card).into(), "bank", seed);
-    let sign = |by| Declaration::sign(&head(9, 4), &publication(1, BOTH), &founded(1), &secret(by));
+    let sign = |by| Declaration::sign(&head(9, 4), None, &publication(1, BOTH), &founded(1), &secret(by));
     let (declaration, mut before) = (sign("bank"), having_served(1, &head(0, 0)));
     let further =
         Declaration { cursors: [("payroll".into(), CursorSet::converted(5))].into(), ..declaration.clone() };
+    let with_a_register = Declaration { register: Some(<_>::default()), ..declaration.clone() };
+    assert!(!with_a_register.is_by_the_bank(&founded(1)));
     let believed = [&declaration, &further, &sign("payroll")].map(|it| it.is_by_the_bank(&founded(1)));
     assert_eq!((believed, declaration.is_by_the_bank(&founded(2))), ([true, false, false], false));
 
@@ -131,6 +133,7 @@ fn word_of_a_later_version_does_not_pass_a_former_log_off_as_the_new_one() {
             version,
             revision,
             cursors: [].into(),
+            register: None,
             signature: Signature([7; 64]),
         });
         floors.on_pulse(version);

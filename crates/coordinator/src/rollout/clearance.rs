@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
-use charter::{CursorSet, Role};
+use charter::{CursorSet, Digest, Role};
 use cluster::{
     net::{self, Channel},
     quota::{EXCHANGED_BYTES, TokenBucket},
@@ -31,7 +31,11 @@ use crate::{
 type Floors = BTreeMap<String, CursorSet>;
 
 #[derive(Default)]
-pub struct Clearance(watch::Sender<Floors>);
+pub struct Clearance {
+    floors: watch::Sender<Floors>,
+    /// The digest of the coordinator's register when it last had all the bank's erasures.
+    register: parking_lot::Mutex<Option<Digest>>,
+}
 
 /// A floor that is cleared once its member has stored so many of the coordinator's erasures.
 struct Pending {
@@ -41,12 +45,17 @@ struct Pending {
 
 impl Clearance {
     pub fn changes(&self) -> watch::Receiver<Floors> {
-        self.0.subscribe()
+        self.floors.subscribe()
+    }
+
+    /// A register that has every erasure for which a floor has been cleared so far, by this leader or an earlier one.
+    pub fn register(&self) -> Option<Digest> {
+        *self.register.lock()
     }
 
     /// The head with each floor held to what is cleared or was `declared` before. The bank's needs no clearing.
     pub fn limit(&self, mut head: Head, declared: &Head, bank: &str) -> Head {
-        let cleared = self.0.borrow();
+        let cleared = self.floors.borrow();
         for (member, floor) in head.summary.floors.iter_mut().filter(|(member, _)| *member != bank) {
             let cleared = cleared.get(member).unwrap_or(CursorSet::empty());
             let allowed = declared.summary.floor(member).iter().chain(cleared.iter());
@@ -65,16 +74,16 @@ impl Clearance {
             let has_arrived =
                 |member: &String, it: &mut Pending| hub.overlay.erasures.stored_by(member) >= it.erasures;
             for (member, Pending { floor, .. }) in pending.extract_if(.., has_arrived) {
-                self.0.send_modify(|cleared| _ = cleared.insert(member, floor));
+                self.floors.send_modify(|cleared| _ = cleared.insert(member, floor));
             }
-            // The newest entry counts before it is announced, so the bank is asked while the gateways load it.
+            // The newest entry counts as soon as it is drafted, so the bank is asked while it is stored.
             let Some(mut state) = leader.sequencing.state().map(|it| it.subscribe()) else {
                 sleep(timers::DECLARE_EVERY).await;
                 continue;
             };
-            let mut due = state.borrow_and_update().sequencer.head().summary.floors.clone();
+            let mut due = state.borrow_and_update().sequencer.newest().floors.clone();
             due.retain(|member, floor| {
-                let is_cleared = self.0.borrow().get(member).is_some_and(|it| it.covers_all(floor));
+                let is_cleared = self.floors.borrow().get(member).is_some_and(|it| it.covers_all(floor));
                 *member != hub.charter().label_holder && !is_cleared && !pending.contains_key(member)
             });
             if due.is_empty() {
@@ -85,6 +94,7 @@ impl Clearance {
                 continue;
             }
             let erasures = bank.fetch_erasures().await;
+            *self.register.lock() = Some(hub.overlay.erasures.digest());
             pending.extend(due.into_iter().map(|(member, floor)| (member, Pending { floor, erasures })));
         }
     }
@@ -169,7 +179,7 @@ fn a_member_that_lacks_an_erasure_keeps_its_declared_floor_and_holds_nobody_else
         summary: commit::overlay::Summary { floors: floors(positions), ..<_>::default() },
         ..Head::default()
     };
-    let clearance = Clearance(watch::Sender::new(floors([1, 9, 4, 1])));
+    let clearance = Clearance { floors: watch::Sender::new(floors([1, 9, 4, 1])), ..Clearance::default() };
     assert_eq!(clearance.limit(head([5; 4]), &head([2; 4]), "bank"), head([5, 5, 4, 2]));
     let new_leaders = Clearance::default();
     assert_eq!(new_leaders.limit(head([5; 4]), &head([2, 5, 2, 2]), "bank"), head([5, 5, 2, 2]));

@@ -120,7 +120,7 @@ impl Gateways {
             // A member whose floor was held back may have been cleared since.
             let head = limited(head);
             if is_same_entry && (head != served || declaration.map_or(is_lacking, is_old)) {
-                leader.put(SERVED, declared(leader, head), revision).await?;
+                leader.put(SERVED, declared(leader, head, clearance), revision).await?;
             }
             return Ok(false);
         }
@@ -148,7 +148,7 @@ impl Gateways {
             match is_served {
                 true => {
                     let number = head.revision.0;
-                    leader.put(SERVED, declared(leader, limited(head)), revision).await?;
+                    leader.put(SERVED, declared(leader, limited(head), clearance), revision).await?;
                     tracing::debug!(revision = number, "declared");
                 }
                 false => *awaited = Some(Awaited { head, read_at, answered }),
@@ -305,8 +305,9 @@ impl Gateways {
     }
 }
 
-fn declared(leader: &Leader, head: Head) -> Bytes {
-    let sign = |active| Declaration::sign(&head, active, leader.hub.charter(), &leader.hub.secret);
+fn declared(leader: &Leader, head: Head, clearance: &Clearance) -> Bytes {
+    let (charter, register) = (leader.hub.charter(), clearance.register());
+    let sign = |active| Declaration::sign(&head, register, active, charter, &leader.hub.secret);
     let record = leader.record();
     let declaration = record.serving.active.as_ref().map(sign);
     wire::json(&Served { head, declaration })

@@ -251,8 +251,13 @@ mod tests {
         }
         let (cursors, signature) =
             ([("bank".into(), CursorSet::converted(3))].into(), charter::Signature([0; 64]));
-        let declaration =
-            Some(Declaration { version: Version(1), revision: Revision(9), cursors, signature });
+        let declaration = Some(Declaration {
+            version: Version(1),
+            revision: Revision(9),
+            cursors,
+            register: None,
+            signature,
+        });
         peer.hear(&Floor { declaration: declaration.clone(), ..floor(1, 9, 0) }, "payroll");
         let mut floors = cut_off.floor.subscribe();
         let learnt =

@@ -101,7 +101,7 @@ impl Intake {
             return Ok(json!({ "revision": null }));
         };
         // A peer may have stored an erasure that these rows crossed, just before they were declared served.
-        if !self.home.is_bank {
+        if !self.home.is_bank && !self.has_the_erasures_before(position) {
             self.home.log.learn_of_erasures().await.map_err(unavailable)?;
         }
         let mut reply = json!(self.outcome(own_position, None).await.map_err(unavailable)?);
@@ -114,11 +114,18 @@ impl Intake {
         let (revision, served) = self.home.gateways().served()?;
         let kept_by_others = self.home.gateways().kept_by_others.clone();
         let index = self.home.log.index();
-        let reaches = |cursors: &CursorSet| {
-            position == 0
-                || cursors.iter().any(|it| it.position() >= position && index.covers_through(it, position))
-        };
+        let reaches = |cursors| reaches(&index, cursors, position);
         (reaches(&served) && (!self.home.is_bank || reaches(&kept_by_others))).then_some(revision)
+    }
+
+    /// Whether the bank's word shows that the index has every erasure that was acknowledged before this position was.
+    fn has_the_erasures_before(&self, position: u64) -> bool {
+        let declaration = self.home.gateways().remembered().declaration;
+        let index = self.home.log.index();
+        declaration.is_some_and(|it| {
+            it.register == Some(index.register().digest())
+                && reaches(&index, it.of(self.home.node.identity.name()), position)
+        })
     }
 
     /// The outcome of a submission for this one customer, if it is known without a look at their rows.
@@ -251,6 +258,11 @@ impl Home {
         })
         .collect()
     }
+}
+
+/// Whether one of the cursors has all the batches up to this position.
+fn reaches(index: &Index, cursors: &CursorSet, position: u64) -> bool {
+    position == 0 || cursors.iter().any(|it| it.position() >= position && index.covers_through(it, position))
 }
 
 /// Whether the customer is on the sealed roster, and was never erased.

@@ -98,6 +98,19 @@ async fn submissions_that_wait_for_a_slow_store_share_each_reading() {
 }
 
 #[tokio::test]
+async fn a_row_is_reported_as_served_with_no_call_to_the_members_store() {
+    let bucket = SlowBucket::start();
+    let consortium = narrow(Some(&bucket), 1).await;
+    consortium.train().await;
+    let intake = consortium.intake("payroll");
+    let position = intake.update("first", rows()).await.unwrap().position;
+    intake.served(position).await.unwrap();
+
+    bucket.delay(seconds_if(|it| it.name.starts_with("payroll/"), 3600.0));
+    timeout(HANG, intake.served(position)).await.unwrap().unwrap();
+}
+
+#[tokio::test]
 async fn the_notes_of_many_added_customers_are_put_side_by_side() {
     let bucket = SlowBucket::start();
     let consortium = narrow(Some(&bucket), 1).await;
