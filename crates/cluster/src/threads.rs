@@ -25,7 +25,7 @@ pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stat
     outcome(tokio::task::spawn_blocking(work)).await
 }
 
-async fn outcome<T>(task: impl Future<Output = Result<T, JoinError>>) -> T {
+pub(crate) async fn outcome<T>(task: impl Future<Output = Result<T, JoinError>>) -> T {
     match task.await.map_err(JoinError::try_into_panic) {
         Ok(result) => result,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),

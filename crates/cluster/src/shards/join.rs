@@ -150,7 +150,10 @@ impl Joining {
             tracing::warn!("fetching {name} again: the copy on disk is damaged");
             slot = unfilled;
         }
-        match self.place(slot, self.store.reader(&name).await?, digest).await? {
+        match self
+            .place(slot, self.store.reader(&name, self.index.shards[at].bytes as usize).await?, digest)
+            .await?
+        {
             None => Ok(Some(at)),
             Some((_, Some(error))) => Err(self.store.unreachable("read", &name, &error.into())),
             Some((_, None)) => Err(self.store.corrupt(name)),

@@ -4,12 +4,12 @@ use std::{
     collections::{BTreeMap, HashSet},
     error::Error,
     ops::Range,
-    sync::OnceLock,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt, future::BoxFuture};
 use http::{Method, Response};
 use object_store::{
     GetOptions, GetResult, MultipartId, ObjectMeta, ObjectStore, ObjectStoreExt,
@@ -23,7 +23,8 @@ use tokio::time::{Instant, timeout};
 
 use super::{
     Listed, StoreConfig,
-    calls::{Calls, Kind, Progress},
+    bulk::Bulk,
+    calls::{Calls, Kind, Progress, Server},
     endpoint::Endpoint,
     failures::{Refusal, is_broken_off, unless_absent},
     garage::Garage,
@@ -70,10 +71,13 @@ pub struct Bucket {
     prefix: Key,
     make: OnceLock<Make>,
     garage: Garage,
+    bulk: Arc<Bulk>,
 }
 
 /// Whether a put that is slow may be sent again at once.
 pub enum Haste {
+    /// It is patient, and a large one also [gives way](super::bulk).
+    Bulk,
     Patient,
     Prompt,
     /// The parts have been sent already, so the first attempt need only complete this upload.
@@ -94,13 +98,13 @@ impl Bucket {
         let servers = Endpoint::all(bucket, &prefix, config, connect_timeout)?;
         let calls = Calls::new(servers, persistence).ok_or("there is no endpoint")?;
         let garage = Garage::new(config.garage_version.as_deref())?;
-        Ok(Self { calls, prefix, make: OnceLock::new(), garage })
+        Ok(Self { calls, prefix, make: OnceLock::new(), garage, bulk: Arc::default() })
     }
 
     /// Stores an object. If the call is dropped it sends nothing more, though what it has sent may still land.
     pub async fn put(&self, name: &str, bytes: Bytes, haste: Haste) -> Result<(), Failure> {
         let (key, bytes) = (&self.key(name), &bytes);
-        let kind = if matches!(haste, Haste::Patient) { Kind::Write } else { Kind::PromptPut };
+        let kind = if matches!(haste, Haste::Bulk | Haste::Patient) { Kind::Write } else { Kind::PromptPut };
         let ahead = &Mutex::new(if let Haste::SentAhead(upload) = haste { Some(upload) } else { None });
         let make = self.calls.ask(name, kind, |server, progress| async move {
             let (make, client) = (self.make(server).await?, &server.client);
@@ -125,6 +129,42 @@ impl Bucket {
         // Only SeaweedFS can lose a folder. On other servers the listing would walk every deleted name that they keep.
         let folder = name.rsplit_once('/').map_or("", |(folder, _)| folder);
         if make.await?.may_be_seaweedfs() { self.have_listed(folder).await } else { Ok(()) }
+    }
+
+    pub async fn put_in_bulk(self: &Arc<Self>, name: &str, bytes: Bytes) -> Result<(), Failure> {
+        let (bucket, name, length) = (self.clone(), name.to_owned(), bytes.len());
+        let put = async move { bucket.put(&name, bytes, Haste::Bulk).await };
+        self.bulk.run(length, put.boxed(), self.probe()).await
+    }
+
+    /// `length` is the object's, if the caller knows that.
+    pub async fn get_in_bulk(
+        self: &Arc<Self>,
+        name: &str,
+        length: Option<usize>,
+    ) -> Result<Option<Bytes>, Failure> {
+        let (bucket, name) = (self.clone(), name.to_owned());
+        let get = async move { bucket.get(&name).await };
+        let expected = length.unwrap_or_else(|| self.bulk.expected_bytes());
+        let found = self.bulk.run(expected, get.boxed(), self.probe()).await?;
+        if length.is_none() {
+            self.bulk.note_read(found.as_ref().map_or(0, Bytes::len));
+        }
+        Ok(found)
+    }
+
+    /// A small call like any other, at a server that is picked at random. It yields whether it was answered.
+    fn probe(self: &Arc<Self>) -> impl Fn() -> BoxFuture<'static, bool> + use<> {
+        let bucket = self.clone();
+        move || {
+            let (bucket, lane) = (bucket.clone(), getrandom::u64().unwrap_or(0).to_string());
+            Box::pin(async move {
+                let read = bucket.calls.ask(&lane, Kind::Read, |server, _| async {
+                    timeout(SILENCE, server.read_nothing()).await?
+                });
+                read.await.is_ok()
+            })
+        }
     }
 
     /// Makes the first two of the four calls that a put to an old Garage takes. Any other put has nothing to send ahead.
@@ -200,7 +240,8 @@ impl Bucket {
     }
 
     pub async fn get(&self, name: &str) -> Result<Option<Bytes>, Failure> {
-        self.read_anywhere(name, None).await
+        let began = Instant::now();
+        self.read_anywhere(name, None).await.inspect(|_| self.bulk.note_time(began.elapsed()))
     }
 
     pub async fn get_part(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, Failure> {

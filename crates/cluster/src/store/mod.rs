@@ -12,6 +12,7 @@
 
 pub mod backup;
 pub(crate) mod bucket;
+mod bulk;
 mod calls;
 mod certificates;
 mod endpoint;
@@ -390,12 +391,13 @@ impl Store {
         Ok(())
     }
 
-    /// Puts the object at `<folder>/<its digest>`.
+    /// Puts the object at `<folder>/<its digest>`. A large one [gives way](bulk) to small calls, and does when it is loaded.
     pub async fn save(&self, folder: &str, bytes: Bytes) -> Result<Digest, StoreError> {
         let digest = digest(bytes.clone()).await;
         let name = name_by_digest(folder, digest)?;
         let stored = self.recode(bytes, Packing::pack).await;
-        self.put(&name, stored.map_err(|error| self.unwritten(&name, &error.into()))?).await?;
+        let stored = stored.map_err(|error| self.unwritten(&name, &error.into()))?;
+        self.put_with(&name, stored, Haste::Bulk).await?;
         Ok(digest)
     }
 
@@ -406,22 +408,37 @@ impl Store {
 
     async fn get_checked(&self, name: String, expected: Digest) -> Result<Bytes, StoreError> {
         let store = self.url.to_string();
-        let Some(stored) = self.get(&name).await? else { return Err(StoreError::Absent { store, name }) };
+        let Some(stored) = self.get_in_bulk(&name, None).await? else {
+            return Err(StoreError::Absent { store, name });
+        };
         match self.recode(stored, Packing::unpack).await {
             Ok(bytes) if digest(bytes.clone()).await == expected => Ok(bytes),
             _ => Err(self.corrupt(name)),
         }
     }
 
-    /// The object's bytes as they are stored, unchecked. Reading them may wait for a disk.
-    pub(crate) async fn reader(&self, name: &str) -> Result<Box<dyn Read + Send>, StoreError> {
+    async fn get_in_bulk(&self, name: &str, length: Option<usize>) -> Result<Option<Bytes>, StoreError> {
+        match &self.place {
+            Place::Bucket(bucket) if !is_of_the_decision_log(name) => {
+                check(name)?;
+                bucket
+                    .get_in_bulk(name, length)
+                    .await
+                    .map_err(|reason| self.unreachable("read", name, &reason))
+            }
+            _ => self.get(name).await,
+        }
+    }
+
+    /// The bytes of an object of about this `length`, as they are stored and unchecked. Reading them may wait for a disk.
+    pub(crate) async fn reader(&self, name: &str, length: usize) -> Result<Box<dyn Read + Send>, StoreError> {
         let found: Option<Box<dyn Read + Send>> = match &self.place {
             Place::Folder(folder) if !is_of_the_decision_log(name) => {
                 let file = folder.read(name, Folder::file).await;
                 file.map_err(|error| self.unreachable("read", name, &error.into()))?
                     .map(|it| Box::new(it) as _)
             }
-            _ => self.get(name).await?.map(|it| Box::new(it.reader()) as _),
+            _ => self.get_in_bulk(name, Some(length)).await?.map(|it| Box::new(it.reader()) as _),
         };
         found.ok_or_else(|| StoreError::Absent { store: self.url.to_string(), name: name.into() })
     }

@@ -72,6 +72,7 @@ impl Place {
     pub async fn put(&self, name: &str, bytes: Bytes, haste: Haste) -> Result<(), Failure> {
         match self {
             Self::Folder(folder) => Ok(folder.write(name, bytes).await?),
+            Self::Bucket(bucket) if matches!(haste, Haste::Bulk) => bucket.put_in_bulk(name, bytes).await,
             Self::Bucket(bucket) => bucket.put(name, bytes, haste).await,
         }
     }
