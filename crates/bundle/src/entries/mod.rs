@@ -43,9 +43,17 @@ use crate::{
     changes::{Author, BadChanges, Changes, Customers, MAX_ROWS, SignedChanges, VerifiedChanges},
 };
 
-const PACKS_AT_ONCE: usize = 4;
+const PACKS_AT_ONCE: usize = 8;
 /// A node that keeps up reads no more entries than this at a time.
-pub(crate) const FEW_ENTRIES: usize = ALWAYS_LOOSE / 4;
+const FEW_ENTRIES: usize = ALWAYS_LOOSE / 4;
+/// Nor do they have more rows than this.
+const FEW_ROWS: usize = 1 << 18;
+
+/// Whether a node that has read so many entries and rows at once is catching up, and should use every core. One that keeps
+/// up stays on its own thread, and so never waits for a pool that a run is keeping busy.
+pub(crate) fn is_catching_up(entries: usize, rows: usize) -> bool {
+    entries > FEW_ENTRIES || rows > FEW_ROWS
+}
 
 /// One version's part of an entry.
 #[derive(Debug)]
@@ -439,6 +447,9 @@ fn check(
         }
         Some(entry)
     };
-    // A few entries stay on this thread, and so never wait for a pool that a run is keeping busy.
-    unchecked.into_par_iter().with_min_len(FEW_ENTRIES).map(verify).collect()
+    let parts = unchecked.iter().flat_map(|(_, signed)| signed).filter(|(member, ..)| member.is_some());
+    match is_catching_up(unchecked.len(), parts.map(|(_, it, _)| it.changes.rows.len()).sum()) {
+        true => unchecked.into_par_iter().map(verify).collect(),
+        false => unchecked.into_iter().map(verify).collect(),
+    }
 }

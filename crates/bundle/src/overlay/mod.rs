@@ -8,7 +8,7 @@ mod cells;
 mod history;
 mod snapshot;
 
-use std::sync::Arc;
+use std::{mem, sync::Arc};
 
 use cluster::{blocking, store::Store};
 use commit::overlay::Head;
@@ -30,13 +30,15 @@ pub struct Overlay {
     reader: Reader,
     /// The writer is behind a lock because it moves to another thread while entries are applied.
     writer: Arc<Mutex<Writer>>,
+    /// The entries that have been read, and that the writer has yet to be given.
+    read: Vec<Entry>,
 }
 
 impl Overlay {
     pub fn new(bundle: Arc<Bundle>, store: &Store) -> Self {
         let base = Arc::new(Base::of(&bundle));
         let (reader, writer) = (Reader::new(store, base.clone()), Mutex::new(Writer::new(bundle)).into());
-        Self { store: store.clone(), base, reader, writer }
+        Self { store: store.clone(), base, reader, writer, read: Vec::new() }
     }
 
     /// The version at the last revision, up to `head`, at which no member had passed its position in `limits`.
@@ -73,19 +75,30 @@ impl Overlay {
     /// Applies the entries up to this head, unless it is there already, and returns the newest snapshot.
     pub async fn follow(&mut self, head: &Head) -> Result<Arc<Snapshot>, ReadError> {
         loop {
-            let mut writer = self.writer.clone().lock_owned().await;
-            let entries = match self.reader.next(head).await {
-                Ok(Some(entries)) => entries,
+            let (mut writer, entries) = (self.writer.clone().lock_owned().await, mem::take(&mut self.read));
+            let apply = async move {
+                if entries.is_empty() {
+                    return writer;
+                }
+                let apply = move || {
+                    writer.apply_all(entries);
+                    writer
+                };
+                blocking(apply).await
+            };
+            // The next entries are read meanwhile. Both halves keep their results if this call is dropped.
+            let read = async { Ok(self.reader.next(head).await?.map(|entries| self.read = entries)) };
+            let (mut writer, read) = futures::join!(apply, read);
+            match read {
+                Ok(Some(())) => {}
                 Ok(None) => return Ok(writer.newest.clone()),
                 Err(error @ ReadError::Restarted(_)) => {
                     tracing::warn!("{error}");
                     *writer = Writer::new(writer.newest.bundle.clone());
                     self.reader = Reader::new(&self.store, self.base.clone());
-                    continue;
                 }
                 Err(error) => return Err(error),
-            };
-            blocking(move || writer.apply_all(entries)).await;
+            }
         }
     }
 }

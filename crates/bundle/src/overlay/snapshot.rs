@@ -26,7 +26,7 @@ use super::cells::{Cells, Column};
 use crate::{
     Bundle, Place, Subject,
     changes::{Change, TABLE, is_withheld},
-    entries::{Entry, FEW_ENTRIES},
+    entries::{Entry, is_catching_up},
 };
 
 /// The columns before these are the members'. Each of their cells holds a position, and then an embedding.
@@ -35,7 +35,8 @@ const ALERTS: Column = MAX_MEMBERS as Column;
 const ERASED: Column = ALERTS + 1;
 /// The added customers are spread over this many sets, so that a look-up seldom waits for the writer.
 const ADDED_SHARDS: usize = 256;
-const ROWS_PER_TASK: usize = 64;
+/// So many neighbours go to one thread, since they share a cache line of the cells' bitmap.
+const ROWS_IN_A_RUN: usize = 512;
 const POSITION_BYTES: usize = size_of::<u64>();
 /// Stands in a cell for the position of no row.
 const NO_ROW: u64 = u64::MAX;
@@ -336,23 +337,31 @@ impl Writer {
 
     /// Makes the next snapshot. No earlier one sees any of the entry, and this one sees all of it.
     pub fn apply(&mut self, entry: Entry) {
-        self.apply_in_tasks(entry, usize::MAX);
+        self.apply_all(vec![entry]);
     }
 
-    /// Applies entries in order. A node that is catching up uses every core, since each write waits for memory. One that
-    /// keeps up stays on this thread, so that it never waits for a busy pool.
+    /// Applies entries in order. Each write waits for memory, so a node that is catching up gives each thread some of the
+    /// roster. A row's writes then still come in order, and no thread waits for another until all are done.
     pub fn apply_all(&mut self, entries: Vec<Entry>) {
-        let rows_per_task = if entries.len() > FEW_ENTRIES { ROWS_PER_TASK } else { usize::MAX };
-        entries.into_iter().for_each(|entry| self.apply_in_tasks(entry, rows_per_task));
+        let rows = entries.iter().flat_map(|it| &it.changes).map(|(_, changes)| changes.rows.len()).sum();
+        let shares = if is_catching_up(entries.len(), rows) { rayon::current_num_threads() } else { 1 };
+        // Nobody can come to hold the snapshots in between, so their cells may be written afterwards.
+        let oldest_reads = Vec::from_iter(entries.iter().map(|entry| self.advance(entry)));
+        let write = |share: usize| {
+            let is_own = |row: Row| row.0 as usize / ROWS_IN_A_RUN % shares == share;
+            for (entry, &oldest_read) in entries.iter().zip(&oldest_reads) {
+                self.newest.write_rows(entry, oldest_read, is_own);
+            }
+        };
+        if shares == 1 { write(0) } else { (0..shares).into_par_iter().for_each(write) }
     }
 
-    /// No row is twice in one list of changes, so a list's rows can be written in any order.
-    fn apply_in_tasks(&mut self, entry: Entry, rows_per_task: usize) {
+    /// Makes the next snapshot, but for its rows. Returns the oldest revision that anybody may then still read.
+    fn advance(&mut self, entry: &Entry) -> Revision {
         while self.earlier.pop_front_if(|snapshot| snapshot.strong_count() == 0).is_some() {}
         let oldest_read = self.earlier.iter().find_map(Weak::upgrade).unwrap_or(self.newest.clone()).revision;
-        let Entry { revision, digest, cursors, behind, changes, alerts, .. } = entry;
+        let &Entry { revision, digest, ref cursors, behind, ref changes, .. } = entry;
         let Snapshot { bundle, rows, changes: shared, .. } = &*self.newest;
-        let write = |cell, value: &[u8]| shared.cells.write(cell, revision, value, oldest_read);
         let mut next = Snapshot {
             bundle: bundle.clone(),
             revision,
@@ -364,38 +373,45 @@ impl Writer {
             rows: *rows,
             changes: shared.clone(),
         };
-
-        for (member, changes) in &changes {
+        for (member, changes) in changes {
             for change in &changes.roster_changes {
-                next.row_of_key(change.key()).inspect(|&row| write((row, ERASED), &[]));
+                if let Some(row) = next.row_of_key(change.key()) {
+                    shared.cells.write((row, ERASED), revision, &[], oldest_read);
+                }
                 if let RosterChange::Added(customer, _) = change {
                     next.add(customer.key());
                 }
             }
             next.changed_rows[member.index()] += changes.rows.len() as u64;
-            let rows = Vec::from_iter(changes.iter());
-            rows.par_iter().with_min_len(rows_per_task).for_each_init(Vec::new, |value, change| {
-                value.clear();
-                value.extend(change.position.unwrap_or(NO_ROW).to_le_bytes());
-                value.extend(change.embedding);
-                write((change.row, member.0), value);
-            });
-        }
-        // Most changes leave a customer's alerts as they were, and those take no room.
-        for alerts in &alerts {
-            let rows = Vec::from_iter(alerts.iter());
-            rows.par_iter().with_min_len(rows_per_task).for_each(
-                |&Change { row, embedding: value, .. }| {
-                    let value = &value[..bundle.layout.alert_bytes()];
-                    let sealed = bundle.alerts.place(row).map(|at| next.sealed_alerts(at));
-                    let before = next.newest((row, ALERTS), |_, value| Alerts::from_bytes(value)).or(sealed);
-                    if before != Some(Alerts::from_bytes(value)) {
-                        write((row, ALERTS), value);
-                    }
-                },
-            );
         }
         self.earlier.push_back(Arc::downgrade(&self.newest));
         self.newest = next.into();
+        oldest_read
+    }
+}
+
+impl Snapshot {
+    /// Writes the `chosen` rows of an entry. All earlier entries' cells for those rows have been written, and no later one's.
+    fn write_rows(&self, entry: &Entry, oldest_read: Revision, is_chosen: impl Fn(Row) -> bool) {
+        let write = |cell, value: &[u8]| self.changes.cells.write(cell, entry.revision, value, oldest_read);
+        let mut value = Vec::new();
+        for (member, changes) in &entry.changes {
+            for change in changes.iter().filter(|it| is_chosen(it.row)) {
+                value.clear();
+                value.extend(change.position.unwrap_or(NO_ROW).to_le_bytes());
+                value.extend(change.embedding);
+                write((change.row, member.0), &value);
+            }
+        }
+        // Most changes leave a customer's alerts as they were, and those take no room.
+        let alerts = entry.alerts.iter().flat_map(|it| it.iter());
+        for Change { row, embedding: value, .. } in alerts.filter(|it| is_chosen(it.row)) {
+            let value = &value[..self.bundle.layout.alert_bytes()];
+            let sealed = self.bundle.alerts.place(row).map(|at| self.sealed_alerts(at));
+            let before = self.newest((row, ALERTS), |_, value| Alerts::from_bytes(value)).or(sealed);
+            if before != Some(Alerts::from_bytes(value)) {
+                write((row, ALERTS), value);
+            }
+        }
     }
 }
