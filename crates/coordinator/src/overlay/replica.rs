@@ -41,6 +41,8 @@ struct Following {
     applied: Revision,
     /// Whether the track may hold changes that are half applied or in no entry. If so, it must be loaded again.
     in_doubt: bool,
+    /// Whether the checkpoint's standing alerts have been copied to the journal. That is done once it is served.
+    is_copied: bool,
 }
 
 impl Replica {
@@ -83,18 +85,19 @@ impl Replica {
             self.facts
                 .read((alerts::first_uncovered(&track.checkpoint), head), &track.base.bank_keys, |_| ())
                 .await?;
-            if Some(version) != self.next && track.copy.lock().is_some() {
+            if !following.is_copied && track.has_the_latest && Some(version) != self.next {
+                let publication = serving.wanted().find(|it| it.version == version).cloned();
                 let facts = self.facts.clone();
                 let copy = blocking(move || {
                     // A rollback cannot read the latest run's seals, so it only adds its number to that run's own copy.
                     let own =
                         facts.journal().copy().filter(|it| it.copy_of == Some(track.checkpoint.run)).cloned();
-                    let copy = own.or_else(|| track.copy.lock().clone());
-                    Vec::from_iter(copy.map(|copy| alerts::encode(&Batch { version, ..copy })))
+                    let copy = own.unwrap_or_else(|| track.watch.lock().copy_of_checkpoint(publication));
+                    alerts::encode(&Batch { version, ..copy })
                 })
                 .await;
-                self.facts.insert(copy, false).await;
-                *following.track.copy.lock() = None;
+                self.facts.insert(vec![copy], false).await;
+                following.is_copied = true;
             }
             let caught_up = following.catch_up(head).await;
             following.in_doubt |= matches!(caught_up, Err(ReadError::Restarted(_)));
@@ -147,7 +150,10 @@ impl Replica {
         if let Ok(track) = loaded {
             tracing::info!(version = version.0, "taking updates to a version");
             let (reader, track) = (Reader::new(cache.store(), track.base.clone()), track.into());
-            self.loaded.insert(version, Following { track, reader, applied: Revision(0), in_doubt: false });
+            self.loaded.insert(
+                version,
+                Following { track, reader, applied: Revision(0), in_doubt: false, is_copied: false },
+            );
         }
     }
 

@@ -46,15 +46,14 @@ pub struct Track {
     pub signed: Vec<Option<SignedVersion>>,
     /// Which facts its checkpoint has.
     pub(super) checkpoint: Coverage,
+    /// Whether the checkpoint in use is the latest run's, and not an older one that replaces a lost one.
+    pub(super) has_the_latest: bool,
     /// See [`Recollection::is_blind`].
     pub is_blind: bool,
     alert_bytes: usize,
     tally: RwLock<Tally>,
     bases: Mutex<Bases>,
     pub watch: Mutex<Watch>,
-    /// The [copy of its checkpoint](Watch::copy_of_checkpoint), until the journal takes that once the version is served.
-    /// Making it reads the whole roster, for which no entry should wait.
-    pub(super) copy: Mutex<Option<Batch>>,
 }
 
 #[derive(Default)]
@@ -122,10 +121,8 @@ impl Track {
         let behind = Some(&head.summary).filter(|it| !it.firsts.contains_key(&publication.version));
         let behind = behind.map(|it| it.behind(&base.origin));
         // This takes as long as there have been updates since the last run. Once the track is loaded, entries would wait for it.
-        // An older checkpoint, which replaces a lost one, is not copied.
-        let (copied, newer) = (past.is_latest().then(|| publication.clone()), facts.clone());
-        let (watch, copy) = cluster::blocking(move || {
-            let copy = copied.map(|it| watch.copy_of_checkpoint(Some(it)));
+        let newer = facts.clone();
+        let watch = cluster::blocking(move || {
             // The second round takes in what has come during the first.
             for journal in [Some(journal), None] {
                 watch.follow(&journal.unwrap_or_else(|| newer.journal().clone()), next);
@@ -134,7 +131,7 @@ impl Track {
                     watch.has_work();
                 }
             }
-            (watch, copy)
+            watch
         })
         .await;
         tracing::debug!(?bundle_in, ?checkpoint_in, facts_in = ?began.elapsed() - bundle_in - checkpoint_in, "loaded");
@@ -144,12 +141,12 @@ impl Track {
             customers: publication.manifest.customers.into(),
             signed: signed.map(|(place, signed)| place.map(|_| signed)).collect(),
             checkpoint: past.coverage(),
+            has_the_latest: past.is_latest(),
             is_blind,
             alert_bytes: bundle.layout.alert_bytes(),
             tally: RwLock::default(),
             bases: Mutex::default(),
             watch: watch.into(),
-            copy: copy.into(),
         })
     }
 
