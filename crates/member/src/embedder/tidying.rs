@@ -16,12 +16,14 @@ const REST: u32 = 20;
 const LONGEST_HISTORY: usize = 8;
 
 impl Home {
-    pub async fn keep_log_tidy(&self) {
+    pub async fn keep_log_tidy(self: &Arc<Self>) {
         let (mut due, mut shortened) = (Instant::now(), None);
         loop {
             let began = Instant::now();
             if began >= due {
-                let tidied = self.tidy_if_due().await;
+                // It goes through every row of the log, which must not keep a thread from the pings.
+                let home = self.clone();
+                let tidied = cluster::on_own_thread(async move { home.tidy_if_due().await }).await;
                 let tidied = tidied
                     .inspect_err(|error| tracing::warn!("cannot compact the log of updates yet: {error:#}"));
                 due = Instant::now() + REST * tidied.map_or(timers::TIDY_EVERY, |()| began.elapsed());
