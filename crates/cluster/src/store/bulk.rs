@@ -16,6 +16,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 /// A smaller object is no bulk, and never waits.
 const LEAST_BYTES: usize = 256 << 10;
+/// So many calls are always allowed, since the queue may be of something that does not give way, and a night must end.
+const LEAST_CALLS: usize = 4;
 /// How much longer than the quickest small call a probe may take.
 const QUEUE_ALLOWED: Duration = Duration::from_millis(80);
 /// The pause after each probe. Only one is under way at a time, so a slower store gets fewer.
@@ -38,8 +40,9 @@ pub struct Bulk {
 
 #[derive(Default)]
 struct State {
-    /// How many bytes may be on their way. `None` until the store has shown a queue. One call is always allowed.
+    /// How many bytes may be on their way. `None` until the store has shown a queue.
     window: Option<usize>,
+    calls: usize,
     under_way: usize,
     /// The most since the last cut, which starts from that. A caller that waits for one straggler has little under way.
     most_under_way: usize,
@@ -106,8 +109,10 @@ impl Bulk {
 
 impl State {
     fn admit(&mut self, bytes: usize) -> bool {
-        let fits = self.under_way == 0 || self.window.is_none_or(|it| self.under_way + bytes <= it);
-        self.under_way += if fits { bytes } else { 0 };
+        let fits = self.calls < LEAST_CALLS || self.window.is_none_or(|it| self.under_way + bytes <= it);
+        if fits {
+            (self.calls, self.under_way) = (self.calls + 1, self.under_way + bytes);
+        }
         self.most_under_way = self.most_under_way.max(self.under_way);
         fits
     }
@@ -155,7 +160,8 @@ impl Drop for Probing {
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        self.0.state.lock().under_way -= self.1;
+        let mut state = self.0.state.lock();
+        (state.calls, state.under_way) = (state.calls - 1, state.under_way - self.1);
         self.0.room.notify_one();
     }
 }
@@ -236,7 +242,7 @@ mod tests {
             println!(
                 "{processes} of {megabytes} MB: {before:.1} s to {after:.1}, {waited_before:.3} s to {waited:.3}"
             );
-            assert!(waited < 0.15 && waited < waited_before / 2.0 && after < 1.1 * before);
+            assert!(waited < 0.2 && waited < waited_before / 2.0 && after < 1.1 * before);
         }
     }
 
