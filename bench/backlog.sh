@@ -9,7 +9,7 @@
 #
 #     bench/backlog.sh beside
 #
-# All members together change ROWS rows. Then they hand in 5,000 a second for RUN_SECONDS (30), which are timed through a
+# All members together change ROWS rows. Then they hand in 5,000 a second for RUN_SECONDS (45), which are timed through a
 # rollback, and as long again through the leader's death. Last, a gateway is killed, and timed until it is ready again.
 #
 #     bench/backlog.sh pay-run
@@ -23,7 +23,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 part=${1:?say rollback, beside or pay-run}
-[ "$part" = pay-run ] && customers=40000000 seconds=600 || customers=1500000 seconds=30
+[ "$part" = pay-run ] && customers=40000000 seconds=600 || customers=1500000 seconds=45
 : "${CUSTOMERS:=$customers}" "${FEATURES:=40}" "${ROWS:=1400000}" "${HOT:=}" "${TURNS:=3}" "${FRESH:=0}" "${RATE:=60000}"
 : "${RUN_SECONDS:=$seconds}" "${STORE_MS:=}" "${TAIL:=}" "${TRIBUNAL:=}" "${LAB:=}"
 

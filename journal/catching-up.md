@@ -91,7 +91,7 @@ An update of unknown age is overdue at once, so a gateway used the first reply a
 
 ## What stands in the way
 
-- **The entry in which a member comes level judges all of its rows**, and holds up every other row meanwhile: 0.43 s for 1.4 million, busy. After a training it also has a fact for each. Spreading that over several entries is safe only until a switch is allowed, and a rollback may be allowed while that very entry is being written. It needs a model first.
+- **The entry in which a member comes level judges all of its rows**, and holds up every other row meanwhile: 0.43 s for 1.4 million, busy. After a training it also has a fact for each. Spreading that over several entries is safe only until a switch is allowed, and a rollback may be allowed while that very entry is being written. [It has since been spread](a-changed-rows-waits.md#the-next-versions-backlog).
 - **Judging is the dearest step**, and a backlog's rows are judged three times: as the version loads, as they come, and once their member is level.
 - **A gateway that starts applies its overlay on one thread.** At 250 million customers, 14 million rows took over a minute before this work.
 - **Judging and storing an entry take turns**, and so do a member's replies.

@@ -24,4 +24,6 @@
 | pay run, acknowledged | 0.27, 0.58 | 0.28, 0.59 |
 | pay run, served | 0.49, 0.88 | 0.61, 1.02 |
 
+**Since then** the member lists only if its register is not the one that the bank has declared, and the bank's listing runs beside the entry's put. That [won the time back](../a-changed-rows-waits.md#the-calm-path).
+
 **Test.** `tests::takeovers::a_deposed_writer_whose_clock_has_stopped_still_learns_of_every_erasure`, in `updates`.
