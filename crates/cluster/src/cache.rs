@@ -11,13 +11,13 @@ use std::{
 
 use bytes::Bytes;
 use charter::Digest;
-use memmap2::{Mmap, MmapMut};
+use memmap2::Mmap;
 use parking_lot::Mutex;
 
 use crate::{
-    in_background,
+    freeing, in_background,
     metrics::ERRORS,
-    shards::Turns,
+    shards::{Turns, read_into_memory},
     store::{
         Store, StoreError,
         folder::{Durability, Folder},
@@ -40,6 +40,17 @@ pub struct Cache {
     is_resident: bool,
     is_paced: bool,
     turns: Arc<Turns>,
+    kept: Arc<Mutex<Kept>>,
+    /// Held by the one task that deletes what is not kept.
+    sweep: Arc<tokio::sync::Mutex<()>>,
+}
+
+/// What [`Cache::keep_only`] was last told.
+#[derive(Default)]
+struct Kept {
+    folders: Vec<String>,
+    /// The last change added a folder, which may need the room of those that are left out.
+    has_grown: bool,
 }
 
 /// An object that is to be read from the disk as it is needed.
@@ -63,6 +74,8 @@ impl Cache {
             is_resident: false,
             is_paced: false,
             turns: Arc::default(),
+            kept: Arc::default(),
+            sweep: Arc::default(),
         })
     }
 
@@ -127,7 +140,7 @@ impl Cache {
         match kept.await {
             Err(error) if intact.len() <= MAX_IN_MEMORY_BYTES => {
                 tracing::warn!("{}", self.disk_error(&name, &error));
-                Resident::read(&intact[..], intact.len()).map(|mapped| InPlace { intact, mapped })
+                read_into_memory(&intact[..], intact.len()).map(|mapped| InPlace { intact, mapped })
             }
             kept => kept,
         }
@@ -145,7 +158,7 @@ impl Cache {
             }
         }
         let fetched = self.store.load(folder, digest).await?;
-        let bytes = in_background(move || Resident::read(&fetched[..], fetched.len())).await;
+        let bytes = in_background(move || read_into_memory(&fetched[..], fetched.len())).await;
         let bytes = bytes.map_err(|error| self.disk_error(&name, &error))?;
         self.keep_copy(&name, bytes.clone()).await;
         Ok(bytes)
@@ -213,10 +226,27 @@ impl Cache {
         }
     }
 
-    /// Deletes, in the background, the copies in every folder but these.
+    /// Deletes, in the background, the copies in every folder but these. Unless a new folder needs their room, they go
+    /// [slowly](freeing).
     pub fn keep_only(&self, folders: Vec<String>) {
-        let cache = self.clone();
-        tokio::spawn(async move { cache.retain(|folder| folders.iter().any(|kept| kept == folder)).await });
+        let mut kept = self.kept.lock();
+        if kept.folders != folders {
+            *kept = Kept { has_grown: folders.iter().any(|it| !kept.folders.contains(it)), folders };
+        }
+        tokio::spawn(self.clone().sweep());
+    }
+
+    async fn sweep(self) {
+        let _turn = self.sweep.lock().await;
+        for (name, copy) in self.disk.run("", Folder::survey).await.unwrap_or_default() {
+            let Some((folder, _)) = name.rsplit_once('/') else { continue };
+            if !self.kept.lock().folders.iter().any(|kept| kept == folder) {
+                self.drop_copy(&name).await;
+                if !self.kept.lock().has_grown {
+                    tokio::time::sleep(freeing::pause_after(copy.bytes)).await;
+                }
+            }
+        }
     }
 
     fn is_hung(&self) -> bool {
@@ -262,7 +292,7 @@ impl InPlace {
 }
 
 fn read_if_intact(file: &File, digest: Digest) -> io::Result<Bytes> {
-    if_intact(Resident::read(file, file.metadata()?.len() as usize)?, digest)
+    if_intact(read_into_memory(file, file.metadata()?.len() as usize)?, digest)
 }
 
 fn if_intact(copy: Bytes, digest: Digest) -> io::Result<Bytes> {
@@ -270,32 +300,4 @@ fn if_intact(copy: Bytes, digest: Digest) -> io::Result<Bytes> {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "the copy on disk does not match its digest"));
     }
     Ok(copy)
-}
-
-/// Anonymous memory, in huge pages where the system has them, since rows are looked up at random.
-struct Resident(Option<MmapMut>);
-
-impl Resident {
-    fn read(mut source: impl Read, bytes: usize) -> io::Result<Bytes> {
-        let mut pages = MmapMut::map_anon(bytes)?;
-        #[cfg(target_os = "linux")]
-        pages.advise(memmap2::Advice::HugePage).ok();
-        source.read_exact(&mut pages)?;
-        Ok(Bytes::from_owner(Self(Some(pages))))
-    }
-}
-
-impl AsRef<[u8]> for Resident {
-    fn as_ref(&self) -> &[u8] {
-        self.0.as_deref().unwrap_or_default()
-    }
-}
-
-impl Drop for Resident {
-    /// Freeing gigabytes takes long, and the last reader may be a thread that answers clients.
-    fn drop(&mut self) {
-        if let Some(pages) = self.0.take_if(|pages| pages.len() > MAX_IN_MEMORY_BYTES) {
-            std::thread::Builder::new().spawn(move || drop(pages)).ok();
-        }
-    }
 }

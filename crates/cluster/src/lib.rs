@@ -11,6 +11,7 @@ mod failover;
 pub mod files;
 mod floor_file;
 pub mod folders;
+mod freeing;
 pub mod identity;
 mod later_charters;
 pub mod ledger;

@@ -15,8 +15,8 @@ use bytes::Bytes;
 use charter::Digest;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
-pub(crate) use self::join::Turns;
 use self::join::join_after;
+pub(crate) use self::{join::Turns, room::read_into_memory};
 pub use self::{
     cut::{Cut, MAX_WHOLE_ROWS},
     index::{Index, Shard},

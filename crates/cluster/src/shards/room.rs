@@ -7,6 +7,8 @@ use data::Scratch;
 use memmap2::{Mmap, MmapMut, MmapRaw};
 use parking_lot::Mutex;
 
+use crate::freeing::{FILES, MEMORY, NamelessFile, Pages};
+
 /// An object up to this size is not worth a file, and is freed at once.
 pub(super) const SMALL_BYTES: usize = Scratch::SMALL_BYTES;
 /// A piece is hashed while it is still in the processor's cache.
@@ -35,7 +37,10 @@ impl Room {
     }
 
     pub fn on_disk(dir: &Path, bytes: usize, is_paced: bool) -> io::Result<Self> {
-        Scratch::require_room(dir, bytes)?;
+        if Scratch::require_room(dir, bytes).is_err() {
+            FILES.free(bytes);
+            Scratch::require_room(dir, bytes)?;
+        }
         Ok(Self(Backing::File { file: tempfile::tempfile_in(dir)?, is_paced, turn: Mutex::default() }.into()))
     }
 
@@ -53,8 +58,11 @@ impl Room {
     fn contents(self) -> io::Result<Bytes> {
         match Arc::into_inner(self.0).ok_or_else(|| io::Error::other("a shard is still being written"))? {
             // SAFETY: the file has no name, and this is its last handle.
-            Backing::File { ref file, .. } => Ok(Bytes::from_owner(unsafe { Mmap::map(file) }?)),
-            memory => Ok(Bytes::from_owner(Filled(memory))),
+            Backing::File { ref file, is_paced, .. } => match unsafe { Mmap::map(file) }? {
+                map if is_paced => Ok(Bytes::from_owner(Filled::File(Some((file.try_clone()?, map))))),
+                map => Ok(Bytes::from_owner(map)),
+            },
+            Backing::Memory(ref mut pages) => Ok(Bytes::from_owner(Filled::Memory(pages.take()))),
         }
     }
 }
@@ -73,6 +81,7 @@ impl Slot {
                     .as_ref()
                     .filter(|it| range.end <= it.len())
                     .ok_or_else(|| io::Error::from(io::ErrorKind::InvalidInput))?;
+                MEMORY.free(range.len());
                 // SAFETY: the range is within the map, no other slot overlaps it, and nothing reads the room
                 // while a slot is left.
                 let place = unsafe {
@@ -81,6 +90,7 @@ impl Slot {
                 place.chunks_mut(PIECE_BYTES).try_for_each(fill)
             }
             Backing::File { file, is_paced, turn } => {
+                FILES.free(range.len());
                 let mut buffer = vec![0; range.len().min(PIECE_BYTES)];
                 range.clone().step_by(PIECE_BYTES).try_for_each(|start| {
                     let piece = &mut buffer[..PIECE_BYTES.min(range.end - start)];
@@ -94,23 +104,48 @@ impl Slot {
     }
 }
 
-struct Filled(Backing);
+/// So many bytes in memory of their own.
+pub(crate) fn read_into_memory(mut source: impl io::Read, bytes: usize) -> io::Result<Bytes> {
+    let (slots, contents) = Room::in_memory(bytes)?.divide([bytes].into_iter());
+    slots.into_iter().try_for_each(|mut slot| slot.fill(|piece| source.read_exact(piece)))?;
+    contents()
+}
+
+/// The contents of a room, which are [freed slowly](crate::freeing) once the last reader has gone.
+enum Filled {
+    Memory(Option<MmapRaw>),
+    File(Option<(File, Mmap)>),
+}
 
 impl AsRef<[u8]> for Filled {
     #[expect(unsafe_code, reason = "the map was raw so that several threads could fill it")]
     fn as_ref(&self) -> &[u8] {
-        match &self.0 {
+        match self {
             // SAFETY: no slot is left, so nothing writes to the map.
-            Backing::Memory(Some(pages)) => unsafe {
-                std::slice::from_raw_parts(pages.as_ptr(), pages.len())
-            },
+            Self::Memory(Some(pages)) => unsafe { std::slice::from_raw_parts(pages.as_ptr(), pages.len()) },
+            Self::File(Some((_, map))) => map,
             _ => &[],
         }
     }
 }
 
+impl Drop for Filled {
+    #[expect(unsafe_code, reason = "the map was raw so that several threads could fill it")]
+    fn drop(&mut self) {
+        match self {
+            Self::Memory(pages) => {
+                if let Some(pages) = pages.take_if(|pages| pages.len() > SMALL_BYTES) {
+                    // SAFETY: every reader borrowed from this.
+                    MEMORY.add(unsafe { Pages::new(pages) });
+                }
+            }
+            Self::File(file) => file.take().into_iter().for_each(|it| FILES.add(NamelessFile::new(it.0, it.1))),
+        }
+    }
+}
+
 impl Drop for Backing {
-    /// Freeing gigabytes takes long, and the last reader may be a thread that answers clients.
+    /// A room that was never filled is freed at once, since nobody knows which of its pages were taken.
     fn drop(&mut self) {
         if let Self::Memory(pages) = self
             && let Some(pages) = pages.take_if(|pages| pages.len() > SMALL_BYTES)
