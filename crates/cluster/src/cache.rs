@@ -5,7 +5,10 @@ use std::{
     fs::File,
     io::{self, Read},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -40,17 +43,18 @@ pub struct Cache {
     is_resident: bool,
     is_paced: bool,
     turns: Arc<Turns>,
-    kept: Arc<Mutex<Kept>>,
-    /// Held by the one task that deletes what is not kept.
-    sweep: Arc<tokio::sync::Mutex<()>>,
+    sweeping: Arc<Sweeping>,
 }
 
-/// What [`Cache::keep_only`] was last told.
+/// What the tasks of [`Cache::keep_only`] share.
 #[derive(Default)]
-struct Kept {
-    folders: Vec<String>,
-    /// The last change added a folder, which may need the room of those that are left out.
-    has_grown: bool,
+struct Sweeping {
+    /// The folders that the last call named.
+    kept: Mutex<Vec<String>>,
+    /// The bytes of new copies, for which as many of the old ones may go at once.
+    written: AtomicU64,
+    /// Held by the one task that deletes.
+    turn: tokio::sync::Mutex<()>,
 }
 
 /// An object that is to be read from the disk as it is needed.
@@ -74,8 +78,7 @@ impl Cache {
             is_resident: false,
             is_paced: false,
             turns: Arc::default(),
-            kept: Arc::default(),
-            sweep: Arc::default(),
+            sweeping: Arc::default(),
         })
     }
 
@@ -175,6 +178,7 @@ impl Cache {
         if self.is_hung() {
             return false;
         }
+        self.sweeping.written.fetch_add(bytes.len() as u64, Relaxed);
         let kept = self.disk.paced().run(name, move |disk, name| disk.put(name, &bytes)).await;
         kept.inspect_err(|error| tracing::warn!("{}", self.disk_error(name, error))).is_ok()
     }
@@ -226,25 +230,23 @@ impl Cache {
         }
     }
 
-    /// Deletes, in the background, the copies in every folder but these. Unless a new folder needs their room, they go
-    /// [slowly](freeing).
+    /// Deletes, in the background, the copies in every folder but these. They go [slowly](freeing), or as fast as new
+    /// copies take their room.
     pub fn keep_only(&self, folders: Vec<String>) {
-        let mut kept = self.kept.lock();
-        if kept.folders != folders {
-            *kept = Kept { has_grown: folders.iter().any(|it| !kept.folders.contains(it)), folders };
-        }
+        *self.sweeping.kept.lock() = folders;
         tokio::spawn(self.clone().sweep());
     }
 
     async fn sweep(self) {
-        let _turn = self.sweep.lock().await;
+        let Sweeping { kept, written, turn } = &*self.sweeping;
+        let _turn = turn.lock().await;
+        written.store(0, Relaxed);
         for (name, copy) in self.disk.run("", Folder::survey).await.unwrap_or_default() {
-            let Some((folder, _)) = name.rsplit_once('/') else { continue };
-            if !self.kept.lock().folders.iter().any(|kept| kept == folder) {
+            if name.rsplit_once('/').is_some_and(|(folder, _)| !kept.lock().iter().any(|it| it == folder)) {
                 self.drop_copy(&name).await;
-                if !self.kept.lock().has_grown {
-                    tokio::time::sleep(freeing::pause_after(copy.bytes)).await;
-                }
+                let taken = written.load(Relaxed).min(copy.bytes);
+                written.fetch_sub(taken, Relaxed);
+                tokio::time::sleep(freeing::pause_after(copy.bytes - taken)).await;
             }
         }
     }

@@ -195,6 +195,14 @@ mod tests {
     }
 
     #[test]
+    #[cfg(target_os = "linux")]
+    fn memory_that_waits_is_freed_before_a_room_takes_more() {
+        MEMORY.waiting.lock().spent.push_front(pages_of_sevens());
+        let room = crate::shards::read_into_memory(std::io::repeat(1), BYTES).unwrap();
+        assert!(room.len() == BYTES && sevens_in(&MEMORY) < PIECE_BYTES);
+    }
+
+    #[test]
     fn a_file_shrinks_by_as_much_as_is_asked_for_and_in_the_end_to_nothing() {
         static QUEUE: Queue<NamelessFile> = Queue::new();
         let spent = || {

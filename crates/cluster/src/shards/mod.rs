@@ -16,12 +16,12 @@ use charter::Digest;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
 use self::join::join_after;
-pub(crate) use self::{join::Turns, room::read_into_memory};
 pub use self::{
     cut::{Cut, MAX_WHOLE_ROWS},
     index::{Index, Shard},
     spool::Spool,
 };
+pub(crate) use self::{join::Turns, room::read_into_memory};
 use crate::{
     cache::Cache,
     store::{Store, StoreError},

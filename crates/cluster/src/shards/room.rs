@@ -139,7 +139,9 @@ impl Drop for Filled {
                     MEMORY.add(unsafe { Pages::new(pages) });
                 }
             }
-            Self::File(file) => file.take().into_iter().for_each(|it| FILES.add(NamelessFile::new(it.0, it.1))),
+            Self::File(file) => {
+                file.take().into_iter().for_each(|it| FILES.add(NamelessFile::new(it.0, it.1)))
+            }
         }
     }
 }
@@ -163,4 +165,24 @@ fn free(pages: MmapRaw) {
         // SAFETY: nothing refers to the map any more.
         unsafe { pages.unchecked_advise_range(memmap2::UncheckedAdvice::DontNeed, start, bytes) }.ok();
     }
+}
+
+#[test]
+fn a_paced_file_stays_whole_for_its_last_reader_and_is_then_cut_down() {
+    const BYTES: usize = 5 << 20;
+    let room = Room::on_disk(&std::env::temp_dir(), BYTES, true).unwrap();
+    let Backing::File { file, .. } = &*room.0 else { unreachable!() };
+    let file = file.try_clone().unwrap();
+    let (slots, contents) = room.divide([BYTES].into_iter());
+    let sevens = |piece: &mut [u8]| io::Read::read_exact(&mut io::repeat(7), piece);
+    slots.into_iter().try_for_each(|mut slot| slot.fill(sevens)).unwrap();
+    let last_reader = contents().unwrap().slice(BYTES - 2..);
+    FILES.free(BYTES);
+    assert_eq!(last_reader, [7, 7][..]);
+    drop(last_reader);
+    let is_empty = |_| {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        file.metadata().unwrap().len() == 0
+    };
+    assert!((0..6000).any(is_empty));
 }

@@ -1,4 +1,7 @@
-use std::fs;
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use cluster::cache::{Cache, MAX_IN_MEMORY_BYTES};
@@ -61,6 +64,23 @@ async fn retain_drops_other_folders_but_not_what_is_in_use() {
     assert!(dir.path().join(format!("disk/runs/2/tables/{new}")).exists());
     assert_eq!(in_use, "old");
     assert_eq!(cache.store().load("runs/1/tables", old).await.unwrap(), "old");
+}
+
+#[tokio::test]
+async fn old_copies_go_one_at_a_time_and_not_if_they_are_wanted_again() {
+    let (cache, dir) = cache();
+    cache.save("runs/1", "wanted again".into()).await.unwrap();
+    for byte in 0..3 {
+        cache.hold("runs/2", vec![byte; 4 << 20].into()).await.unwrap();
+    }
+    let began = Instant::now();
+    cache.keep_only(Vec::new());
+    cache.keep_only(vec!["runs/1".into()]);
+    while dir.path().join("disk/runs/2").exists() {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    assert!(began.elapsed() >= Duration::from_millis(250), "there is a pause after each of the first two");
+    assert!(dir.path().join("disk/runs/1").exists());
 }
 
 #[tokio::test]
