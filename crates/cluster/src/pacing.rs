@@ -1,22 +1,29 @@
 //! Writing much to a disk without delaying the syncs that answers wait for.
 //!
 //! Left to itself, the system gathers a file's pages and then queues them all at once, and any other file's sync waits
-//! behind them. So a bulk writer sends each piece to the disk, and waits for it, before it writes the next. A sync then
-//! waits for one piece from each writer at most.
+//! behind them. So a bulk writer sends each piece to the disk, and waits for it, before it writes the next, and a
+//! process's writers take turns. A sync then waits for about one piece from each process.
 
-use std::{fs::File, io, os::unix::fs::FileExt};
+use std::{fs::File, io, os::unix::fs::FileExt, time::Duration};
+
+use parking_lot::Mutex;
 
 /// How much a bulk writer sends at once. An answer waits for about five turns at the disk, each behind a piece from
-/// every writer, which at 1 MB would be 15 ms. A smaller piece would cost more on a disk that is far away.
+/// every process, which at 1 MB would be 15 ms. A smaller piece would cost more on a disk that is far away.
 pub const PIECE_BYTES: usize = 256 << 10;
 /// Less than this delays nobody, and is not worth a wait.
 const LEAST_BYTES: usize = PIECE_BYTES / 2;
+/// A piece goes out of turn after this long, so that a call that hangs, or another disk that is slow, stops no writer.
+const LONGEST_WAIT_FOR_TURN: Duration = Duration::from_millis(20);
+
+static TURN: Mutex<()> = Mutex::new(());
 
 /// Writes the bytes a piece at a time. That promises nothing about a loss of power, which still takes a sync.
 pub fn write_at(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
     for (piece, at) in bytes.chunks(PIECE_BYTES).zip((offset..).step_by(PIECE_BYTES)) {
         file.write_all_at(piece, at)?;
         if piece.len() >= LEAST_BYTES {
+            let _turn = TURN.try_lock_for(LONGEST_WAIT_FOR_TURN);
             write_out(file, at, piece.len())?;
         }
     }
@@ -53,6 +60,13 @@ fn write_out(file: &File, offset: u64, bytes: usize) -> io::Result<()> {
 #[cfg(not(target_os = "linux"))]
 fn write_out(file: &File, _offset: u64, _bytes: usize) -> io::Result<()> {
     file.sync_data()
+}
+
+#[test]
+fn a_writer_that_keeps_its_turn_stops_no_other() {
+    let (_turn, file) = (TURN.lock(), tempfile::tempfile().unwrap());
+    write_at(&file, &[1; PIECE_BYTES], 0).unwrap();
+    assert_eq!(file.metadata().unwrap().len(), PIECE_BYTES as u64);
 }
 
 #[test]
