@@ -2,7 +2,7 @@
 //!
 //! The zeros are written well ahead, since a sync takes half as long when the file's size and blocks stay the same.
 
-use std::{fs::File, io, os::unix::fs::FileExt};
+use std::{fs::File, io, os::unix::fs::FileExt, thread, time::Duration};
 
 use rustix::fs::{FallocateFlags, fallocate};
 
@@ -14,6 +14,8 @@ const LONG_BYTES: usize = ZEROS.len() / 4;
 const MAX_FIRST_ZEROS: u64 = 31 << 20;
 /// A file's first zeros take at most the free room divided by this, since the decisions themselves need the rest.
 const ROOM_PER_FIRST_ZERO: u64 = 64;
+/// All of a stream's copies write their first zeros at once, so none may keep its disk busy. The most take half a second.
+const PAUSE_BETWEEN_ZEROS: Duration = Duration::from_millis(3);
 
 pub struct Appender {
     pub file: File,
@@ -65,6 +67,7 @@ impl Appender {
         while self.size < size && !is_needed() {
             cluster::pacing::write_at(&self.file, &ZEROS, self.size)?;
             self.size += ZEROS.len() as u64;
+            thread::sleep(PAUSE_BETWEEN_ZEROS);
         }
         if used > self.size {
             self.file.set_len(self.size)?;
