@@ -83,7 +83,8 @@ impl Schedule {
     }
 
     fn replayed(Trace { mut requests, customers }: Trace) -> Self {
-        requests.sort_by(|a, b| a.0.total_cmp(&b.0));
+        // A stable sort would take memory of its own, which the process then keeps.
+        requests.sort_unstable_by(|a, b| a.0.total_cmp(&b.0).then(a.1.0.cmp(&b.1.0)));
         let start_s = requests.first().map_or(0.0, |first| first.0.floor());
         let seconds = requests.last().map_or(0.0, |last| last.0 - start_s).max(1.0);
         let arrival = move |(time, row)| Arrival { due_s: time - start_s, customer: customers.customer(row) };

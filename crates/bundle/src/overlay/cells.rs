@@ -150,10 +150,19 @@ impl Cells {
 }
 
 impl Drop for Cells {
-    /// Freeing a million pages takes long, and the last reader may be a thread that answers clients.
+    /// Freeing a million pages takes long, and the last reader may be a thread that answers clients. The allocator
+    /// keeps them for the next version, so they are overwritten: some may be of erased customers.
     fn drop(&mut self) {
         let pages = std::mem::take(&mut self.pages);
-        std::thread::Builder::new().spawn(move || drop(pages)).ok();
+        let wipe = |mut page: Vec<u8>| {
+            page.fill(0);
+            std::hint::black_box(page);
+        };
+        let free = move || {
+            cluster::give_way();
+            pages.into_iter().map(RwLock::into_inner).for_each(wipe);
+        };
+        std::thread::Builder::new().spawn(free).ok();
     }
 }
 

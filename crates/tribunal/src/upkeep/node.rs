@@ -84,12 +84,13 @@ impl Run {
     }
 }
 
-/// Has the allocator keep freed memory for 30 s, and not one. A gateway converts a piece of its log every two seconds,
-/// and on a virtual machine, taking that memory afresh would stall answers, or `load`, for tens of milliseconds.
+/// Has the allocator keep freed memory for the next use, where answers pass through. It could only give all of it back
+/// at once, such as a version's changed rows, or `load`'s copies of its trace. On a virtual machine that stalls answers
+/// for tens of milliseconds, and so does taking the memory afresh. See `journal/freeing-a-version.md`.
 #[expect(unsafe_code, reason = "the allocator has no safe way to set an option")]
 pub fn keep_freed_memory() {
     // SAFETY: the option is a number that the allocator only reads, and no other thread has work yet.
-    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, 30_000) }
+    unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, -1) }
 }
 
 /// Linux doubles its table of descriptors when that is full. Once a process has threads, it opens nothing meanwhile, for
@@ -101,6 +102,10 @@ fn make_room_for_descriptors(count: u64) {
 
 async fn serve(config: NodeConfig) -> anyhow::Result<()> {
     let (node, interruption) = (Node::new(&config)?, crate::interruption()?);
+    // The bank's embedders are the mirrors, which every answer waits for.
+    if matches!(config.role, RoleConfig::Embedder(_)) && node.identity.peer().member == node.charter.bank() {
+        keep_freed_memory();
+    }
     config.check_public_listener()?;
     super::logs::start(&node);
     config.check_log_dir()?;
