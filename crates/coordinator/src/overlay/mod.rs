@@ -31,7 +31,8 @@ pub struct Overlay {
 impl Overlay {
     pub fn new(node: &Node, store: &Store, secret: &Secret) -> std::io::Result<Self> {
         // A cache of its own: the runs' cache is emptied as each run ends, and on a standby never.
-        let cache = Cache::open(&node.data_dir.join("versions"), store.clone())?;
+        // A version stays long enough for the system to write it out, which unpaced would be all at once.
+        let cache = Cache::open(&node.data_dir.join("versions"), store.clone())?.paced();
         let erasures = Arc::new(Erasures::new(node.charter.clone()));
         let sources = Sources { cache, charter: node.charter.clone(), erasures: erasures.clone() };
         let facts = Arc::new(Facts::new(node, sources, secret));

@@ -86,7 +86,8 @@ pub async fn run(node: Arc<Node>, config: EmbedderConfig, listener: TcpListener)
         return Ok(());
     };
     let member = node.identity.peer().member;
-    let cache = if member == node.charter.bank() { cache.paced() } else { cache };
+    // A roster stays long enough for the system to write it out, all at once, ahead of the journal or a mirror.
+    let cache = cache.paced();
     let Some(voter) = node.stopping.run_until_cancelled(voter::Voter::open(&node, cache.store())).await
     else {
         return Ok(());
