@@ -49,6 +49,8 @@ impl Joiner {
     }
 
     pub(crate) async fn keep_joining(mut self) -> Infallible {
+        // Mirrors that were started together would otherwise each read, join and put the same files.
+        sleep(JOIN_EVERY * u32::from(getrandom::u32().unwrap_or_default() as u8) / 256).await;
         loop {
             sleep(JOIN_EVERY).await;
             let mut outcome = self.round().await;
