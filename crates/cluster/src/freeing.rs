@@ -53,7 +53,6 @@ impl<T: Spent> Queue<T> {
     /// It takes no lock, since the last reader may be a thread that answers clients.
     pub fn add(&'static self, spent: T) {
         let free = move || {
-            crate::give_way();
             self.take_in(spent);
             let _turn = self.turn.lock();
             while self.free(PIECE_BYTES) {
@@ -63,9 +62,14 @@ impl<T: Spent> Queue<T> {
         thread::Builder::new().name("freeing".into()).spawn(free).ok();
     }
 
-    fn take_in(&self, spent: T) {
+    /// Only the overwriting gives way. A thread that frees holds locks in the kernel, which others may wait for.
+    fn take_in(&'static self, spent: T) {
         self.waiting.lock().spent.push_back(spent);
-        while self.waiting.lock().spent.iter_mut().any(T::wipe_piece) {}
+        let wipe = || {
+            crate::give_way();
+            while self.waiting.lock().spent.iter_mut().any(T::wipe_piece) {}
+        };
+        thread::Builder::new().spawn(wipe).map(thread::JoinHandle::join).ok();
     }
 
     /// Frees so many bytes at once. Returns whether as many were waiting.
@@ -175,9 +179,9 @@ mod tests {
 
     #[test]
     fn memory_is_overwritten_before_any_of_it_is_freed() {
-        let queue = Queue::new();
-        queue.take_in(pages_of_sevens());
-        assert_eq!((sevens_in(&queue), queue.waiting.lock().spent[0].end), (0, BYTES));
+        static QUEUE: Queue<Pages> = Queue::new();
+        QUEUE.take_in(pages_of_sevens());
+        assert_eq!((sevens_in(&QUEUE), QUEUE.waiting.lock().spent[0].end), (0, BYTES));
     }
 
     /// Linux gives zeros for the pages that were freed.
