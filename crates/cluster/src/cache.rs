@@ -5,19 +5,22 @@ use std::{
     fs::File,
     io::{self, Read},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use charter::Digest;
-use memmap2::{Mmap, MmapMut};
+use memmap2::Mmap;
 use parking_lot::Mutex;
 
 use crate::{
-    in_background,
+    freeing, in_background,
     metrics::ERRORS,
-    shards::Turns,
+    shards::{Turns, read_into_memory},
     store::{
         Store, StoreError,
         folder::{Durability, Folder},
@@ -40,6 +43,18 @@ pub struct Cache {
     is_resident: bool,
     is_paced: bool,
     turns: Arc<Turns>,
+    sweeping: Arc<Sweeping>,
+}
+
+/// What the tasks of [`Cache::keep_only`] share.
+#[derive(Default)]
+struct Sweeping {
+    /// The folders that the last call named.
+    kept: Mutex<Vec<String>>,
+    /// The bytes of new copies, for which as many of the old ones may go at once.
+    written: AtomicU64,
+    /// Held by the one task that deletes.
+    turn: tokio::sync::Mutex<()>,
 }
 
 /// An object that is to be read from the disk as it is needed.
@@ -63,6 +78,7 @@ impl Cache {
             is_resident: false,
             is_paced: false,
             turns: Arc::default(),
+            sweeping: Arc::default(),
         })
     }
 
@@ -127,7 +143,7 @@ impl Cache {
         match kept.await {
             Err(error) if intact.len() <= MAX_IN_MEMORY_BYTES => {
                 tracing::warn!("{}", self.disk_error(&name, &error));
-                Resident::read(&intact[..], intact.len()).map(|mapped| InPlace { intact, mapped })
+                read_into_memory(&intact[..], intact.len()).map(|mapped| InPlace { intact, mapped })
             }
             kept => kept,
         }
@@ -145,7 +161,7 @@ impl Cache {
             }
         }
         let fetched = self.store.load(folder, digest).await?;
-        let bytes = in_background(move || Resident::read(&fetched[..], fetched.len())).await;
+        let bytes = in_background(move || read_into_memory(&fetched[..], fetched.len())).await;
         let bytes = bytes.map_err(|error| self.disk_error(&name, &error))?;
         self.keep_copy(&name, bytes.clone()).await;
         Ok(bytes)
@@ -162,6 +178,7 @@ impl Cache {
         if self.is_hung() {
             return false;
         }
+        self.sweeping.written.fetch_add(bytes.len() as u64, Relaxed);
         let kept = self.disk.paced().run(name, move |disk, name| disk.put(name, &bytes)).await;
         kept.inspect_err(|error| tracing::warn!("{}", self.disk_error(name, error))).is_ok()
     }
@@ -213,10 +230,25 @@ impl Cache {
         }
     }
 
-    /// Deletes, in the background, the copies in every folder but these.
+    /// Deletes, in the background, the copies in every folder but these. They go [slowly](freeing), or as fast as new
+    /// copies take their room.
     pub fn keep_only(&self, folders: Vec<String>) {
-        let cache = self.clone();
-        tokio::spawn(async move { cache.retain(|folder| folders.iter().any(|kept| kept == folder)).await });
+        *self.sweeping.kept.lock() = folders;
+        tokio::spawn(self.clone().sweep());
+    }
+
+    async fn sweep(self) {
+        let Sweeping { kept, written, turn } = &*self.sweeping;
+        let _turn = turn.lock().await;
+        written.store(0, Relaxed);
+        for (name, copy) in self.disk.run("", Folder::survey).await.unwrap_or_default() {
+            if name.rsplit_once('/').is_some_and(|(folder, _)| !kept.lock().iter().any(|it| it == folder)) {
+                self.drop_copy(&name).await;
+                let taken = written.load(Relaxed).min(copy.bytes);
+                written.fetch_sub(taken, Relaxed);
+                tokio::time::sleep(freeing::pause_after(copy.bytes - taken)).await;
+            }
+        }
     }
 
     fn is_hung(&self) -> bool {
@@ -262,7 +294,7 @@ impl InPlace {
 }
 
 fn read_if_intact(file: &File, digest: Digest) -> io::Result<Bytes> {
-    if_intact(Resident::read(file, file.metadata()?.len() as usize)?, digest)
+    if_intact(read_into_memory(file, file.metadata()?.len() as usize)?, digest)
 }
 
 fn if_intact(copy: Bytes, digest: Digest) -> io::Result<Bytes> {
@@ -270,32 +302,4 @@ fn if_intact(copy: Bytes, digest: Digest) -> io::Result<Bytes> {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "the copy on disk does not match its digest"));
     }
     Ok(copy)
-}
-
-/// Anonymous memory, in huge pages where the system has them, since rows are looked up at random.
-struct Resident(Option<MmapMut>);
-
-impl Resident {
-    fn read(mut source: impl Read, bytes: usize) -> io::Result<Bytes> {
-        let mut pages = MmapMut::map_anon(bytes)?;
-        #[cfg(target_os = "linux")]
-        pages.advise(memmap2::Advice::HugePage).ok();
-        source.read_exact(&mut pages)?;
-        Ok(Bytes::from_owner(Self(Some(pages))))
-    }
-}
-
-impl AsRef<[u8]> for Resident {
-    fn as_ref(&self) -> &[u8] {
-        self.0.as_deref().unwrap_or_default()
-    }
-}
-
-impl Drop for Resident {
-    /// Freeing gigabytes takes long, and the last reader may be a thread that answers clients.
-    fn drop(&mut self) {
-        if let Some(pages) = self.0.take_if(|pages| pages.len() > MAX_IN_MEMORY_BYTES) {
-            std::thread::Builder::new().spawn(move || drop(pages)).ok();
-        }
-    }
 }

@@ -15,13 +15,13 @@ use bytes::Bytes;
 use charter::Digest;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
-pub(crate) use self::join::Turns;
 use self::join::join_after;
 pub use self::{
     cut::{Cut, MAX_WHOLE_ROWS},
     index::{Index, Shard},
     spool::Spool,
 };
+pub(crate) use self::{join::Turns, room::read_into_memory};
 use crate::{
     cache::Cache,
     store::{Store, StoreError},
