@@ -7,12 +7,15 @@
 
 Each call then takes 20 to 300 ms, evenly on a logarithmic scale, and has its effect half way through.
 With `echo 1 500 2000 > FOLDER/tail`, 1% of them take 500 to 2,000 ms instead. While FOLDER/frozen exists, none has any effect.
+With `echo 10 30 > FOLDER/rates`, each member's folder takes 10 MB a second and gives 30. FOLDER/moved has the bytes so far.
 """
 
 import asyncio
 import bisect
+import collections
 import contextlib
 import itertools
+import json
 import random
 import sys
 import time
@@ -32,7 +35,9 @@ class Stored(NamedTuple):
 objects: dict[str, Stored] = {}
 tags = itertools.count()
 names: list[str] = []
-settings = {"delay": [0.0, 0.0], "tail": [0.0, 0.0, 0.0]}
+settings = {"delay": [0.0, 0.0], "tail": [0.0, 0.0, 0.0], "rates": [0.0, 0.0]}
+moved: collections.Counter[str] = collections.Counter()
+busy_until: dict[str, float] = {}
 thawed = asyncio.Event()
 
 
@@ -40,6 +45,15 @@ def duration() -> float:
     percent, *tail = settings["tail"]
     least, most = tail if random.uniform(0, 100) < percent else settings["delay"]
     return least and least * (most / least) ** random.random() / 1000
+
+
+async def move(target: str, is_put: bool, body: bytes) -> None:
+    """Bodies pass one at a time, but one under 64 KB waits for no other."""
+    line = f"{target.partition('?')[0].removeprefix('/bucket/').partition('/')[0]} {'put' if is_put else 'got'}"
+    moved[line] += len(body)
+    if (rate := settings["rates"][not is_put]) and len(body) >= 1 << 16:
+        busy_until[line] = max(busy_until.get(line, 0), time.monotonic()) + len(body) / rate / 1e6
+        await asyncio.sleep(busy_until[line] - time.monotonic())
 
 
 def listing(prefix: str, after: str) -> bytes:
@@ -88,10 +102,12 @@ async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> N
             method, target, _ = request.split()
             headers = {key.lower(): value for key, _, value in (line.partition(": ") for line in lines)}
             body = await reader.readexactly(int(headers.get("content-length", 0)))
+            await move(target, True, body)
             half = duration() / 2
             await asyncio.sleep(half)
             await thawed.wait()
             status, about, body = answer(method, target, headers, body)
+            await move(target, False, body)
             await asyncio.sleep(half)
             head = f"HTTP/1.1 {status} {HTTPStatus(status).phrase}\r\n{about}content-length: {len(body)}\r\n\r\n"
             writer.write(head.encode() + (b"" if method == "HEAD" else body))
@@ -108,6 +124,8 @@ async def main(folder: Path) -> None:
             with contextlib.suppress(OSError, ValueError):
                 read = [float(word) for word in (folder / name).read_text().split()]
                 settings[name] = read if len(read) == len(numbers) else numbers
+        (folder / ".moved").write_text(json.dumps(moved))
+        (folder / ".moved").replace(folder / "moved")
         if (folder / "frozen").exists():
             thawed.clear()
         else:
