@@ -14,6 +14,14 @@ use crate::error::TrainerError;
 /// How many shards are on their way to or from the store at once. More only queue there, in front of the updates.
 pub const PARALLEL_SHARDS: usize = 8;
 
+/// The most [`turns`] that one shard takes.
+pub const MAX_TURNS: usize = 4;
+
+/// A call for a shard takes a turn for each megabyte. So small shards, which are mostly round trips, overlap more.
+pub fn turns(bytes: usize) -> usize {
+    bytes.div_ceil(1 << 20).clamp(1, MAX_TURNS)
+}
+
 /// Some consecutive shards of a table. All but a table's last have [`data::SHARD_ROWS`] rows.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct TableRef {

@@ -23,13 +23,10 @@ use crate::{
     error::TrainerError,
     listing::Part,
     strangers::Volumes,
-    tables::{self, PARALLEL_SHARDS},
+    tables::{self, MAX_TURNS, PARALLEL_SHARDS},
     waiting::Hints,
 };
 
-/// The most turns that one shard's put takes, at one a megabyte. So small shards, which are mostly round trips, overlap
-/// more.
-const MAX_TURNS: usize = 4;
 static SAVING: Semaphore = Semaphore::const_new(MAX_TURNS * PARALLEL_SHARDS);
 
 /// What a file's rows are stored by.
@@ -181,7 +178,7 @@ impl Task for StoreShards {
         let cache =
             shop.cache.for_shards(&*tables::preprocessing(&shop, (basis.run, basis.preprocessing)).await?);
         let save = async |shard: Bytes| {
-            let _turns = SAVING.acquire_many(shard.len().div_ceil(1 << 20).min(MAX_TURNS) as u32).await;
+            let _turns = SAVING.acquire_many(tables::turns(shard.len()) as u32).await;
             cache.save(&folder, shard).await
         };
         Ok((try_join_all(Vec::from_iter(shards.into_iter().map(save))).await?, records))

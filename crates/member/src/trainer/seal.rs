@@ -85,7 +85,7 @@ impl Session {
         sealer: &Sealer,
     ) -> Result<(Bytes, Records, Vec<Digest>), TrainerError> {
         let rows = |at: usize| at * SHARD_ROWS..roster.len().min((at + 1) * SHARD_ROWS);
-        let charter = self.charter().digest();
+        let (charter, columns) = (self.charter().digest(), self.material()?.preprocessing.columns().len());
         let task = |at: usize| Sealing {
             charter,
             towers: (self.run, digest),
@@ -94,6 +94,7 @@ impl Session {
             first: rows(at).start,
             customers: Blob(roster.fingerprint_bytes(rows(at))),
             piece: stored.part(at..at + 1),
+            piece_bytes: SHARD_ROWS * columns,
         };
         let tasks = Vec::from_iter((0..stored.shards.len()).map(task));
         let mut outputs = pin!(self.home.crew.run_all(tasks).enumerate());

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     error::TrainerError,
-    tables::{self, PARALLEL_SHARDS, TableRef},
+    tables::{self, MAX_TURNS, PARALLEL_SHARDS, TableRef},
 };
 
 /// Embeds one of the table's pieces, and hashes its rows' leaves. It reads the store and no copy, so it also shows that
@@ -31,6 +31,7 @@ pub struct Sealing {
     /// Its rows' fingerprints.
     pub customers: Blob,
     pub piece: TableRef,
+    pub piece_bytes: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,7 +48,7 @@ impl Task for Sealing {
     type Error = TrainerError;
 
     fn at_once(&self, threads: usize) -> usize {
-        PARALLEL_SHARDS.min(2 * threads)
+        PARALLEL_SHARDS.min(2 * threads) * MAX_TURNS / tables::turns(self.piece_bytes)
     }
 
     async fn run(self, shop: Arc<Workshop>) -> Result<Option<Sealed>, TrainerError> {
