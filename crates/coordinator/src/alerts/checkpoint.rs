@@ -19,11 +19,11 @@ use commit::overlay::Origin;
 use data::Roster;
 use futures::{StreamExt, TryStreamExt, stream};
 use model::alerts::{
-    Absent, Alerts, Carried, Coverage, Customers, History, Journal, Watch, WatchBuilder, WatchPart, Watched,
+    Absent, Alerts, Carried, Coverage, Customers, Journal, Watch, WatchBuilder, WatchPart, Watched,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{RosterCustomers, former, towers_tags};
+use super::{RosterCustomers, former, history_shards, towers_tags};
 use crate::{attachments, overlay::erasures::Erasures};
 
 /// The kind of attachment that holds the index of a checkpoint's history, with its [`Header`].
@@ -193,7 +193,7 @@ impl Checkpoint {
             };
             let (own, places) = (self.clone(), places.clone());
             let take_over = move || {
-                let history = History::of_shard(&file?, own.contents.members.len(), rows.clone()).ok()?;
+                let history = history_shards::read(&file?, own.contents.members.len(), rows.clone()).ok()?;
                 let tags = towers_tags(&own.contents);
                 let towers = Vec::from_iter(places.iter().map(|it| it.map_or(0, |it| tags[it.index()])));
                 carried.take_over(&history.reseated(&places), &own.customers.among(rows), &towers);

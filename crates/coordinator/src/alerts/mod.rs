@@ -8,6 +8,7 @@ pub mod checkpoint;
 mod copies;
 mod customers;
 mod former;
+pub mod history_shards;
 mod journal;
 
 pub use self::{

@@ -16,7 +16,7 @@ use crate::{
     alerts::{
         RosterCustomers,
         checkpoint::{self, Beyond, Header, Line, Recollection, Target},
-        life_tag,
+        history_shards, life_tag,
     },
     error::RunError,
     sequencer,
@@ -315,7 +315,7 @@ impl Attempt<'_> {
             }
             let is_erased = |it: Customer| orders.lives.get(&it.stable).is_some_and(|&life| life != it.life);
             carried.age_the_absent(orders.lifetime, is_erased);
-            (cleared, carried.absent(), carried.history.into_bytes())
+            (cleared, carried.absent(), history_shards::write(carried.history))
         })
         .await;
         let absent = match absent.is_empty() {
@@ -323,7 +323,7 @@ impl Attempt<'_> {
             false => Some(self.store().save(&checkpoint::shards(self.run), absent.into()).await?),
         };
         Ok(Some(FoldedShard {
-            history: self.store().save(&self::carried(self.run), history.into()).await?,
+            history: self.store().save(&self::carried(self.run), history).await?,
             absent,
             cleared,
         }))

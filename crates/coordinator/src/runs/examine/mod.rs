@@ -262,7 +262,7 @@ impl Attempt<'_> {
     /// The outputs in order. Each may take megabytes, so only a few wait for an earlier one.
     fn spread<T: Task>(&self, tasks: Vec<T>) -> impl Stream<Item = Result<T::Output, T::Error>> + use<T> {
         let crew = self.leader.hub.crew.clone();
-        let ahead = AT_ONCE * (crew.workers().len() + 2);
+        let ahead = AT_ONCE * (2 * crew.workers().len() + 3);
         stream::iter(tasks).map(move |task| crew.run(task)).buffered(ahead)
     }
 

@@ -17,7 +17,11 @@ use model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{alerts::checkpoint, error::RunError, runs::alert_history};
+use crate::{
+    alerts::{checkpoint, history_shards},
+    error::RunError,
+    runs::alert_history,
+};
 
 pub fn tasks(kinds: Kinds) -> Kinds {
     kinds.with::<Bundling>().with::<Surveying>().with::<Raising>()
@@ -25,7 +29,7 @@ pub fn tasks(kinds: Kinds) -> Kinds {
 
 /// Much of each task takes one thread, or waits for the store.
 fn shards_at_once(threads: usize) -> usize {
-    (threads + 1).min(AT_ONCE)
+    2 * threads.min(AT_ONCE)
 }
 
 /// Seals each member's embeddings of one shard, and stores them in the bundle.
@@ -127,7 +131,7 @@ impl Evidence {
                 layout.members().iter().zip(values).zip(self.records.into_iter().zip(self.boundaries));
             let members: Option<Vec<_>> = members.map(examine).collect();
             let members = members.ok_or(BundleError::Misshapen("embeddings"))?;
-            Ok(test(layout, &members, History::of_shard(&history, members.len(), self.rows)?))
+            Ok(test(layout, &members, history_shards::read(&history, members.len(), self.rows)?))
         })
         .await
     }
@@ -186,13 +190,13 @@ impl Task for Raising {
             let (alerts, tally) = rules.raise(members, &mut history);
             let alerts = Blob(alerts.into_iter().flat_map(|it| it.to_bytes(layout)).collect());
             let sealed = sealer.shard(rows.start, bytemuck::cast_slice(&customers), &alerts.0);
-            (alerts, sealed, history.into_bytes(), tally)
+            (alerts, sealed, history_shards::write(history), tally)
         };
         let (alerts, (file, sealed), history, tally) = evidence.examine(&shop, Some(broken), raise).await?;
         let (store, folders) = (shop.cache.store(), [bundle::folder(run), checkpoint::shards(run)]);
         let (_, history) = tokio::try_join!(
             store.save(&folders[0], file),
-            store.save_shard(&folders[1], history.into(), sealed.shard.rows as usize)
+            store.save_shard(&folders[1], history, sealed.shard.rows as usize)
         )?;
         Ok(Raised { alerts, sealed, history, tally })
     }
