@@ -1,4 +1,4 @@
-use std::ops::Range;
+use std::{collections::HashSet, ops::Range};
 
 use bytes::Bytes;
 use charter::Digest;
@@ -75,8 +75,25 @@ impl Cut {
             .collect()
     }
 
+    /// None, if it is stored whole.
+    pub fn shards(&self) -> impl Iterator<Item = Bytes> + use<> {
+        let mut pieces = self.pieces();
+        pieces.pop();
+        pieces.into_iter().map(|(_, shard)| shard)
+    }
+
     pub async fn save(&self, store: &Store, folder: &str) -> Result<Digest, StoreError> {
-        self.save_by(folder, |bytes| store.save(folder, bytes)).await
+        self.save_all_but(&HashSet::new(), store, folder).await
+    }
+
+    /// Saves it, but for the shards that this process has `stored` in that folder already.
+    pub async fn save_all_but(
+        &self,
+        stored: &HashSet<Digest>,
+        store: &Store,
+        folder: &str,
+    ) -> Result<Digest, StoreError> {
+        self.save_by(stored, folder, |bytes| store.save(folder, bytes)).await
     }
 
     /// Also keeps a copy on the node's disk, unless the file is so large that it is mapped from there.
@@ -84,11 +101,12 @@ impl Cut {
         if self.file.len() > SMALL_BYTES {
             return self.save(cache.store(), folder).await;
         }
-        self.save_by(folder, |bytes| cache.save(folder, bytes)).await
+        self.save_by(&HashSet::new(), folder, |bytes| cache.save(folder, bytes)).await
     }
 
     async fn save_by<F: Future<Output = Result<Digest, StoreError>>>(
         &self,
+        stored: &HashSet<Digest>,
         folder: &str,
         save: impl Fn(Bytes) -> F,
     ) -> Result<Digest, StoreError> {
@@ -103,8 +121,9 @@ impl Cut {
                 })
             }
         };
-        let mut shards = Vec::from_iter(self.pieces().into_iter().map(save));
-        let last = shards.pop().expect("one piece names the others");
+        let mut shards = self.pieces();
+        let last = save(shards.pop().expect("one piece names the others"));
+        let shards = Vec::from_iter(shards.into_iter().filter(|it| !stored.contains(&it.0)).map(save));
         stream::iter(shards).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
         last.await.map(|()| self.digest)
     }

@@ -112,7 +112,12 @@ impl Pinned {
 }
 
 /// Reads the bank's file in the run's first term. Later terms get the same, whatever it holds by then.
-pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, RunError> {
+/// `on_roster` is given today's roster and its tags as soon as they are made, which is before they are pinned.
+pub async fn pin(
+    leader: &Arc<Leader>,
+    run: &Run,
+    on_roster: impl FnOnce([Cut; 2]),
+) -> Result<Pinned, RunError> {
     let hub = &leader.hub;
     if let Some(inputs) = &run.inputs {
         match load(&hub.cache, run.id, inputs, (None, &hub.secret)).await {
@@ -121,10 +126,21 @@ pub async fn pin(leader: &Arc<Leader>, run: &Run) -> Result<Pinned, RunError> {
         }
     }
     let (file, warnings) = read_file(leader, run).await?;
-    // While these are held, `load` need not fetch them.
-    let _mapped = Vec::from_iter(file.books().map(|book| book.files.clone()));
-    let tags = file.books().next().map(|scored| scored.tags.clone());
-    let (mut inputs, draw, doubts) = read(leader, run, file).await?;
+    let scored = file.current.as_ref().unwrap_or(&file.labels.book);
+    let tags = Some(scored.tags.clone());
+    on_roster([scored.files[0].clone(), scored.tags.clone()]);
+    // While these files are held, `load` need not fetch them.
+    let (rosters, mut others) = (Vec::from_iter(file.books().map(|book| book.files.clone())), Vec::new());
+    let homes = [bundle::folder(run.id), folders::scratch(run.id, "labels")];
+    let saves = rosters
+        .iter()
+        .zip(&homes)
+        .flat_map(|(files, home)| files.each_ref().map(|it| it.cache(&hub.cache, home)));
+    // At full size each of these files is gigabytes, and so is the draw. That is never abandoned halfway because a roster
+    // could not be stored.
+    let (drawn, saved) =
+        tokio::join!(read(leader, run, file, &mut others), try_join_all(Vec::from_iter(saves)));
+    let ((mut inputs, draw, doubts), _) = (drawn?, saved?);
     // Other files may make up for lost inputs, if they give the same ones.
     inputs.sources = run.inputs.as_ref().map_or(inputs.sources, |pinned| pinned.sources);
     if let Some(pinned) = run.inputs.as_ref().filter(|&pinned| *pinned != inputs) {
@@ -158,7 +174,7 @@ pub async fn export(leader: &Arc<Leader>, run: &Run) -> Result<Digest, RunError>
     if leader.hub.charter().privacy.label_epsilon == Epsilon::Off {
         return Err(RunError::LabelsNotNoisy);
     }
-    let pinned = pin(leader, run).await?;
+    let pinned = pin(leader, run, drop).await?;
     let (runtime, mut spool) = (Handle::current(), Spool::new(&leader.hub.cache));
     let file = blocking(move || {
         let (Pinned { labelled, labels, .. }, (_, customers)) = (&pinned, pinned.training());
@@ -179,7 +195,7 @@ async fn load(
     cache: &Cache,
     run: RunId,
     inputs: &Inputs,
-    (tags, secret): (Option<Bytes>, &Secret),
+    (tags, secret): (Option<Cut>, &Secret),
 ) -> Result<Pinned, RunError> {
     let folder = folders::scratch(run, "labels");
     let load = |digest| cache.cut(&folder, digest);
@@ -201,7 +217,7 @@ async fn load(
     let (roster, customers, for_bundle) = load_roster(bundle::folder(run), inputs.roster).await?;
     let (list, secret, shards) = (customers.clone(), secret.clone(), roster.shards());
     let tags =
-        blocking(move || Cut::even(tags.unwrap_or_else(|| Roster::tags(&list, &secret)), &shards, 2)).await;
+        blocking(move || tags.unwrap_or_else(|| Cut::even(Roster::tags(&list, &secret), &shards, 2))).await;
     let (mut for_members, mut history, mut lives) =
         (vec![tags.clone(), for_bundle[0].clone(), labelled.clone()], None, Lives::default());
     if let Some(digest) = inputs.lives {
@@ -247,7 +263,7 @@ struct Book {
     roster: Roster,
     customers: CustomerList,
     files: [Cut; 2],
-    tags: Bytes,
+    tags: Cut,
     held_out: Vec<Lot>,
 }
 
@@ -266,7 +282,7 @@ impl Book {
         let NewRoster { roster, tags, picked } =
             Roster::of_stored((&customers, list.digest), is_of_loans, secret, pick)?;
         let files = [Cut::even(roster.to_bytes(), &shards, Fingerprint::BYTES), list];
-        Ok(Self { roster, customers, files, tags, held_out: picked })
+        Ok(Self { roster, customers, files, tags: Cut::even(tags, &shards, 2), held_out: picked })
     }
 
     fn digest(&self) -> Digest {
@@ -446,11 +462,13 @@ fn require_lesson(charter: &Charter, known: &Known, loan_terms: &LoanTerms) -> R
     loan_terms.unrecorded(known.rows()).map(unrecorded).map_or(Ok(()), Err)
 }
 
-/// Also returns the draw, if the run needs noisy labels, and any warnings about the last one.
+/// Stores all the inputs but the rosters, and leaves the large ones in `files`. Also returns the draw, if the run needs
+/// noisy labels, and any warnings about the last one.
 async fn read(
     leader: &Arc<Leader>,
     run: &Run,
     BankFile { current, labels, lives, sources, .. }: BankFile,
+    files: &mut Vec<Cut>,
 ) -> Result<(Inputs, Option<Draw>, Vec<String>), RunError> {
     let LabelledBook { mut book, outcomes, loan_terms, months, loan_ids, .. } = labels;
     let (hub, charter) = (&leader.hub, leader.hub.charter());
@@ -489,16 +507,7 @@ async fn read(
         draw = Some(extended);
         Ok::<_, RunError>(Some(both))
     };
-
-    // At full size each of these files is gigabytes, and so is the draw.
-    let folder = folders::scratch(run.id, "labels");
-    let homes = [bundle::folder(run.id), folder.clone()];
-    let books = current.iter().chain([&book]).zip(&homes);
-    let files = books.flat_map(|(book, home)| book.files.each_ref().map(|file| file.cache(&hub.cache, home)));
-    let save_rosters = try_join_all(Vec::from_iter(files));
-    // A draw is never abandoned halfway because a roster could not be stored.
-    let (drawn, rosters) = tokio::join!(draw_labels, save_rosters);
-    let (drawn, _) = (drawn?, rosters?);
+    let (drawn, folder) = (draw_labels.await?, folders::scratch(run.id, "labels"));
 
     let (scored, shards) = (current.as_ref().unwrap_or(&book), book.roster.shards());
     let (of_shards, borrowers) = (shards.clone(), known.count);
@@ -515,9 +524,11 @@ async fn read(
     };
     let gone = (count < borrowers).then(|| draws::loans_are_gone(borrowers - count));
     let doubts = Vec::from_iter(doubt.map(String::from).into_iter().chain(gone));
-    let save = async |file, shards: &[Range<usize>], width| {
+    let mut save = async |file, shards: &[Range<usize>], width| {
         let shards = shards.to_vec();
-        blocking(move || Cut::even(file, &shards, width)).await.cache(&hub.cache, &folder).await
+        let file = blocking(move || Cut::even(file, &shards, width)).await;
+        files.push(file.clone());
+        file.cache(&hub.cache, &folder).await
     };
     let inputs = Inputs {
         roster: scored.digest(),

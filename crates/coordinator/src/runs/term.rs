@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use charter::{
-    Blinded, Candidate, CarriedOver, Contents, Digest, MemberId, MemberSet, Publication, Role, Signature,
-    SignedVersion, UnblindedTowers, Version,
+    Blinded, Candidate, CarriedOver, Contents, Digest, MemberId, MemberSet, Publication, Role, RunId,
+    Signature, SignedVersion, UnblindedTowers, Version,
 };
 use cluster::{
     blocking,
@@ -20,8 +20,9 @@ use control::{
     clock,
     reports::{self, Report},
 };
-use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
 use model::{Applications, Heads, Layout, Lesson, Outcomes, Plan};
+use tokio::sync::oneshot;
 use tracing::Instrument;
 
 use super::{
@@ -155,13 +156,15 @@ pub fn witnesses_needed(addresses: &[Vec<String>]) -> usize {
     addresses.iter().filter(|addresses| !addresses.is_empty()).count().min(2)
 }
 
-/// Reading the bank's file takes a minute at full size. The members read their own meanwhile.
+/// At full size, reading the bank's file takes a minute and storing the roster two. Meanwhile the members read their own
+/// files, and then store the roster too.
 async fn pin_labels(
     leader: &Arc<Leader>,
     queues: &mut TrainerQueues,
     run: &Run,
     served: Option<&Contents>,
 ) -> Result<Pinned, RunError> {
+    let (made, roster) = oneshot::channel();
     let prepare = async {
         let data = leader.hub.data.clone();
         let history = blocking(move || matches!(watched::history_in(&data), Ok(Some(_)))).await;
@@ -173,15 +176,22 @@ async fn pin_labels(
                 .map(|served| wire::Earlier::new(served.run, served.preprocessing[member.index()])),
             floor: summary.floor(leader.hub.charter().name(member)).to_bytes().into(),
         };
-        queues.prepare(leader, request).await;
+        let roster = roster.map(|files| files.map_or_else(|_| Vec::new(), |it| early_pieces(run.id, &it)));
+        queues.prepare(leader, request, roster).await;
         std::future::pending().await
     };
     let pinned = tokio::select! {
-        pinned = labels::pin(leader, run) => pinned?,
+        pinned = labels::pin(leader, run, |files| _ = made.send(files)) => pinned?,
         never = prepare, if run.inputs.is_none() => never,
     };
     absent_table::note_found(leader).await;
     Ok(pinned)
+}
+
+fn early_pieces(run: RunId, files: &[Cut; 2]) -> Vec<wire::EarlyPiece> {
+    let piece = |data, ends_shard| wire::EarlyPiece { run: run.0, data, ends_shard };
+    let of_shard = |shard| wire::chunks(shard).map(|it| piece(it, false)).chain([piece(Bytes::new(), true)]);
+    files.iter().flat_map(Cut::shards).flat_map(of_shard).collect()
 }
 
 enum Task {

@@ -19,6 +19,7 @@ use commit::{Chain, Job};
 use futures::{
     FutureExt,
     future::{join_all, select_all, try_join_all},
+    stream,
 };
 use tokio::{
     sync::watch,
@@ -56,11 +57,27 @@ impl TrainerQueues {
     }
 
     /// Has each member begin to read its files, as soon as one of its own trainers answers. This causes no pause,
-    /// since a pause could unseat the leader, and its successor would read the bank's file anew.
-    pub async fn prepare(&mut self, leader: &Leader, request: impl Fn(MemberId) -> wire::PrepareRequest) {
+    /// since a pause could unseat the leader, and its successor would read the bank's file anew. For the same reason
+    /// nothing waits for the member to take the `roster`, which it is sent once that is made.
+    pub async fn prepare(
+        &mut self,
+        leader: &Leader,
+        request: impl Fn(MemberId) -> wire::PrepareRequest,
+        roster: impl Future<Output = Vec<wire::EarlyPiece>>,
+    ) {
+        let roster = roster.shared();
         let prepare = async |queue: &mut Queue| {
-            while queue.choose(leader, || ()).await.prepare(request(queue.member)).await.is_err() {
+            let mut trainer = queue.choose(leader, || ()).await;
+            while trainer.prepare(request(queue.member)).await.is_err() {
                 sleep(timers::PING_EVERY).await;
+                trainer = queue.choose(leader, || ()).await;
+            }
+            let pieces = roster.clone().await;
+            if !pieces.is_empty()
+                && let Err(error) = trainer.supply_early(stream::iter(pieces)).await
+            {
+                let member = leader.hub.charter().name(queue.member);
+                tracing::info!(member, code = %error.code(), "the roster will be sent with the term instead");
             }
         };
         join_all(self.0.iter_mut().map(prepare)).await;

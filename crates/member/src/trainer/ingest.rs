@@ -249,8 +249,10 @@ impl Session {
         let keep_roster = async {
             // Once its shards are joined, the term has its only copy.
             self.roster(order.roster).await?;
+            let (folder, early) =
+                (folders::sealed(self.run, "roster"), self.home.take_early_shards(self.run).await?);
             for digest in [order.roster].into_iter().chain(order.tags) {
-                self.keep_with_version("roster", digest).await?;
+                self.input(digest).await?.save_all_but(&early, self.store(), &folder).await?;
             }
             Ok(())
         };

@@ -5,6 +5,7 @@ pub(crate) mod allowance;
 mod binning;
 mod check;
 mod copies;
+mod early_roster;
 pub(crate) mod embedding;
 mod grading;
 mod ingest;
@@ -59,6 +60,7 @@ use tonic::{
 
 use self::{
     allowance::TRAININGS,
+    early_roster::EarlyRoster,
     ingest::Storing,
     new_ids::NewIds,
     reading::{Reader, Wanted},
@@ -122,6 +124,7 @@ pub async fn run(node: Arc<Node>, config: TrainerConfig, listener: TcpListener) 
         step: node.register("trainer_step", "The step of the weights in memory", Gauge::default()),
         reader: Reader::default(),
         sighting: Arc::default(),
+        early_roster: EarlyRoster::default(),
         storing: Storing::default(),
         losses: Losses::default(),
         headway: AtomicBool::default(),
@@ -234,6 +237,7 @@ struct Home {
     reader: Reader,
     /// Held while the table is [sighted](sighting) outside a run.
     sighting: Arc<tokio::sync::Mutex<()>>,
+    early_roster: EarlyRoster,
     storing: Storing,
     losses: Losses,
     /// Set for each shard that is stored, loaded or embedded.
@@ -247,6 +251,13 @@ impl Home {
     fn admit_input(&self, bytes: usize) -> Result<(), TrainerError> {
         let max_mb = self.max_input_mb;
         if bytes as f64 > max_mb * 1e6 { Err(TrainerError::RosterTooLong { max_mb }) } else { Ok(()) }
+    }
+
+    /// The bank can free the store through another trainer, which leaves the copies here. Whatever it has this one
+    /// copy begins with an input, so that is where they are bounded.
+    async fn cache_with_room(&self) -> &Cache {
+        self.cache.clear_if_over(self.quota_bytes).await;
+        &self.cache
     }
 
     fn note_headway(&self) {
@@ -298,6 +309,7 @@ impl Trainer {
         }
         tracing::info!(run = run.0, term = term.0, "beginning a term");
         self.last_run.raise_to(run);
+        self.home.early_roster.end();
         let session = Arc::new(Session::new(self.home.clone(), run, term));
         if let Some(earlier) = current.replace(session.clone()) {
             earlier.ended.cancel();
@@ -334,6 +346,11 @@ impl trainer_server::Trainer for Trainer {
         self.home.note_floor(&wire::cursor_set(&floor)?);
         let preprocessing = preprocessing.as_ref().map(wire::Earlier::parse).transpose()?;
         self.home.read_ahead(Wanted { run: RunId(run), history, preprocessing });
+        Ok(Response::new(wire::Empty {}))
+    }
+
+    async fn supply_early(&self, request: Request<Streaming<wire::EarlyPiece>>) -> Reply<wire::Empty> {
+        self.home.clone().keep_early_roster(request.into_inner()).await?;
         Ok(Response::new(wire::Empty {}))
     }
 

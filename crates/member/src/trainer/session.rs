@@ -5,7 +5,6 @@ use bytes::Bytes;
 use charter::{Charter, Digest, Epsilon, MemberId, Row, RunId, Sharding, Step, Term};
 use cluster::{
     blocking,
-    cache::Cache,
     folders::{self, Checkpoints},
     shards::{Cut, Source, Stored},
     store::{Store, unless_lost},
@@ -166,7 +165,7 @@ impl Session {
 
     /// One of the bank's inputs, which is joined from the shards that it has supplied.
     pub async fn input(&self, digest: Digest) -> Result<Cut, TrainerError> {
-        let (cache, folder) = (self.cache_with_room().await, folders::scratch(self.run, "inputs"));
+        let (cache, folder) = (self.home.cache_with_room().await, folders::scratch(self.run, "inputs"));
         if let Stored::Sharded(index) = cache.stored(&folder, digest).await? {
             if index.shards.len() > Sharding::of(u32::MAX as usize).count() {
                 return Err(Status::invalid_argument("an input has too many shards").into());
@@ -198,21 +197,9 @@ impl Session {
         }
     }
 
-    /// Files an input with the version that this run seals.
-    pub async fn keep_with_version(&self, kind: &str, digest: Digest) -> Result<Digest, TrainerError> {
-        Ok(self.input(digest).await?.save(self.store(), &folders::sealed(self.run, kind)).await?)
-    }
-
-    /// The bank can free the store through another trainer, which leaves the copies here. Whatever it has this one
-    /// copy begins with an input, so that is where they are bounded.
-    async fn cache_with_room(&self) -> &Cache {
-        self.home.cache.clear_if_over(self.home.quota_bytes).await;
-        &self.home.cache
-    }
-
     /// Those of the bank's inputs, or of their shards, that it has yet to supply.
     pub async fn lacking(&self, inputs: Vec<Bytes>) -> Result<Vec<Bytes>, TrainerError> {
-        let (cache, folder) = (self.cache_with_room().await, folders::scratch(self.run, "inputs"));
+        let (cache, folder) = (self.home.cache_with_room().await, folders::scratch(self.run, "inputs"));
         let digests: Vec<_> = inputs.iter().map(|it| wire::digest(it)).collect::<Result<_, _>>()?;
         self.named_inputs.get_or_init(|| digests.iter().copied().collect());
         let (folder, kept) = (&folder, &folders::sealed(self.run, "roster"));
@@ -256,7 +243,7 @@ impl Session {
 
     /// Returns its length.
     async fn keep_input(self: Arc<Self>, input: Bytes) -> Result<usize, TrainerError> {
-        let (cache, folder) = (self.cache_with_room().await, folders::scratch(self.run, "inputs"));
+        let (cache, folder) = (self.home.cache_with_room().await, folders::scratch(self.run, "inputs"));
         let (digest, input) = blocking(|| (Digest::of(&input), input)).await;
         match self.named_inputs.get().is_some_and(|named| named.contains(&digest)) {
             true => cache.hold(&folder, input.clone()).await?,

@@ -51,6 +51,7 @@ pub enum Message {
 pub enum Call {
     Ping,
     Prepare,
+    SupplyEarly,
     Begin,
     Supply,
     Ingest,

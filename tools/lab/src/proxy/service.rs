@@ -82,6 +82,11 @@ impl Trainer for Service {
         self.pass(Call::Prepare, self.trainer.clone().prepare(request.into_inner())).await
     }
 
+    async fn supply_early(&self, request: Request<Streaming<wire::EarlyPiece>>) -> Reply<wire::Empty> {
+        let pieces: Vec<_> = request.into_inner().try_collect().await?;
+        self.pass(Call::SupplyEarly, self.trainer.clone().supply_early(stream::iter(pieces))).await
+    }
+
     async fn begin(&self, request: Request<wire::BeginRequest>) -> Reply<wire::BeginReply> {
         self.pass(Call::Begin, self.trainer.clone().begin(request.into_inner())).await
     }

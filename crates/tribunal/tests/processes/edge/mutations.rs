@@ -138,6 +138,8 @@ async fn a_trainer_survives_damage_at_every_stage_of_a_term() {
         chain_json: chain_json.clone(),
         inputs: vec![roster.clone()],
     };
+    let early = wire::EarlyPiece { run, data: inputs[0].clone(), ends_shard: true };
+    harass("SupplyEarly", &[early.encode_to_vec()]).await;
     trainer.begin(begin.clone()).await.unwrap();
     for data in inputs {
         harass("Supply", &[wire::SupplyRequest { term, data, begins_input: false }.encode_to_vec()]).await;
