@@ -16,6 +16,7 @@ mod packed;
 mod receipt;
 mod rows;
 mod seal;
+mod spare;
 
 use std::ops::Range;
 
@@ -34,6 +35,7 @@ pub use self::{
     receipt::{NoReceipt, Proven, Receipt, Unproven},
     rows::{Place, SealedRows},
     seal::{SealedShard, Sealer, Subject},
+    spare::Spare,
 };
 
 /// Where the bank's store keeps the bundle that a run has sealed.

@@ -65,6 +65,7 @@ async fn serve(node: Arc<Node>, config: CoordinatorConfig, listener: TcpListener
         never = registry.store_stays(hub.store(), &hub.stays) => match never {},
         never = copies::file_charter(&hub) => match never {},
         never = copies::copy_models(&hub) => match never {},
+        never = copies::hold_rosters(&hub) => match never {},
         never = following::ledger(&hub) => match never {},
         never = hub.last_run.keep() => match never {},
         never = hub.last_revision.keep() => match never {},

@@ -21,6 +21,16 @@ pub(super) fn offer(name: Digest, file: Bytes) -> Bytes {
     shared(file)
 }
 
+/// While this is held, a large object that the process has mapped stays on its disk, for whoever joins it next.
+pub struct Mapped(#[expect(dead_code, reason = "it is only held")] Bytes);
+
+impl Mapped {
+    /// `None` unless the object with this digest is mapped now.
+    pub fn hold(name: Digest) -> Option<Self> {
+        find(name).map(Self)
+    }
+}
+
 /// The finder checks what it gets, as it would any other copy on a disk.
 pub(super) fn find(name: Digest) -> Option<Bytes> {
     MAPPED.lock().iter().find(|(other, _)| *other == name)?.1.upgrade().map(shared)

@@ -20,11 +20,13 @@ use self::join::join_after;
 pub use self::{
     cut::{Cut, MAX_WHOLE_ROWS},
     index::{Index, Shard},
+    mapped::Mapped,
     spool::Spool,
 };
 use crate::{
     cache::Cache,
-    store::{Store, StoreError},
+    store::{Store, StoreError, name_by_digest},
+    threads::giving_way,
 };
 
 /// How many of one object's shards are on their way at once.
@@ -94,6 +96,26 @@ impl Source for Cache {
 
     fn origin(&self) -> (&Store, Option<&Cache>) {
         (self.store(), Some(self))
+    }
+}
+
+impl Cache {
+    /// Copies an object's shards to the disk for a later load, one at a time and at low priority.
+    pub async fn copy_ahead(&self, folder: String, digest: Digest) -> Result<(), StoreError> {
+        let cache = self.clone();
+        giving_way(async move {
+            let Stored::Sharded(index) = cache.stored(&folder, digest).await? else { return Ok(()) };
+            for Shard { digest, .. } in index.shards {
+                let name = name_by_digest(&folder, digest)?;
+                if cache.copy_of(&name).await.is_none()
+                    && !cache.keep_copy(&name, cache.store().load(&folder, digest).await?).await
+                {
+                    break;
+                }
+            }
+            Ok(())
+        })
+        .await
     }
 }
 
@@ -176,7 +198,10 @@ mod tests {
         assert!(store.join("f", &index).await.unwrap_err().is_lost());
         let again = cache.join("f", &index).await.unwrap();
         assert_eq!(again.as_ptr(), mapped.unwrap().as_ptr());
+        let (held, place) = (Mapped::hold(digest).unwrap(), again.as_ptr());
         drop(again);
+        assert_eq!(cache.join("f", &index).await.unwrap().as_ptr(), place);
+        drop(held);
         assert!(cache.join("f", &index).await.unwrap() == shards.concat());
         assert!(!(0..3).any(|at| copy(at).exists()));
     }

@@ -1,8 +1,9 @@
-//! Keeping the charters and the models on this node's disk as well as in the bank's store.
+//! Keeping the charters, the models and two rosters on this node's disk as well as in the bank's store.
 
-use std::{convert::Infallible, time::Duration};
+use std::{collections::HashMap, convert::Infallible, time::Duration};
 
-use cluster::Node;
+use bundle::Spare;
+use cluster::{Node, blocking, shards::Mapped};
 use control::charters;
 
 use super::Hub;
@@ -19,6 +20,23 @@ pub async fn file_charter(hub: &Hub) -> Infallible {
             charters::reconcile(hub.store(), &disk, charter).await.ok();
         }
         tokio::time::sleep(if filed.is_ok() { timers::FILE_CHARTERS_EVERY } else { 5 * timers::BEAT }).await;
+    }
+}
+
+/// Holds on to the served roster and the [`Spare`]'s, if this node has them, so that a roll-out need not fetch its own again.
+pub async fn hold_rosters(hub: &Hub) -> Infallible {
+    let (mut records, mut held) = (hub.record.subscribe(), HashMap::new());
+    loop {
+        records.changed().await.ok();
+        let Some(record) = records.borrow_and_update().clone() else { continue };
+        let served = record.serving.active.as_ref().map(|it| it.manifest.contents.roster);
+        let wanted = served.into_iter().chain(Spare::of(&record).map(|it| it.roster));
+        let wanted = wanted.filter_map(|roster| Some((roster, Mapped::hold(roster)?))).collect();
+        let earlier = std::mem::replace(&mut held, wanted);
+        // Deleting a file of gigabytes takes seconds.
+        if !earlier.is_empty() {
+            blocking(move || drop(earlier)).await;
+        }
     }
 }
 

@@ -138,6 +138,7 @@ impl Views {
         self.tell(|viewer, now| {
             viewer.on_record(read, record, self.ledger.unbroken_since(), now).map(|()| self.show(viewer, now))
         })
+        .inspect(|()| self.note_versions_to_keep(record))
     }
 
     fn what_the_ledger_lacks(&self) -> Option<String> {

@@ -42,8 +42,7 @@ impl Views {
                 ))
             });
         }
-        self.bundles
-            .keep_only(viewer.loads().map(|(_, it)| bundle::folder(it.manifest.contents.run)).collect());
+        self.tidy_copies(viewer.loads().map(|(_, it)| it.manifest.contents.run));
     }
 
     async fn load(self: Arc<Self>, id: LoadId, publication: Publication) {

@@ -2,6 +2,7 @@
 //! [`loading`] and [`members`], and lets requests read what it makes of them.
 
 mod backlogs;
+mod copies;
 mod drain;
 mod heard;
 mod ledger;
@@ -73,6 +74,7 @@ pub struct Views {
     ledger: Ledger,
     store: Store,
     bundles: Cache,
+    kept: watch::Sender<copies::Kept>,
     metrics: Arc<Metrics>,
     floor_file: FloorFile,
     folder_lock: Option<succession::FolderLock>,
@@ -125,6 +127,7 @@ impl Views {
             ledger: ledger.patient(limits::LEDGER_TIMEOUT),
             store,
             bundles,
+            kept: watch::Sender::default(),
             metrics,
             floor_file,
             folder_lock: succession::FolderLock::take(&node.data_dir),
@@ -207,7 +210,8 @@ impl Views {
             AbortOnDropHandle::new(tokio::spawn(cluster::vital(
                 async move { views.follow_the_votes().await },
             )));
-        let disk = async { tokio::join!(self.keep_the_floor(), self.keep_what_was_heard()) };
+        let disk =
+            async { tokio::join!(self.keep_the_floor(), self.keep_what_was_heard(), self.keep_a_spare()) };
         tokio::join!(self.follow_the_ledger(), self.follow_the_members(), disk, ticking, voting).0
     }
 

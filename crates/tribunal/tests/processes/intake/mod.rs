@@ -13,6 +13,7 @@ mod entries;
 mod far_positions;
 mod faults;
 mod feeds;
+mod head_starts;
 mod headroom;
 mod hidden_losses;
 mod id_forms;

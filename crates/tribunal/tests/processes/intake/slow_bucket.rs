@@ -10,7 +10,7 @@ use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use tempfile::TempDir;
-use tokio::{net::TcpListener, runtime::Runtime, time::sleep};
+use tokio::{net::TcpListener, runtime::Runtime, sync::Notify, time::timeout};
 
 /// One call. A listing is a `GET` that has its prefix for a name.
 #[derive(Clone)]
@@ -30,6 +30,7 @@ struct State {
     calls: Vec<Call>,
     /// How many calls are being held up, and the most that have been at once.
     held: (usize, usize),
+    released: Arc<Notify>,
 }
 
 pub struct SlowBucket {
@@ -69,6 +70,13 @@ impl SlowBucket {
     pub fn delay(&self, delay: impl Fn(&Call) -> Duration + Send + Sync + 'static) {
         let mut state = self.state.lock();
         (state.delay, state.calls, state.held.1) = (Some(Box::new(delay) as Box<Delay>), Vec::new(), 0);
+    }
+
+    /// Lets the calls that are held up go on, and holds up no more. The counts go on too.
+    pub fn release(&self) {
+        let mut state = self.state.lock();
+        state.delay = None;
+        state.released.notify_waiters();
     }
 
     /// The names of the calls with this method whose names have this part, one for each call.
@@ -118,6 +126,7 @@ async fn answer(request: Request<Incoming>, address: usize, state: Arc<Mutex<Sta
     let name = parameter("prefix=").unwrap_or(key).to_owned();
 
     let call = Call { method: head.method.clone(), name: name.clone(), address };
+    let released = state.lock().released.clone().notified_owned();
     let delay = state.lock().delay.as_ref().map_or(Duration::ZERO, |delay| delay(&call));
     state.lock().calls.push(call);
     if !delay.is_zero() {
@@ -125,7 +134,7 @@ async fn answer(request: Request<Incoming>, address: usize, state: Arc<Mutex<Sta
             let (now, most) = &mut state.lock().held;
             (*now, *most) = (*now + 1, (*now + 1).max(*most));
         }
-        sleep(delay).await;
+        timeout(delay, released).await.ok();
         state.lock().held.0 -= 1;
     }
 
