@@ -23,7 +23,7 @@ parser.add_argument("programs", nargs="+")
 parser.add_argument("--customers", type=int, default=4_000_000)
 parser.add_argument("--features", type=int, default=40)
 parser.add_argument("--rounds", type=int, default=1)
-parser.add_argument("--rates", nargs=2, default=["25", "70"], metavar=("PUT", "GET"), help="MB a second, for each member's store")
+parser.add_argument("--rates", nargs=2, default=["8", "22"], metavar=("PUT", "GET"), help="MB a second; the bank has twice that")
 parser.add_argument("--delay", nargs=2, default=["10", "60"], metavar=("LEAST", "MOST"), help="of each call, in ms")
 options = parser.parse_args()
 

@@ -7,7 +7,8 @@
 
 Each call then takes 20 to 300 ms, evenly on a logarithmic scale, and has its effect half way through.
 With `echo 1 500 2000 > FOLDER/tail`, 1% of them take 500 to 2,000 ms instead. While FOLDER/frozen exists, none has any effect.
-With `echo 10 30 > FOLDER/rates`, each member's folder takes 10 MB a second and gives 30. FOLDER/moved has the bytes so far.
+With `echo 10 30 > FOLDER/rates`, each member's folder takes 10 MB a second and gives 30, and the bank's twice that.
+FOLDER/moved has the bytes so far.
 """
 
 import asyncio
@@ -51,7 +52,7 @@ async def move(target: str, is_put: bool, body: bytes) -> None:
     """Bodies pass one at a time, but one under 64 KB waits for no other."""
     line = f"{target.partition('?')[0].removeprefix('/bucket/').partition('/')[0]} {'put' if is_put else 'got'}"
     moved[line] += len(body)
-    if (rate := settings["rates"][not is_put]) and len(body) >= 1 << 16:
+    if (rate := settings["rates"][not is_put] * (1 + line.startswith("bank "))) and len(body) >= 1 << 16:
         busy_until[line] = max(busy_until.get(line, 0), time.monotonic()) + len(body) / rate / 1e6
         await asyncio.sleep(busy_until[line] - time.monotonic())
 

@@ -88,7 +88,8 @@ async fn a_gateway_fetches_a_roster_before_its_version_is_sealed_and_no_bundle_f
     success(consortium.command(&["rollback"]).await);
     // A gateway does without a copy if its disk takes a second to open that.
     assert!(whole > 4 * SHARDS && fetched.lock().len() < whole, "{whole} copies, and {:?}", fetched.lock());
-    assert_eq!(consortium.answers().await[0].reason.as_deref(), Some("unknown customer"));
+    let answers = consortium.answers().await;
+    assert!(answers[0].risk.is_none() && answers.iter().any(|it| it.risk.is_some()), "{:?}", answers[0]);
 
     success(consortium.command(&["refresh"]).await);
     eventually("the disk has two versions", async || [1, 2, 4].map(copies) == [whole, 0, whole]).await;
