@@ -17,7 +17,7 @@ macro_rules! decode {
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     decode!(bytes; PingRequest, BeginRequest, BeginReply, SupplyRequest, IngestRequest, SurveyRequest, SurveyReply);
-    decode!(bytes; EarlyPiece);
+    decode!(bytes; EarlyPiece, ReadBackRequest);
     decode!(bytes; FreezeRequest, FreezeReply, EmbedRequest, Chunk, SealRequest, SealReply, SignRequest, SignReply);
     decode!(bytes; RetireRequest, PresenceRequest, PresenceReply, ChangesRequest, ChangesReply, EnlistRequest);
     Earlier::decode(bytes).map(|earlier| earlier.parse()).ok();

@@ -142,9 +142,19 @@ impl Store {
 
     /// Reads the object and all its shards, and keeps none of it.
     pub async fn verify(&self, folder: &str, digest: Digest) -> Result<(), StoreError> {
+        self.verify_noting(folder, digest, || ()).await
+    }
+
+    /// [Verifies](Self::verify) an object, and says when each shard has been read.
+    pub async fn verify_noting(
+        &self,
+        folder: &str,
+        digest: Digest,
+        on_shard: impl Fn(),
+    ) -> Result<(), StoreError> {
         match self.stored(folder, digest).await? {
             Stored::Whole(_) => Ok(()),
-            Stored::Sharded(index) => self.shards(folder, &index).map_ok(drop).try_collect().await,
+            Stored::Sharded(index) => self.shards(folder, &index).map_ok(|_| on_shard()).try_collect().await,
         }
     }
 

@@ -9,7 +9,7 @@ use commit::{Record, Reply, Run, Stage};
 use control::clock;
 use futures::{Stream, StreamExt};
 use model::Layout;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Notify};
 use tonic::Status;
 
 use super::trainers::{Client, Trainers};
@@ -26,6 +26,8 @@ pub struct Attempt<'a> {
     pub layout: Layout,
     /// The columns that each member says it uses, by its name. They are known once it has ingested.
     pub columns: Mutex<BTreeMap<String, Vec<String>>>,
+    /// Told once every member's seal has arrived, after which the trainers have nothing to do until they sign.
+    pub sealed: Notify,
 }
 
 impl Attempt<'_> {

@@ -120,6 +120,7 @@ pub async fn work(
         term,
         layout: Layout::of(leader.hub.charter()),
         columns: <_>::default(),
+        sealed: <_>::default(),
     };
     let work = async {
         tracing::info!("beginning a term");
@@ -272,8 +273,12 @@ impl Attempt<'_> {
             self.hand_out_draw_note().await?;
         }
         let (candidate, report) = match task {
-            Task::Train(pinned, epochs) => self.train(&pinned, ingested, epochs).await?,
-            Task::Refresh(pinned, served) => self.refresh(&pinned, ingested, *served).await?,
+            Task::Train(pinned, epochs) => {
+                tokio::try_join!(self.train(&pinned, ingested, epochs), self.have_rosters_read_back())?.0
+            }
+            Task::Refresh(pinned, served) => {
+                tokio::try_join!(self.refresh(&pinned, ingested, *served), self.have_rosters_read_back())?.0
+            }
             Task::Sign => return self.announce(excused).await,
             Task::Export(file) => return Ok(Ending::Exported(file)),
         };
@@ -293,6 +298,17 @@ impl Attempt<'_> {
             return Ok(Ending::Held);
         }
         self.announce(None).await
+    }
+
+    /// Fails if a member's store has damaged the version's roster, which the next term then mends. At full size this is
+    /// most of what a member reads back, so it waits until the members are idle.
+    async fn have_rosters_read_back(&self) -> Result<(), RunError> {
+        self.sealed.notified().await;
+        let request = wire::ReadBackRequest { term: self.term.0 };
+        self.trainers
+            .each_at_length(async |_, mut trainer| Ok(trainer.read_back(request).await?))
+            .await
+            .map(drop)
     }
 
     async fn announce(&self, excused: Option<MemberId>) -> Result<Ending, RunError> {

@@ -240,7 +240,9 @@ impl Session {
 
     /// Reads the version's roster back from the store.
     pub async fn is_roster_intact(&self, roster: Digest) -> Result<bool, TrainerError> {
-        Ok(unless_lost(self.store().verify(&folders::sealed(self.run, "roster"), roster).await)?.is_some())
+        let folder = folders::sealed(self.run, "roster");
+        Ok(unless_lost(self.store().verify_noting(&folder, roster, || self.home.note_headway()).await)?
+            .is_some())
     }
 
     /// The roster goes to the store while the tables are being made.

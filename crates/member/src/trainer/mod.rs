@@ -515,6 +515,14 @@ impl trainer_server::Trainer for Trainer {
         Ok(long_reply(replies, room))
     }
 
+    async fn read_back(&self, request: Request<wire::ReadBackRequest>) -> Reply<wire::Empty> {
+        let session = self.session(request.get_ref().term)?;
+        match session.in_turn(session.is_roster_intact(session.material()?.roster_digest)).await? {
+            true => Ok(Response::new(wire::Empty {})),
+            false => Err(TrainerError::TableNotKept.into()),
+        }
+    }
+
     async fn sign(&self, request: Request<wire::SignRequest>) -> Reply<wire::SignReply> {
         let wire::SignRequest { term, version, manifest_json, chain_json, log } = request.into_inner();
         let session = self.session(term)?;

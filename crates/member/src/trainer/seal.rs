@@ -54,10 +54,8 @@ impl Session {
         let salt_key = self.home.secret.derive(&format!("salts for {}", contents.digest()));
         let width = self.layout.embedding_bytes(self.member());
         let sealer = Sealer::new(contents, Subject::Embeddings(self.member()), &salt_key, width);
-        let ((values, records, pages), is_roster_intact) = tokio::try_join!(
-            self.seal_pieces(&material.current, (towers_digest, towers), &sealer),
-            self.is_roster_intact(material.roster_digest)
-        )?;
+        let (values, records, pages) =
+            self.seal_pieces(&material.current, (towers_digest, towers), &sealer).await?;
         let (roster, sealed) = (material.current.roster.clone(), values.clone());
         let finish = move || {
             (sealer.whole(&roster.shards(), &sealed, &pages), View::of(&roster, &records, &sealed), records)
@@ -70,7 +68,7 @@ impl Session {
         self.store().save(&seals(contents), statement(contents, &seal)).await?;
         // The store may have been put back since the term began. If that happens after this, the seal's note goes too.
         self.store().load(&folders::sealed(self.run, "towers"), towers_digest).await?;
-        if !is_roster_intact || !self.store_holds(material.ingested, material.lives).await? {
+        if !self.store_holds(material.ingested, material.lives).await? {
             return Err(TrainerError::TableNotKept);
         }
         Ok((values, records.into_bytes().into(), salt_key))

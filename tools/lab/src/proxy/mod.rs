@@ -61,6 +61,7 @@ pub enum Call {
     Freeze,
     Embed,
     Seal,
+    ReadBack,
     Sign,
     Retire,
 }

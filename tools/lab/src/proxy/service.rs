@@ -160,6 +160,10 @@ impl Trainer for Service {
         self.pass_pieces(Call::Seal, self.trainer.clone().seal(request.into_inner()), Message::Sealed).await
     }
 
+    async fn read_back(&self, request: Request<wire::ReadBackRequest>) -> Reply<wire::Empty> {
+        self.pass(Call::ReadBack, self.trainer.clone().read_back(request.into_inner())).await
+    }
+
     async fn sign(&self, request: Request<wire::SignRequest>) -> Reply<wire::SignReply> {
         self.consider(Call::Sign, &request.get_ref().manifest_json)?;
         if let Some(secret) = &*self.signer.borrow() {

@@ -76,6 +76,7 @@ impl Attempt<'_> {
             let receive =
                 async |member, trainer| self.receive(member, trainer, contents, pinned, heads).await;
             let sent = Result::<Vec<_>, _>::from_iter(self.trainers.each_at_length(receive).await?)?;
+            self.sealed.notify_one();
             let bundling = |rows: &Range<usize>| {
                 let members = sent.iter().map(|it| (it.sealer.clone(), Blob(it.values_of(rows)))).collect();
                 Bundling { run: self.run, first: rows.start, customers: customers(rows.clone()), members }

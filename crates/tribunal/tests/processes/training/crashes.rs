@@ -135,6 +135,7 @@ async fn all_crash_at_every_call_of_ingest_recovery_and_sealing() {
         Trap::Reply(Call::Freeze),
         Trap::Reply(Call::Embed),
         Trap::Reply(Call::Seal),
+        Trap::Reply(Call::ReadBack),
         Trap::Call(Call::Sign),
         Trap::Reply(Call::Sign),
     ];

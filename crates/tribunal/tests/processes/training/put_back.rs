@@ -38,6 +38,19 @@ async fn so_is_a_shard_that_the_store_has_damaged() {
 }
 
 #[tokio::test]
+async fn so_is_a_roster_that_is_damaged_after_the_seal() {
+    let mut trial = Trial::up().await;
+    trial.set(super::trap::Trap::Call(lab::proxy::Call::ReadBack));
+    let train = trial.order();
+    let member = trial.sprung().await.member;
+    let roster = files(&trial.store(&member).join("sealed/1/roster"));
+    let intact = Vec::from_iter(roster.iter().map(|it| std::fs::read(it).unwrap()));
+    roster.iter().for_each(|it| std::fs::write(it, "rot").unwrap());
+    trial.finish(train).await;
+    assert!(roster.iter().map(|it| std::fs::read(it).unwrap()).eq(intact), "the version's roster is damaged");
+}
+
+#[tokio::test]
 async fn a_runs_number_is_not_given_out_again_while_either_coordinators_or_trainers_remember_it() {
     let mut consortium = Consortium::without_standbys().await;
     consortium.train().await;
