@@ -122,9 +122,11 @@ impl Cut {
             }
         };
         let mut shards = self.pieces();
+        // Small shards are mostly round trips.
+        let at_once = if self.file.len() / shards.len() <= 1 << 20 { 4 * AT_ONCE } else { AT_ONCE };
         let last = save(shards.pop().expect("one piece names the others"));
         let shards = Vec::from_iter(shards.into_iter().filter(|it| !stored.contains(&it.0)).map(save));
-        stream::iter(shards).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
+        stream::iter(shards).buffer_unordered(at_once).try_collect::<()>().await?;
         last.await.map(|()| self.digest)
     }
 }
