@@ -4,7 +4,7 @@
 
 use charter::{Digest, Publication, RunId};
 use cluster::shards::MAX_WHOLE_ROWS;
-use commit::{Job, Record};
+use commit::{Job, Record, Stage};
 
 /// It is only a guess at what will be wanted. Whoever loads a version checks every copy against the manifest.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -12,8 +12,9 @@ pub struct Spare {
     /// The run whose [folder](crate::folder) has its bundle.
     pub run: RunId,
     pub roster: Digest,
-    /// If so, the roster is all that there is of it yet.
-    pub is_being_made: bool,
+    /// Whether it is time to fetch the roster, which is all that there is of it yet. While the tables are being made,
+    /// the run has more need of the store.
+    pub is_roster_due: bool,
 }
 
 impl Spare {
@@ -27,7 +28,11 @@ impl Spare {
             (None, Some((_, Job::Rollback { to }))) => serving.kept().find(|it| it.version == to)?,
             (None, Some((run, Job::Train { .. } | Job::Refit | Job::Refresh))) => {
                 let inputs = run.inputs.as_ref().filter(|it| it.customers > MAX_WHOLE_ROWS as u64)?;
-                return Some(Self { run: run.id, roster: inputs.roster, is_being_made: true });
+                return Some(Self {
+                    run: run.id,
+                    roster: inputs.roster,
+                    is_roster_due: run.stage() > Stage::Ingest,
+                });
             }
             (None, None | Some((_, Job::ExportLabels))) => {
                 serving.past.iter().rfind(|it| Some(run_of(it)) != serving.active.as_ref().map(run_of))?
@@ -37,7 +42,7 @@ impl Spare {
         (version.manifest.customers as usize > MAX_WHOLE_ROWS).then_some(Self {
             run,
             roster,
-            is_being_made: false,
+            is_roster_due: false,
         })
     }
 }

@@ -38,7 +38,7 @@ impl Views {
             let spare = changes.borrow_and_update().spare;
             self.tidy_copies(self.viewer.lock().loads().map(|(_, it)| it.manifest.contents.run));
             let fetch = async {
-                if let Some(Spare { run, roster, is_being_made: true }) = spare
+                if let Some(Spare { run, roster, is_roster_due: true }) = spare
                     && let Err(error) = self.bundles.copy_ahead(bundle::folder(run), roster).await
                 {
                     tracing::info!(%error, "the next roster will be fetched with its version instead");

@@ -70,7 +70,7 @@ async fn a_gateway_fetches_a_roster_before_its_version_is_sealed_and_no_bundle_f
             .map_or(0, Iterator::count)
     };
 
-    bucket.delay(|it| held_if(it.method == Method::PUT && it.name.starts_with("bank/sealed/2/towers/")));
+    bucket.delay(|it| held_if(it.method == Method::PUT && it.name.starts_with("bank/sealed/2/seals/")));
     let refresh = tokio::spawn(consortium.command(&["refresh"]));
     eventually("the gateway has the shards and their index", async || copies(2) == SHARDS + 1).await;
     bucket.release();
