@@ -158,6 +158,20 @@ impl Store {
         }
     }
 
+    /// The file of a [`Cut`], fetched one shard at a time, so that other calls hardly notice.
+    pub async fn join_slowly(&self, folder: &str, digest: Digest) -> Result<Bytes, StoreError> {
+        let Index { header, shards } = match self.stored(folder, digest).await? {
+            Stored::Whole(file) => return Ok(file),
+            Stored::Sharded(index) => index,
+        };
+        let mut file = Spool::in_scratch();
+        file.push(&header).await;
+        for shard in shards {
+            file.push(&self.load(folder, shard.digest).await?).await;
+        }
+        file.finish().await
+    }
+
     /// The digests of the object's shards, and then its own.
     pub async fn pieces(&self, folder: &str, digest: Digest) -> Result<Vec<Digest>, StoreError> {
         let shards = match self.stored(folder, digest).await? {
@@ -195,6 +209,7 @@ mod tests {
         assert!(
             mapped.as_ref().unwrap() == &shards.concat() && resident.as_ref().unwrap() == &shards.concat()
         );
+        assert!(store.join_slowly("f", digest).await.unwrap() == store.cut("f", digest).await.unwrap().file);
         let copy = |at: usize| dir.path().join(format!("cache/f/{}", index.shards[at].digest));
         while !(0..3).all(|at| copy(at).exists()) {
             tokio::task::yield_now().await;

@@ -22,6 +22,11 @@ impl Spool {
         Self { dir: cache.spill_dir(), is_paced: cache.is_paced(), ..Self::in_memory() }
     }
 
+    /// For a reader that has no cache.
+    pub(super) fn in_scratch() -> Self {
+        Self { dir: Some(Scratch::folder()), ..Self::in_memory() }
+    }
+
     pub fn in_memory() -> Self {
         Self { dir: None, file: None, written: 0, rest: Vec::new(), has_failed: false, is_paced: false }
     }

@@ -73,7 +73,8 @@ impl Patch {
 
     /// Compares two whole tables, with a shard of each in memory at a time.
     pub async fn make(store: &Store, table: TableId, next: TableId) -> Result<()> {
-        let (mut earlier, mut later) = (Whole::open(store, table).await?, Whole::open(store, next).await?);
+        let (mut earlier, mut later) =
+            (Whole::open_slowly(store, table).await?, Whole::open_slowly(store, next).await?);
         let source = |column| later.preprocessing.columns().position(|it| it == column).map(|at| at + 1);
         let sources = [Some(0)].into_iter().chain(earlier.preprocessing.columns().map(source)).collect();
         let (peers, twins) = (earlier.peers(), earlier.twins().await?);

@@ -89,11 +89,26 @@ pub struct Whole<'a> {
 
 impl<'a> Whole<'a> {
     pub async fn open(store: &'a Store, id: TableId) -> Result<Self> {
+        Self::open_by(store, id, |digest| id.load(store, "roster", digest)).await
+    }
+
+    /// For tidying, which nobody waits for, and which follows a switch, when updates need the store.
+    pub async fn open_slowly(store: &'a Store, id: TableId) -> Result<Self> {
+        let folder = folders::sealed(id.run, "roster");
+        Self::open_by(store, id, |digest| store.join_slowly(&folder, digest)).await
+    }
+
+    /// `load` gives the roster, or its tags.
+    async fn open_by<F: Future<Output = Result<Bytes, StoreError>>>(
+        store: &'a Store,
+        id: TableId,
+        load: impl Fn(Digest) -> F,
+    ) -> Result<Self> {
         let listing: Listing = wire::document(&id.load(store, "listing", id.listing).await?)?;
         let preprocessing = wire::document(&id.load(store, "preprocessing", listing.preprocessing).await?)?;
-        let roster = Roster::from_bytes(id.load(store, "roster", listing.current.roster).await?)?;
+        let roster = Roster::from_bytes(load(listing.current.roster).await?)?;
         let tags = match listing.tags {
-            Some(digest) => unless_lost(id.load(store, "roster", digest).await)?.unwrap_or_default(),
+            Some(digest) => unless_lost(load(digest).await)?.unwrap_or_default(),
             None => Bytes::new(),
         };
         Ok(Self {
