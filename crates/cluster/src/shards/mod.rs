@@ -19,12 +19,14 @@ use self::join::join_after;
 pub use self::{
     cut::{Cut, MAX_WHOLE_ROWS},
     index::{Index, Shard},
+    mapped::Mapped,
     spool::Spool,
 };
 pub(crate) use self::{join::Turns, room::read_into_memory};
 use crate::{
     cache::Cache,
-    store::{Store, StoreError},
+    store::{Store, StoreError, name_by_digest},
+    threads::giving_way,
 };
 
 /// How many of one object's shards are on their way at once.
@@ -97,6 +99,26 @@ impl Source for Cache {
     }
 }
 
+impl Cache {
+    /// Copies an object's shards to the disk for a later load, one at a time and at low priority.
+    pub async fn copy_ahead(&self, folder: String, digest: Digest) -> Result<(), StoreError> {
+        let cache = self.clone();
+        giving_way(async move {
+            let Stored::Sharded(index) = cache.stored(&folder, digest).await? else { return Ok(()) };
+            for Shard { digest, .. } in index.shards {
+                let name = name_by_digest(&folder, digest)?;
+                if cache.copy_of(&name).await.is_none()
+                    && !cache.keep_copy(&name, cache.store().load(&folder, digest).await?).await
+                {
+                    break;
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+}
+
 impl Source for Store {
     fn part(&self, folder: &str, digest: Digest) -> impl Future<Output = Result<Bytes, StoreError>> + Send {
         self.load(folder, digest)
@@ -120,10 +142,34 @@ impl Store {
 
     /// Reads the object and all its shards, and keeps none of it.
     pub async fn verify(&self, folder: &str, digest: Digest) -> Result<(), StoreError> {
+        self.verify_noting(folder, digest, || ()).await
+    }
+
+    /// [Verifies](Self::verify) an object, and says when each shard has been read.
+    pub async fn verify_noting(
+        &self,
+        folder: &str,
+        digest: Digest,
+        on_shard: impl Fn(),
+    ) -> Result<(), StoreError> {
         match self.stored(folder, digest).await? {
             Stored::Whole(_) => Ok(()),
-            Stored::Sharded(index) => self.shards(folder, &index).map_ok(drop).try_collect().await,
+            Stored::Sharded(index) => self.shards(folder, &index).map_ok(|_| on_shard()).try_collect().await,
         }
+    }
+
+    /// The file of a [`Cut`], fetched one shard at a time, so that other calls hardly notice.
+    pub async fn join_slowly(&self, folder: &str, digest: Digest) -> Result<Bytes, StoreError> {
+        let Index { header, shards } = match self.stored(folder, digest).await? {
+            Stored::Whole(file) => return Ok(file),
+            Stored::Sharded(index) => index,
+        };
+        let mut file = Spool::in_scratch();
+        file.push(&header).await;
+        for shard in shards {
+            file.push(&self.load(folder, shard.digest).await?).await;
+        }
+        file.finish().await
     }
 
     /// The digests of the object's shards, and then its own.
@@ -163,6 +209,7 @@ mod tests {
         assert!(
             mapped.as_ref().unwrap() == &shards.concat() && resident.as_ref().unwrap() == &shards.concat()
         );
+        assert!(store.join_slowly("f", digest).await.unwrap() == store.cut("f", digest).await.unwrap().file);
         let copy = |at: usize| dir.path().join(format!("cache/f/{}", index.shards[at].digest));
         while !(0..3).all(|at| copy(at).exists()) {
             tokio::task::yield_now().await;
@@ -176,7 +223,10 @@ mod tests {
         assert!(store.join("f", &index).await.unwrap_err().is_lost());
         let again = cache.join("f", &index).await.unwrap();
         assert_eq!(again.as_ptr(), mapped.unwrap().as_ptr());
+        let (held, place) = (Mapped::hold(digest).unwrap(), again.as_ptr());
         drop(again);
+        assert_eq!(cache.join("f", &index).await.unwrap().as_ptr(), place);
+        drop(held);
         assert!(cache.join("f", &index).await.unwrap() == shards.concat());
         assert!(!(0..3).any(|at| copy(at).exists()));
     }

@@ -51,6 +51,7 @@ pub enum Message {
 pub enum Call {
     Ping,
     Prepare,
+    SupplyEarly,
     Begin,
     Supply,
     Ingest,
@@ -60,6 +61,7 @@ pub enum Call {
     Freeze,
     Embed,
     Seal,
+    ReadBack,
     Sign,
     Retire,
 }

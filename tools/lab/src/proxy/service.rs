@@ -82,6 +82,11 @@ impl Trainer for Service {
         self.pass(Call::Prepare, self.trainer.clone().prepare(request.into_inner())).await
     }
 
+    async fn supply_early(&self, request: Request<Streaming<wire::EarlyPiece>>) -> Reply<wire::Empty> {
+        let pieces: Vec<_> = request.into_inner().try_collect().await?;
+        self.pass(Call::SupplyEarly, self.trainer.clone().supply_early(stream::iter(pieces))).await
+    }
+
     async fn begin(&self, request: Request<wire::BeginRequest>) -> Reply<wire::BeginReply> {
         self.pass(Call::Begin, self.trainer.clone().begin(request.into_inner())).await
     }
@@ -153,6 +158,10 @@ impl Trainer for Service {
     async fn seal(&self, request: Request<wire::SealRequest>) -> Reply<Self::SealStream> {
         self.consider(Call::Seal, &request.get_ref().contents_json)?;
         self.pass_pieces(Call::Seal, self.trainer.clone().seal(request.into_inner()), Message::Sealed).await
+    }
+
+    async fn read_back(&self, request: Request<wire::ReadBackRequest>) -> Reply<wire::Empty> {
+        self.pass(Call::ReadBack, self.trainer.clone().read_back(request.into_inner())).await
     }
 
     async fn sign(&self, request: Request<wire::SignRequest>) -> Reply<wire::SignReply> {

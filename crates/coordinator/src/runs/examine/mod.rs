@@ -77,6 +77,7 @@ impl Attempt<'_> {
             let receive =
                 async |member, trainer| self.receive(member, trainer, contents, pinned, heads).await;
             let sent = Result::<Vec<_>, _>::from_iter(self.trainers.each_at_length(receive).await?)?;
+            self.sealed.notify_one();
             let bundling = |rows: &Range<usize>| {
                 let members = sent.iter().map(|it| (it.sealer.clone(), Blob(it.values_of(rows)))).collect();
                 Bundling { run: self.run, first: rows.start, customers: customers(rows.clone()), members }
@@ -277,7 +278,7 @@ impl Attempt<'_> {
     /// The outputs in order. Each may take megabytes, so only a few wait for an earlier one.
     fn spread<T: Task>(&self, tasks: Vec<T>) -> impl Stream<Item = Result<T::Output, T::Error>> + use<T> {
         let crew = self.leader.hub.crew.clone();
-        let ahead = AT_ONCE * (crew.workers().len() + 2);
+        let ahead = AT_ONCE * (2 * crew.workers().len() + 3);
         stream::iter(tasks).map(move |task| crew.run(task)).buffered(ahead)
     }
 
