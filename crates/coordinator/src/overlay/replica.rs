@@ -17,7 +17,7 @@ use futures::{FutureExt, TryFutureExt};
 use model::alerts::Batch;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::track::{Reply, Track};
+use super::track::{Reply, Track, Work};
 use crate::{
     alerts::{self, Facts},
     timers,
@@ -30,6 +30,8 @@ pub struct Replica {
     /// The manifest of each loaded or loading version. After a restore, the same number may mean another version.
     manifests: BTreeMap<Version, Manifest>,
     next: Option<Version>,
+    /// The tracks that are no longer wanted, until nobody else holds them. Freeing one takes seconds at full size.
+    retired: Vec<Arc<Track>>,
 }
 
 struct Following {
@@ -46,7 +48,7 @@ struct Following {
 impl Replica {
     pub fn new(facts: Arc<Facts>) -> Self {
         let (loading, loaded, manifests) = Default::default();
-        Self { facts, loading, loaded, manifests, next: None }
+        Self { facts, loading, loaded, manifests, next: None, retired: Vec::new() }
     }
 
     /// The tracks that are loaded, the oldest version first.
@@ -66,7 +68,11 @@ impl Replica {
             serving.wanted().any(|it| it.version == version && it.manifest == *manifest)
         });
         let is_wanted = |version: &Version| self.manifests.contains_key(version);
-        self.loaded.retain(|version, following| is_wanted(version) && !following.in_doubt);
+        let unwanted = self.loaded.extract_if(.., |version, it| !is_wanted(version) || it.in_doubt);
+        self.retired.extend(unwanted.map(|(_, following)| following.track));
+        for track in self.retired.extract_if(.., |it| Arc::strong_count(it) == 1) {
+            tokio::task::spawn_blocking(|| drop(track));
+        }
         self.loading.retain(|version, _| is_wanted(version));
         for publication in serving.wanted() {
             self.load(publication, record, head);
@@ -152,11 +158,18 @@ impl Replica {
         }
     }
 
-    /// For each loaded version, whether its alerts call for an entry even if no member has sent anything.
-    pub async fn find_work(&self, head: &Head) -> BTreeMap<Version, bool> {
+    /// Judges the rows that the entries have changed, as their writer has. A standby would otherwise have all the
+    /// day's rows to judge before its first entry.
+    pub async fn keep_up(&self) {
+        let tracks = self.tracks();
+        blocking(move || tracks.iter().for_each(|track| track.learn(|watch| _ = watch.has_work()))).await;
+    }
+
+    /// What each loaded version's alerts call for.
+    pub async fn find_work(&self, head: &Head) -> BTreeMap<Version, Work> {
         let (tracks, summary) = (self.tracks(), head.summary.clone());
-        let has_work = move |track: Arc<Track>| (track.base.origin.version, track.has_work(&summary));
-        blocking(move || tracks.into_iter().map(has_work).collect()).await
+        let work = move |track: Arc<Track>| (track.base.origin.version, track.work(&summary));
+        blocking(move || tracks.into_iter().map(work).collect()).await
     }
 
     /// Judges the draft's changes, and returns the signed entry and its encoded facts. The tracks then hold changes
@@ -167,7 +180,7 @@ impl Replica {
         has_work: bool,
         secret: Secret,
     ) -> (Stored, Vec<Bytes>) {
-        let Draft { revision, previous, summary, mut offers } = draft;
+        let Draft { revision, previous, summary, mut offers, deferred_share } = draft;
         let mut shares = Vec::new();
         // An empty entry that only claims the sequence skips the tracks, so that its failure forces no reload.
         for (version, following) in
@@ -187,7 +200,8 @@ impl Replica {
             let (mut parts, mut batches, mut stored) = (Vec::new(), Vec::new(), Vec::new());
             for (track, replies) in shares {
                 track.learn(|watch| batches.iter().for_each(|(id, batch)| watch.read(*id, batch)));
-                if let Some(examined) = track.examine((revision, &summary), &replies, &secret) {
+                if let Some(examined) = track.examine((revision, &summary), &replies, deferred_share, &secret)
+                {
                     parts.extend(examined.parts);
                     batches.push(examined.batch);
                     stored.push(examined.stored_batch);

@@ -70,6 +70,13 @@ pub struct Tally {
 /// One member's changes in an entry that is being made, and how much of its log had been served when it was asked.
 pub(super) type Reply = (MemberId, VerifiedChanges, CursorSet);
 
+pub struct Work {
+    /// An entry is needed, even if no member has sent anything.
+    pub is_due: bool,
+    /// See [`Watch::deferred_rows`].
+    pub deferred: Vec<usize>,
+}
+
 /// One version's share of an entry.
 pub(super) struct Examined {
     pub parts: Vec<wire::EntryPart>,
@@ -116,11 +123,15 @@ impl Track {
         let behind = Some(&head.summary).filter(|it| !it.firsts.contains_key(&publication.version));
         let behind = behind.map(|it| it.behind(&base.origin));
         // This takes as long as there have been updates since the last run. Once the track is loaded, entries would wait for it.
+        let newer = facts.clone();
         let watch = cluster::blocking(move || {
-            watch.follow(&journal, next);
-            if let Some(behind) = behind {
-                watch.set_behind(behind);
-                watch.has_work();
+            // The second round takes in what has come during the first.
+            for journal in [Some(journal), None] {
+                watch.follow(&journal.unwrap_or_else(|| newer.journal().clone()), next);
+                if let Some(behind) = behind {
+                    watch.set_behind(behind);
+                    watch.has_work();
+                }
             }
             watch
         })
@@ -146,11 +157,11 @@ impl Track {
         self.tally.read()
     }
 
-    /// Whether this version's alerts call for a new entry, given the last entry's `summary`. This blocks.
-    pub(super) fn has_work(&self, summary: &Summary) -> bool {
+    /// What this version's alerts call for, given the last entry's `summary`. This blocks.
+    pub(super) fn work(&self, summary: &Summary) -> Work {
         let watch = &mut *self.watch.lock();
         watch.set_behind(summary.behind(&self.base.origin));
-        EXAMINERS.install(|| watch.has_work())
+        Work { is_due: EXAMINERS.install(|| watch.has_work()), deferred: watch.deferred_rows() }
     }
 
     /// Checks a member's changes. This blocks.
@@ -235,6 +246,7 @@ impl Track {
         &self,
         (revision, summary): (Revision, &Summary),
         replies: &[Reply],
+        deferred_share: usize,
         secret: &Secret,
     ) -> Option<Examined> {
         let (mut watch, origin) = (self.watch.lock(), &self.base.origin);
@@ -244,6 +256,7 @@ impl Track {
             .for_each(|(member, changes, floor)| self.receive(&mut watch, *member, changes, Some(floor)));
         let (behind, cursors) = (summary.behind(origin), summary.cursors(origin));
         let caught_up = watch.note_progress(behind, self.owing(behind, cursors));
+        watch.judge_some_of(summary.unjudged_in(origin.version), deferred_share);
         let watch = &mut *watch;
         if replies.is_empty() && caught_up.is_empty() && !EXAMINERS.install(|| watch.has_work()) {
             return None;

@@ -5,7 +5,6 @@
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
-use bytes::Bytes;
 use charter::{Contents, CustomerId, Digest, MemberId, MemberSet, Publication, Revision, RunId};
 use cluster::{blocking, folders, shards::AT_ONCE};
 use commit::{Clearance, Record, overlay::Head};
@@ -17,7 +16,7 @@ use crate::{
     alerts::{
         RosterCustomers,
         checkpoint::{self, Beyond, Header, Line, Recollection, Target},
-        life_tag,
+        history_shards, life_tag,
     },
     error::RunError,
     sequencer,
@@ -320,7 +319,7 @@ impl Attempt<'_> {
             }
             let is_erased = |it: Customer| orders.lives.get(&it.stable).is_some_and(|&life| life != it.life);
             carried.age_the_absent(orders.lifetime, is_erased);
-            (cleared, carried.absent(), Bytes::from(carried.history.into_bytes()))
+            (cleared, carried.absent(), history_shards::write(carried.history))
         })
         .await;
         let absent = match absent.is_empty() {

@@ -240,7 +240,9 @@ impl Session {
 
     /// Reads the version's roster back from the store.
     pub async fn is_roster_intact(&self, roster: Digest) -> Result<bool, TrainerError> {
-        Ok(unless_lost(self.store().verify(&folders::sealed(self.run, "roster"), roster).await)?.is_some())
+        let folder = folders::sealed(self.run, "roster");
+        Ok(unless_lost(self.store().verify_noting(&folder, roster, || self.home.note_headway()).await)?
+            .is_some())
     }
 
     /// The roster goes to the store while the tables are being made.
@@ -249,8 +251,10 @@ impl Session {
         let keep_roster = async {
             // Once its shards are joined, the term has its only copy.
             self.roster(order.roster).await?;
+            let (folder, early) =
+                (folders::sealed(self.run, "roster"), self.home.take_early_shards(self.run).await?);
             for digest in [order.roster].into_iter().chain(order.tags) {
-                self.keep_with_version("roster", digest).await?;
+                self.input(digest).await?.save_all_but(&early, self.store(), &folder).await?;
             }
             Ok(())
         };
