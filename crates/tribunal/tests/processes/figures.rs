@@ -621,12 +621,16 @@ async fn a_report_agrees_with_gateways_on_every_customer_that_it_does_not_call_u
 
     // A table contains the rows that waited, and then the one before it is put back. No entry has those rows any more.
     let (member, table) = &tables[0];
-    for (contained, unseen) in [(positions[0], 0.0), (0, 1.0), (0, 0.0)] {
+    for (contained, has_gone_back) in [(positions[0], false), (0, true), (0, false)] {
         write_part(table, &consortium.file(member), |it| contained > 0 || !by_table.contains(it));
         state_contained(&consortium, member, contained);
         let (report, served) = refreshed(&consortium).await;
-        assert_eq!(report.unseen_updates, Some(unseen));
-        if unseen == 0.0 {
+        // Only the withdrawals come after both tables.
+        assert_near(
+            report.unseen_updates,
+            share(&served, |it| has_gone_back && !by_update.contains(&it.customer)),
+        );
+        if !has_gone_back {
             assert_is_for(&report, &served);
         }
     }
