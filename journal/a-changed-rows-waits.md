@@ -70,6 +70,6 @@ With 40 million customers and 2,000 columns, two embedders on two cores each mis
 
 ## What stands in the way
 
-- **A backlog comes at 93,000 to 150,000 rows a second at full size.** An entry of 135,000 rows takes 0.35 s to judge and 0.55 s to store, in turn. So 11 million rows need at least 75 s, and about 30 s more to be judged again, before any loading. To judge one entry while the last is stored, the sequencer needs two heads.
-- **Over half of the leader's 8 µs for a row is spent looking up memories.** Each row is gone through three times, and each time every member's memory is looked up about three times.
+- **A backlog comes at 93,000 to 150,000 rows a second at full size.** An entry of 135,000 rows takes 0.35 s to judge and 0.55 s to store, in turn. So 11 million rows need at least 75 s, and by count about 20 s more to be judged again, before any loading. To judge one entry while the last is stored, the sequencer needs two heads.
+- **About half of the leader's 8 µs for a row is spent in the alerts' look-ups.** Each row is gone through three times, and each time every member's memory is looked up about three times.
 - **A fresh row shares its entry with that backlog**, and waits for one and a half such entries.

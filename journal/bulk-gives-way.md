@@ -28,10 +28,10 @@ A pretend store moves 250 MB a second, and takes 20 ms for a call besides. Each 
 
 | processes and shards | another process's small call, before and after, s | the shards, before and after, s |
 |---|---|---|
-| nine, 20 MB | 0.53, 0.18 | 72, 72 |
-| nine, 1 MB | 0.57, 0.14 | 72, 72 |
-| four, 4 MB | 0.26, 0.09 | 32, 32 |
-| one, 1 MB, with S3's waits and tails | | 30.1, 31.1 |
+| nine, 20 MB | 0.54, 0.18 | 72, 72 |
+| nine, 1 MB | 0.58, 0.14 | 72, 72 |
+| four, 4 MB | 0.27, 0.09 | 32, 32 |
+| one, 1 MB, with S3's waits and tails | | 24.9, 24.9 |
 | one, 1 MB, 300 ms away | | 38.4, 38.4 |
 
 **On one machine with a real Garage, no gain was shown.** Three servers shared one core of a quiet machine with 32, and 4 million customers were refreshed beside 5,000 rows a second (`GARAGE_CORES=31 EVENTS="calm refresh" bench/fresh.sh`). The rows' p99 was 2.55, 2.43 and 2.31 s before, and 2.56, 2.44 and 2.09 after. That core gave 1.4 to 2.0 s with no refresh at all, so there was little to win. The refresh took 41, 39 and 40 s before, and 38, 40 and 37 after. That build allowed as few as one call.
@@ -39,7 +39,7 @@ A pretend store moves 250 MB a second, and takes 20 ms for a call besides. Each 
 ## Wrong guesses
 
 - The quickest call was first taken from the probes alone. Nine processes that began together then all took the full queue for the store's own speed, and none gave way. Every read now counts.
-- A cut first started from the bytes that were under way. A caller that waits for one straggler has few, so with S3's tails the shards took 51 s and not 30. It now starts from the most since the last cut.
+- A cut first started from the bytes that were under way. A caller that waits for one straggler has few, so with S3's tails the shards took two thirds longer. It now starts from the most since the last cut.
 - A stream that fetches ahead stops being polled while its consumer saves, and would keep the turns that the consumer needs. So each call runs as a task.
 
 ## What it costs, and what stands in the way

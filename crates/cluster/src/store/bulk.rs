@@ -183,16 +183,17 @@ mod tests {
         free_at: Mutex<Instant>,
         /// How long each call takes besides, by its number.
         latency: fn(u64) -> Duration,
-        calls: AtomicU64,
+        /// Shards are numbered apart from small calls, so that each night's shards meet the same waits.
+        calls: [AtomicU64; 2],
     }
 
     impl Pretend {
         fn new(latency: fn(u64) -> Duration) -> Arc<Self> {
-            Self { free_at: Instant::now().into(), latency, calls: 0.into() }.into()
+            Self { free_at: Instant::now().into(), latency, calls: [1 << 32, 0].map(AtomicU64::new) }.into()
         }
 
         async fn call(self: Arc<Self>, megabytes: usize) -> bool {
-            sleep((self.latency)(self.calls.fetch_add(1, Relaxed))).await;
+            sleep((self.latency)(self.calls[megabytes.min(1)].fetch_add(1, Relaxed))).await;
             for _ in 0..megabytes.max(1) {
                 let until = {
                     let mut free_at = self.free_at.lock();
@@ -227,6 +228,7 @@ mod tests {
                 }
             };
             tokio::select! {
+                biased;
                 _ = join_all((0..processes).map(process)) => {}
                 () = rows => {}
             }
