@@ -126,7 +126,7 @@ impl Voters {
                 patience: Duration::from_millis(it.patience_ms.into()),
             }))
         };
-        let replies = mirrors.call(|it| ask(it)).await?;
+        let replies = mirrors.call(ask).await?;
         let presumed = Condition { fullness: registered, ..Condition::default() };
         let heard = replies.iter().filter_map(|&it| it?).max();
         Ok(heard.or(replies.contains(&None).then_some(presumed)))
@@ -139,7 +139,7 @@ impl Voters {
             tokio::spawn(async move { timeout(CALL_TIMEOUT, connection.dismiss(request)).await }).await???;
             Ok(())
         };
-        mirrors.call(|it| tell(it)).await.map(drop)
+        mirrors.call(tell).await.map(drop)
     }
 
     async fn poll(&self, address: &str) -> Result<Voter> {

@@ -132,8 +132,13 @@ async fn lead(hub: &Arc<Hub>, seat: LedgerRevision) {
     let Ok(coin_key) = coin_key else { return sleep(timers::BEAT).await };
     let leader = Arc::new(Leader::new(hub.clone(), seat, written, coin_key));
     let _stop_writes = leader.deposed.clone().drop_guard();
+    let gateways = rollout::Gateways::new(&leader.hub);
     let work = async {
-        leader.check_ledger().await;
+        // A lost site may have stalled the store too, and its gateway's silence is timed meanwhile.
+        tokio::select! {
+            () = leader.check_ledger() => {}
+            never = gateways.time_silences(&leader) => match never {},
+        }
         // A restore may have taken back a switch that gateways had yielded to. They believe no record below its number.
         if leader.record().serving.next.is_some() {
             leader.update(|_| ()).await;
@@ -143,7 +148,6 @@ async fn lead(hub: &Arc<Hub>, seat: LedgerRevision) {
         if release.map_or(was_restored, |release| release != cluster::release::number()) {
             leader.update(|_| ()).await;
         }
-        let gateways = rollout::Gateways::new(&leader.hub);
         let _updates = spawn_duty(&leader.deposed, sequencer::lead(leader.clone()));
         tokio::join!(
             runs::serve_orders(&leader, &gateways),

@@ -1,6 +1,6 @@
 //! Carries out the [`commit::rollout::dismissal`] of a silent gateway that holds up an update or a version.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, convert::Infallible};
 
 use anyhow::{Context, Result};
 use charter::Role;
@@ -12,15 +12,50 @@ use control::{
     voters::Mirrors,
 };
 use futures::future::join_all;
+use tokio::time::sleep;
 
 use super::Gateways;
-use crate::leader::Leader;
+use crate::{leader::Leader, timers};
+
+/// A gateway whose dismissal is due.
+struct Overdue {
+    key: String,
+    status: GatewayStatus,
+    /// Whether all the mirrors that must be told have just answered.
+    asked: Result<()>,
+}
 
 impl Gateways {
+    /// Times the gateways' silences and dismisses none, for a leader that does not know its record yet.
+    pub async fn time_silences(&self, leader: &Leader) -> Infallible {
+        loop {
+            self.overdue(leader).await;
+            sleep(timers::BEAT).await;
+        }
+    }
+
     /// Looks at the gateways, and dismisses one if that is due. Returns whether it has.
     pub(super) async fn dismiss_one(&self, leader: &Leader) -> Result<bool> {
+        let mut outcome = Ok(false);
+        for Overdue { key, status, asked } in self.overdue(leader).await {
+            // One that has written since it was listed is no longer silent.
+            let entry = leader.hub.ledger.get(&key).await?;
+            let Some(entry) = entry.filter(|it| keys::gateway_status(it) == status) else { continue };
+            outcome = async {
+                asked?;
+                self.dismiss(leader, &entry).await.map(|()| true)
+            }
+            .await;
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        outcome
+    }
+
+    async fn overdue(&self, leader: &Leader) -> Vec<Overdue> {
         let (began, record) = (clock::now(), leader.record());
-        let Ok((rollout, gateways)) = self.look(leader).await else { return Ok(false) };
+        let Ok((rollout, gateways)) = self.look(leader).await else { return Vec::new() };
         let (silent, speaking): (Vec<_>, Vec<_>) =
             gateways.iter().partition(|(key, _)| rollout.is_silent(key));
         drop(rollout);
@@ -46,23 +81,11 @@ impl Gateways {
             status(key)
                 .is_some_and(|it| serving().any(|one| relieves(one, key) && waits_for(one, it, &record)))
         });
-
-        let mut outcome = Ok(false);
-        for key in overdue {
-            // One that has written since it was listed is no longer silent.
-            let entry = leader.hub.ledger.get(&key).await?;
-            let entry = entry.filter(|it| Some(&keys::gateway_status(it)) == status(&key));
-            let Some((entry, asked)) = entry.zip(conditions.remove(&key[..])) else { continue };
-            outcome = async {
-                asked?;
-                self.dismiss(leader, &entry).await.map(|()| true)
-            }
-            .await;
-            if outcome.is_ok() {
-                break;
-            }
-        }
-        outcome
+        let with_the_rest = |key: String| {
+            let (status, asked) = (status(&key)?.clone(), conditions.remove(&key[..])?.map(drop));
+            Some(Overdue { key, status, asked })
+        };
+        overdue.into_iter().filter_map(with_the_rest).collect()
     }
 
     /// It fails unless all the mirrors that must be told answer, so no dismissal is begun that could not be finished.
