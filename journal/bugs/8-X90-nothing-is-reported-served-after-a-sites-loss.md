@@ -1,9 +1,11 @@
-# X90. After a site's loss, changes are reported as served only after a lease
+# X90. After a site's loss, changes were reported as served only after a lease
 
 **Found** by a tester, a model, in 7.0.0. The surviving gateway served an erasure within about a second, and `/v1/served` said so after about 65.
 
-**Cause.** `Gateways::dismiss` ends a silent gateway's lease only if every mirror can be told, and the lost site's cannot.
+**Cause.** The leader ended a silent gateway's lease only if every mirror could be told, and the lost site's could not. That gateway might have been answering through it, with the store standing in for the other site.
 
-**Open.** No fix has been tried.
+**Fix.** A gateway registers which mirrors share its site, and the leader does without those. The gateway looks for its dismissal in the store beside each spare that it puts there. [The options, the models and the runs](../dismissing-through-the-store.md). In the tester's case the wait fell from 63.7 to 7.1 s.
 
-**Test**, which is expected to fail: `serving::open_bugs::an_erasure_waits_for_no_lease_after_a_site_is_lost`.
+**Cost.** Each spare takes one more small read. A gateway that hears neither the ledger nor another site's mirror gives no anchored answers while two members are absent.
+
+**Tests.** `serving::lost_sites`, and the searches `exhaustive::lost_site` and `exhaustive::suspicion`.
