@@ -268,11 +268,11 @@ pub enum Problem {
     )]
     OrdersDisagree { column: String, clock: String, row: u64, first: u64 },
     #[error(
-        "column `{column}`, row {row}: this change is older than the same customer's in row {first}, but was appended \
-         later; name the column that gives their order in the table's TOML file, as with \
+        "column `{column}`, row {row}: by this column the same customer's latest change is in row {first}, and by another \
+         tool's marks it is this one; send them apart, or name the column that gives their order in the table's TOML file, as with \
          `feed = {{ order = \"{column}\" }}`"
     )]
-    AppendedLate { column: String, row: u64, first: u64 },
+    ToolsDisagree { column: String, row: u64, first: u64 },
     #[error(
         "column `{column}`, row {row}: duplicate of the ID in row {first}; keep one row for each customer, or name the \
          column that gives their order in the table's TOML file, with `feed = {{ order = \"...\" }}`"
@@ -502,7 +502,7 @@ impl Problem {
             Self::DuplicateRow { row, first, .. }
             | Self::UnclearOrder { row, first, .. }
             | Self::OrdersDisagree { row, first, .. }
-            | Self::AppendedLate { row, first, .. }
+            | Self::ToolsDisagree { row, first, .. }
             | Self::Unordered { row, first, .. }
             | Self::RepeatedLoan { row, first, .. }
             | Self::TwiceAtOneDate { row, first }

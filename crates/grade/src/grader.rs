@@ -1,9 +1,10 @@
 use std::io::{self, Write};
 
 use anyhow::{Context, Result, bail};
+use charter::column_key;
 use data::{
-    Census, CheckedDates, Doubt, Finding, Preprocessing, RawMonths, Shape, Source, Succession, Tolerance,
-    has_record,
+    Calendar, Census, CheckedDates, Doubt, Finding, Preprocessing, RawMonths, Shape, Source, Succession,
+    Tolerance, has_record,
 };
 use model::LoneTower;
 use serde::{Deserialize, Serialize};
@@ -169,25 +170,25 @@ impl Grader {
             (&self.preprocessing, Census::default(), Graded::like(table, calendar.as_ref()));
         if !self.accepts_change
             && table
-                .customers_if_stamps_delete()?
+                .customers_if_stamps_overrule()?
                 .is_some_and(|count| 2 * count as u64 >= self.census.records().max(MIN_CHECKED_ROWS))
         {
             bail!(
-                "some customers have a live row and a later deleted one, and the file is large enough to be the whole \
-                 table, in which the live row would count; leave its deleted rows out or, if these are only changed \
-                 rows, add `--accept-data-change`"
+                "some customers have a live row and a later deleted one, or two live ones in a folder, and there are \
+                 enough to be the whole table, in which each live row would count; give one export without its deleted \
+                 rows or, if these are only changed rows, add `--accept-data-change`"
             );
         }
-        let mut months = RawMonths::default();
         let doubts = table.for_each_binned(bins, |binned| {
-            calendar.iter().for_each(|calendar| months.add(&binned, calendar, bins));
             census.add(&binned.cells, bins);
             census.note_far(&binned.far);
             graded.extend(binned.ids(), self.grades(&binned.cells), &binned.periods);
             Ok(())
         })?;
-        let findings =
-            if self.accepts_change { Vec::new() } else { months.findings(bins, &self.tolerance_of(table)) };
+        let findings = match calendar.filter(|_| !self.accepts_change) {
+            Some(calendar) => self.broken_months(table, &calendar)?,
+            None => Vec::new(),
+        };
         if let Some(Finding { change, .. }) = findings.iter().find(|it| it.halts) {
             bail!(
                 "the history looks broken: {change}; export that month's rows again, with every month in the same unit, \
@@ -225,6 +226,21 @@ impl Grader {
                 lines.join("`, `")
             )
         })
+    }
+
+    /// What a trainer would find in a history's months. It needs bins of that very history, since the grader's put all that is
+    /// beyond their own range in one cell.
+    fn broken_months(&self, table: &Source, calendar: &Calendar) -> Result<Vec<Finding>> {
+        let is_read = |name: &str| self.preprocessing.columns().any(|it| column_key(it) == column_key(name));
+        let features = table.features(true);
+        let table = &table.clone().without(|name| features.contains(&name) && !is_read(name));
+        let bins = Preprocessing::fit(table, true)?;
+        let mut months = RawMonths::default();
+        table.for_each_binned(&bins, |binned| {
+            months.add(&binned, calendar, &bins);
+            Ok(())
+        })?;
+        Ok(months.findings(&bins, &self.tolerance_of(table)))
     }
 
     fn tolerance_of(&self, table: &Source) -> Tolerance {

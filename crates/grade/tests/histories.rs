@@ -470,3 +470,36 @@ fn labels_whose_local_midnights_were_turned_to_utc_are_refused_until_their_zone_
     let described = member.write("utc.toml", "source = 'utc.csv'\nzone = 'Asia/Tokyo'".into());
     assert_eq!(grade::fit(history, &described, &PLAIN).unwrap().0.to_json().unwrap(), expected);
 }
+
+#[test]
+fn the_names_of_a_folders_files_settle_no_tie_and_two_whole_exports_are_not_merged() {
+    let member = Member::new();
+    let grader = member.fit(member.today(&steady, ""), None).0;
+    let refusal = |name: &str, header: &str, parts: [String; 2]| {
+        let folder = member.folder.path().join(name);
+        fs::create_dir(&folder).unwrap();
+        for (at, rows) in (9..).zip(parts) {
+            fs::write(folder.join(format!("part-{at}.csv")), format!("customer_id,sign,x,{header}\n{rows}"))
+                .unwrap();
+        }
+        member.grades(&grader, &grader.shape().open(&folder).unwrap().unwrap()).unwrap_err()
+    };
+    let tie = refusal(
+        "changes",
+        "__deleted,__source_ts_ms",
+        ["false", "true"].map(|it| format!("0,1,100,{it},5\n")),
+    );
+    assert!(tie.contains("order = "), "{tie}");
+    let nights = [1, 2].map(|day| member.rows(&steady, MONTHS, &format!(",false,2026-11-0{day} 10:00:00")));
+    let twice = refusal("exports", "_fivetran_deleted,_fivetran_synced", nights);
+    assert!(twice.contains("two live ones in a folder"), "{twice}");
+}
+
+#[test]
+fn a_few_rows_in_cents_are_refused_though_the_grader_was_fitted_before_them() {
+    let member = Member::new();
+    let grader = member.fit(member.history(&steady, Form::Monthly), None).0;
+    let x = |id, habit, month| steady(id, habit, month) + if month == 10 && id % 20 == 0 { "00" } else { "" };
+    let refusal = grader.apply(&member.history(&x, Form::Monthly), io::sink()).unwrap_err().to_string();
+    assert!(refusal.contains("2025-10") && refusal.contains("`x`"), "{refusal}");
+}

@@ -30,6 +30,8 @@ struct Resemblance<'a> {
     /// How many customers had some other value than its commonest.
     unusual: u64,
     has_a_unit: bool,
+    /// By how many cells a number may seem to move although it has not, as it does when the bins are new.
+    blur: u8,
 }
 
 pub(super) fn of_rows(it: &Succession, columns: &[Column]) -> Option<Finding> {
@@ -52,17 +54,20 @@ pub(super) fn of_rows(it: &Succession, columns: &[Column]) -> Option<Finding> {
     change.map(Change::halting)
 }
 
-/// The least [resemblances](Resemblance::of_all_and_movers) that each column has had on a night when it changed, with its place in the newer table. A
-/// shuffle that was accepted must not lower that, or no later one would halt.
+/// Each column's place in the newer table, with its [resemblances](Resemblance::of_all_and_movers) on the nights when it
+/// changed: the least of all its customers', and a running mean of its movers', which no one night decides. A shuffle that
+/// was accepted must not lower those, or no later one would halt.
 pub(super) fn usual_after(it: &Succession, columns: &[Column]) -> Vec<(usize, [Option<u8>; 2])> {
     let known = |it: &Column| [it.earlier.usual_resemblance, it.earlier.movers_resemblance];
     let mut usual = Vec::from_iter(columns.iter().map(|it| (it.at, known(it))));
     let all = resemblances(it, columns);
     if !(are_like_strangers(&all) && all.iter().any(|it| it.remembered().is_some())) {
         for it in all.iter().filter(|it| it.has_changed()) {
-            let (known, found) = (known(it.column), it.of_all_and_movers());
-            let least = |at: usize| Some(known[at].unwrap_or(100).min((100.0 * found[at]) as u8));
-            usual.push((it.column.at, [least(0), least(1)]));
+            let ([all, movers], found) =
+                (known(it.column), it.of_all_and_movers().map(|it| (100.0 * it) as u8));
+            let mean =
+                movers.map_or(found[1], |known| ((3 * u16::from(known) + u16::from(found[1])) / 4) as u8);
+            usual.push((it.column.at, [Some(all.unwrap_or(100).min(found[0])), Some(mean)]));
         }
     }
     usual
@@ -125,7 +130,15 @@ fn resemblances<'a>(it: &Succession, columns: &'a [Column]) -> Vec<Resemblance<'
         };
         let found = is_judged.then(|| resemblance(&column.pairs, distance))??;
         let has_a_unit = it.now.bins.has_a_unit(column.at);
-        Some(Resemblance { column, found, standard_error: 1.0 / (rows as f64).sqrt(), unusual, has_a_unit })
+        let blur = if it.is_refitted { STAY } else { 0 };
+        Some(Resemblance {
+            column,
+            found,
+            standard_error: 1.0 / (rows as f64).sqrt(),
+            unusual,
+            has_a_unit,
+            blur,
+        })
     };
     columns.iter().filter_map(of).collect()
 }
@@ -161,7 +174,8 @@ impl Resemblance<'_> {
     /// by a little, so its movers say nothing more.
     fn of_all_and_movers(&self) -> [f64; 2] {
         let pairs = &self.column.pairs.cells;
-        let movers = pairs.iter().filter(|&&[before, now]| (before as i8).abs_diff(now as i8) > STAY).count();
+        let movers =
+            pairs.iter().filter(|&&[before, now]| (before as i8).abs_diff(now as i8) > self.blur).count();
         let share = (movers as f64 / pairs.len() as f64).max(FEWEST_MOVERS);
         [self.found, if self.has_a_unit { 1.0 - (1.0 - self.found) / share } else { self.found }]
     }

@@ -70,7 +70,8 @@ pub(crate) struct ColumnSample {
     plain_numbers: Vec<f64>,
     /// The distinct [bare](crate::source::Numbers::bare) numbers of all that were read, up to the same count.
     bare_numbers: Vec<f64>,
-    /// The sampled numbers that [may count days](may_count_days), in ranges. Each has its own, unless there are too many.
+    /// The numbers that [may count days](may_count_days): the sampled ones, and all that were read among times. Each has its
+    /// own range, unless there are too many.
     small_numbers: Vec<[f64; 2]>,
     /// The least and the greatest of the sampled numbers that are no times.
     pub(super) range: [f64; 2],
@@ -268,6 +269,10 @@ impl ColumnSample {
         self.is_mark_stated = cells.notation().mark.is_some();
         self.has_any_time = self.has_any_time || numbers.first_time().is_some();
         numbers.bare().for_each(|(_, number)| note_distinct(&mut self.bare_numbers, number));
+        if self.has_any_time {
+            let plain = numbers.values.iter().enumerate().filter(|&(at, _)| !numbers.is_time(at));
+            plain.filter(|it| may_count_days(*it.1)).for_each(|(_, &number)| self.note_small(number));
+        }
         self.note_codes_among_percentages(cells, &numbers);
         self.has_thousandths = self.has_thousandths || has_thousandths(cells, &numbers);
         if let Some(example) = numbers.ambiguous.first().map(|&at| cells.value(at)) {

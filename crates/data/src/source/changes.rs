@@ -212,17 +212,25 @@ impl Changes {
         first_row: u64,
     ) -> Result<Self, Problem> {
         let mut changes = Self { kinds: vec![Change::Live; columns[0].len()] };
-        for ((column, mark), cells) in marks.iter().zip(columns) {
-            let cells = match mark {
-                Mark::Order => continue,
-                Mark::Deleted => table.with_stated_dates(column, cells),
-                _ => cells,
-            };
+        let dated = |((column, mark), cells): (&(String, Mark), Cells)| match mark {
+            Mark::Deleted => table.with_stated_dates(column, cells),
+            _ => cells,
+        };
+        let columns = Vec::from_iter(marks.iter().zip(columns).map(dated));
+        let all = || marks.iter().zip(&columns);
+        for ((column, mark), cells) in all().filter(|it| it.0.1 != Mark::Order) {
+            // Another tool's deletion may be what the update has written.
+            let own = if is_named(column, "metadata$isupdate") { "metadata$action" } else { "_change_type" };
+            let own = all().find(|it| is_named(&it.0.0, own));
+            let is_own_deletion =
+                |at| own.is_none_or(|((_, mark), cells)| mark.read(cells, at) == Some(Some(Change::Deleted)));
             for (at, kind) in changes.kinds.iter_mut().enumerate() {
                 let unclear = || Problem::BadChange { column: column.clone(), row: first_row + at as u64 };
-                let said = mark.read(&cells, at).flatten().ok_or_else(unclear)?;
+                let said = mark.read(cells, at).flatten().ok_or_else(unclear)?;
                 *kind = match (mark, said, *kind) {
-                    (Mark::IsUpdate, Change::Deleted, Change::Deleted) => Change::OldImage,
+                    (Mark::IsUpdate, Change::Deleted, Change::Deleted) if is_own_deletion(at) => {
+                        Change::OldImage
+                    }
                     (Mark::IsUpdate, ..) => *kind,
                     _ => said.max(*kind),
                 };

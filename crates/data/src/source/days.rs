@@ -227,7 +227,7 @@ impl Zone {
 }
 
 /// How the texts of times in UTC end.
-pub(super) const UTC: [&str; 6] = ["UTC", "GMT", "Z", "+00", "+0000", "+00:00"];
+pub(super) const UTC: [&str; 9] = ["UTC", "GMT", "Z", "z", "+00", "+0000", "+00:00", "-0000", "-00:00"];
 
 /// Whether a zone keeps UTC in winter and in summer, under whatever name.
 pub(super) fn is_utc(zone: &str) -> bool {

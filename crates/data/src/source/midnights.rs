@@ -15,8 +15,8 @@ use super::{
 use crate::{Moment, Problem};
 
 const QUARTER: i64 = 15 * Moment::MICROS_PER_MINUTE;
-/// So many times of day may have piles: a zone's winter and summer, and a job or two.
-const MAX_PILES: usize = 4;
+/// So many times of day may have piles: midnight and three jobs, each in winter and in summer.
+const MAX_PILES: usize = 8;
 /// A pile is higher than this many times the commonest of the other quarters.
 const STANDS_OUT: u64 = 4;
 /// Real times may come to one quarter by chance: this many, and one in a hundred.
@@ -81,7 +81,9 @@ impl TimesOfDay {
     fn may_move_a_month(&self) -> bool {
         let mut counts = Vec::from_iter(self.quarters.values().map(|it| it.rows));
         counts.sort_unstable();
-        let usual = counts.iter().nth_back(MAX_PILES).copied().unwrap_or_default();
+        // However many times of day there are, none is usual if each could be some zone's midnight.
+        let is_any_real = self.others > 0 || self.quarters.keys().any(|&it| it > Moment::LARGEST_OFFSET);
+        let usual = counts.iter().nth_back(MAX_PILES).filter(|_| is_any_real).copied().unwrap_or_default();
         let least = (STANDS_OUT * usual + 1).max(self.others.min(BY_CHANCE + self.others / 100));
         self.quarters.range(..=Moment::LARGEST_OFFSET).any(|(_, it)| it.ends_a_month && it.rows >= least)
     }

@@ -1,21 +1,22 @@
 //! Which of a customer's rows in one submission counts: the latest by the feed's own order.
 //!
-//! One tool's feed may be of a table that another fills, so a file may show several. The outermost decides, and the
-//! others' stamps are mere cells. But a warehouse that has only inserted a customer's rows has merely appended the next
-//! tool's events, so that tool's order counts too, and the two must not disagree.
+//! One tool's feed may be of a table that another fills, so a file may show several, and may not say whose order is the
+//! true one. **Each [reading](Evidence::readings) that the file allows names the rows that may be the latest. If those are
+//! all alike, one of them counts, and otherwise the file is refused.** So is a file that any reading cannot put in order.
 //!
-//! **The rule for ties.** A tool of net changes writes a rewritten row as a deletion and an insertion, so a deletion *by
-//! that tool's own mark* loses a tie. Any other tie goes to the later line, if [the lines can tell](Order::lines_tell),
-//! and is otherwise refused.
+//! Within a reading, a deletion by a net tool's *own* mark loses a tie, since such a tool writes a rewritten row as a
+//! deletion and an insertion. Any other tie goes to the later line, if [the lines can tell](Order::lines_tell).
 //!
 //! The columns of order are read only if a customer is repeated, so one that cannot be read harms no other file.
 
 use std::{
+    cell::OnceCell,
     cmp::Ordering,
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
 };
 
 use charter::{CustomerKey, column_key};
+use xxhash_rust::xxh3::xxh3_128;
 
 use self::Role::{Clock, Number, Position, Stated, Transaction};
 use super::{
@@ -171,15 +172,17 @@ struct Evidence<'a> {
     names: Vec<String>,
     /// Each batch's first row, with the cells of those columns, and then any envelopes' kinds of change.
     batches: Vec<(u64, Vec<Cells>)>,
+    /// A hash of each row's features, if they can be read. Only a tie needs it.
+    contents: OnceCell<Option<Vec<u128>>>,
 }
 
-/// The order of one customer's rows.
+/// One reading of the order of one customer's rows.
 struct Order<'a> {
     evidence: &'a Evidence<'a>,
-    /// By their places among the evidence's names.
-    columns: Vec<(usize, Role)>,
+    /// Each by its place among the evidence's names, with its role and its tool's place among the `tools`.
+    columns: Vec<(usize, Role, Option<usize>)>,
     /// The tools that count, the outermost first.
-    tools: &'a [&'a Tool],
+    tools: Vec<&'a Tool>,
 }
 
 /// How a row stands to an earlier line of its customer.
@@ -222,31 +225,65 @@ impl Evidence<'_> {
             .is_some_and(|(mark, cells, at)| mark.read(cells, at) == Some(Some(Change::Deleted)))
     }
 
-    /// The tools that count for one customer's rows: the warehouses that have only appended them, and then one more.
-    fn tools_for(&self, rows: &[u64]) -> Vec<&Tool> {
-        let has_appended = |tool: &&Tool| {
-            tool.net_mark.is_some_and(|mark| rows.iter().all(|&row| self.is_inserted_by(mark, row)))
-        };
-        let outer = self.tools.iter().take_while(|it| it.net_mark.is_some());
-        let decider = self.tools.iter().find(|it| !has_appended(it));
-        outer.filter(has_appended).chain(decider).collect()
+    fn kind(&self, row: u64) -> Change {
+        self.kinds[row as usize - 1]
+    }
+
+    /// Whether it makes no difference which of two rows counts.
+    fn are_alike(&self, rows: [u64; 2]) -> bool {
+        let contents = || self.contents.get_or_init(|| self.source.hashes_of_rows().ok()).as_ref();
+        match rows.map(|row| self.kind(row)) {
+            _ if rows[0] == rows[1] => true,
+            [Change::Live, Change::Live] => {
+                contents().is_some_and(|all| all[rows[0] as usize - 1] == all[rows[1] as usize - 1])
+            }
+            [one, other] => one == other,
+        }
+    }
+
+    fn has_appended(&self, tool: &Tool, rows: &[u64]) -> bool {
+        tool.net_mark.is_some_and(|mark| rows.iter().all(|&row| self.is_inserted_by(mark, row)))
+    }
+
+    /// Every way to read one customer's rows.
+    ///
+    /// The outermost tool counts, and the others' stamps are mere cells. But one that has only inserted the rows may have
+    /// appended the next tool's events, perhaps late, so that tool counts too, and either may have the true order. Snowflake
+    /// may be outside another warehouse or within it.
+    fn readings(&self, rows: &[u64]) -> Vec<Order<'_>> {
+        let mut stacks = vec![Vec::from_iter(&self.tools)];
+        if let [first, second, ..] = &self.tools[..]
+            && [first.net_mark, second.net_mark] == [Some(SNOWFLAKES_KIND), Some(WAREHOUSES_KIND)]
+        {
+            stacks.push([second, first].into_iter().chain(&self.tools[2..]).collect());
+        }
+        let mut readings = Vec::new();
+        for mut tools in stacks {
+            tools.truncate(1 + tools.iter().take_while(|it| self.has_appended(it, rows)).count());
+            for leader in 0..tools.len().max(1) {
+                let mut ranked = Vec::from_iter(tools.iter().enumerate());
+                ranked.sort_by_key(|it| it.0 != leader);
+                let own =
+                    ranked.iter().flat_map(|&(at, tool)| tool.columns.iter().map(move |it| (it, Some(at))));
+                let columns = self.stated.iter().map(|it| (it, None)).chain(own);
+                let columns = columns.map(|((name, role), tool)| (self.place(name), *role, tool)).collect();
+                readings.push(Order { evidence: self, columns, tools: tools.clone() });
+            }
+        }
+        readings
     }
 
     /// Which of one customer's rows counts.
     fn latest_of(&self, rows: &[u64]) -> Result<u64, Problem> {
-        let tools = self.tools_for(rows);
-        let by = |ranked: &mut dyn Iterator<Item = &&Tool>| {
-            let columns = self.stated.iter().chain(ranked.flat_map(|it| &it.columns));
-            let columns = columns.map(|(name, role)| (self.place(name), *role)).collect();
-            Order { evidence: self, columns, tools: &tools }.latest_of(rows)
-        };
-        let row = by(&mut tools.iter())?;
-        // An event may have been appended late, or its log may have started afresh.
-        if let [_, .., innermost] = tools[..]
-            && let Some((column, _)) = innermost.columns.first()
-            && let Some(first) = by(&mut tools.iter().rev()).ok().filter(|&other| other != row)
-        {
-            return Err(Problem::AppendedLate { column: column.clone(), row, first });
+        let readings = self.readings(rows);
+        let row = readings[0].latest_of(rows)?;
+        for reading in &readings[1..] {
+            let first = reading.latest_of(rows)?;
+            if !self.are_alike([row, first]) {
+                let own = reading.columns.iter().position(|it| it.1 != Stated);
+                let column = own.map_or_else(|| self.source.id_column(), |at| reading.name(at));
+                return Err(Problem::ToolsDisagree { column, row, first });
+            }
         }
         Ok(row)
     }
@@ -261,12 +298,16 @@ impl Order<'_> {
         self.evidence.is_of_snapshot(row)
     }
 
+    fn are_of_one_tool(&self, column: usize, other: usize) -> bool {
+        self.columns[column].2 == self.columns[other].2
+    }
+
     fn unclear(&self, column: usize, row: u64, first: u64) -> Problem {
         Problem::UnclearOrder { column: self.name(column), row, first }
     }
 
     fn stamp(&self, column: usize, row: u64) -> Stamp {
-        let ((cells, at), (place, role)) = (self.evidence.cells(row), self.columns[column]);
+        let ((cells, at), (place, role, _)) = (self.evidence.cells(row), self.columns[column]);
         let stamp = Stamp::read(&cells[place], at, role == Position);
         // A database may log only a deleted row's key, and its tool then puts zeros in the other columns.
         let is_filler = role == Stated && self.kind(row) == Change::Deleted && stamp.is_zero();
@@ -274,12 +315,12 @@ impl Order<'_> {
     }
 
     fn kind(&self, row: u64) -> Change {
-        self.evidence.kinds[row as usize - 1]
+        self.evidence.kind(row)
     }
 
     /// Takes a `column` by which `row` is older than the earlier line `first`. A log starts afresh after a failover, and a
-    /// snapshot may have no place in it, so the clock must not side with the lines. Only the first clock counts, since
-    /// the others tell when an event was sent, and an old one may be sent again.
+    /// snapshot may have no place in it, so the clock must not side with the lines. Only that tool's first clock counts,
+    /// since the others tell when an event was sent, and an old one may be sent again.
     fn confirm_older(&self, column: usize, [row, first]: [u64; 2], is_whole: bool) -> Result<(), Problem> {
         if matches!(self.columns[column].1, Stated | Clock) {
             return Ok(());
@@ -290,7 +331,8 @@ impl Order<'_> {
             Some((at, ours.compare(&theirs).filter(|_| ours != Stamp::Absent && !ours.is_zero())?))
         };
         let name = |at: usize| self.name(at);
-        match (0..self.columns.len()).filter(|&at| self.columns[at].1 == Clock).find_map(by_clock) {
+        let is_its_clock = |&at: &usize| self.columns[at].1 == Clock && self.are_of_one_tool(at, column);
+        match (0..self.columns.len()).filter(is_its_clock).find_map(by_clock) {
             Some((clock, Ordering::Greater)) => {
                 Err(Problem::OrdersDisagree { column: name(column), clock: name(clock), row, first })
             }
@@ -304,7 +346,7 @@ impl Order<'_> {
     fn compare(&self, row: u64, first: u64) -> Result<Standing, Problem> {
         let (mut doubted, mut columns) = (None, self.columns.iter().enumerate().peekable());
         let mut unless_decided = Ordering::Equal;
-        while let Some((column, &(_, role))) = columns.next() {
+        while let Some((column, &(_, role, _))) = columns.next() {
             let [ours, theirs] = [row, first].map(|row| self.stamp(column, row));
             match (&ours, &theirs) {
                 _ if role == Transaction => {
@@ -324,7 +366,9 @@ impl Order<'_> {
                     }
                     ordering => {
                         if ordering == Ordering::Less {
-                            let is_whole = doubted.is_none_or(|at: usize| self.columns[at].1 != Position);
+                            let is_whole = doubted.is_none_or(|at: usize| {
+                                self.columns[at].1 != Position || !self.are_of_one_tool(at, column)
+                            });
                             self.confirm_older(column, [row, first], is_whole)?;
                         }
                         return Ok(Standing { ordering, doubted: None });
@@ -335,29 +379,35 @@ impl Order<'_> {
         Ok(Standing { ordering: unless_decided, doubted })
     }
 
-    /// Whether a row loses every tie, as the first half of a rewriting. A tool with no stamps cannot show that, once another
-    /// may have appended several of its results together.
+    /// Whether a row loses every tie, as the first half of a rewriting. Snowflake has no stamps, so its mark cannot show that
+    /// once another tool may have appended several of its results together.
     fn yields(&self, row: u64) -> bool {
-        let innermost = self.tools.last().filter(|it| self.tools.len() == 1 || !it.columns.is_empty());
-        innermost.and_then(|it| it.net_mark).is_some_and(|mark| self.evidence.is_deleted_by(mark, row))
+        let is_own = |mark| self.evidence.is_deleted_by(mark, row);
+        match self.tools[..] {
+            [only] => {
+                only.net_mark.is_some_and(is_own)
+                    || only.net_mark == Some(WAREHOUSES_KIND) && is_own(SNOWFLAKES_KIND)
+            }
+            [.., innermost] => !innermost.columns.is_empty() && innermost.net_mark.is_some_and(is_own),
+            [] => false,
+        }
     }
 
-    /// Whether the later line of two rows that tie is the later change. It is in a stream and in NDJSON, but not among
-    /// events that a warehouse has appended. If just one row is a deletion, any sign of a warehouse is enough to doubt it.
+    /// Whether the later line of two rows that tie is the later change. It is in NDJSON with no order, and in one file of a
+    /// stream. It never is among events that a warehouse has appended.
     fn lines_tell(&self, rows: [u64; 2]) -> bool {
-        let evidence = self.evidence;
+        let (evidence, is_ndjson) = (self.evidence, self.evidence.source.feed().is_some());
+        if self.columns.is_empty() {
+            return is_ndjson;
+        }
         let are_inserted_by = |mark| rows.iter().all(|&row| evidence.is_inserted_by(mark, row));
         let net_marks = || self.tools.iter().filter_map(|it| it.net_mark);
-        let is_a_stream = !self.columns.is_empty() && net_marks().next().is_none();
-        let shows_warehouse = || {
-            let mut outermost = self.tools.iter().take(1).flat_map(|it| &it.columns);
-            let is_within_envelopes = outermost.any(|it| it.0.starts_with(EVENT));
-            !is_within_envelopes
-                && (evidence.tools.iter().any(|it| it.net_mark.is_some()) || are_inserted_by(WAREHOUSES_KIND))
-        };
-        (is_a_stream || evidence.source.feed().is_some())
-            && !net_marks().any(are_inserted_by)
-            && (self.kind(rows[0]) == self.kind(rows[1]) || !shows_warehouse())
+        let is_in_envelopes = self.columns.iter().any(|it| evidence.names[it.0].starts_with(EVENT));
+        let are_appended =
+            net_marks().chain((!is_in_envelopes).then_some(WAREHOUSES_KIND)).any(are_inserted_by);
+        evidence.source.files.len() <= 1
+            && !are_appended
+            && (net_marks().next().is_none() || is_ndjson && self.kind(rows[0]) == self.kind(rows[1]))
     }
 
     /// Which of one customer's rows counts. An old image never does.
@@ -375,6 +425,7 @@ impl Order<'_> {
             match ordering.then_with(|| self.yields(best).cmp(&self.yields(row))) {
                 Ordering::Less => {}
                 Ordering::Equal if self.lines_tell([row, best]) => best = row,
+                Ordering::Equal if !self.columns.is_empty() && self.evidence.are_alike([row, best]) => {}
                 Ordering::Equal => _ = tie.get_or_insert((row, best)),
                 Ordering::Greater => (best, tie) = (row, None),
             }
@@ -474,12 +525,23 @@ impl Source {
             source.scan_unmarked(&names, |batch| batches.push((batch.first_row, batch.columns)))?;
         }
         let names = names.into_iter().map(String::from).collect();
-        Ok(Evidence { source: self, stated, tools, kinds, names, batches })
+        Ok(Evidence { source: self, stated, tools, kinds, names, batches, contents: OnceCell::new() })
     }
 
-    /// How many customers it has, if a loader's stamps alone let a deleted row beat a live one. In a whole table that
-    /// is an old row beside its customer's present one, which counts there.
-    pub fn customers_if_stamps_delete(&self) -> Result<Option<usize>, DataError> {
+    fn hashes_of_rows(&self) -> Result<Vec<u128>, DataError> {
+        let (features, mut hashes) = (self.features(false), Vec::new());
+        self.scan(&Vec::from_iter(features.iter().map(|it| &it[..])), |batch| {
+            let row =
+                |at| Vec::from_iter(batch.columns.iter().map(|it| (!it.is_null(at)).then(|| it.value(at))));
+            hashes.extend((0..batch.ids.keys.len()).map(|at| xxh3_128(format!("{:?}", row(at)).as_bytes())));
+            Ok(())
+        })?;
+        Ok(hashes)
+    }
+
+    /// How many customers it has, if a loader's stamps alone overrule a live row where a whole table would keep it: by a
+    /// deleted row, or by another live one in a folder, which may hold two nights' exports.
+    pub fn customers_if_stamps_overrule(&self) -> Result<Option<usize>, DataError> {
         let has_only_stamps = self.feed().is_none() && !self.has_kinds_of_change() && !self.is_dated();
         if !has_only_stamps
             || self.marks.iter().all(|it| it.1 != Mark::Deleted)
@@ -488,17 +550,18 @@ impl Source {
             return Ok(None);
         }
         let (latest, mut live, mut deleted) = (self.latest_rows()?.0, HashSet::new(), Vec::new());
+        let mut is_exported_twice = false;
         self.scan(&[], |batch| {
             for (at, &customer) in batch.ids.keys.iter().enumerate() {
                 match batch.change(at) {
-                    Change::Live => _ = live.insert(customer),
+                    Change::Live => is_exported_twice |= !live.insert(customer) && self.files.len() > 1,
                     _ => deleted
                         .extend((latest.get(&customer) == Some(&batch.row_number(at))).then_some(customer)),
                 }
             }
             Ok(())
         })?;
-        Ok(deleted.iter().any(|it| live.contains(it)).then_some(latest.len()))
+        Ok((is_exported_twice || deleted.iter().any(|it| live.contains(it))).then_some(latest.len()))
     }
 
     /// For an update, the number of each customer's row that counts, and how many rows there are in all.

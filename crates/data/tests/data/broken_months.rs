@@ -41,6 +41,23 @@ fn a_few_rows_in_cents_halt_but_a_bonus_and_a_sum_that_starts_again_do_not() {
 }
 
 #[test]
+fn a_time_that_is_written_as_a_number_moves_on_without_a_halt() {
+    let yyyymm = |month: u32, id: u64| {
+        let month = u64::from(month) + 6 - u64::from(random([id, month.into(), 2], 10) == 0);
+        202_301 + month / 12 * 100 + month % 12
+    };
+    let seconds = |month: u32, id: u64| {
+        1_690_000_000 + 2_630_000 * u64::from(month) - random([id, month.into(), 2], 1000).pow(2)
+    };
+    for months in [14, 18, 24, 30] {
+        assert_eq!(halts(months, &|month, id| Some(yyyymm(month, id))), [""; 0], "{months}");
+        assert_eq!(halts(months, &|month, id| Some(seconds(month, id))), [""; 0], "{months}");
+    }
+    let in_milliseconds = |month, id| Some(seconds(month, id) * if month == 10 { 1000 } else { 1 });
+    assert_eq!(halts(24, &in_milliseconds).len(), 2);
+}
+
+#[test]
 fn a_month_that_passed_as_a_season_has_not_been_accepted_in_cents() {
     let (months, mut earlier) = (Vec::from_iter(1..=10), None);
     let mut run = |factor| {
@@ -154,7 +171,7 @@ fn a_column_that_is_renewed_for_a_few_each_month_may_be_renewed_for_all_in_one()
     let is_renewed = |month: u32, id| month == 20 || random([id, month.into(), 30], 10) == 0;
     let renewals = |month, id| (1..=month).filter(|&it| is_renewed(it, id)).count() as u64;
     let halts =
-        halts_of_amounts(100, |month, id, at| id + if at == 1 { 10_000 * renewals(month, id) } else { 0 });
+        halts_of_amounts(1, |month, id, at| id + if at == 1 { 10_000 * renewals(month, id) } else { 0 });
     assert_eq!(halts, [""; 0]);
 }
 

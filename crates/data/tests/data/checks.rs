@@ -484,3 +484,27 @@ fn a_column_in_which_a_few_move_a_little_each_night_halts_when_it_is_out_of_orde
     member.publish(&after(2, |id| id));
     assert_eq!(member.halts_refresh(&after(3, |id| id + 1)), [Change::OutOfOrder("pay".into())]);
 }
+
+#[test]
+fn a_few_new_jobs_do_not_end_the_guard_of_a_column_that_moves_by_a_little() {
+    // Each night has the share of the customers who get a small raise, and of those who get a wholly new pay.
+    for nights in [&[(1.0, 0.0), (0.0, 0.05), (1.0, 0.0)][..], &[(0.2, 0.04); 2]] {
+        let after = |count: usize, holder: fn(u64) -> u64| {
+            whole(|id| {
+                let ([_, second, third], id) = (row(id, 0), holder(id));
+                let step =
+                    |pay: f64, (night, &(raised, renewed)): (u64, &(f64, f64))| match chance(id, 100 + night)
+                    {
+                        it if it < renewed => normal(id, 200 + 10 * night),
+                        it if it < raised => pay + 0.1 * if night % 2 == 0 { 1.0 } else { -1.0 },
+                        _ => pay,
+                    };
+                [3000.0 + 500.0 * (1..).zip(&nights[..count]).fold(normal(id, 200), step), second, third]
+            })
+        };
+        let mut member = Member::trained_on(&after(0, |id| id));
+        (1..=nights.len()).for_each(|count| _ = member.publish(&after(count, |id| id)));
+        let halts = member.halts_refresh(&after(nights.len(), |id| id + 1));
+        assert_eq!(halts, [Change::OutOfOrder("pay".into())], "{nights:?}");
+    }
+}

@@ -659,6 +659,13 @@ fn other_starts_never_hide_local_midnights_and_real_times_need_no_zone() {
             assert!(needs_zone(midnights, std::iter::repeat_n(odd.into(), others)), "{others} at {odd}");
         }
     }
+    for hours in [&[3, 4, 11, 12, 16, 17][..], &[10, 11, 12, 13, 14, 15, 16, 17, 18, 19]] {
+        let jobs = hours.iter().cycle().take(600).map(|hour| format!("2025-01-15T{hour:02}:00:00Z"));
+        assert!(needs_zone(100, jobs), "beside jobs at {hours:?}");
+    }
+    assert!(
+        ["z", "-00:00"].iter().all(|utc| needs_zone(0, [format!("2025-01-31T23:00:00{utc}")].into_iter()))
+    );
     for step in [1, 60, 900, 3600] {
         assert!(needs_zone(1000, spread(2000, step)), "beside steps of {step} s");
         for count in [50, 300, 5000] {

@@ -346,21 +346,48 @@ fn an_appended_deletion_is_obeyed_or_refused_however_many_warehouses_it_has_pass
             ("_ab_cdc_deleted_at", "", "2026-11-03T10:00:00Z"),
             ("__deleted,__source_ts_ms", "false,99", "true,99"),
         ] {
-            let rows = [live, deleted].map(|it| format!("1,{cells},{it}"));
-            for file in shuffled(&format!("{outer},{inner}"), [&rows[0], &rows[1]]) {
-                assert_refused(served(&table, file), &["row 2", "row 1", "feed = { order"]);
+            let (names, rows) =
+                (format!("{outer},{inner}"), [live, deleted].map(|it| format!("1,{cells},{it}")));
+            let has_order = ["version", "timestamp", "synced", "ts_ms"]
+                .iter()
+                .any(|it| names.to_lowercase().contains(it));
+            let is_a_stream = names == "_fivetran_synced,__deleted,__source_ts_ms";
+            for (at, file) in shuffled(&names, [&rows[0], &rows[1]]).enumerate() {
+                if is_a_stream || !has_order && file.starts_with(b"{") {
+                    let last_line = if at < 3 { "7,1,true\n" } else { "7,1,\n" };
+                    assert_eq!(served(&table, file).unwrap(), plain(&table, last_line), "{names}");
+                } else {
+                    assert_refused(served(&table, file), &["row 2", "row 1", "feed = { order"]);
+                }
             }
         }
     }
 }
 
 #[test]
-fn a_warehouse_that_has_appended_snowflakes_stream_is_the_outer_tool() {
-    let table = table("");
-    for (deleted_in, expected) in [(4, Some("7,2,\n")), (5, None), (6, Some("7,1,true\n"))] {
+fn snowflake_beside_another_warehouse_is_obeyed_only_if_it_makes_no_difference_which_is_the_outer() {
+    let (usual, named) = (table(""), table("feed.order = '_commit_version'"));
+    for (deleted_in, expected) in [(4, Some("7,2,\n")), (5, None), (6, None)] {
         let rows = ["2,INSERT,insert,5", &format!("1,DELETE,insert,{deleted_in}")];
         for file in shuffled("METADATA$ACTION,_change_type,_commit_version", rows) {
-            assert_eq!(served(&table, file).ok(), expected.map(|it| plain(&table, it)), "{deleted_in}");
+            assert_eq!(served(&usual, &file).ok(), expected.map(|it| plain(&usual, it)), "{deleted_in}");
+            if deleted_in == 6 {
+                assert_eq!(served(&named, file).unwrap(), plain(&named, "7,1,true\n"));
+            }
+        }
+    }
+}
+
+#[test]
+fn an_update_that_writes_another_tools_deletion_is_no_old_image() {
+    let table = table("");
+    for (names, before, after) in [
+        ("METADATA$ACTION,METADATA$ISUPDATE", "DELETE,true", "INSERT,true"),
+        ("_CHANGE_TYPE,_CHANGE_IS_FOR_UPDATE", "DELETE,true", "UPDATE,true"),
+    ] {
+        let rows = [format!("1,{before},false"), format!("1,{after},true")];
+        for file in shuffled(&format!("{names},_fivetran_deleted"), [&rows[0], &rows[1]]) {
+            assert_eq!(served(&table, file).expect(names), plain(&table, "7,1,true\n"));
         }
     }
 }

@@ -10,6 +10,7 @@ mod descriptions;
 mod exports;
 mod feed_events;
 mod feed_order;
+mod feed_stacks;
 mod formats;
 mod loans;
 mod meanings;

@@ -536,3 +536,13 @@ fn a_count_of_days_is_refused_although_it_lies_between_two_of_the_tables_codes()
     // So many numbers are counts themselves.
     assert!(with(&Vec::from_iter((0..100).map(|it| 7 + 17 * it))));
 }
+
+#[test]
+fn a_rare_code_among_dates_is_taken_in_an_update_though_the_sample_missed_it() {
+    let codes = [0, 9999, 11, 22, 33, 44, 55, 66];
+    let cell = |id: usize| codes.get(id).map_or(format!("1980-01-{}", 10 + id % 20), u64::to_string);
+    let rows = |count| {
+        format!("customer_id,x\n{}", String::from_iter((0..count).map(|id| format!("{id},{}\n", cell(id)))))
+    };
+    assert_eq!(updated(&Export::csv(&rows(150_000)), rows(codes.len())).len(), codes.len());
+}
