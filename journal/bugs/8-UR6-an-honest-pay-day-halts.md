@@ -6,7 +6,7 @@
 
 **Fix.** A profile also remembers what each amount's resemblance would be if everybody moved as far as those who did. That is about 0 for a column that is renewed, however few its movers, and near the usual one for a column that drifts. A column is judged alone only if it is at least half the usual one. Dated histories do the same.
 
-**Cost.** A renewed amount that is sorted by itself passes, as in 7.0.0: it is the very table of a pay day. After an upgrade, a column is judged once it has been seen to change. A category, or an amount that both drifts widely and is renewed, still halts one run when it is new for nearly everybody, since that cannot be told from a sorted column.
+**Cost.** A renewed amount that is sorted by itself passes, as in 7.0.0: it is the very table of a pay day. After an upgrade, a column is judged once it has been seen to change. A category, or an amount that both drifts and is renewed, still halts one run when it is new for nearly everybody, since that cannot be told from a sorted column.
 
 On the bench, a sorted column halts as often as before: in 44 of 60 generated months, and 18 of 25 of Taiwan's.
 

@@ -12,6 +12,8 @@
 
 That also closed three holes that nobody had reported: Delta over Snowflake, a warehouse's feed as NDJSON, whose lines broke ties, and an old event that is appended in a later commit, which is now refused.
 
-**Cost.** A deletion that ties under a warehouse's stamp, without that warehouse's mark, needs `feed.order`. So do two insertions that tie in a warehouse's NDJSON. A nested mark must be copied to `_metadata_change_type`, and not to `_change_type`.
+That fix had holes of its own: see [every reading of a feed](../every-reading-of-a-feed.md).
 
-**Test.** `feed_order::an_appended_deletion_is_obeyed_or_refused_however_many_warehouses_it_has_passed` and the three after it, and `feed_events::a_mark_within_a_column_of_metadata_is_not_passed_over`.
+**Cost.** A deletion that ties under a warehouse's stamp, without that warehouse's mark, needs `feed.order`. So do two different insertions that tie in one commit of a warehouse's NDJSON. A nested mark must be copied to `_metadata_change_type`, and not to `_change_type`.
+
+**Test.** `feed_order::an_appended_deletion_is_obeyed_or_refused_however_many_warehouses_it_has_passed` and `feed_events::a_mark_within_a_column_of_metadata_is_not_passed_over`.
