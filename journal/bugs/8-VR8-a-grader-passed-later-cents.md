@@ -4,7 +4,7 @@
 
 **Cause.** The months were compared under the grader's bins, which put all large amounts in their last cell. And a clock's values all move together.
 
-**Fix.** `grade apply` compares the months under bins of that very history, as a trainer does. For both, a shift does not count if nearly all who moved went forward by under 2%.
+**Fix.** `grade apply` compares the months under bins of that very history, as a trainer does. For both, a column whose numbers all read as times in one form is treated as dates are. We first excused a shift in which nearly all went forward by under 2%, but the tester's honest histories still halted.
 
 **Cost.** `grade apply` samples a dated history and reads it once more, unless it has `--accept-data-change`.
 

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Change, Finding, Succession, Tolerance, identity, odd_month, unit};
 use crate::{
-    Binned, Calendar, MISSING, Month, Preprocessing, Profile, Span,
+    Binned, Calendar, Month, Preprocessing, Profile, Span,
     profile::Counts,
     source::dated::{customers_part, period_in},
     spill::Entry,
@@ -39,8 +39,6 @@ const STEADY: f64 = 0.5;
 /// A month in which a column has lost less than this share of its usual values only draws a warning, since a payment
 /// holiday or a late supplier truly leaves them empty.
 const GRAVE_LOSS: f64 = 0.2;
-/// By what ratio a time that is written as a number moves on. A year adds under 2% to the seconds since 1970.
-const A_TICK: RangeInclusive<f64> = 1.0..=1.02;
 
 /// A sample of a dated history: the customers whose IDs hash lowest, by that hash, with the last of their rows to begin
 /// in each month.
@@ -182,8 +180,7 @@ impl Followed {
     /// All that the tests find from each month to the next.
     pub fn breaks(&self, bins: &Preprocessing, tolerance: &Tolerance) -> Vec<Break> {
         let months = self.months();
-        // Dates move on with time.
-        let dates = bins.columns().enumerate().filter(|&(at, _)| bins.column(at).has_dates());
+        let dates = bins.columns().enumerate().filter(|&(at, _)| bins.column(at).moves_on_with_time());
         let mut tolerance = tolerance.clone();
         tolerance.volatile.extend(dates.map(|(_, name)| name.into()));
         // Much may change honestly across a gap, as when only the ends of the older years were kept.
@@ -206,7 +203,6 @@ impl Followed {
             }
             let mut findings = Succession::under(bins, &earlier, &now).findings();
             findings.retain(|it| can_break_a_month(&it.change, bins, [&earlier, &now]));
-            findings.retain(|it| !self.is_a_clocks_tick(&it.change, [pair[0], pair[1]], (bins, &amounts)));
             let next = pairs.iter().find(|it| it[0] == pair[1]).map(|it| it[1]);
             for change in self.oddities(([pair[0], pair[1]], next), (bins, &amounts), &tolerance) {
                 if !findings.iter().any(|it| it.halts && subject(&it.change) == subject(&change)) {
@@ -263,24 +259,6 @@ impl Followed {
     fn rows_in<const N: usize>(&self, months: [Month; N]) -> Vec<[&[u8]; N]> {
         let rows = self.0.values().map(|own| months.map(|month| row_of(own, month)));
         rows.filter(|it| !it.contains(&None)).map(|it| it.map(Option::unwrap_or_default)).collect()
-    }
-
-    /// Whether a shift is that of a time which is written as a number, such as 202611 or seconds since 1970. Nearly all who
-    /// moved have then gone forward by a tiny part of their number, which no change of unit does.
-    fn is_a_clocks_tick(
-        &self,
-        change: &Change,
-        pair: [Month; 2],
-        (bins, amounts): (&Preprocessing, &[Option<[f64; 256]>]),
-    ) -> bool {
-        let is_shift = matches!(change, Change::Shifted(_) | Change::ShiftedInPart(_) | Change::Constant(_));
-        let Some(at) = place_of(change, bins).filter(|_| is_shift) else { return false };
-        let Some(amounts) = &amounts[at] else { return false };
-        let cells = self.rows_in(pair).into_iter().map(|rows| rows.map(|row| row[at]));
-        let moved = cells.filter(|it| it[0] != it[1] && !it.contains(&MISSING));
-        let ratios =
-            Vec::from_iter(moved.map(|it| amounts[usize::from(it[1])] / amounts[usize::from(it[0])]));
-        20 * ratios.iter().filter(|&ratio| A_TICK.contains(ratio)).count() > 19 * ratios.len()
     }
 
     /// The [signs](odd_month) that the second of a `pair` of months is broken in part. `amounts` has each column's.

@@ -17,6 +17,8 @@ use crate::{Moment, Problem};
 const QUARTER: i64 = 15 * Moment::MICROS_PER_MINUTE;
 /// So many times of day may have piles: midnight and three jobs, each in winter and in summer.
 const MAX_PILES: usize = 8;
+/// With more times of day than this, a few rows at one of them may be a small file's real times.
+const FEW_TIMES: usize = 4;
 /// A pile is higher than this many times the commonest of the other quarters.
 const STANDS_OUT: u64 = 4;
 /// Real times may come to one quarter by chance: this many, and one in a hundred.
@@ -83,7 +85,8 @@ impl TimesOfDay {
         counts.sort_unstable();
         // However many times of day there are, none is usual if each could be some zone's midnight.
         let is_any_real = self.others > 0 || self.quarters.keys().any(|&it| it > Moment::LARGEST_OFFSET);
-        let usual = counts.iter().nth_back(MAX_PILES).filter(|_| is_any_real).copied().unwrap_or_default();
+        let rest = counts.iter().nth_back(MAX_PILES).copied().unwrap_or((counts.len() > FEW_TIMES).into());
+        let usual = if is_any_real { rest } else { 0 };
         let least = (STANDS_OUT * usual + 1).max(self.others.min(BY_CHANCE + self.others / 100));
         self.quarters.range(..=Moment::LARGEST_OFFSET).any(|(_, it)| it.ends_a_month && it.rows >= least)
     }

@@ -503,7 +503,7 @@ fn a_few_new_jobs_do_not_end_the_guard_of_a_column_that_moves_by_a_little() {
             })
         };
         let mut member = Member::trained_on(&after(0, |id| id));
-        (1..=nights.len()).for_each(|count| _ = member.publish(&after(count, |id| id)));
+        (1..=nights.len()).for_each(|count| member.publish(&after(count, |id| id)));
         let halts = member.halts_refresh(&after(nights.len(), |id| id + 1));
         assert_eq!(halts, [Change::OutOfOrder("pay".into())], "{nights:?}");
     }

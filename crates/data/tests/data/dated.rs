@@ -659,6 +659,10 @@ fn other_starts_never_hide_local_midnights_and_real_times_need_no_zone() {
             assert!(needs_zone(midnights, std::iter::repeat_n(odd.into(), others)), "{others} at {odd}");
         }
     }
+    assert!(!needs_zone(
+        1,
+        [2, 5, 9, 13, 13, 17].map(|hour| format!("2025-01-31T{hour:02}:00:00Z")).into_iter()
+    ));
     for hours in [&[3, 4, 11, 12, 16, 17][..], &[10, 11, 12, 13, 14, 15, 16, 17, 18, 19]] {
         let jobs = hours.iter().cycle().take(600).map(|hour| format!("2025-01-15T{hour:02}:00:00Z"));
         assert!(needs_zone(100, jobs), "beside jobs at {hours:?}");

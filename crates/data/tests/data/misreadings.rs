@@ -544,5 +544,5 @@ fn a_rare_code_among_dates_is_taken_in_an_update_though_the_sample_missed_it() {
     let rows = |count| {
         format!("customer_id,x\n{}", String::from_iter((0..count).map(|id| format!("{id},{}\n", cell(id)))))
     };
-    assert_eq!(updated(&Export::csv(&rows(150_000)), rows(codes.len())).len(), codes.len());
+    assert_eq!(updated(&Export::csv(rows(150_000)), rows(codes.len())).len(), codes.len());
 }
