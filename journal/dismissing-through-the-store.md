@@ -47,9 +47,9 @@ A trial with 20,000 customers, each site in a network namespace, on etcd and Gar
 | the dismissal alone, with `tcp_retries2=5` | 7.0, 8.3, and 8.0 frozen | **16.9** |
 | with `tcp_retries2=3` | 7.4, 7.4, 8.4, and 10.5 at a higher load | **10.7, 12.1** |
 | and relief timed from the silence | 6.5, 6.8, 6.9, 7.0, 8.0, and 6.5 and 6.6 frozen | **10.6** |
-| and silences timed while a new leader waits for the store | 3.4, 7.8, 7.9 | none yet |
+| and silences timed while a new leader waits for the store | 3.4 with the leader alive, 6.3 to 8.8 in eleven more, and 6.4 and 6.9 frozen | **10.2, 10.4, 10.6** |
 
-A leader that is lost too costs about 3.5 s, and the dismissal 3 s: 0.7 s until a gateway counts as silent, 1.5 s of patience, and 0.3 s for each call to a near mirror that is gone.
+So the target is met in 14 of the last 17 losses, and missed by up to 0.6 s when the store stalls. A leader that is lost too costs about 3.5 s, and the dismissal 3 s: 0.7 s until a gateway counts as silent, 1.5 s of patience, and 0.3 s for each call to a near mirror that is gone.
 
 ### The store's own stall
 
@@ -57,7 +57,7 @@ If both surviving Garage servers prefer the silent one, every call waits until T
 
 **A wrong guess.** We expected 3 s from that setting, by the kernel's formula. It very likely checks only when a retransmission is due, and those double.
 
-The dismissal's 3 s used to begin only once a change was held up, so they came after the stall. A gateway now counts as relieved from the moment that it falls silent. That gained nothing by itself, since a new leader first waited for the store too. It now times the silences meanwhile.
+The dismissal's 3 s used to begin only once a change was held up, so they came after the stall. A gateway now counts as relieved from the moment that it falls silent. That gained nothing by itself, since a new leader first waited for the store too. It now times the silences meanwhile. We expected 2 s from the two, and they gained about 0.5, which is within the noise. In the last two such losses the stall ended at 7.7 s, the lease at 9.4, and the wait at 10.3. The leader still dismisses only once its first entry is held up.
 
 ## On real processes
 
@@ -74,8 +74,16 @@ The dismissal's 3 s used to begin only once a change was held up, so they came a
 
 Each new `tribunal erase` gives a silent first embedder 4 s. We did not trace the 23.3 s. In that fault the command can still reach north's embedder, which has no store, and erasures through the surviving site took 8.3 s.
 
+A second recorder, written by a model, ran for three minutes on each of two new seeds, with a lease of 40 s. Sites were killed, paused, cut off both ways and one way, and came back with old or empty disks.
+
+| seed | build | answers | faults | dismissals | it reported |
+|---|---|---|---|---|---|
+| 890101, anchored | the dismissal alone | 41,007 | 24 | 6 | a training that took 90 s, and 13 answers under P27, an alert that ended at a new version. [Earlier runs](audit-rounds.md) report that too, and we did not look into it. |
+| 890102, panels | the last | 42,682 | 23 | 8 | three rollbacks that had no earlier version |
+
 ## What is left
 
-- A stall of the store and a lost leader together leave little of the 10 s. A new leader makes about 25 calls to the store in a row, so the setting above matters.
+- The store's stall takes 7.5 of the 10 s. A relay at both ends of each connection between Garage servers could end it sooner, and was not tried. A new leader makes about 25 calls to the store in a row, so without the setting above it needs far longer.
+- None of this was run at full size.
 - We did not time what the look adds to an answer that waits for the store. With a mirror at the third site, none does after one site's loss.
 - A gateway that never reached its near mirror has not registered it, and its site's loss costs a lease.

@@ -4,7 +4,7 @@
 
 **Cause.** The leader ended a silent gateway's lease only if every mirror could be told, and the lost site's could not. That gateway might have been answering through it, with the store standing in for the other site.
 
-**Fix.** A gateway registers which mirrors share its site, and the leader does without those. The gateway looks for its dismissal in the store beside each spare that it puts there. [The options, the models and the runs](../dismissing-through-the-store.md). In the tester's case the wait fell from 63.7 to 7.1 s.
+**Fix.** A gateway registers which mirrors share its site, and the leader does without those. The gateway looks for its dismissal in the store beside each spare that it puts there. [The options, the models and the runs](../dismissing-through-the-store.md). In the tester's case the wait fell from 63.7 s to 7.1 in one run, and 2.3 in another. If a silent site stalls Garage too, it is 10.2 to 10.6 s.
 
 **Cost.** Each spare takes one more small read. A gateway that hears neither the ledger nor another site's mirror gives no anchored answers while two members are absent.
 
