@@ -79,10 +79,14 @@ early model in PyTorch, whose figures are marked as such.
 - [The shuffle](the-shuffle.md): a table crosses the network once, and its sorted runs stay on the workers' disks.
 - [A night's waits](a-nights-waits.md): a timeline of every process, five waits that it showed, and what still limits workers.
 - [A cheaper night](a-cheaper-night.md): fewer hashes of each ID, narrow towers in registers, and why workers still gain so little.
+- [Head starts](head-starts.md): the roster travels before it is needed, and a disk keeps the likeliest next version.
+- [Bulk gives way](bulk-gives-way.md): a window of shards that follows the store's queue.
+- [Quick acknowledgements](quick-acknowledgements.md): why a small call to Garage waited 40 ms.
 - [Disk and memory at full size](disk-and-memory-at-full-size.md): one copy of each large object, and each role measured at 16 and 64 million customers.
 - [Four tests of broken data](four-tests-of-broken-data.md): why the check was redrawn, with its false halts and misses.
 - [Which columns mark a change](change-feeds.md): the marks that are obeyed, and those that must be declared.
 - [The order of a feed](the-order-of-a-feed.md): why columns of order are read only for a repeated customer, and refused where unclear.
+- [Every reading of a feed](every-reading-of-a-feed.md): why stacked tools must all give the same row.
 - [Codes among numbers](codes-among-numbers.md): telling 9999 for "no score" from a score.
 
 ## Training, the ledger and the stores
@@ -120,8 +124,11 @@ early model in PyTorch, whose figures are marked as such.
 - [A healthy leader was unseated](an-unseated-leader.md): two coordinators probed the store under one name, and slow counted as refused.
 - [A real loss of power](a-real-loss-of-power.md): release 7 under the audit, on 16 machines that drop unsynced writes.
 - [The number for release 7](the-number-for-release-7.md): a retrain, a switch and the loss of each site, at 250 million customers.
+- [The number for release 8](the-number-for-release-8.md): the same before and after its changes, and the brief's own size.
 - [An erasure of unknown age](an-erasure-of-unknown-age.md): why a customer may be refused before 60 s once the bank's embedders have all restarted.
 - [Where an answer waits](where-an-answer-waits.md): each part of the slowest requests, and the threads' priorities.
+- [Freeing a version](freeing-a-version.md): why an old version goes slowly, and why heaps are kept.
+- [Turns at the disk](turns-at-the-disk.md): what the slowest 1% wait for on one machine, and what was tried.
 - [Scaling](scaling.md): from one gateway to fourteen, and what one does past its capacity.
 - [Overload](overload.md): serving the newest first, why refusing at once fails, and what no server can cure.
 - [Quotas for tokens](token-quotas.md): sharing the processor, and holding back what brings no decision.
@@ -138,6 +145,7 @@ early model in PyTorch, whose figures are marked as such.
 - [The tail of an answer's wait](the-tail.md): the generator, a new segment's three syncs, and paced writes.
 - [The mirrors' votes](votes-of-the-mirrors.md): a switch without the ledger, and no wait for a dead gateway.
 - [What a dismissal may cost](what-a-dismissal-may-cost.md): asking the mirrors before a silent gateway is dismissed.
+- [Dismissing through the store](dismissing-through-the-store.md): when a lost site's gateway costs no lease.
 - [Columns and lanes](columns-and-lanes.md): a batch, stage by stage, beside the prototype.
 - [Idle threads](idle-threads.md): why memory grew with no leak.
 - [What stops a gateway](serving-limits.md): the release beside 4.0.0, and what each layer of a request costs.
@@ -152,6 +160,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Who owns the writer's role](the-writers-role.md): one task and a pure machine, in place of each request's retries.
 - [One put for an entry](one-put-for-an-entry.md): the lease and the seat, entries from memory, and real Garage and SeaweedFS.
 - [Catching up](catching-up.md): a rollback's backlog, busy customers, and the ten-minute pay run.
+- [What a changed row waits for](a-changed-rows-waits.md): the calm path, a backlog judged in shares, and a returning gateway.
 - [From a member's batch to a served row](replies-and-entries.md): asking ahead, backlogs, and repeating slow calls.
 - [History outlasts a loss](history-outlasts-a-loss.md): receipts and checks from the entries that survive.
 - [What a table contains](what-a-table-contains.md), and which row is served.
@@ -192,6 +201,7 @@ early model in PyTorch, whose figures are marked as such.
 - [Dates as ages](dates-as-ages.md): why a dated history's dates are left out, and the guess at today's month that failed.
 - [Products](products.md): how the product reaches the heads, and what else uses the cut-off.
 - [Notices that give a reason](notices-with-a-reason.md): the weaker test for a first code, and who holds a record.
+- [A report's rows that are still updates](reports-of-updated-rows.md): what a report can know of them, and what it counts as unseen.
 - [Going back to a validated model](earlier-weights.md): who keeps which weights.
 - [Held-out customers](held-out-customers.md): what they cost, and how the report values a member.
 - [Waiting candidates](waiting-candidates.md): what an approval serves once the nights have gone on.

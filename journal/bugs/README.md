@@ -11,14 +11,11 @@ These faults have been seen, and have no test:
 - Two of 46 `replay` alerts from 4.0.0 were gone after the upgrade, two rollbacks and a training. It did not repeat beside a control.
 - Once, on a busy machine, a gateway refused for 40 s after a rollback without a member and the loss of the coordinators' disks.
 - In ten minutes at 15,000 requests a second on an overloaded machine, 4.7% got no answer. Nobody has looked for another cause than the load.
-- [At 250 million customers](../the-number-for-release-7.md), these cost time and no data:
-    - All gateways free the old version's memory in the same second. On virtual machines that report free pages, that very likely stalled their network, and a switch cost 17,711 answers.
-    - On a busy store of twelve servers, rows waited up to 89 s, and 112 submissions timed out. A returning embedder wrote nothing for 46 s, and rows waited up to 51 s after the first version. X71 to X79 removed the causes that were found, but nobody has measured that size since.
-    - A returning gateway takes about a minute to apply 10 million changed rows.
-- In [a pay run of ten minutes](../catching-up.md#the-pay-run), 683 of 3 million answers were late, and one submission waited 5.9 s. Neither was traced.
+- [At 250 million customers](../the-number-for-release-8.md), some waits still miss their targets.
+- In [a pay run of ten minutes](../catching-up.md#the-pay-run), one submission waited 5.9 s. That was not traced.
+- With one site cut off but still within its clients' reach, one `erase` took 23 s. That was not traced.
 - If writes to the bank's store take about 10 s for both coordinators, [the lead can still move by chance](../an-unseated-leader.md#a-second-reading).
 - After a pause of one of [Ceph's](../ceph.md) machines, some updates waited 9 to 14 s longer than Ceph stalled. That was not traced.
-- While one of two sites is silent, a request for a receipt [can get 502](../audit-rounds.md#what-the-reports-meant) after 5 s, at the other site too.
 - Once, on an overloaded machine, the witness reported updates lost in restores, and a failed order (seed 71103). Its record is gone, and 25 later runs did not repeat it.
 
 These leads were read from the code, or seen only in passing:
@@ -44,6 +41,8 @@ These leads were read from the code, or seen only in passing:
 - Three rollbacks in a row with 3 million additions took 73, 111 and 145 s on a busy machine.
 - `clear-alerts --all` after 3,000 wrong rows raised 772 new replays, which needed a second clearing. 7.0.0 does the same.
 - The console stays green while every call gets 400.
+- A column such as 202701 for each row's month halts `train` until it is listed as `volatile`, and `grade apply` refuses it once the history has grown.
+- A report guesses the position of a withdrawal in 7.0.0's entries, so the first one after the upgrade can count it wrongly.
 - A woken gateway can say that it is ready for one ping after its dismissal, though no answer leaves.
 
 These have no test, or have not been tried:
