@@ -180,8 +180,7 @@ impl Followed {
     /// All that the tests find from each month to the next.
     pub fn breaks(&self, bins: &Preprocessing, tolerance: &Tolerance) -> Vec<Break> {
         let months = self.months();
-        // Dates move on with time.
-        let dates = bins.columns().enumerate().filter(|&(at, _)| bins.column(at).has_dates());
+        let dates = bins.columns().enumerate().filter(|&(at, _)| bins.column(at).moves_on_with_time());
         let mut tolerance = tolerance.clone();
         tolerance.volatile.extend(dates.map(|(_, name)| name.into()));
         // Much may change honestly across a gap, as when only the ends of the older years were kept.
