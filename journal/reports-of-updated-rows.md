@@ -17,7 +17,7 @@ Each task that raises a shard's alerts also returns the new checkpoint's rows fo
 
 The excerpt must have all that a watch reads. When TR11's fix began to read the seals' peaks, reports said 32.6% and gateways 15.4%, until those were copied too.
 
-It can still differ from gateways in three ways. Updates lift its thresholds by the sample's rises, and not the roster's. It judges with every member caught up, where gateways may meet one member's rows first. And it lacks the updates that arrive after it.
+It can still differ from gateways in three ways. Updates lift its thresholds by the sample's rises, and not the roster's: in a sample of 2,176, one member of five had 1.3% alerted, and 0.6% at the gateways. Excerpts that carry each shard's rises should mend that. It judges with every member caught up, where gateways may meet one member's rows first. And it lacks the updates that arrive after it.
 
 ## Withdrawals
 
