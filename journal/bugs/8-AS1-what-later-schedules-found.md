@@ -12,4 +12,4 @@ A developer, a model, ran 700 seeds in place of 150. Eight of those 2,800 schedu
 
 **Cost.** `void-run` now also refuses if a later table contains an update that no version had served by then. `clear-alerts` still works.
 
-**Tests.** In `alert_schedules`: `a_run_is_not_voided_if_only_its_checkpoint_has_the_peaks_of_earlier_updates` and `voiding_a_run_that_had_no_threshold_to_go_by_keeps_an_absent_customers_peak`. Expected to fail: `no_schedule_beyond_the_usual_seeds_ends_an_alert_or_raises_a_false_one`.
+**Tests.** In `alert_schedules`: `a_run_is_not_voided_if_only_its_checkpoint_has_the_peaks_of_earlier_updates` and `voiding_a_run_that_had_no_threshold_to_go_by_keeps_an_absent_customers_peak`. Expected to fail, with one seed each: `an_absent_customers_peak_outlasts_the_loss_of_the_latest_checkpoint`, `an_absent_customers_peak_outlasts_a_lost_checkpoint_among_repairs`, `two_voided_runs_after_a_clearing_raise_no_false_replay` and, for the oracle, `the_oracle_knows_that_clearing_a_doubt_accepts_its_view`.

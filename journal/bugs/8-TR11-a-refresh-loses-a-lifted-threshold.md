@@ -14,6 +14,8 @@ A developer, a model, found it before 8.0.0 was released. It hid no lie.
 | Carry the lift for every row | Last night's decoys would hide tonight's lies. |
 | Never raise an alert on a row that is sent again | A leap that others bore out would stand when they took theirs back. |
 
+**What is left.** The rises of added customers are still lost ([VL5](8-VL5-a-refresh-loses-the-rises-of-added-customers.md)).
+
 **Cost.** Two bytes for each updated row that has risen, while a version loads.
 
 **Tests.** In `alerts::lagging_tables`: `no_later_version_raises_anything_on_updates_that_a_lifted_threshold_has_passed`, and `the_rises_of_an_earlier_version_hide_no_new_fall_in_an_update_or_a_table`.

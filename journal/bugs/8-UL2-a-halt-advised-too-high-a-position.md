@@ -8,7 +8,7 @@ A tester, a model, found it. The fix for TM2 had caused it.
 
 **Fix.** Files are sighted at the position that they state. If they state none, or one that an earlier table has stated too, their own may have yet to be written, and the log's end is stored as a bound. A halt prints only a position that the bytes have stated or that a run has found. Otherwise it asks for the one that was noted at the export.
 
-**What still passes.** Under a bound, a failed export is caught only by the updates that come after the sighting. Comparing it with the earlier ones too would halt every honest export whose position is written ten minutes late, and in which a row has changed since its update.
+**What still passes.** Under a bound, a failed export is caught only by the updates that come after the sighting ([VL1](8-VL1-a-failed-export-passes-under-a-bound.md)). Comparing it with the earlier ones too would halt every honest export whose position is written ten minutes late, and in which a row has changed since its update.
 
 **Cost.** None.
 

@@ -14,9 +14,9 @@ pub struct Evidence {
     pub seen: Seen,
     /// No version has been served this row before. One that is only sent again ends nothing.
     pub is_new: bool,
-    /// Some member's row of the customer is [new](Self::is_new), or another member's seal [is news](is_news).
+    /// This row or another member's record is [new](Self::is_new), or another member's seal [is news](is_news).
     pub has_news: bool,
-    /// How far at least half of the other members' latest views have fallen.
+    /// How far at least half of the other members' latest views have fallen. A withdrawn record has not.
     pub borne_out: Steps,
     /// The view that most of the other members reach.
     pub others: Steps,
@@ -41,10 +41,10 @@ pub struct Thresholds {
     pub carried: Steps,
 }
 
-/// Whether a row that is served from the latest seal may end another member's alert, as a new update may. It must have
+/// Whether a record that is served from the latest seal may end another member's alert, as a new update may. It must have
 /// fallen from its `peak` by more than its member's `threshold`, since new towers alone move every view a little.
 pub fn is_news(seen: Seen, peak: Steps, threshold: Steps) -> bool {
-    !seen.is_update && seen.is_latest && known_fall(peak, seen.view) > threshold
+    !seen.is_update && seen.is_latest && seen.has_record && known_fall(peak, seen.view) > threshold
 }
 
 /// The facts that a row adds to a `memory`, in order: its `Seen`, and then any alerts that it raises or ends.

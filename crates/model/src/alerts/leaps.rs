@@ -161,10 +161,10 @@ impl Limits {
     /// Counts one member's leaps in a shard by view and peak, for [`Crowds::among`].
     pub(super) fn leaps_by_place(
         &self,
-        Shard { members, memories: history, .. }: Shard,
+        shard @ Shard { members, memories: history, .. }: Shard,
         at: usize,
     ) -> Counts<(Steps, Steps)> {
-        let rows = leaps_of(members, history, at, self.threshold).into_iter();
+        let rows = leaps_of(shard, at, self.threshold).into_iter();
         Counts::of(rows.map(|row| (members[at].views[row], history[at].peaks[row])).collect())
     }
 
@@ -176,7 +176,7 @@ impl Limits {
     }
 
     fn outside_crowds(&self, shard: Shard, at: usize, terms: Terms) -> Vec<usize> {
-        let rows = leaps_of(shard.members, shard.memories, at, self.threshold).into_par_iter();
+        let rows = leaps_of(shard, at, self.threshold).into_par_iter();
         let counts = |&row: &usize| {
             shard.memories[at].is_alerted(row) || !self.crowds.excuse(shard, at, row, terms.cutoff)
         };
@@ -313,30 +313,33 @@ fn rare_among(rises: &Counts<Reverse<Steps>>, members: usize) -> Steps {
 }
 
 /// How far at least half of the other members' views have fallen. A run cannot tell whether an update or the sealed row will
-/// be served, and `either` chooses between their views.
+/// be served, and `either` chooses between their falls. A withdrawn record has not fallen.
 pub fn borne_out(
-    members: &[Examined],
-    history: &[Memories],
+    Shard { members, memories: history, withdrawn, .. }: Shard,
     (member, row): (usize, usize),
     either: fn(Steps, Steps) -> Steps,
 ) -> Steps {
     let fall = |at: usize| {
         let updated = history[at].notes.get(&Row(row as u32)).filter(|it| it.is_updated && it.view != UNSEEN);
-        let sealed = members[at].views[row];
-        known_fall(history[at].peaks[row], updated.map_or(sealed, |it| either(sealed, it.view)))
+        let holds = members[at].records.holds(row);
+        let has_held = holds || withdrawn[at].holds(row);
+        let fall_to =
+            |view, holds: bool| if has_held && !holds { 0 } else { known_fall(history[at].peaks[row], view) };
+        let sealed = fall_to(members[at].views[row], holds);
+        updated.map_or(sealed, |it| either(sealed, fall_to(it.view, it.holds)))
     };
     ByMember::from_fn(members.len(), fall).middle_of_others(member)[1]
 }
 
-fn leaps_of(members: &[Examined], history: &[Memories], member: usize, threshold: Steps) -> Vec<usize> {
-    let falls = history[member]
+fn leaps_of(shard: Shard, member: usize, threshold: Steps) -> Vec<usize> {
+    let falls = shard.memories[member]
         .peaks
         .iter()
-        .zip(&members[member].views)
+        .zip(&shard.members[member].views)
         .map(|(peak, &view)| peak.saturating_sub(view));
     // The first test only saves asking the others about every row.
     let leaps = |&(row, fall): &(usize, Steps)| {
-        fall > threshold && is_leap(fall, borne_out(members, history, (member, row), Steps::max), threshold)
+        fall > threshold && is_leap(fall, borne_out(shard, (member, row), Steps::min), threshold)
     };
     falls.enumerate().filter(leaps).map(|(row, _)| row).collect()
 }

@@ -217,7 +217,7 @@ impl Rules {
     /// Judges each of one member's rows that a test has found, or of which more is remembered than a peak.
     fn judge_seals(
         &self,
-        Shard { members, memories: history, withdrawn, .. }: Shard,
+        shard @ Shard { members, memories: history, withdrawn, .. }: Shard,
         at: usize,
         leaps: &Leaps,
         anomalies: &BTreeSet<Row>,
@@ -232,7 +232,7 @@ impl Rules {
                 seen: Seen { view, has_record, is_latest: true, ..Seen::default() },
                 is_new: true,
                 has_news: true,
-                borne_out: leaps::borne_out(members, history, (at, index), Steps::max),
+                borne_out: leaps::borne_out(shard, (at, index), Steps::min),
                 others: others_view(members, at, index),
                 is_excused: leaps.rows.binary_search(&index).is_err(),
                 // A table that leaves out an updated customer says nothing of them.
@@ -245,7 +245,7 @@ impl Rules {
             };
             let (mut recorded, mut sealed) = (memory, memory);
             // The others' updates may bear out a leap that their tables do not. Only the watch can tell which are served.
-            let at_best = leaps::borne_out(members, history, (at, index), Steps::min);
+            let at_best = leaps::borne_out(shard, (at, index), Steps::max);
             let is_a_leap = leaps::is_leap(memory.peak.saturating_sub(view), at_best, threshold);
             if !(memory.is_updated || memory.replay.is_some() || evidence.is_excused || is_a_leap) {
                 recorded.apply(Event::Seen(evidence.seen));

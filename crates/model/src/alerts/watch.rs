@@ -811,11 +811,11 @@ impl Watch {
     }
 
     /// How far the member's latest view has fallen, given the row that is `seen`. One that may be older than its peak has
-    /// seen no improvement, so it excuses nobody.
+    /// seen no improvement, so it excuses nobody. Nor does a withdrawn record, whose empty row is no view of the customer.
     fn fall(&self, id: MemberId, row: Row, memory: &Memory, seen: Option<Seen>) -> Steps {
-        let view =
-            seen.filter(|it| it.is_latest && self.is_served(id, row)).map_or(memory.view, |it| it.view);
-        if view == UNSEEN { 0 } else { known_fall(memory.peak, view).max(0) }
+        let served = seen.filter(|it| it.is_latest && self.is_served(id, row));
+        let (view, holds) = served.map_or((memory.view, memory.holds), |it| (it.view, it.has_record));
+        if view == UNSEEN || memory.has_held && !holds { 0 } else { known_fall(memory.peak, view).max(0) }
     }
 
     /// See [`Evidence::borne_out`].
@@ -861,7 +861,8 @@ impl Watch {
         };
         let new_seals = MemberSet::from_iter(ids().filter(has_a_new_seal));
         let views = ByMember::of_views(count, |at| rows[at].filter(|it| it.has_record).map(|it| it.view));
-        let (has_news, mut facts) = (ids().any(is_new), Vec::new());
+        let has_news = ids().any(|id| is_new(id) && rows[id.index()].is_some_and(|it| it.has_record));
+        let mut facts = Vec::new();
         for (id, (&memory, seen)) in ids().zip(memories.iter().zip(&rows)).filter(|it| is_judged(it.0)) {
             let (member, at) = (&self.members[id.index()], id.index());
             let (sent, sealed) = (member.sent.get(&row), self.sealed(id, row));
@@ -923,8 +924,11 @@ impl Watch {
                 return false;
             }
             let has_aged = memory.has_aged && memory.accepted != UNSEEN;
-            // The run could not count on the others' updates. They bear out no row that a riskier one has followed.
-            let borne_out = if self.is_as_examined(id, row, memory) { self.borne_out(id, row) } else { 0 };
+            // The run could not count on the others' updates. They bear out only a row that its member is known to stand by.
+            let is_upheld = (UNSEEN + 1..=seen.view).contains(&memory.view)
+                && memory.holds == seen.has_record
+                && self.is_as_examined(id, row, memory);
+            let borne_out = if is_upheld { self.borne_out(id, row) } else { 0 };
             return is_leap(fall, borne_out, threshold)
                 || has_aged
                 || !(self.of.is_rollback && self.has_facts() && memory.peak != UNSEEN);

@@ -561,7 +561,7 @@ impl Bank {
     }
 }
 
-/// Each seed has four schedules.
+/// Each seed has five schedules.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Faults {
     Losses,
@@ -570,6 +570,8 @@ enum Faults {
     Both,
     /// Like `Repairs`, with many more clearings.
     Clearings,
+    /// Like `Clearings`, and the table of some clearings' runs is broken and then voided.
+    BrokenClearings,
 }
 
 fn run((seed, faults): (u64, Faults), flaw: Option<Flaw>) -> Result<(), String> {
@@ -582,7 +584,9 @@ fn run((seed, faults): (u64, Faults), flaw: Option<Flaw>) -> Result<(), String> 
     };
     for _ in 0..STEPS {
         story.push(match faults != Faults::Losses && draw(4) == 0 {
-            true if faults == Faults::Clearings && draw(3) == 0 => bank.leap_and_clear(&mut draw),
+            true if matches!(faults, Faults::Clearings | Faults::BrokenClearings) && draw(3) == 0 => {
+                bank.leap_and_clear(&mut draw, faults == Faults::BrokenClearings)
+            }
             true => bank.repair(&mut draw, faults == Faults::Both),
             false => bank.step(&mut draw, matches!(faults, Faults::Losses | Faults::Both)),
         });
@@ -596,7 +600,8 @@ fn run((seed, faults): (u64, Faults), flaw: Option<Flaw>) -> Result<(), String> 
 fn seeds() -> impl Iterator<Item = (u64, Faults)> {
     let count = std::env::var("ALERT_SCHEDULES").map_or(150, |it| it.parse().unwrap());
     (0..count).flat_map(|seed| {
-        [Faults::Losses, Faults::Repairs, Faults::Both, Faults::Clearings].map(|it| (seed, it))
+        [Faults::Losses, Faults::Repairs, Faults::Both, Faults::Clearings, Faults::BrokenClearings]
+            .map(|it| (seed, it))
     })
 }
 
@@ -625,13 +630,37 @@ fn a_run_is_not_voided_if_only_its_checkpoint_has_the_peaks_of_earlier_updates()
     [530, 539].into_iter().for_each(|seed| on_one_thread(|| run((seed, Faults::Both), None)).unwrap());
 }
 
+/// Runs a schedule that is known to end in this `symptom`. Any other failure is a new one.
+fn run_as_open(schedule: (u64, Faults), symptom: &str, cause: &str) {
+    if let Err(error) = on_one_thread(|| run(schedule, None)) {
+        assert!(error.contains(symptom), "{error}");
+        panic!("{cause}: {error}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "open bug AS1")]
-fn no_schedule_beyond_the_usual_seeds_ends_an_alert_or_raises_a_false_one() {
-    use Faults::*;
-    let seeds = [(243, Losses), (308, Both), (357, Losses), (429, Clearings), (440, Losses)];
-    let failures = on_one_thread(|| Vec::from_iter(seeds.into_iter().filter_map(|it| run(it, None).err())));
-    assert!(failures.is_empty(), "open bug AS1: {failures:#?}");
+fn an_absent_customers_peak_outlasts_the_loss_of_the_latest_checkpoint() {
+    run_as_open((243, Faults::Losses), "has lost a `replay`", "open bug AS1");
+}
+
+#[test]
+#[should_panic(expected = "open bug AS1")]
+fn an_absent_customers_peak_outlasts_a_lost_checkpoint_among_repairs() {
+    run_as_open((308, Faults::Both), "has lost a `replay`", "open bug AS1");
+}
+
+#[test]
+#[should_panic(expected = "open bug AS1")]
+fn two_voided_runs_after_a_clearing_raise_no_false_replay() {
+    run_as_open((429, Faults::Clearings), "has a false `replay`", "open bug AS1");
+}
+
+/// The product is right here. Seed 440 fails in the same way.
+#[test]
+#[should_panic(expected = "a gap in the oracle")]
+fn the_oracle_knows_that_clearing_a_doubt_accepts_its_view() {
+    run_as_open((357, Faults::Losses), "has lost an `anomaly`", "a gap in the oracle");
 }
 
 #[test]

@@ -146,7 +146,7 @@ impl Bank {
     }
 
     /// A leap from a risky update is cleared, by a run whose table may be older than the safe row. A rollback may follow.
-    pub(super) fn leap_and_clear(&mut self, draw: &mut impl FnMut(u64) -> u64) -> String {
+    pub(super) fn leap_and_clear(&mut self, draw: &mut impl FnMut(u64) -> u64, may_break: bool) -> String {
         let (customer, before, ways) = (self.actor(draw(ACTORS)), self.runs.len() - 1, [draw(2), draw(2)]);
         if self.present.contains(&customer) {
             self.update(customer, Said::Risky);
@@ -159,7 +159,7 @@ impl Bank {
                 self.update(customer, Said::Safe);
             }
             // The clearing's own table may be broken.
-            let is_broken = ways == [0, 1] && customer.stable.is_multiple_of(2);
+            let is_broken = may_break && ways == [0, 1] && customer.stable.is_multiple_of(2);
             if is_broken {
                 self.source.insert(customer, Said::Risky);
             }

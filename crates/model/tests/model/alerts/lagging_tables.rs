@@ -1,5 +1,7 @@
 //! New versions whose tables lack updates that are served.
 
+use model::alerts::Absent;
+
 use super::{edges::first_night, *};
 
 const THIRD: MemberId = MemberId(3);
@@ -69,25 +71,89 @@ fn one_table_that_agrees_ends_no_replay() {
     assert_eq!(replayed(&watched(&next), &rows), 1.0);
 }
 
-/// UL4. The first run sealed the third member's `replay`, since it could not count on the others' updates.
+/// UL4 and VL4. The first run sealed the third member's `replay`, since it could not count on the others' updates.
 #[test]
 fn a_rollback_shows_no_sealed_replay_that_updates_bear_out_unless_a_riskier_row_has_followed() {
-    let replays = |has_turned_riskier: bool| {
+    let replays = |above_the_peak: Option<f32>| {
         let (mut world, improved, served, rows) = with_two_replays();
         let before =
             std::mem::replace(&mut world.opinions[THIRD.index()], improved.opinions[THIRD.index()].clone());
         let mut agreeing = world.night(&served);
         improved.send_again(&mut agreeing, &[LIAR, HONEST], &rows);
         assert_eq!(any_replays(&agreeing, &rows), 0.0);
-        if has_turned_riskier {
-            world.set(THIRD, &rows, |row| before[row] + 1.0);
+        if let Some(rise) = above_the_peak {
+            world.set(THIRD, &rows, |row| before[row] + rise);
         }
-        world.night(&agreeing);
+        let mut next = world.night(&agreeing);
+        improved.send_again(&mut next, &[LIAR, HONEST], &rows);
         let mut rolled_back = world.roll_back(&agreeing);
+        rolled_back.follow(&next);
         improved.send_again(&mut rolled_back, &[LIAR, HONEST], &rows);
         share(&watched(&rolled_back), &rows, |it| it.replay.contains(THIRD))
     };
-    assert_eq!([false, true].map(replays), [0.0, 1.0]);
+    assert_eq!([None, Some(0.0), Some(1.0)].map(replays), [0.0, 1.0, 1.0]);
+}
+
+/// VL3. The two others' empty rows look just as safe as their improved records.
+#[test]
+fn withdrawn_records_end_no_replay() {
+    let replays = |[lies_by_table, by_table]: [bool; 2], has_record: bool| {
+        let (mut world, rows) = (first_night(), victims(10));
+        let (mut served, mut improved) = (world.watch(), world.clone());
+        for member in [LIAR, HONEST, THIRD] {
+            improved.set(member, &rows, |row| world.opinions[member.index()][row] - 2.0);
+        }
+        if lies_by_table {
+            world.opinions[LIAR.index()] = improved.opinions[LIAR.index()].clone();
+            served = world.night(&served);
+        } else {
+            improved.send(&mut served, LIAR, &rows, true);
+        }
+        assert_eq!(replayed(&watched(&served), &rows), 1.0);
+        for member in [HONEST, THIRD] {
+            if by_table {
+                world.opinions[member.index()] = improved.opinions[member.index()].clone();
+                world.lacking.extend(rows.iter().filter(|_| !has_record).map(|&row| (member, row)));
+            } else {
+                improved.send(&mut served, member, &rows, has_record);
+            }
+        }
+        if by_table {
+            served = world.night(&served);
+        }
+        if !lies_by_table {
+            // The liar's own row is news, whatever the others' are.
+            improved.send(&mut served, LIAR, &rows, true);
+        }
+        replayed(&watched(&served), &rows)
+    };
+    let ways = [[false, false], [false, true], [true, true]];
+    assert_eq!(ways.map(|it| replays(it, true)), [0.0; 3]);
+    assert_eq!(ways.map(|it| replays(it, false)), [1.0; 3]);
+}
+
+#[test]
+#[should_panic(expected = "open bug VL2")]
+fn a_rollback_to_the_same_rows_raises_nothing_on_an_update_that_tables_bear_out() {
+    let replays = |by_table: bool| {
+        let (mut world, rows) = (first_night(), victims(10));
+        let (mut served, mut improved) = (world.watch(), world.clone());
+        let members = [HONEST, THIRD, MemberId(4), LIAR];
+        for member in members {
+            improved.set(member, &rows, |row| world.opinions[member.index()][row] - 2.0);
+        }
+        let (sealing, updating) = members.split_at(if by_table { 3 } else { 0 });
+        sealing.iter().for_each(|it| world.opinions[it.index()] = improved.opinions[it.index()].clone());
+        served = world.night(&served);
+        updating.iter().for_each(|&member| improved.send(&mut served, member, &rows, true));
+        assert_eq!(replayed(&watched(&served), &rows), 0.0);
+        world.night(&served);
+        let mut rolled_back = world.roll_back(&served);
+        improved.send_again(&mut rolled_back, updating, &rows);
+        replayed(&watched(&rolled_back), &rows)
+    };
+    assert_eq!(replays(false), 0.0);
+    assert_eq!(replays(true), 0.0, "open bug VL2: the checkpoint lacks the others' latest views");
 }
 
 /// Updates make 500 rows much riskier, which lifts the liar's threshold, and then others a little safer.
@@ -142,4 +208,38 @@ fn the_rises_of_an_earlier_version_hide_no_new_fall_in_an_update_or_a_table() {
     });
     assert!(without.iter().all(|&it| it > 0.5), "{without:?}");
     assert_eq!(with, without);
+}
+
+#[test]
+#[should_panic(expected = "open bug VL5")]
+fn a_refresh_raises_nothing_on_updates_that_the_rises_of_added_customers_have_passed() {
+    let replays = |are_added: bool| {
+        let (mut world, fallen) = (first_night(), victims(100));
+        let (mut served, mut updated) = (world.watch(), world.clone());
+        let others = everyone_but(&victims(200))[..500].to_vec();
+        let risen = if are_added { Vec::from_iter(ROWS..ROWS + 500) } else { others.clone() };
+        let add_rows = |to: &mut Served| risen.iter().filter(|_| are_added).for_each(|_| to.add_row());
+        add_rows(&mut served);
+        served.receive(LIAR, &risen, &world.embeddings_of(LIAR, &others), [true; 2]);
+        updated.set(LIAR, &others, |_| 3.0);
+        served.receive(LIAR, &risen, &updated.embeddings_of(LIAR, &others), [true; 2]);
+        updated.set(LIAR, &fallen, |row| world.opinions[LIAR.index()][row] - 0.9);
+        updated.send(&mut served, LIAR, &fallen, true);
+        assert!(replayed(&watched(&served), &fallen) < 0.05);
+
+        // A `World` keeps no memories of customers whom its roster lacks, so they are gathered here.
+        let mut carried = Carried::new(MEMBERS, 0, (0..ROWS).map(customer).collect(), 0..=u64::MAX);
+        let mut reading = Reading::new(Coverage::default(), served::names(MEMBERS), &served.journal);
+        carried.take_in(&reading.through(&served.journal, Revision(u64::MAX)));
+        let mut next = world.night(&served);
+        let checkpoint = (world.history.clone(), Absent(carried.absent().into()), world.coverage.clone());
+        next.watch = next.sealed.watch(world.heads, checkpoint, Version(served::next_number()), [false; 2]);
+        next.follow(&served);
+        add_rows(&mut next);
+        next.receive(LIAR, &risen, &updated.embeddings_of(LIAR, &others), [true, false]);
+        updated.switch(&served, &mut next, &fallen);
+        replayed(&watched(&next), &fallen)
+    };
+    assert!(replays(false) < 0.05);
+    assert!(replays(true) < 0.05, "open bug VL5: the checkpoint lacks an added customer's first view");
 }

@@ -235,6 +235,33 @@ async fn a_halt_advises_no_position_beyond_the_export_of_files_that_stated_none_
     );
 }
 
+/// Monday's files rightly state the last table's position. Tuesday's export fails, and its script states the log's end.
+#[tokio::test]
+#[should_panic(expected = "open bug VL1")]
+async fn a_failed_export_halts_though_no_update_came_after_its_files_were_noticed() {
+    for has_a_later_update in [true, false] {
+        let member = Member::new();
+        member.state("1,1", 0).await.unwrap();
+        let (log, description) = (member.embedder("disk").await, member.folder.path().join("table.toml"));
+        let stating = |position: u64| {
+            fs::write(&description, format!("source = 'table.csv'\ncontains_updates = {position}")).unwrap();
+            Source::at(&description).unwrap()
+        };
+        fs::write(member.folder.path().join("table.csv"), csv("1,1 2,2 3,3")).unwrap();
+        let mut end = append(&log, member.rows("2,7")).await;
+        sight_files(&member.store, &stating(0)).await.unwrap();
+        if has_a_later_update {
+            end = append(&log, member.rows("3,7")).await;
+        }
+        let source = stating(end);
+        let (digest, preprocessing) = (source.digest().unwrap(), member.binner.preprocessing.clone());
+        let table = Table { digest, source, preprocessing, is_label_holder: false };
+        let found = find(&member.log().await, table.into(), None).await;
+        assert!(has_a_later_update || found.is_err(), "open bug VL1: the update is discarded");
+        assert!(matches!(found, Err(TableError::NotExportedAgain { .. })), "{found:?}");
+    }
+}
+
 #[tokio::test]
 async fn a_halt_advises_no_position_for_a_table_that_had_halted_its_own_run() {
     let member = Member::new();

@@ -1,0 +1,13 @@
+# VL3. Withdrawn records ended another member's `replay`
+
+A tester, a model, found it. By table it came with the fix for UL4, and was in no release. By update it was in 7.0.0 too.
+
+**Trigger.** Three members find ten customers risky. Payroll makes them safe by update, and gets ten replays. The other two then leave those customers out of their tables, or withdraw them by update. The replays ended, and the ten were certified as approved.
+
+**Cause.** An empty row has a view too, and neither the watch nor a run asked whether the view that had fallen was a record's.
+
+**Fix.** A withdrawn record has not fallen, in `Watch::fall` and in `leaps::borne_out`. An empty row is no news for another member's alert either. The empty row of a customer whom a member has never held still counts, since only new towers move it.
+
+**Cost.** Members who withdraw a risky customer's record together no longer excuse each other, so each gets the `replay` that it would get alone. An improvement that others had borne out gets one if they withdraw their records.
+
+**Test.** `alerts::lagging_tables::withdrawn_records_end_no_replay`.
