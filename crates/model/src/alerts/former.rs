@@ -13,7 +13,7 @@ use crate::tensors::{Reader, WeightsError};
 /// Reads the former lists of the member at `index`. `all` and `of_seals` must both hold the stored peaks already.
 pub fn read(
     (reader, index): (&Reader, usize),
-    threshold: Steps,
+    (threshold, records): (Steps, &Records),
     all: &mut Memories,
     of_seals: &mut Memories,
 ) -> Result<(), WeightsError> {
@@ -34,8 +34,8 @@ pub fn read(
     let prefix = if rows_in("sealed_aged").is_some() { "sealed_" } else { "" };
     for (memories, prefix) in [(&mut *all, ""), (of_seals, prefix)] {
         for (row, age) in list(&format!("{prefix}aged"), &format!("{prefix}ages"), 2)? {
-            let (mut memory, versions, view) =
-                (Memory { view: age[1], ..memories.get(row) }, age[0] as u16, age[1]);
+            let (versions, view) = (age[0] as u16, age[1]);
+            let mut memory = Memory { view, holds: records.holds(row.0 as usize), ..memories.get(row) };
             let standing = |kind| Some(Standing { kind, name: view, versions, threshold: 0 });
             // A stored age did not name its alert. A row that had both gets its `anomaly` back from the next run.
             match versions {

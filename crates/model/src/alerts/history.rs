@@ -325,7 +325,12 @@ impl History {
                         all.peaks[row] = peak.get_i16_le();
                     }
                 }
-                Err(_) => former::read((&reader, index), threshold, &mut all, &mut of_seals)?,
+                Err(_) => former::read(
+                    (&reader, index),
+                    (threshold, &records("records")?),
+                    &mut all,
+                    &mut of_seals,
+                )?,
             }
             Ok(MemberHistory {
                 all,

@@ -382,7 +382,7 @@ impl Upgraded {
             let answers = self.steps.iter_mut().find(|it| it.what.starts_with(what)).unwrap().prints.as_mut();
             change(answers.unwrap().iter_mut().find(|it| it["customer_id"] == customer).unwrap());
         };
-        let before_7: &[(_, _, &[&str])] = &[(0..4, "early-updated", &["replay:payroll replay:insurer"])];
+        let before_7: &[(_, _, &[&str])] = &[(0..1, "early-updated", &["replay:payroll replay:insurer"])];
         for (steps, customer, alerts) in own.iter().chain(before_7.iter().filter(|_| release != "7.0.0")) {
             let alerts = alerts.iter().flat_map(|it| it.split(' ')).filter_map(|it| it.split_once(':'));
             let alerts = Vec::from_iter(
