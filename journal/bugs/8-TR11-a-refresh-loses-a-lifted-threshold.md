@@ -14,7 +14,9 @@ A developer, a model, found it before 8.0.0 was released. It hid no lie.
 | Carry the lift for every row | Last night's decoys would hide tonight's lies. |
 | Never raise an alert on a row that is sent again | A leap that others bore out would stand when they took theirs back. |
 
-**What is left.** The rises of added customers are still lost ([VL5](8-VL5-a-refresh-loses-the-rises-of-added-customers.md)).
+**What is left.** A rollback carries no lift, so it still raises these replays. At first it did carry one, and two older tests in `intake::thresholds` then failed: after a table had disowned the updates that rose, a rollback let 32 of 40 leaps pass. A checkpoint does not say whether the latest version served an update. `nor_does_a_rollback` is expected to fail.
+
+The rises of added customers are still lost ([VL5](8-VL5-a-refresh-loses-the-rises-of-added-customers.md)).
 
 **Cost.** Two bytes for each updated row that has risen, while a version loads.
 

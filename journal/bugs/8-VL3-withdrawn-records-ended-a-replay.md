@@ -11,3 +11,5 @@ A tester, a model, found it. By table it came with the fix for UL4, and was in n
 **Cost.** Members who withdraw a risky customer's record together no longer excuse each other, so each gets the `replay` that it would get alone. An improvement that others had borne out gets one if they withdraw their records.
 
 **Test.** `alerts::lagging_tables::withdrawn_records_end_no_replay`.
+
+**A fault that this fix showed.** Alerts that were converted from releases before 7.0.0 said that their member held no record, so they now passed for withdrawals, and a rollback raised a false `replay`. The conversion now notes the record. `what_release_6_stored_gives_the_same_answers` failed without that. Stores that 7.0.0 has converted keep the old mark until a run judges that row.

@@ -42,6 +42,9 @@ These leads were read from the code, or seen only in passing:
 - `clear-alerts --all` after 3,000 wrong rows raised 772 new replays, which needed a second clearing. 7.0.0 does the same.
 - The console stays green while every call gets 400.
 - A column such as 202701 for each row's month halts `train` until it is listed as `volatile`, and `grade apply` refuses it once the history has grown.
+- A report lifts the alerts' thresholds by its sample alone, and once showed 1.3% alerted for a member where gateways had 0.6%.
+- A withdrawal can change the view that a disputed `anomaly` is held to, so that alert may end at the customer's next record.
+- The recorder still reports a few `replay` alerts that have gone (P27), once after a training and a rollback with no fault. The latest were not traced.
 - A report guesses the position of a withdrawal in 7.0.0's entries, so the first one after the upgrade can count it wrongly.
 - A woken gateway can say that it is ready for one ping after its dismissal, though no answer leaves.
 

@@ -917,9 +917,10 @@ impl Watch {
             };
             let Threshold { sealed, now, .. } = member.threshold;
             let lifted = if sealed_alerts.replay.contains(id) { sealed } else { now };
+            // A rollback cannot tell whether the latest table has disowned the updates that rose.
+            let carried = if self.of.is_rollback { lifted } else { member.carried.now };
             let mut after = memory;
-            for event in judge(memory, &evidence, Thresholds { sealed, lifted, carried: member.carried.now })
-            {
+            for event in judge(memory, &evidence, Thresholds { sealed, lifted, carried }) {
                 let before = after;
                 after.apply(event);
                 // A second leap may leave the memory as it was, and a clearing that was ordered before must still hear of it.
