@@ -23,7 +23,8 @@ On two sites an answer leaves only with another site's mirror, or with the store
 - **The leader puts it again even if it finds it.** Garage promises only that a read sees a put which returned. One that was cut short may be on a single server.
 - **A near mirror's word confirms nothing.** A gateway that has only those looks in the store ten times a second, so that it stays ready and can name its version.
 - **The store may be put back**, and nothing in it would show that. So during and after a silence in the ledger, its word counts only beside that of all members but one, as [a restarted mirror's](../crates/commit/src/rollout/suspicion.rs) does. This alone uses a timer: it takes longer than 1.5 s to put a store back.
-- **A dismissal may still never cost service.** If no mirror that answers has heard the gateway, it may be answering through one that does not. It is then taken to be as full as it last registered. So if the survivor lacks a member that the lost gateway had, the loss still costs a lease.
+- **A dismissal may still never cost service.** If no mirror that answers has heard the gateway, it may be answering through one that does not. It is then taken to be full. So while the survivor lacks a member, the loss still costs a lease. We first went by its last registration, which is no upper bound ([VS3](bugs/8-VS3-a-lost-site-is-judged-by-an-old-registration.md)).
+- **No mirror is near where the members cannot back the store up.** That is among three members ([VS1](bugs/8-VS1-three-members-and-a-store-put-back.md)), and under the anchored layer ([VS2](bugs/8-VS2-anchored-answers-stay-refused.md)). A site's loss costs a lease there, as it did before.
 
 ## The models
 
@@ -36,7 +37,7 @@ They were run before the rest was built.
 | `lost_site`, with no clock | three servers with quorums of two, puts that are cut short, a late registration, and a mirror that changes sites | 1,056,152 | 6 of 6 |
 | `suspicion` on two sites | a restore of the store and one of the ledger, two mirrors that restart and forget, and a delayed reply | 4,523,026 | 3 of 3, beside the 5 on one site |
 
-Neither covers the replies that are not logged. A test on real processes does.
+Neither covers the replies that are not logged. A test on real processes does. Nor does either have members: they take it on trust that all but one of them know the floor, which is how they missed VS1. A unit test now holds `allows_near_mirrors` to `kept_by_enough`.
 
 ## Where the rest of the time goes
 
@@ -83,6 +84,7 @@ A second recorder, written by a model, ran for three minutes on each of two new 
 
 ## What is left
 
+- With three members, under the anchored layer, or while the survivor lacks a member, a site's loss still costs a lease.
 - The store's stall takes 7.5 of the 10 s. A relay at both ends of each connection between Garage servers could end it sooner, and was not tried. A new leader makes about 25 calls to the store in a row, so without the setting above it needs far longer.
 - None of this was run at full size.
 - We did not time what the look adds to an answer that waits for the store. With a mirror at the third site, none does after one site's loss.

@@ -109,7 +109,8 @@ impl Voters {
     }
 
     /// The best that these mirrors have lately heard from the gateway with this key. It fails unless all but the near
-    /// ones answer. The gateway may be answering through a near one that does not, as fully as it last `registered`.
+    /// ones answer. The gateway may be answering through a near one that does not. It may then have every member, even
+    /// one that it lacked when it last `registered`.
     pub async fn ask_after(
         &self,
         mirrors: &Mirrors,
@@ -127,7 +128,8 @@ impl Voters {
             }))
         };
         let replies = mirrors.call(ask).await?;
-        let presumed = Condition { fullness: registered, ..Condition::default() };
+        let everyone = Fullness(self.node.charter.members.len() as u32);
+        let presumed = Condition { fullness: everyone.max(registered), ..Condition::default() };
         let heard = replies.iter().filter_map(|&it| it?).max();
         Ok(heard.or(replies.contains(&None).then_some(presumed)))
     }

@@ -6,7 +6,7 @@
 //!
 //! | a mirror that | knows, or is not relied on, because |
 //! |---|---|
-//! | is *near*, which is at the gateway's own site | it releases answers only together with another site's mirror or with the bank's store, where the gateway then looks for its dismissal |
+//! | is *near*, which is at the gateway's own site, [if the charter allows](super::suspicion::allows_near_mirrors) | it releases answers only together with another site's mirror or with the bank's store, where the gateway then looks for its dismissal |
 //! | is not near, and cannot be told | the leader then dismisses nobody, and the lease runs out as usual |
 //! | starts later, on any disk | the leader first notes the key in the bank's store, which a mirror reads before it serves |
 //! | the gateway finds later | the gateway first registers its address, and then reads the store too |

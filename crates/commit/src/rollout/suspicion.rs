@@ -11,14 +11,25 @@
 //!
 //! A *near* mirror is one at the gateway's own site. It need not be told, so it settles nothing, and the bank's store
 //! speaks in its place. Nothing shows that a store has been put back, so that is a stranger during and after every silence.
+//! Where the members cannot make up for that, [no mirror is near](allows_near_mirrors).
 
 use std::collections::{BTreeMap, BTreeSet};
+
+use charter::TopLayer;
 
 use super::{Reading, dismissal::is_silent};
 use crate::Moment;
 
 /// Further mirrors of the gateway's own site must be told of a dismissal like any other.
 const MAX_NEAR: usize = 1024;
+
+/// Whether the store may speak for the mirrors at a gateway's own site. Otherwise they must be told like any other.
+///
+/// The store's word counts only beside that of all members but one. Among three, the one that is missing may be the only
+/// one that [has the floor](crate::Declaration::kept_by_enough). And the anchored layer must answer with more missing.
+pub fn allows_near_mirrors(members: usize, top_layer: TopLayer) -> bool {
+    members > 3 && top_layer != TopLayer::Anchored
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Suspicion {
@@ -137,6 +148,16 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+
+    #[test]
+    fn mirrors_are_near_only_where_every_report_is_known_to_two_members_besides_the_bank() {
+        for members in 3..=8 {
+            let only_one_knows = [vec![7], vec![0; members - 2]].concat();
+            let is_reported = crate::Declaration::kept_by_enough(only_one_knows) == 7;
+            assert_eq!(allows_near_mirrors(members, TopLayer::default()), !is_reported, "{members}");
+            assert!(!allows_near_mirrors(members, TopLayer::Anchored));
+        }
+    }
 
     #[test]
     fn a_new_mirror_is_suspect_from_a_long_silence_until_an_old_one_has_spoken_for_it() {

@@ -9,6 +9,7 @@ use crate::{
     rollout::{
         Attendance, Disbelief, Lease, RENEWAL, Reading, StoredCopy,
         dismissal::{Dismissal, is_silent},
+        suspicion::allows_near_mirrors,
         votes::{Vote, Voter},
     },
 };
@@ -177,7 +178,8 @@ impl<S: Loaded> Viewer<S> {
 
     /// Notes whether a mirror is at the gateway's own site, before any of its acknowledgements counts.
     pub fn on_site(&mut self, address: &str, is_own: bool, now: Moment) {
-        if self.suspicion.on_site(address, is_own) {
+        let is_near = is_own && allows_near_mirrors(self.charter.members.len(), self.charter.top_layer);
+        if self.suspicion.on_site(address, is_near) {
             self.on_dismissed(now);
         }
     }

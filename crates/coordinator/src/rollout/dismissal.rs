@@ -5,7 +5,11 @@ use std::{collections::BTreeMap, convert::Infallible};
 use anyhow::{Context, Result};
 use charter::Role;
 use cluster::{dismissals, ledger::Entry};
-use commit::{Record, rollout::dismissal::Condition, view::Service};
+use commit::{
+    Record,
+    rollout::{dismissal::Condition, suspicion::allows_near_mirrors},
+    view::Service,
+};
 use control::{
     clock,
     ledger::keys::{self, GATEWAYS, GatewayStatus},
@@ -121,7 +125,13 @@ async fn mirrors(leader: &Leader, status: &GatewayStatus) -> Result<Mirrors> {
     all.extend(hub.directory.addresses(Role::Embedder).await?.swap_remove(hub.charter().bank().index()));
     all.sort();
     all.dedup();
-    let (near, others) = all.into_iter().partition(|it| status.near_mirrors.contains(it));
+    // The gateway goes by its own charter, but only the members that a version seats keep the floor.
+    let charter = hub.charter();
+    let is_allowed = leader.record().serving.wanted().all(|version| {
+        let seated = charter.members.iter().filter_map(|it| version.manifest.contents.place(&it.name));
+        allows_near_mirrors(seated.count(), charter.top_layer)
+    });
+    let (near, others) = all.into_iter().partition(|it| is_allowed && status.near_mirrors.contains(it));
     Ok(Mirrors { near, others })
 }
 

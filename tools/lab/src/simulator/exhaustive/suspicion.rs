@@ -4,6 +4,7 @@
 //! be restored too, and no other member answers. A dismissal is one step here, since a restore does not fall within one.
 //!
 //! On two sites the first mirror is near, and is never told. Its answers wait for the store, which may be put back too.
+//! Under a charter that allows no near mirrors, two sites behave as one does.
 
 use std::time::Duration;
 
