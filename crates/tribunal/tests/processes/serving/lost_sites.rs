@@ -272,3 +272,21 @@ async fn an_erasure_waits_for_no_lease_after_a_site_is_lost_under_the_anchored_l
     erasing.abort();
     assert!(!waits, "open bug X90: the lost site's mirror must be told");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "open bug VS4")]
+async fn scoring_outlasts_a_mirror_that_moves_to_the_other_site_while_the_ledger_is_away() {
+    let mut scene = Scene::that_waits_for_no_timer().await.on_two_sites().await;
+    let gateway = scene.nodes("gateway-0").remove(0);
+    let mirrors = async || gateway.metric("tribunal_decision_mirrors").await;
+    scene.signal("ledger", Signal::STOP);
+    scene.kill("bank-embedder-0").await;
+    eventually("it has lost its own site's mirror", async || mirrors().await == Some(1.0)).await;
+    edit_config(&scene.nodes("bank-embedder-0")[0], |config| config.site = Some("south".into()));
+    scene.start("bank-embedder-0");
+    eventually("it has met the mirror again", async || mirrors().await == Some(2.0)).await;
+    for _ in 0..50 {
+        assert!(scene.scores_in_the_north().await, "open bug VS4: a new key needs the ledger");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
