@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Change, Finding, Succession, Tolerance, identity, odd_month, unit};
 use crate::{
-    Binned, Calendar, Month, Preprocessing, Profile, Span,
+    Binned, Calendar, MISSING, Month, Preprocessing, Profile, Span,
     profile::Counts,
     source::dated::{customers_part, period_in},
     spill::Entry,
@@ -177,10 +177,22 @@ impl Followed {
         months.into_iter().rev().take(MAX_MONTHS).rev().collect()
     }
 
+    /// Whether, in most months, a column goes forward for most of the customers who have it.
+    fn moves_on(&self, at: usize, months: &[Month]) -> bool {
+        let goes_forward = |pair: &&[Month]| {
+            let cells = self.rows_in([pair[0], pair[1]]).into_iter().map(|it| it.map(|row| row[at]));
+            let cells = Vec::from_iter(cells.filter(|it| !it.contains(&MISSING)));
+            2 * cells.iter().filter(|[before, now]| now > before).count() > cells.len()
+        };
+        2 * months.windows(2).filter(goes_forward).count() > months.windows(2).len()
+    }
+
     /// All that the tests find from each month to the next.
     pub fn breaks(&self, bins: &Preprocessing, tolerance: &Tolerance) -> Vec<Break> {
         let months = self.months();
-        let dates = bins.columns().enumerate().filter(|&(at, _)| bins.column(at).moves_on_with_time());
+        let dates = bins.columns().enumerate().filter(|&(at, _)| {
+            bins.column(at).has_dates() || bins.column(at).reads_as_times() && self.moves_on(at, &months)
+        });
         let mut tolerance = tolerance.clone();
         tolerance.volatile.extend(dates.map(|(_, name)| name.into()));
         // Much may change honestly across a gap, as when only the ends of the older years were kept.

@@ -189,15 +189,14 @@ impl Column {
         self.stray_numbers.is_some()
     }
 
-    /// Whether it has dates, or numbers that all read as times in one form, codes aside.
-    pub fn moves_on_with_time(&self) -> bool {
-        // Such as 202611 and 20261103, and then the seconds since 1970 or their fractions, from 1998 to 2039.
-        let forms = [190_001.0..=210_012.0, 19_000_101.0..=21_001_231.0];
+    /// Whether its numbers all read as times in one form, codes aside.
+    pub fn reads_as_times(&self) -> bool {
+        // Such as 202611, 20261103 and 20261103093000, and then the seconds since 1970 or their fractions, from 1998 to 2039.
+        let forms = [190_001.0..=210_012.0, 19_000_101.0..=21_001_231.0, 1.9e13..=2.101e13];
         let mut forms =
             forms.into_iter().chain([1.0, 1e3, 1e6, 1e9].map(|parts| 9e8 * parts..=2.2e9 * parts));
         let range = self.ordinary.as_ref().map(|it| it.range).or(self.range);
-        self.has_dates()
-            || range.is_some_and(|ends| forms.any(|form| ends.iter().all(|it| form.contains(it))))
+        range.is_some_and(|ends| forms.any(|form| ends.iter().all(|it| form.contains(it))))
     }
 
     pub fn has_amounts(&self) -> bool {

@@ -142,6 +142,8 @@ const OF_NET_CHANGES: [(&str, &str); 10] = [
 /// The mark of Delta, Iceberg and BigQuery. With none of their commits, it may also be the member's own.
 const WAREHOUSES_KIND: &str = "_change_type";
 const SNOWFLAKES_KIND: &str = "metadata$action";
+/// These tools give each row an ID of its own, even if it repeats an event.
+const ROW_IDS: [&str; 2] = ["metadata$row_id", "_airbyte_raw_id"];
 
 /// Whether a mark may say only that a row was appended, whatever event that row holds.
 pub(super) fn may_mark_appended(mark: &str) -> bool {
@@ -277,7 +279,11 @@ impl Evidence<'_> {
     fn latest_of(&self, rows: &[u64]) -> Result<u64, Problem> {
         let readings = self.readings(rows);
         let row = readings[0].latest_of(rows)?;
-        for reading in &readings[1..] {
+        let mut others = Vec::from_iter(readings[1..].iter().map(|it| (it, rows)));
+        let events = readings[0].appended_beside(row, rows);
+        let of_events = events.as_ref().map(|it| self.readings(it)).unwrap_or_default();
+        others.extend(of_events.iter().map(|it| (it, events.as_deref().unwrap_or_default())));
+        for (reading, rows) in others {
             let first = reading.latest_of(rows)?;
             if !self.are_alike([row, first]) {
                 let own = reading.columns.iter().position(|it| it.1 != Stated);
@@ -300,6 +306,23 @@ impl Order<'_> {
 
     fn are_of_one_tool(&self, column: usize, other: usize) -> bool {
         self.columns[column].2 == self.columns[other].2
+    }
+
+    /// A warehouse that has not only inserted the `rows` may still keep a log, from which it clears old events. If it has
+    /// inserted the `latest`, these are the insertions that may be such events: that one, those that hold a deletion, and
+    /// those that come after all its other changes.
+    fn appended_beside(&self, latest: u64, rows: &[u64]) -> Option<Vec<u64>> {
+        let mark = self.tools.first()?.net_mark.filter(|_| self.evidence.tools.len() > 1)?;
+        let (mut events, others): (Vec<u64>, Vec<u64>) =
+            rows.iter().partition(|&&row| self.evidence.is_inserted_by(mark, row));
+        if others.is_empty() || !events.contains(&latest) {
+            return None;
+        }
+        let follows = |row, other| self.compare(row, other).is_ok_and(|it| it.ordering == Ordering::Greater);
+        events.retain(|&row| {
+            row == latest || self.kind(row) == Change::Deleted || others.iter().all(|&it| follows(row, it))
+        });
+        (events.len() > 1).then_some(events)
     }
 
     fn unclear(&self, column: usize, row: u64, first: u64) -> Problem {
@@ -346,8 +369,14 @@ impl Order<'_> {
     fn compare(&self, row: u64, first: u64) -> Result<Standing, Problem> {
         let (mut doubted, mut columns) = (None, self.columns.iter().enumerate().peekable());
         let mut unless_decided = Ordering::Equal;
+        // A tool's column in which just one row has a stamp, and how that makes them stand.
+        let mut half_stamped = None;
         while let Some((column, &(_, role, _))) = columns.next() {
             let [ours, theirs] = [row, first].map(|row| self.stamp(column, row));
+            let are_stamped = [&ours, &theirs].map(|it| *it != Stamp::Absent);
+            if are_stamped[0] != are_stamped[1] && !matches!(role, Stated | Transaction) {
+                half_stamped = Some((column, are_stamped[0].cmp(&are_stamped[1])));
+            }
             match (&ours, &theirs) {
                 _ if role == Transaction => {
                     columns
@@ -365,6 +394,13 @@ impl Order<'_> {
                         return Err(self.unclear(column, row, first));
                     }
                     ordering => {
+                        // Another tool may have appended a first load late.
+                        if let Some((at, by_stamp)) = half_stamped
+                            && by_stamp != ordering
+                            && !self.are_of_one_tool(at, column)
+                        {
+                            return Err(self.unclear(at, row, first));
+                        }
                         if ordering == Ordering::Less {
                             let is_whole = doubted.is_none_or(|at: usize| {
                                 self.columns[at].1 != Position || !self.are_of_one_tool(at, column)
@@ -394,11 +430,13 @@ impl Order<'_> {
     }
 
     /// Whether the later line of two rows that tie is the later change. It is in NDJSON with no order, and in one file of a
-    /// stream. It never is among events that a warehouse has appended.
-    fn lines_tell(&self, rows: [u64; 2]) -> bool {
+    /// stream. It never is among events that a warehouse has appended. `all` are the customer's rows.
+    fn lines_tell(&self, rows: [u64; 2], all: &[u64]) -> bool {
         let (evidence, is_ndjson) = (self.evidence, self.evidence.source.feed().is_some());
         if self.columns.is_empty() {
-            return is_ndjson;
+            // Snowflake's net changes are in no order, so its lines overrule neither another tool's stamps nor its deletion.
+            let is_plain = evidence.tools.len() <= 1 && self.kind(rows[0]) == self.kind(rows[1]);
+            return is_ndjson && (is_plain || self.tools.iter().all(|it| evidence.has_appended(it, all)));
         }
         let are_inserted_by = |mark| rows.iter().all(|&row| evidence.is_inserted_by(mark, row));
         let net_marks = || self.tools.iter().filter_map(|it| it.net_mark);
@@ -424,7 +462,7 @@ impl Order<'_> {
             doubted.map_or(Ok(()), |column| Err(self.unclear(column, row, best)))?;
             match ordering.then_with(|| self.yields(best).cmp(&self.yields(row))) {
                 Ordering::Less => {}
-                Ordering::Equal if self.lines_tell([row, best]) => best = row,
+                Ordering::Equal if self.lines_tell([row, best], rows) => best = row,
                 Ordering::Equal if !self.columns.is_empty() && self.evidence.are_alike([row, best]) => {}
                 Ordering::Equal => _ = tie.get_or_insert((row, best)),
                 Ordering::Greater => (best, tie) = (row, None),
@@ -529,7 +567,8 @@ impl Source {
     }
 
     fn hashes_of_rows(&self) -> Result<Vec<u128>, DataError> {
-        let (features, mut hashes) = (self.features(false), Vec::new());
+        let (mut features, mut hashes) = (self.features(false), Vec::new());
+        features.retain(|name| ROW_IDS.iter().all(|id| column_key(id) != column_key(name)));
         self.scan(&Vec::from_iter(features.iter().map(|it| &it[..])), |batch| {
             let row =
                 |at| Vec::from_iter(batch.columns.iter().map(|it| (!it.is_null(at)).then(|| it.value(at))));

@@ -166,13 +166,21 @@ fn a_month_with_one_column_out_of_order_halts_but_one_that_is_renewed_each_year_
     }
 }
 
-#[test]
-fn a_column_that_is_renewed_for_a_few_each_month_may_be_renewed_for_all_in_one() {
+fn halts_of_a_pay_day(drift: u64) -> Vec<String> {
     let is_renewed = |month: u32, id| month == 20 || random([id, month.into(), 30], 10) == 0;
     let renewals = |month, id| (1..=month).filter(|&it| is_renewed(it, id)).count() as u64;
-    let halts =
-        halts_of_amounts(1, |month, id, at| id + if at == 1 { 10_000 * renewals(month, id) } else { 0 });
-    assert_eq!(halts, [""; 0]);
+    halts_of_amounts(drift, |month, id, at| id + if at == 1 { 10_000 * renewals(month, id) } else { 0 })
+}
+
+#[test]
+fn a_column_that_is_renewed_for_a_few_each_month_may_be_renewed_for_all_in_one() {
+    assert_eq!(halts_of_a_pay_day(1), [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "open bug VQ6")]
+fn a_column_that_is_renewed_for_a_few_each_month_may_be_renewed_for_all_in_one_though_it_drifts() {
+    assert_eq!(halts_of_a_pay_day(100), [""; 0], "open bug VQ6: an honest pay day halts");
 }
 
 #[test]
@@ -210,4 +218,40 @@ fn a_few_rows_in_cents_halt_in_a_column_that_is_new_each_month() {
     assert_eq!(halts(26, &cell), ["2025-08", "2025-09"]);
     let yearly = |month, id| Some(spent(month, id) * if month % 12 == 8 && id % 20 == 0 { 100 } else { 1 });
     assert_eq!([halts(26, &yearly), halts(26, &|month, id| Some(spent(month, id).pow(3)))], [[""; 0]; 2]);
+}
+
+#[test]
+fn a_time_as_a_number_that_never_moves_on_halts_when_a_month_of_it_is_overwritten() {
+    let hired = |id| 19_900_101 + 10_000 * random([id, 0, 4], 30) + 100 * random([id, 0, 5], 12) + id % 28;
+    assert_eq!(halts(24, &|_, id| Some(hired(id))), [""; 0]);
+    for wrong in [20_250_131, 19_000_101] {
+        let found = halts(24, &|month, id| Some(if month == 13 { wrong } else { hired(id) }));
+        let is_near = |it: &String| it == "2025-01" || it == "2025-02";
+        assert!(!found.is_empty() && found.iter().all(is_near), "{wrong}: {found:?}");
+    }
+}
+
+/// The months that halt 24 of a last activity. `form` writes its month from 0, and its day from 1.
+fn halts_of_a_last_activity(form: fn(u64, u64) -> u64) -> Vec<String> {
+    halts(24, &|month, id| {
+        Some(form(u64::from(month) - 1, 28 - random([id, month.into(), 2], 1000).pow(2) / 36_000))
+    })
+}
+
+#[test]
+fn a_time_that_is_written_with_its_hour_moves_on_without_a_halt() {
+    let form = |month, day| (20_240_100 + month / 12 * 10_000 + month % 12 * 100 + day) * 1_000_000 + 93_000;
+    assert_eq!(halts_of_a_last_activity(form), [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "open bug VQ7")]
+fn a_time_in_the_range_of_an_amount_moves_on_without_a_halt() {
+    let forms: [fn(u64, u64) -> u64; 3] = [
+        |month, day| 45_291 + month * 61 / 2 + day,
+        |month, day| 2_024_000 + month / 12 * 1000 + month % 12 * 61 / 2 + day,
+        |month, day| 1_240_100 + month / 12 * 10_000 + month % 12 * 100 + day,
+    ];
+    let halts = forms.map(halts_of_a_last_activity);
+    assert!(halts.iter().all(Vec::is_empty), "open bug VQ7: honest months halt: {halts:?}");
 }

@@ -751,3 +751,10 @@ fn a_snapshot_that_is_edited_through_a_shared_mapping_does_not_pass_for_unchange
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "open bug VQ8")]
+fn true_stamps_of_a_job_that_runs_every_three_hours_need_no_zone() {
+    let stamps = (0..800).map(|at| format!("2025-01-{}T{:02}:00:00Z", 22 + at % 10, at / 100 * 3));
+    assert!(!needs_zone(0, stamps), "open bug VQ8: they are taken for local midnights");
+}

@@ -414,3 +414,87 @@ fn a_loaders_stamp_within_an_envelope_leaves_a_tie_to_the_lines() {
     let events = ["update", "delete"].map(|kind| format!(r#"{{"type":"{kind}","ts":5,"data":{row}}}"#));
     assert_eq!(served(&table, events.join("\n")).unwrap(), plain(&table, "7,1,true\n"));
 }
+
+/// One customer's rows in each format, from each line on, forwards and backwards.
+fn in_many_orders(names: &str, rows: &[&str]) -> Vec<Vec<u8>> {
+    let (mut lines, mut files) = (Vec::from_iter(rows.iter().map(|it| format!("7,{it}\n"))), Vec::new());
+    for _ in 0..2 {
+        for _ in rows {
+            files.extend(formats(&format!("customer_id,x,{names}\n{}", lines.concat())));
+            lines.rotate_left(1);
+        }
+        lines.reverse();
+    }
+    files
+}
+
+/// No order of the lines may give anything but the `truth`, or a refusal that asks for the order.
+fn assert_true_or_refused(names: &str, rows: &[&str], truth: &str) {
+    let table = table("");
+    for file in in_many_orders(names, rows) {
+        match served(&table, file) {
+            Ok(served) => assert_eq!(served, plain(&table, truth), "misread: {rows:?}"),
+            refusal => assert_refused(refusal, &["order = "]),
+        }
+    }
+}
+
+#[test]
+fn a_soft_deleted_old_row_does_not_withdraw_a_customer_who_has_a_new_one() {
+    let names = "METADATA$ACTION,METADATA$ISUPDATE,_fivetran_deleted";
+    let rows = ["2,INSERT,false,false", "1,DELETE,true,false", "1,INSERT,true,true"];
+    assert_true_or_refused(names, &rows, "7,2,\n");
+    let stamped = [(0, 9), (1, 1), (2, 8)].map(|(at, hour)| format!("{},2026-11-03 0{hour}:00:00", rows[at]));
+    let (names, rows) = (format!("{names},_fivetran_synced"), stamped.each_ref().map(String::as_str));
+    assert_true_or_refused(&names, &rows, "7,2,\n");
+    let named = table("feed.order = '_fivetran_synced'");
+    for file in in_many_orders(&names, &rows) {
+        assert_eq!(served(&named, file).unwrap(), plain(&named, "7,2,\n"));
+    }
+}
+
+#[test]
+fn an_old_events_removal_from_a_log_revives_nobody() {
+    let rows = ["1,INSERT,d,101", "2,INSERT,u,100", "1,DELETE,c,5"];
+    assert_true_or_refused("METADATA$ACTION,__op,__lsn", &rows, "7,1,true\n");
+    let names = "_change_type,_commit_version,__op,__lsn";
+    for removal in ["1,delete,4,c,5", "1,delete,6,c,5"] {
+        assert_true_or_refused(names, &[removal, "1,insert,5,d,101", "2,insert,7,u,100"], "7,1,true\n");
+    }
+    assert_true_or_refused(names, &["0,delete,4,c,5", "1,insert,5,u,101", "2,insert,7,u,100"], "7,1,\n");
+    let table = table("");
+    for file in in_many_orders(names, &["0,delete,4,c,5", "1,insert,5,d,100", "2,insert,7,c,101"]) {
+        assert_eq!(served(&table, file).unwrap(), plain(&table, "7,2,\n"));
+    }
+}
+
+#[test]
+#[should_panic(expected = "misread")]
+fn a_late_update_is_not_served_when_an_old_event_was_removed_just_before_it() {
+    // Open bug VQ2.
+    let rows = ["1,insert,5,u,101", "0,delete,6,c,5", "2,insert,7,u,100"];
+    assert_true_or_refused("_change_type,_commit_version,__op,__lsn", &rows, "7,1,\n");
+}
+
+#[test]
+fn a_first_load_that_was_appended_after_a_deletion_is_not_served() {
+    let (table, names) = (table(""), "_change_type,_commit_version,header__change_oper,header__change_seq");
+    assert_true_or_refused(names, &["1,insert,5,D,105", "1,insert,6,I,"], "7,1,true\n");
+    for file in shuffled(names, ["1,insert,5,I,", "2,insert,6,U,105"]) {
+        assert_eq!(served(&table, file).unwrap(), plain(&table, "7,2,\n"));
+    }
+}
+
+#[test]
+fn an_event_may_come_twice_under_two_row_ids() {
+    let table = table("");
+    for id in ["METADATA$ROW_ID", "_airbyte_raw_id"] {
+        let names = format!("METADATA$ACTION,__op,__lsn,{id}");
+        for file in shuffled(&names, ["2,INSERT,u,100,a1", "2,INSERT,u,100,b2"]) {
+            assert_eq!(served(&table, file).expect(id), plain(&table, "7,2,\n"));
+        }
+        for file in shuffled(&names, ["2,INSERT,u,100,a1", "1,INSERT,u,100,b2"]) {
+            assert_refused(served(&table, file), &["order = "]);
+        }
+    }
+}
