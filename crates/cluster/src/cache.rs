@@ -14,6 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use charter::Digest;
+use data::Scratch;
 use memmap2::Mmap;
 use parking_lot::Mutex;
 
@@ -51,6 +52,8 @@ pub struct Cache {
 struct Sweeping {
     /// The folders that the last call named.
     kept: Mutex<Vec<String>>,
+    /// The folder that is kept only if the disk can afford it.
+    spare: Mutex<Option<String>>,
     /// The bytes of new copies, for which as many of the old ones may go at once.
     written: AtomicU64,
     /// Held by the one task that deletes.
@@ -233,16 +236,32 @@ impl Cache {
     /// Deletes, in the background, the copies in every folder but these. They go [slowly](freeing), or as fast as new
     /// copies take their room.
     pub fn keep_only(&self, folders: Vec<String>) {
+        self.keep_only_and_spare(folders, None);
+    }
+
+    /// [The same](Self::keep_only), but it also keeps the `spare` folder if that leaves as much room as it takes.
+    pub fn keep_only_and_spare(&self, folders: Vec<String>, spare: Option<String>) {
         *self.sweeping.kept.lock() = folders;
+        *self.sweeping.spare.lock() = spare;
         tokio::spawn(self.clone().sweep());
     }
 
+    pub(crate) async fn has_room(&self, bytes: u64) -> bool {
+        self.disk.run("", move |disk, _| Scratch::require_room(disk.root(), bytes as usize)).await.is_ok()
+    }
+
     async fn sweep(self) {
-        let Sweeping { kept, written, turn } = &*self.sweeping;
+        let Sweeping { kept, spare, written, turn } = &*self.sweeping;
         let _turn = turn.lock().await;
         written.store(0, Relaxed);
-        for (name, copy) in self.disk.run("", Folder::survey).await.unwrap_or_default() {
-            if name.rsplit_once('/').is_some_and(|(folder, _)| !kept.lock().iter().any(|it| it == folder)) {
+        let copies = self.disk.run("", Folder::survey).await.unwrap_or_default();
+        let is_in = |name: &str, folder: &String| name.rsplit_once('/').is_some_and(|it| it.0 == folder);
+        let is_spare = |name: &str| spare.lock().as_ref().is_some_and(|it| is_in(name, it));
+        let affords_spare =
+            self.has_room(copies.iter().filter(|it| is_spare(it.0)).map(|it| it.1.bytes).sum()).await;
+        for (name, copy) in copies {
+            let is_kept = kept.lock().iter().any(|it| is_in(&name, it)) || affords_spare && is_spare(&name);
+            if name.contains('/') && !is_kept {
                 self.drop_copy(&name).await;
                 let taken = written.load(Relaxed).min(copy.bytes);
                 written.fetch_sub(taken, Relaxed);

@@ -100,11 +100,15 @@ impl Source for Cache {
 }
 
 impl Cache {
-    /// Copies an object's shards to the disk for a later load, one at a time and at low priority.
+    /// Copies an object's shards to the disk for a later load, one at a time and at low priority. It does so
+    /// only if they leave as much room as they take.
     pub async fn copy_ahead(&self, folder: String, digest: Digest) -> Result<(), StoreError> {
         let cache = self.clone();
         giving_way(async move {
             let Stored::Sharded(index) = cache.stored(&folder, digest).await? else { return Ok(()) };
+            if !cache.has_room(2 * index.shards.iter().map(|it| it.bytes).sum::<u64>()).await {
+                return Ok(());
+            }
             for Shard { digest, .. } in index.shards {
                 let name = name_by_digest(&folder, digest)?;
                 if cache.copy_of(&name).await.is_none()

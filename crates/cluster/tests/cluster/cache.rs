@@ -83,6 +83,32 @@ async fn old_copies_go_one_at_a_time_and_not_if_they_are_wanted_again() {
     assert!(dir.path().join("disk/runs/1").exists());
 }
 
+/// VP1. A file with a hole stands in for copies that are larger than the disk's free room.
+#[tokio::test]
+async fn a_spare_is_kept_only_if_it_leaves_as_much_room_as_it_takes() {
+    let (cache, dir) = cache();
+    let folder = |run: u32| dir.path().join(format!("disk/runs/{run}"));
+    let is_swept = async |run| {
+        for _ in 0..6000 {
+            if !folder(run).exists() {
+                return true;
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        false
+    };
+    for run in ["runs/1", "runs/2", "runs/3"] {
+        cache.hold(run, "a copy".into()).await.unwrap();
+    }
+    cache.keep_only_and_spare(vec!["runs/1".into()], Some("runs/2".into()));
+    assert!(is_swept(3).await && folder(2).exists());
+
+    let copy = fs::read_dir(folder(2)).unwrap().next().unwrap().unwrap().path();
+    fs::File::options().write(true).open(copy).unwrap().set_len(1 << 43).unwrap();
+    cache.keep_only_and_spare(vec!["runs/1".into()], Some("runs/2".into()));
+    assert!(is_swept(2).await && folder(1).exists());
+}
+
 #[tokio::test]
 async fn a_resident_object_of_any_size_needs_no_disk() {
     let (cache, dir) = cache();

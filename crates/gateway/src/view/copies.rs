@@ -26,8 +26,8 @@ impl Views {
     /// Deletes all copies but those to keep, and those of the runs whose versions are `loaded`.
     pub(super) fn tidy_copies(&self, loaded: impl Iterator<Item = RunId>) {
         let Kept { active, spare } = *self.kept.borrow();
-        self.bundles
-            .keep_only(loaded.chain(active).chain(spare.map(|it| it.run)).map(bundle::folder).collect());
+        let wanted = loaded.chain(active).map(bundle::folder).collect();
+        self.bundles.keep_only_and_spare(wanted, spare.map(|it| bundle::folder(it.run)));
     }
 
     /// Fetches the roster of a version that is being made. That is over half of a bundle, and is known minutes earlier.
