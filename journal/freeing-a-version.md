@@ -52,3 +52,5 @@ So a gateway's peak is the same, but its heap no longer shrinks, and a mirror ho
 Up to 170 answers were degraded in one of the four runs before and in three of those after. Where we looked, payroll's only embedder had been silent for a moment, mostly just as a switch ended. The machine had a load of 60 to 100.
 
 These changes were not timed one by one. [The figures at full size](../docs/performance.md) show them together.
+
+**A cost that a tester measured.** A gateway keeps its peak. With 2.4 million changed rows an idle one held 504 MB where it had held 155, and 953 in place of 457 after a restart.

@@ -55,41 +55,38 @@ These have no test, or have not been tried:
 
 ## Open in 8.0.0
 
-Some are open only in part. Testers, who are models, found those marked X in 7.0.0. They found those marked T or U since, in that release or in the fixes.
+Some are open only in part. Testers, who are models, found those marked X in 7.0.0. They found those marked T, U or V since, in that release or in the fixes.
 
 - [X89](8-X89-erase-waits-after-an-orderly-restart.md). After an orderly `down` and `start`, `erase` waits for a lease.
-- [X90](8-X90-nothing-is-reported-served-after-a-sites-loss.md). After a site's loss, changes are reported as served only after a lease.
+- [X90](8-X90-nothing-is-reported-served-after-a-sites-loss.md). After a site's loss, changes were reported as served only after a lease.
 - [X94](8-X94-vague-notices.md). Under the default label privacy, most notices were vague.
+- [AS1](8-AS1-what-later-schedules-found.md). What the alerts' schedules found beyond their usual seeds (open in part).
 - [What 7.0.0 knew of losses, and what became of each](8-O5-what-was-known-of-losses.md).
 - [O11, O12 and O49](8-O11-O12-O49-what-alerts-miss.md). Alerts that are missed or needless.
-- [O13](8-O13-broken-exports-were-published.md). Broken exports were published that 6.0.0 had halted.
-- [O14](8-O14-a-broken-month-was-trained-on.md). A broken month of a dated history was trained on.
+- [O13](8-O13-broken-exports-were-published.md). Broken exports were published that 6.0.0 had halted (partly open).
+- [O14](8-O14-a-broken-month-was-trained-on.md). A broken month of a dated history was trained on (partly open).
+- [O32](8-O32-a-receipt-fails-while-a-site-is-silent.md). A receipt fails while a site is silent.
 - [O40](8-O40-two-embedders-pass-the-limit-on-new-ids.md). Two embedders that are asked at once pass the limit on new IDs.
-- [TC8](8-TC8-reports-leave-out-updates.md). A report left out rows that were still updates.
+- [TC8](8-TC8-reports-leave-out-updates.md). A report left out rows that were still updates (open for the risks after a training).
 - [TN1](8-TN1-a-hung-folder-after-an-entry-stops-scoring.md). A folder that hangs just after an entry stops all scoring.
 - [TO2](8-TO2-moving-log-dir-after-a-crash-leaves-false-gaps.md). Moving `log_dir` after a crash leaves false gaps.
-- [TR1](8-TR1-trainings-refer-honest-bands.md). Trainings refer whole bands of honest customers.
-- [TR3](8-TR3-void-run-brings-back-a-cleared-replay.md). `void-run` brought back a replay that was cleared.
-- [TR11](8-TR11-a-refresh-loses-a-lifted-threshold.md). A refresh loses the threshold that updates have lifted.
+- [TR1](8-TR1-trainings-refer-honest-bands.md). Trainings refer whole bands of honest customers (mostly fixed).
+- [TR11](8-TR11-a-refresh-loses-a-lifted-threshold.md). A refresh lost the threshold that updates had lifted.
 - [TS4](8-TS4-a-first-backup-passes-a-log-with-a-lost-update.md). A first backup passed a log that had lost an update.
-- [UL2](8-UL2-a-halt-advised-too-high-a-position.md). After a night with no run, the halt advised too high a position.
-- [UL4](8-UL4-a-tables-agreement-ends-no-replay-of-an-update.md). A table's agreement ends no `replay` of an updated row.
-- [UR6](8-UR6-an-honest-pay-day-halts.md). An honest pay day halts a run.
-- [UR7](8-UR7-loans-have-no-check-of-their-zone.md). Loans and a grader's labels have no check of their zone.
-- [UR8](8-UR8-a-grader-writes-two-rows-from-a-folder.md). A grader writes two rows for a customer if its input is a folder.
-- [UR9](8-UR9-days-between-two-codes.md). A count of days passes as a code if the table's dates have two codes.
-- [UT2](8-UT2-other-answers-split-a-flag.md). An answer such as "Prefer not to say" still splits a flag's groups.
-- [UT6](8-UT6-a-second-loss-doubts-everyone.md). A second loss before any new run doubts everyone.
-- [UZ1 and UZ2](8-UZ1-reports-misjudge-updated-rows.md). Reports misjudge some updated rows.
-- [UZ3](8-UZ3-noise-is-named-without-label-privacy.md). With label privacy off, noise is still named where the record is the risk.
-- [UZ4](8-UZ4-appended-deletions-are-still-dropped.md). Deletions that a warehouse has appended are still dropped.
-- [UZ5](8-UZ5-one-odd-start-still-turns-the-zone-check-off.md). One start at an odd minute still turns off the check for local midnights.
+- [VL1](8-VL1-a-failed-export-passes-under-a-bound.md). A failed export passes if no update came after its files were noticed.
+- [VL2](8-VL2-a-rollback-forgets-what-tables-bore-out.md). A rollback raises a `replay` on an update that tables bear out.
+- [VL5](8-VL5-a-refresh-loses-the-rises-of-added-customers.md). A refresh loses a threshold that added customers' rises have lifted.
+- [VQ2](8-VQ2-an-old-events-removal-revived-a-customer.md). An old event's removal from a log turned the inner order off (open in part).
+- [VQ6](8-VQ6-a-pay-day-halts-if-the-amount-drifts.md). An honest pay day halts if the amount also drifts.
+- [VQ7](8-VQ7-other-numeric-times-are-refused.md). `grade apply` refuses honest histories with other numeric times (open in part).
+- [VQ8](8-VQ8-true-hourly-stamps-need-a-zone.md). True hourly stamps are refused for want of a zone.
+- [VS4](8-VS4-a-mirror-changes-sites-without-the-ledger.md). A mirror that changes its `site` while the ledger is away stops its gateway.
 
 ## Open before 7.0.0
 
 Some are open only in part. Each entry says what has been tried.
 
-- [K17](6-K17-rows-waited-after-a-switch.md). Changed rows waited 44 s after a switch.
+- [K17](6-K17-rows-waited-after-a-switch.md). Changed rows waited for the next version's backlog.
 - [K18](6-K18-a-frozen-seaweedfs-server.md). One frozen SeaweedFS server stalled all writes.
 - [K28](6-K28-slow-refreshes-on-a-busy-machine.md). Refreshes of 3,000 customers took minutes (no hang found).
 - [K29](6-K29-a-recorded-run-that-did-not-end.md). A recorded run did not end (not repeated).
@@ -216,6 +213,7 @@ Each entry shows why, and [the limits](../../docs/limits.md) state what happens.
 - [X108](8-X108-a-stores-certificate.md). `doctor` said nothing of a store's certificate.
 - [C1](8-C1-the-console-was-green-beside-trouble.md). The console was green beside trouble, and misnamed refusals.
 - [C2](8-C2-the-console-logged-look-ups-wrongly.md). The console logged look-ups wrongly, and hid things.
+- [CI1](8-CI1-a-host-that-takes-the-processors.md). Thirty tests failed while the machine's host took its processors.
 - [E80](8-E80-a-slow-clock-hid-a-retry.md). A retry that a slow clock had numbered below the loss counted as new.
 - [J4 and O1](8-J4-what-a-stated-position-can-still-hide.md). What a stale export can still hide.
 - [J29 and J30](8-J30-a-repeat-in-another-format.md). A returned customer's row was withheld if a repair had it in another format.
@@ -224,6 +222,7 @@ Each entry shows why, and [the limits](../../docs/limits.md) state what happens.
 - [O16](8-O16-a-mapped-edit-passed-for-unchanged.md). A history that was edited through a shared mapping passed for unchanged.
 - [O17](8-O17-an-answer-about-erasures-rested-on-a-clock.md). A writer answered about erasures by its own clock.
 - [O23](8-O23-a-challenger-ignores-updates.md). `monitor --challenger` ignored updates.
+- [O27](8-O27-all-gateways-freed-a-version-at-once.md). all gateways freed a version at once.
 - [O31](8-O31-a-registration-lands-after-the-leave.md). A registration could land after its gateway had left.
 - [O47](8-O47-no-codes-for-a-customer-who-is-counted-late.md). A customer who was refused, and counted later, got no reason codes.
 - [TC1](8-TC1-an-id-form-brought-erased-customers-back.md). A new `id_form` at the bank brought erased customers back.
@@ -271,6 +270,7 @@ Each entry shows why, and [the limits](../../docs/limits.md) state what happens.
 - [TO8](8-TO8-nodes-list-one-sites-servers.md). `doctor` passed nodes that list only one site's servers.
 - [TO9](8-TO9-backup-refuses-the-operators-folder.md). `backup` refused the operator's configuration.
 - [TR2](8-TR2-void-run-keeps-rows-of-added-customers.md). `void-run` kept a broken table's peaks for added customers.
+- [TR3](8-TR3-void-run-brings-back-a-cleared-replay.md). `void-run` brought back a replay that was cleared.
 - [TR4](8-TR4-a-rollbacks-replays-cannot-be-cleared.md). `clear-alerts` made the replays that a rollback shows last.
 - [TR5](8-TR5-a-rollback-and-a-refresh-undo-a-clearing.md). A rollback and a refresh undid a clearing.
 - [TR6](8-TR6-a-restore-of-two-versions-lost-peaks.md). A restore that lost two runs forgot peaks, and made empty rows peaks.
@@ -303,7 +303,9 @@ Each entry shows why, and [the limits](../../docs/limits.md) state what happens.
 - [UK13](8-UK13-python-failed-on-ordinary-frames.md). Python's `Intake.update` failed on ordinary frames and cells.
 - [UK14](8-UK14-a-misspelt-table-skipped-everything.md). A misspelt `feed.table` skipped every event in silence.
 - [UL1](8-UL1-a-sighting-outranked-a-reading.md). After the upgrade, a sighting outranked 7.0.0's reading.
+- [UL2](8-UL2-a-halt-advised-too-high-a-position.md). After a night with no run, the halt advised too high a position.
 - [UL3](8-UL3-an-erasure-missed-the-served-id.md). An erasure by the table's ID missed the served one.
+- [UL4](8-UL4-a-tables-agreement-ends-no-replay-of-an-update.md). A table's agreement ended no `replay` of an updated row.
 - [UL5](8-UL5-a-lost-log-passed-for-a-new-store.md). A store that had lost its log passed for a readmitted member's.
 - [UO1](8-UO1-a-backup-saved-an-abandoned-patch.md). A sound store's backup saved the patch of an abandoned history.
 - [UO2](8-UO2-expired-weights-failed-every-backup.md). Letting `models/` expire failed every backup.
@@ -313,13 +315,48 @@ Each entry shows why, and [the limits](../../docs/limits.md) state what happens.
 - [UR1](8-UR1-one-odd-start-turned-the-zone-check-off.md). One odd start turned off the check for local midnights.
 - [UR2, UR3 and UR4](8-UR2-a-warehouses-feed-of-events.md). A warehouse's feed of another tool's events was still misread.
 - [UR5](8-UR5-periods-overlapped-in-the-east.md). Sound periods still overlapped east of Greenwich.
+- [UR6](8-UR6-an-honest-pay-day-halts.md). An honest pay day halted a run.
+- [UR7](8-UR7-loans-have-no-check-of-their-zone.md). Loans and a grader's labels had no check of their zone.
+- [UR8](8-UR8-a-grader-writes-two-rows-from-a-folder.md). A grader wrote two rows for a customer if its input was a folder.
+- [UR9](8-UR9-days-between-two-codes.md). A count of days passed as a code if the table's dates had two codes.
 - [UT1](8-UT1-noise-was-named-where-the-record-is-the-risk.md). Where having a record is the risk, noise columns were given as reasons.
+- [UT2](8-UT2-other-answers-split-a-flag.md). An answer such as "Prefer not to say" split a flag's groups.
 - [UT3](8-UT3-a-strangers-application-went-to-the-next.md). The console logged the next customer under a stranger's application.
 - [UT4 and UT5](8-UT4-a-gate-rejected-a-clearing.md). Reports counted alerts that were being cleared, and withdrawals that were over.
+- [UT6](8-UT6-a-second-loss-doubts-everyone.md). A second loss before any new run doubted everyone.
+- [UZ1 and UZ2](8-UZ1-reports-misjudge-updated-rows.md). Reports misjudged some updated rows.
+- [UZ3](8-UZ3-noise-is-named-without-label-privacy.md). With label privacy off, noise was still named where the record is the risk.
+- [UZ4](8-UZ4-appended-deletions-are-still-dropped.md). Deletions that a warehouse had appended were still dropped.
+- [UZ5](8-UZ5-one-odd-start-still-turns-the-zone-check-off.md). One start at an odd minute still turned off the check for local midnights.
 - [V1](8-V1-a-test-did-not-wait-for-stays.md). A test removed a folder that was not yet there.
 - [V2](8-V2-a-test-counted-uploads.md). A test counted uploads where it meant objects.
+- [VL3](8-VL3-withdrawn-records-ended-a-replay.md). Withdrawn records ended another member's `replay`.
+- [VL4](8-VL4-a-rollback-certified-a-retracted-leap.md). A rollback certified a leap that its member had taken back.
+- [VP1](8-VP1-a-spare-version-filled-the-disk.md). A spare version kept a gateway's disk full.
+- [VQ1](8-VQ1-an-overwritten-date-trained.md). A month whose yyyymmdd column was overwritten trained.
+- [VQ3](8-VQ3-a-late-first-load-was-served.md). A first load that was appended after a deletion was served.
+- [VQ4](8-VQ4-a-rehired-customer-was-withdrawn.md). A live customer was withdrawn beside a soft-deleted old row.
+- [VQ5](8-VQ5-a-repeated-event-was-refused.md). An event that came twice was refused for its row IDs.
+- [VR1](8-VR1-a-late-event-was-served-after-its-deletion.md). An old event that was appended after a deletion was still served.
+- [VR2](8-VR2-a-reloaded-table-was-deleted.md). A reloaded table's customers were deleted if its cells said `I`.
+- [VR3](8-VR3-a-rare-code-among-dates-was-refused.md). A rare code among dates was refused in the table's own rows.
+- [VR4](8-VR4-job-changes-ended-a-guard.md). One night of job changes ended the guard for a sorted column.
+- [VR5](8-VR5-midnights-passed-beside-two-jobs.md). Local midnights passed beside two daily jobs.
+- [VR6](8-VR6-a-folders-names-settled-a-tie.md). A grader's folder settled a tie by its files' names.
+- [VR7](8-VR7-a-soft-deletion-was-an-old-image.md). Snowflake's stream of a Fivetran table was refused for a soft deletion.
+- [VR8](8-VR8-a-grader-passed-later-cents.md). A grader passed a month in cents that came after it was fitted.
+- [VR9](8-VR9-ndjsons-last-line-did-not-count.md). NDJSON's last line no longer counted beside Snowflake's marks.
+- [VS1](8-VS1-three-members-and-a-store-put-back.md). Among three members, a store that was put back let a dismissed site score an erased customer.
+- [VS2](8-VS2-anchored-answers-stay-refused.md). Anchored answers stayed refused after the ledger and the other sites' mirrors had restarted.
+- [VS3](8-VS3-a-lost-site-is-judged-by-an-old-registration.md). The only gateway that could answer was dismissed on the strength of an old registration.
+- [VT1 to VT4. Reports guessed at rows that they could not see](8-VT1-reports-guessed-at-rows-they-could-not-see.md).
+- [VT5](8-VT5-rows-that-waited-are-compared-with-no-record.md). New customers whose rows waited get replays (meant, and now documented).
+- [VT6](8-VT6-a-restore-disputed-a-stand-in.md). A restore under running nodes failed on a sound backup.
+- [VT7](8-VT7-a-null-took-the-record-away.md). Noise was still named where a member's cells have nulls.
+- [VT8](8-VT8-lettered-groups-were-merged.md). `review fairness` merged lettered groups.
 - [Y11](8-Y11-a-check-gave-up-on-one-slow-handshake.md). `decisions --check` gave up after one slow handshake with the ledger.
 - [A forwarded submission that was cut short passed for a whole body](8-a-cancelled-forward-passed-for-a-whole-body.md).
+- [Late answers in a pay run](8-late-answers-in-a-pay-run.md).
 - [Reads of the ledger kept up their own overload](8-ledger-reads-keep-up-an-overload.md).
 
 ## Fixed in part in 6.0.0, and whole in 7.0.0
