@@ -44,7 +44,7 @@ Twelve tests that ran both before and after all of these fell from 174 processor
 
 **The tutorial's test** has the default timers, by which a gateway that is held up [refuses for overload](bugs/6-K46-five-tests-on-starved-cores.md) rather than blame a member. That is right, so the test now runs first and alone. `one_missing_member_degrades_answers_and_two_refuse_them` can meet the same refusal, but only if its gateway is held up for a second. It is unchanged.
 
-**How many at once.** It is seven for every eight cores: 28 on 32 cores, and one on two, as before. Each also needs 1.5 GB free. 18 clusters took about 14 GB and 4,000 threads. `NEXTEST_TEST_THREADS` sets another number.
+**How many at once.** It was seven for every eight cores: 28 on 32 cores, and one on two, as before. It is now [three for every four](bugs/8-CI1-a-host-that-takes-the-processors.md). Each also needs 1.5 GB free. 18 clusters took about 14 GB and 4,000 threads. `NEXTEST_TEST_THREADS` sets another number.
 
 **nextest** gives each test a process, which lets it order them across programs. The cost is that about 66 tests of training each work out their fault-free digest again, for about 5 processor seconds. `cargo test --workspace` still runs everything, one program at a time.
 

@@ -15,8 +15,8 @@ An idle cluster's timers and pings take about a tenth of a core, and training ru
 
 A profile of the first run was flat, with no storm of handshakes or retries.
 
-**Fix.** `.ci/room.py` reads what the host withholds, and fewer tests begin while it does: 28 less that share, by the worst 3 s of the last minute. No test, limit or timer has changed, and none is run again. The run's last line says what the host took.
+**Fix.** `.ci/room.py` reads what the host withholds, and fewer tests begin while it does: the usual number less that share, by the worst 3 s of the last minute. That number is now 24 on 32 cores, and not 28. No test, limit or timer has changed, and none is run again. The run's last line says what the host took.
 
-**What is left.** Tests that are under way when the host takes the processors can still fail. So can the test of step 91,200, which needs 360 to 410 s of its 600.
+**What is left.** Tests that are under way when the host takes the processors can still fail. One did, with 28 at once and two other clusters beside them, while the host took a fifth for 20 s: a gateway that was held up [refused for overload](6-K46-five-tests-on-starved-cores.md), in `a_lying_embedder_can_make_its_own_member_missing_and_nothing_else`. So can the test of step 91,200, which has needed 190 to 410 s of its 600.
 
 **Test.** None in the suite, since a guest cannot make its host take processors. We fed `room.py` counters by hand, and saw `.ci/one-test` admit six commands two at a time.
