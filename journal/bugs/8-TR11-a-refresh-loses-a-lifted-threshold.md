@@ -1,4 +1,4 @@
-# TR11. A refresh lost the threshold that updates had lifted
+# TR11. A refresh loses the threshold that updates have lifted (open)
 
 A developer, a model, found it before 8.0.0 was released. It hid no lie.
 
@@ -6,7 +6,9 @@ A developer, a model, found it before 8.0.0 was released. It hid no lie.
 
 **Cause.** The updates' rises had lifted each member's threshold. A run learns its threshold from the seals alone. The next version was sent the same rows again, but their views were peaks by then, so they counted as no rise.
 
-**Fix.** The checkpoint already has those rises: each is an updated row's peak, less the peak that the seals alone have set. A watch lifts a second threshold by them before any row arrives. `judge` holds an update to that one only if it is sent again, or is no safer than the row before it. A seal, or an update that falls further, is judged as before.
+**A fix that we took out.** The checkpoint has those rises: each is an updated row's peak, less the peak that the seals alone have set. A watch lifted a second threshold by them, for updates that were sent again or were no safer than the row before. On a real cluster 1,307 replays then stayed 1,307 through two refreshes, where they had become 3,371.
+
+But it let lies through twice. After a table had disowned the updates that rose, a rollback passed 32 of 40 leaps, which two tests in `intake::thresholds` showed. Then a tester had 90 of 90 pass at a refresh ([VZ1](8-VZ1-a-carried-lift-hid-lies.md)). A checkpoint says neither whether a row was served, nor whether a rise still is. A false referral is the lesser harm.
 
 | option | why not |
 |---|---|
@@ -14,10 +16,6 @@ A developer, a model, found it before 8.0.0 was released. It hid no lie.
 | Carry the lift for every row | Last night's decoys would hide tonight's lies. |
 | Never raise an alert on a row that is sent again | A leap that others bore out would stand when they took theirs back. |
 
-**What is left.** A rollback carries no lift, so it still raises these replays. At first it did carry one, and two older tests in `intake::thresholds` then failed: after a table had disowned the updates that rose, a rollback let 32 of 40 leaps pass. A checkpoint does not say whether the latest version served an update. `nor_does_a_rollback` is expected to fail.
+Added customers' rises are lost in any case ([VL5](8-VL5-a-refresh-loses-the-rises-of-added-customers.md)).
 
-The rises of added customers are still lost ([VL5](8-VL5-a-refresh-loses-the-rises-of-added-customers.md)).
-
-**Cost.** Two bytes for each updated row that has risen, while a version loads.
-
-**Tests.** In `alerts::lagging_tables`: `no_later_version_raises_anything_on_updates_that_a_lifted_threshold_has_passed`, and `the_rises_of_an_earlier_version_hide_no_new_fall_in_an_update_or_a_table`.
+**Tests.** In `alerts::lagging_tables`, `no_later_version_raises_anything_on_updates_that_a_lifted_threshold_has_passed` is expected to fail. `the_rises_of_an_earlier_version_hide_no_new_fall_in_an_update_or_a_table` guards the next attempt.

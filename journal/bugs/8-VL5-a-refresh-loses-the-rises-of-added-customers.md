@@ -15,3 +15,5 @@ A tester, a model, found it. It is what is left of [TR11](8-TR11-a-refresh-loses
 | Store the first view, or the lifted threshold | It looks sound, and is the one to try. It changes the checkpoint's format. |
 
 **Test.** Expected to fail: `alerts::lagging_tables::a_refresh_raises_nothing_on_updates_that_the_rises_of_added_customers_have_passed`.
+
+TR11's fix has since been taken out, so a refresh loses every customer's rises.

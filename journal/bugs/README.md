@@ -55,7 +55,7 @@ These have no test, or have not been tried:
 
 ## Open in 8.0.0
 
-Some are open only in part. Testers, who are models, found those marked X in 7.0.0. They found those marked T, U or V since, in that release or in the fixes.
+Some are open only in part. Testers, who are models, found those marked X in 7.0.0. They found those marked T or U since, in that release or in the fixes.
 
 - [X89](8-X89-erase-waits-after-an-orderly-restart.md). After an orderly `down` and `start`, `erase` waits for a lease.
 - [X90](8-X90-nothing-is-reported-served-after-a-sites-loss.md). After a site's loss, changes were reported as served only after a lease.
@@ -71,7 +71,7 @@ Some are open only in part. Testers, who are models, found those marked X in 7.0
 - [TN1](8-TN1-a-hung-folder-after-an-entry-stops-scoring.md). A folder that hangs just after an entry stops all scoring.
 - [TO2](8-TO2-moving-log-dir-after-a-crash-leaves-false-gaps.md). Moving `log_dir` after a crash leaves false gaps.
 - [TR1](8-TR1-trainings-refer-honest-bands.md). Trainings refer whole bands of honest customers (mostly fixed).
-- [TR11](8-TR11-a-refresh-loses-a-lifted-threshold.md). A refresh lost the threshold that updates had lifted.
+- [TR11](8-TR11-a-refresh-loses-a-lifted-threshold.md). A refresh loses the threshold that updates have lifted.
 - [TS4](8-TS4-a-first-backup-passes-a-log-with-a-lost-update.md). A first backup passed a log that had lost an update.
 - [VL1](8-VL1-a-failed-export-passes-under-a-bound.md). A failed export passes if no update came after its files were noticed.
 - [VL2](8-VL2-a-rollback-forgets-what-tables-bore-out.md). A rollback raises a `replay` on an update that tables bear out.
@@ -81,6 +81,8 @@ Some are open only in part. Testers, who are models, found those marked X in 7.0
 - [VQ7](8-VQ7-other-numeric-times-are-refused.md). `grade apply` refuses honest histories with other numeric times (open in part).
 - [VQ8](8-VQ8-true-hourly-stamps-need-a-zone.md). True hourly stamps are refused for want of a zone.
 - [VS4](8-VS4-a-mirror-changes-sites-without-the-ledger.md). A mirror that changes its `site` while the ledger is away stops its gateway.
+- [VZ2](8-VZ2-a-rollback-certifies-a-retracted-update.md). A rollback certifies an update that its member has taken back.
+- [VZ3](8-VZ3-a-training-doubles-a-returning-customers-threshold.md). After a training, most moderate lies about a returning customer pass.
 
 ## Open before 7.0.0
 
@@ -354,6 +356,7 @@ Each entry shows why, and [the limits](../../docs/limits.md) state what happens.
 - [VT6](8-VT6-a-restore-disputed-a-stand-in.md). A restore under running nodes failed on a sound backup.
 - [VT7](8-VT7-a-null-took-the-record-away.md). Noise was still named where a member's cells have nulls.
 - [VT8](8-VT8-lettered-groups-were-merged.md). `review fairness` merged lettered groups.
+- [VZ1](8-VZ1-a-carried-lift-hid-lies.md). A threshold that was carried into the next version hid lies.
 - [Y11](8-Y11-a-check-gave-up-on-one-slow-handshake.md). `decisions --check` gave up after one slow handshake with the ledger.
 - [A forwarded submission that was cut short passed for a whole body](8-a-cancelled-forward-passed-for-a-whole-body.md).
 - [Late answers in a pay run](8-late-answers-in-a-pay-run.md).

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 
 use super::{
     Records,
-    facts::{Memory, UNKNOWN_PEAK, UNSEEN},
+    facts::{Memory, UNSEEN},
     former,
     own_head::Steps,
 };
@@ -99,14 +99,6 @@ impl MemberHistory {
     /// The records that the member is known to have held at any time.
     pub fn held(&self) -> Records {
         Records(self.records.0.iter().zip(&self.withdrawn.0).map(|(now, once)| now | once).collect())
-    }
-
-    /// For each updated row, how far updates have raised its peak above the one that the seals have set.
-    pub fn rises_by_update(&self) -> impl Iterator<Item = Steps> {
-        let updated = self.all.notes.iter().filter(|it| it.1.is_updated).map(|it| it.0.0 as usize);
-        let peaks = updated.map(|row| (self.all.peaks[row], self.of_seals.peaks[row]));
-        let known = peaks.filter(|&(all, sealed)| all > sealed && all != UNKNOWN_PEAK && sealed != UNSEEN);
-        known.map(|(all, sealed)| all.saturating_sub(sealed))
     }
 
     /// The rows whose records the member has withdrawn, in its table or by update.

@@ -36,9 +36,6 @@ pub struct Thresholds {
     pub sealed: Steps,
     /// The threshold as updates have since lifted it. It applies to new leaps only, and ends no alert.
     pub lifted: Steps,
-    /// The threshold as it is lifted by earlier versions' updates too, which the tables still lack. It applies only to
-    /// an update that falls no further than what has been served, so that a new version accuses nobody of old rows.
-    pub carried: Steps,
 }
 
 /// Whether a record that is served from the latest seal may end another member's alert, as a new update may. It must have
@@ -55,14 +52,11 @@ pub fn judge(mut memory: Memory, row: &Evidence, thresholds: Thresholds) -> Arra
     let (fall, has_news) = (memory.peak.saturating_sub(view), row.has_news && is_latest);
     let leap = Event::Raised { kind: Kind::Replay, view, peak: memory.peak, threshold };
     let ended = |it: Standing, reason| Event::Ended { kind: it.kind, name: it.name, reason };
-    let has_been_served = !row.is_new || last_view != UNSEEN && view >= last_view;
-    let is_logged = row.seen.is_update && !row.seen.is_from_table;
-    let lifted = if is_logged && has_been_served { thresholds.carried } else { thresholds.lifted };
 
     let replay = match memory.replay {
         // A rollback may serve an empty row from before the record existed. That is nothing that the member has done.
         None if !has_record && !is_latest => None,
-        None => (!row.is_excused && is_leap(fall, row.borne_out, lifted)).then_some(leap),
+        None => (!row.is_excused && is_leap(fall, row.borne_out, thresholds.lifted)).then_some(leap),
         Some(alert) if fall <= threshold => row.is_new.then(|| ended(alert, Reason::TakenBack)),
         Some(alert) if !is_leap(fall, row.borne_out, threshold) => {
             has_news.then(|| ended(alert, Reason::BorneOut))

@@ -66,7 +66,6 @@ pub fn is_leap(fall: Steps, borne_out: Steps, threshold: Steps) -> bool {
 }
 
 /// A member's threshold between versions. It starts as the version's, and follows the rises that updates bring.
-#[derive(Clone)]
 pub struct Threshold {
     pub sealed: Steps,
     pub now: Steps,

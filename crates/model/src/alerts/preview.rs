@@ -60,7 +60,6 @@ fn copy_rows((from, rows): (&History, &[Row]), (to, first): (&mut History, usize
         for (at, &row) in (first..).zip(rows) {
             to.records.set(at, from.records.holds(row.0 as usize));
             to.put(Row(at as u32), from.get(row));
-            to.of_seals.peaks[at] = from.of_seals.peaks[row.0 as usize];
         }
     }
 }

@@ -251,8 +251,7 @@ impl Rules {
                 recorded.apply(Event::Seen(evidence.seen));
                 recorded.is_updated = true;
             }
-            let thresholds = Thresholds { sealed: threshold, lifted: threshold, carried: threshold };
-            for event in judge(memory, &evidence, thresholds) {
+            for event in judge(memory, &evidence, Thresholds { sealed: threshold, lifted: threshold }) {
                 sealed.apply(event);
                 // If an update may be served in place of this row, record only what ranking finds. Should none be
                 // served, the version's watch judges the row again by the other tests.

@@ -87,8 +87,6 @@ struct Member {
     arrivals: Vec<(Row, Fact)>,
     has_recorded_its_boundary: bool,
     threshold: Threshold,
-    /// See [`Thresholds::carried`].
-    carried: Threshold,
     safest: Safest,
 }
 
@@ -171,8 +169,6 @@ pub struct WatchBuilder {
     members: Vec<Base>,
     views: Vec<Counts<Steps>>,
     thresholds: Vec<Steps>,
-    /// By member, the rises that earlier versions' updates have brought.
-    rises: Vec<Vec<Steps>>,
     rows: usize,
 }
 
@@ -235,7 +231,6 @@ impl WatchBuilder {
             members: vec![member; members],
             views: vec![Counts::default(); members],
             thresholds: vec![0; members],
-            rises: vec![Vec::new(); members],
             rows: 0,
         }
     }
@@ -255,7 +250,6 @@ impl WatchBuilder {
             settled.place(rows.clone(), &part.settled[at].0);
             notes.extend(past.all.notes.iter().map(|(row, &note)| (Row(rows.start as u32 + row.0), note)));
             self.thresholds[at] = self.thresholds[at].max(past.threshold);
-            self.rises[at].extend(past.rises_by_update());
             self.views[at].add(views);
         }
         Self { rows: rows.end, ..self }
@@ -293,10 +287,6 @@ impl WatchBuilder {
             arrivals: Vec::new(),
             has_recorded_its_boundary: false,
             threshold: threshold(id),
-            carried: self.rises[id.index()].iter().fold(threshold(id), |mut carried, &rise| {
-                carried.note_rise(rise);
-                carried
-            }),
             safest: Safest::among(&self.views[id.index()], count),
         };
         let members = Vec::from_iter(everyone.iter().zip(self.members).map(member));
@@ -530,10 +520,7 @@ impl Watch {
                 Change::Withheld => member.withheld.insert(row),
                 _ => member.withheld.remove(&row),
             };
-            if let Some(rise) = *rise {
-                member.threshold.note_rise(rise);
-                member.carried.note_rise(rise);
-            }
+            rise.iter().for_each(|&rise| member.threshold.note_rise(rise));
             member.arrivals.extend(fact.filter(|_| will_judge).map(|fact| (row, fact)));
         }
         member.sent.set_each(weighed().filter_map(|(arrival, it)| Some((arrival.row, Some(it.sent?)))));
@@ -917,10 +904,8 @@ impl Watch {
             };
             let Threshold { sealed, now, .. } = member.threshold;
             let lifted = if sealed_alerts.replay.contains(id) { sealed } else { now };
-            // A rollback cannot tell whether the latest table has disowned the updates that rose.
-            let carried = if self.of.is_rollback { lifted } else { member.carried.now };
             let mut after = memory;
-            for event in judge(memory, &evidence, Thresholds { sealed, lifted, carried }) {
+            for event in judge(memory, &evidence, Thresholds { sealed, lifted }) {
                 let before = after;
                 after.apply(event);
                 // A second leap may leave the memory as it was, and a clearing that was ordered before must still hear of it.
