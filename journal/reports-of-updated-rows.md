@@ -15,7 +15,7 @@ In one test, 32.6% of the held-out customers have an alert on payroll after a re
 
 Each task that raises a shard's alerts also returns the new checkpoint's rows for the sample. `model/alerts/preview.rs` makes a `Watch` of those, and sends it the later rows. In TR11's world, certified approvals went from 35.5% in the report to 27.7%, where gateways give 28.8% of the whole book.
 
-The excerpt must have all that a watch reads. When TR11's fix began to read the seals' peaks, reports said 32.6% and gateways 15.4%, until those were copied too.
+The excerpt must have all that a watch reads. When a fix for TR11, since taken out, began to read the seals' peaks, reports said 32.6% and gateways 15.4%, until those were copied too.
 
 It can still differ from gateways in three ways. Updates lift its thresholds by the sample's rises, and not the roster's: in a sample of 2,176, one member of five had 1.3% alerted, and 0.6% at the gateways. Excerpts that carry each shard's rises should mend that. It judges with every member caught up, where gateways may meet one member's rows first. And it lacks the updates that arrive after it.
 

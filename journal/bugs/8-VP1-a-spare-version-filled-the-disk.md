@@ -6,7 +6,7 @@ A tester, a model, found it. [Keeping the last version](../head-starts.md) had c
 
 **Cause.** The spare was kept, and the next roster fetched ahead, whatever room was left.
 
-**Fix.** Each must leave as much room as it takes. A disk for two versions is used as in 7.0.0.
+**Fix.** Each must leave as much room as it takes, and 256 MiB more. A disk for two versions is used as in 7.0.0, and the same trial then refused none.
 
 **Cost.** On such a disk a rollback fetches its version again. On a larger one, a spare takes up to half of the room that the decision log had for an outage of the store. It is not given up as the log grows.
 

@@ -6,6 +6,6 @@ A tester, a model, found it. The fix for [TR11](8-TR11-a-refresh-loses-a-lifted-
 
 **Cause.** The carried lift applied to any update that was not new. A row that waits for its customer is not new, though no version has served it.
 
-**Fix.** The carried lift is gone, so TR11 is open again.
+**Fix.** The carried lift is gone, so TR11 is open again. The tester's script now alerts all 90.
 
 **Test.** None of its own, since the mechanism is gone. Whoever tries TR11 again should write this trigger as a test first.

@@ -81,6 +81,8 @@ Some are open only in part. Testers, who are models, found those marked X in 7.0
 - [VQ7](8-VQ7-other-numeric-times-are-refused.md). `grade apply` refuses honest histories with other numeric times (open in part).
 - [VQ8](8-VQ8-true-hourly-stamps-need-a-zone.md). True hourly stamps are refused for want of a zone.
 - [VS4](8-VS4-a-mirror-changes-sites-without-the-ledger.md). A mirror that changes its `site` while the ledger is away stops its gateway.
+- [VU1](8-VU1-an-anchored-version-under-a-charter-of-panels.md). Anchored answers stay refused under a charter that has been amended to panels.
+- [VU2](8-VU2-a-new-member-makes-a-sites-loss-cost-a-lease.md). Between a member's admission and its first training, a site's loss costs a lease.
 - [VZ2](8-VZ2-a-rollback-certifies-a-retracted-update.md). A rollback certifies an update that its member has taken back.
 - [VZ3](8-VZ3-a-training-doubles-a-returning-customers-threshold.md). After a training, most moderate lies about a returning customer pass.
 
