@@ -11,7 +11,7 @@ These faults have been seen, and have no test:
 - Two of 46 `replay` alerts from 4.0.0 were gone after the upgrade, two rollbacks and a training. It did not repeat beside a control.
 - Once, on a busy machine, a gateway refused for 40 s after a rollback without a member and the loss of the coordinators' disks.
 - In ten minutes at 15,000 requests a second on an overloaded machine, 4.7% got no answer. Nobody has looked for another cause than the load.
-- [At 250 million customers](../the-number-for-release-8.md), some waits still miss their targets.
+- [At 250 million customers](../the-number-for-release-8.md), most waits still miss their targets. The leader's memory rose from 9.3 to 13.7 GB, and its disk came within 0.3 GB of full. Neither was traced.
 - In [a pay run of ten minutes](../catching-up.md#the-pay-run), one submission waited 5.9 s. That was not traced.
 - With one site cut off but still within its clients' reach, one `erase` took 23 s. That was not traced.
 - If writes to the bank's store take about 10 s for both coordinators, [the lead can still move by chance](../an-unseated-leader.md#a-second-reading).
