@@ -150,7 +150,12 @@ async fn a_bank_that_names_positions_far_ahead_cannot_fill_a_members_store() {
         client.ping(ping(position)).await.unwrap();
         assert_eq!(intake.lost().await.unwrap().map(|lost| lost.last), Some(position));
     }
-    assert_eq!(store.list("updates").await.unwrap(), before);
+    // The embedder's first claim to be the writer may land after the earlier listing.
+    let mut after = store.list("updates").await.unwrap();
+    if let Some(at) = after.iter().position(|it| it.contains("writer/claim-1-") && !before.contains(it)) {
+        after.remove(at);
+    }
+    assert_eq!(after, before);
 }
 
 #[tokio::test]
